@@ -56,9 +56,15 @@ class Experiment(NamedTuple):
 EXPERIMENTS = {
     "blocks, user function": Experiment(map_repeatedly, 2048, 32, settings={"max_block_elements": 1024}),
     "blocks, built-in": Experiment(reduce_expression, 2048, 32, settings={"max_block_elements": 1024}),
-    "fusion": Experiment(reduce_expression, 8192, 512, {"reorder.driver.fusion.MAX_FUSED_STAGES": 1}),
-    "batching": Experiment(increment_repeatedly, 128, 32, {"reorder.driver.front_end.MAX_BATCH_STAGES": 1}),
-    "routing": Experiment(increment_repeatedly, 128, 32, {"reorder.driver.dispatch.MAX_ROUTED_BLOCKS": 0}),
+    "fusion": Experiment(
+        reduce_expression, 8192, 512, {"reorder.driver.frontend.fusion.MAX_FUSED_STAGES": 1}
+    ),
+    "batching": Experiment(
+        increment_repeatedly, 128, 32, {"reorder.driver.frontend.front_end.MAX_BATCH_STAGES": 1}
+    ),
+    "routing": Experiment(
+        increment_repeatedly, 128, 32, {"reorder.driver.core.dispatch.MAX_ROUTED_BLOCKS": 0}
+    ),
     "group commit": Experiment(map_repeatedly, 2048, 32, settings={"commit_interval": 0}),
     "shared-memory leases": Experiment(add_transpose, 8192, 512, cluster_options={"hosts": 4}),
 }

@@ -13,7 +13,7 @@ import psutil
 import reorder as ro
 from reorder.coordinator.admin import get_status
 from reorder.coordinator.config import HEARTBEAT_INTERVAL
-from reorder.coordinator.messages import ClusterStatus
+from reorder.protocol.coordination import ClusterStatus
 from reorder.transport.address import parse_address
 from reorder.transport.credentials import read_connection_file
 

@@ -4,7 +4,7 @@ import time
 from collections.abc import Callable
 
 import reorder as ro
-from reorder.coordinator.messages import ClusterStatus
+from reorder.protocol.coordination import ClusterStatus
 
 TIMEOUT_SECONDS = 120
 

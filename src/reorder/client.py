@@ -9,13 +9,13 @@ from pathlib import Path
 from types import TracebackType
 from typing import TYPE_CHECKING, Any, Self
 
-from reorder.array.core import Array
+from reorder.array.core.array import Array
 from reorder.deploy.local import LocalCluster
 from reorder.driver.backend import ThreadBackend
-from reorder.driver.faults import Fault
-from reorder.driver.front_end import mode_override
+from reorder.driver.frontend.faults import Fault
+from reorder.driver.frontend.front_end import mode_override
+from reorder.driver.frontend.session import Session, activate_session, get_session
 from reorder.driver.runahead.controller import RunaheadController
-from reorder.driver.session import Session, activate_session, get_session
 from reorder.driver.settings import Mode, Settings
 from reorder.notebook.progress import ProgressBar
 from reorder.notebook.summaries import render_session

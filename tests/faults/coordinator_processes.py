@@ -9,9 +9,9 @@ import socket
 import time
 
 from reorder.coordinator import admin
-from reorder.coordinator.link import CoordinatorLink, DriverIdentity, LinkMessage
 from reorder.coordinator.server import CoordinatorConfig, run_coordinator
 from reorder.protocol.cluster import Binding, Cut, CutCommitted, Member, View, get_software_versions
+from reorder.protocol.link import CoordinatorLink, DriverIdentity, LinkMessage
 from reorder.transport.credentials import ConnectionInfo, Credentials
 from reorder.transport.endpoint import Endpoint
 

@@ -23,8 +23,8 @@ pytestmark = pytest.mark.usefixtures("client")
 def size_class(request, client, monkeypatch):
     """Large arrays and masks take other paths than small ones. Lower the thresholds to reach those."""
     if request.param == "large":
-        monkeypatch.setattr("reorder.array.gather.MAX_SMALL_ELEMENTS", 0)
-        monkeypatch.setattr("reorder.array.indexing.MAX_SMALL_MASK_ELEMENTS", 0)
+        monkeypatch.setattr("reorder.array.indexing.gather.MAX_SMALL_ELEMENTS", 0)
+        monkeypatch.setattr("reorder.array.indexing.subscripts.MAX_SMALL_MASK_ELEMENTS", 0)
 
 
 @pytest.mark.parametrize("kind", ["basic", "host", "distributed"])

@@ -3,9 +3,9 @@
 import numpy as np
 import pytest
 
-from reorder.array.chunking import normalize_chunks
-from reorder.array.lowering import create_array
-from reorder.driver.session import get_session
+from reorder.array.core.chunking import normalize_chunks
+from reorder.array.core.lowering import create_array
+from reorder.driver.frontend.session import get_session
 from reorder.primitives.expressions import Source
 from reorder.primitives.payload import pack_object
 from tests.array_support import assert_same, get_stored_bytes, make_pair
@@ -78,7 +78,7 @@ def test_rechunk_moves_nothing_if_the_blocks_fit(client):
 
 
 def test_all_to_all_rechunk_through_an_intermediate_layout(monkeypatch):
-    monkeypatch.setattr("reorder.array.rechunk.MAX_FAN_IN", 2)
+    monkeypatch.setattr("reorder.array.manipulation.rechunk.MAX_FAN_IN", 2)
     expected, array = make_pair((25, 23), (1, 23))
     assert_same(array.rechunk((25, 1)), expected)
 

@@ -9,11 +9,11 @@ from typing import NamedTuple
 
 import reorder as ro
 from reorder.coordinator.suspicion import MAX_QUARANTINE
-from reorder.driver import session as session_module
-from reorder.driver.registers import PUBLISHED_PREFIX
-from reorder.driver.session import Session
+from reorder.driver.frontend import session as session_module
+from reorder.driver.frontend.registers import PUBLISHED_PREFIX
+from reorder.driver.frontend.session import Session
 from reorder.driver.settings import Settings
-from reorder.node.replication import REPAIR_RETRY_SECONDS
+from reorder.node.transfer.replication import REPAIR_RETRY_SECONDS
 from tests.simulation.block_stores import Violation
 from tests.simulation.cluster import SimulatedCluster
 from tests.simulation.cluster_faults import FaultInjector, Profile

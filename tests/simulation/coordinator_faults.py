@@ -8,9 +8,9 @@ import sys
 from itertools import count
 from unittest.mock import patch
 
-from reorder.coordinator import log
-from reorder.coordinator.messages import ReplaceRequest
+from reorder.consensus import log
 from reorder.protocol.cluster import Binding, Cut, CutCommitted, Member, ShardsReleased, View
+from reorder.protocol.coordination import ReplaceRequest
 from tests.simulation.link_clients import LinkClient, LinkCluster
 
 FAULT_COUNT = 25

@@ -1,9 +1,9 @@
 """A simulated cluster whose nodes and drivers consist only of their link to the coordinators."""
 
 from reorder.coordinator.config import ClusterSettings
-from reorder.coordinator.link import CoordinatorLink, DriverIdentity, LinkMessage
-from reorder.coordinator.messages import AdminReply
 from reorder.protocol.cluster import Member, Rejected, View, get_software_versions
+from reorder.protocol.coordination import AdminReply
+from reorder.protocol.link import CoordinatorLink, DriverIdentity, LinkMessage
 from tests.simulation.coordinators import SimulatedCoordinators
 from tests.simulation.network import SimulatedNetwork, SimulatedProcess
 from tests.simulation.scheduler import Scheduler

@@ -9,7 +9,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from reorder.driver.registers import PUBLISHED_PREFIX
+from reorder.driver.frontend.registers import PUBLISHED_PREFIX
 from tests.simulation.block_stores import Violation
 
 NOISE_SLOT_COUNT = 3

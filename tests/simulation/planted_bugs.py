@@ -7,8 +7,11 @@ import copy
 import sys
 from unittest.mock import patch
 
-from reorder.driver import core, tables, window
-from reorder.node import machine, replication, scheduler, supply
+from reorder.driver.core import machine as core
+from reorder.driver.core import tables, window
+from reorder.node import machine
+from reorder.node.scheduling import scheduler
+from reorder.node.transfer import replication, supply
 from reorder.protocol import messages, network, tree
 from reorder.protocol.cluster import Catalog, Shard
 from tests.simulation.block_stores import SimulatedMapper, SimulatedStore

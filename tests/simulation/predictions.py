@@ -2,9 +2,9 @@
 
 import copy
 
-from reorder.driver import session as session_module
 from reorder.driver.entry import Prediction
-from reorder.driver.registers import RegisterFile
+from reorder.driver.frontend import session as session_module
+from reorder.driver.frontend.registers import RegisterFile
 from reorder.primitives.stage import encode_inline, make_decoder
 from tests.simulation.processes import FrontEndLock
 from tests.simulation.programs import OPERATION_WEIGHTS, Statement

@@ -4,14 +4,14 @@ import signal
 from hashlib import blake2b
 from math import inf
 
-from reorder.coordinator.link import DriverIdentity, LinkMessage
-from reorder.driver.core import DriverCore
+from reorder.driver.core.machine import DriverCore
 from reorder.executor.messages import TaskStatus
 from reorder.executor.worker import TaskRunner
 from reorder.node.machine import NodeMachine
 from reorder.node.server import BUSY_TICK_INTERVAL, IDLE_TICK_INTERVAL
 from reorder.protocol.cluster import get_software_versions
 from reorder.protocol.grid import get_chunk_counts, ravel_index
+from reorder.protocol.link import DriverIdentity, LinkMessage
 from reorder.protocol.messages import DataMessage, Message
 from tests.simulation.block_stores import POISON, SimulatedMapper, SimulatedStore, Violation
 from tests.simulation.kernels import TaskCapture, TaskState

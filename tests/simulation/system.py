@@ -19,8 +19,11 @@ from random import Random
 from types import SimpleNamespace
 from unittest.mock import patch
 
-from reorder.driver import core, dispatch, front_end
-from reorder.node import fetch, replication, scheduler, supply
+from reorder.driver.core import dispatch
+from reorder.driver.core import machine as core
+from reorder.driver.frontend import front_end
+from reorder.node.scheduling import scheduler
+from reorder.node.transfer import fetch, replication, supply
 from reorder.primitives import stage
 from reorder.protocol import fragments
 from tests.simulation.checker import CheckedProgram

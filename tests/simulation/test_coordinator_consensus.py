@@ -2,9 +2,10 @@
 
 import pytest
 
-from reorder.coordinator import consensus, replication
+from reorder.consensus import replica as consensus
+from reorder.consensus import replication
+from reorder.consensus.log import Log
 from reorder.coordinator.leader import Leader
-from reorder.coordinator.log import Log
 from reorder.coordinator.record import CommitCut, Record
 from reorder.protocol.cluster import Binding, Cut
 from tests.simulation.coordinator_faults import HistoryError, run_seed

@@ -5,7 +5,7 @@ from math import prod
 import numpy as np
 import pytest
 
-from reorder.array.views import apply_view, make_slice_view
+from reorder.array.core.views import apply_view, make_slice_view
 from reorder.primitives.expressions import Gather, Reshape, Stored, collect_reads, evaluate_region
 from reorder.protocol.grid import get_region_shape, get_region_slices, make_full_region, make_regular_chunks
 from reorder.protocol.version import Placement, Version

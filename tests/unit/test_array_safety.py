@@ -5,8 +5,8 @@ import itertools
 import numpy as np
 import pytest
 
-from reorder.array.safety import is_safe_cast
-from reorder.array.ufuncs import plan_ufunc
+from reorder.array.core.safety import is_safe_cast
+from reorder.array.elementwise.ufuncs import plan_ufunc
 
 DTYPES = [np.dtype(code) for code in [*"?bBiqQefdgFD", "M8[s]", "M8[ns]", "m8[D]", "U3", "S3"]]
 UFUNCS = {value for value in vars(np).values() if isinstance(value, np.ufunc) and not value.signature}

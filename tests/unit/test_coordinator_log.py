@@ -4,8 +4,8 @@ from contextlib import closing
 
 import pytest
 
-from reorder.coordinator.file_disk import FileDisk
-from reorder.coordinator.log import Entry, Log, Snapshot
+from reorder.consensus.disk import FileDisk
+from reorder.consensus.log import Entry, Log, Snapshot
 
 
 class MemoryDisk:

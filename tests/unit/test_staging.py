@@ -10,8 +10,8 @@ import numpy as np
 import pytest
 import zarr
 
-from reorder.files import staging
-from reorder.files.staging import begin_attempt, recover_target, resolve_path
+from reorder.files.posix import staging
+from reorder.files.posix.staging import begin_attempt, recover_target, resolve_path
 from reorder.files.zarr_metadata import get_layout
 from reorder.files.zarr_sink import ZarrSink
 

@@ -6,13 +6,13 @@ from typing import Any
 import numpy as np
 from numpy.lib.array_utils import normalize_axis_index, normalize_axis_tuple
 
-from reorder.array.core import Array
-from reorder.array.core_axes import apply_to_axes
-from reorder.array.creation import asarray
-from reorder.array.dispatch import implements
-from reorder.array.elementwise import store_output
-from reorder.array.lowering import pack_cached
-from reorder.array.safety import are_numeric
+from reorder.array.core.array import Array
+from reorder.array.core.core_axes import apply_to_axes
+from reorder.array.core.creation import asarray
+from reorder.array.core.dispatch import implements
+from reorder.array.core.lowering import pack_cached
+from reorder.array.core.safety import are_numeric
+from reorder.array.elementwise.functions import store_output
 
 Transform = Callable[..., Array]
 

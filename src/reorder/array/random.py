@@ -10,11 +10,11 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from reorder.array.chunking import normalize_chunks
-from reorder.array.core import Array
-from reorder.array.creation import normalize_shape
-from reorder.array.lowering import convert_input, create_array, find_session, load_input
-from reorder.array.views import broadcast_expression, make_broadcast_view
+from reorder.array.core.array import Array
+from reorder.array.core.chunking import normalize_chunks
+from reorder.array.core.creation import normalize_shape
+from reorder.array.core.lowering import convert_input, create_array, find_session, load_input
+from reorder.array.core.views import broadcast_expression, make_broadcast_view
 from reorder.driver.launch import OutputSpec
 from reorder.primitives.execution import TaskContext
 from reorder.primitives.payload import pack_importable

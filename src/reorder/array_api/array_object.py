@@ -9,7 +9,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from reorder.array.core import Array as NativeArray
+from reorder.array.core.array import Array as NativeArray
 from reorder.array_api.special_cases import compute_floor_divide
 
 API_VERSIONS = ("2021.12", "2022.12", "2023.12", "2024.12", "2025.12")

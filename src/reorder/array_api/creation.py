@@ -4,7 +4,7 @@ from typing import Any
 
 import numpy as np
 
-from reorder.array import creation
+from reorder.array.core import creation
 from reorder.array_api.array_object import (
     Array,
     DType,

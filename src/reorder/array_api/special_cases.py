@@ -5,8 +5,8 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from reorder.array.core import Array
-from reorder.array.elementwise import apply_numpy_elementwise
+from reorder.array.core.array import Array
+from reorder.array.elementwise.functions import apply_numpy_elementwise
 
 
 def _floor_divide_floats(dividend: Any, divisor: Any) -> Any:

@@ -6,9 +6,9 @@ from collections.abc import Callable, Iterator, Sequence
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
-from reorder.coordinator.messages import ClusterStatus, ReplicaStatus
 from reorder.errors import ClusterError
 from reorder.notebook.markup import format_bytes
+from reorder.protocol.coordination import ClusterStatus, ReplicaStatus
 
 
 def format_status(status: ClusterStatus, node_limit: int | None = None) -> str:

@@ -6,7 +6,8 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
 
-from reorder.coordinator.messages import (
+from reorder.errors import ClusterError
+from reorder.protocol.coordination import (
     AdminReply,
     AdminRequest,
     ClusterStatus,
@@ -16,7 +17,6 @@ from reorder.coordinator.messages import (
     ShutdownRequest,
     StatusRequest,
 )
-from reorder.errors import ClusterError
 from reorder.transport.address import parse_address
 from reorder.transport.credentials import ConnectionInfo
 from reorder.transport.endpoint import Endpoint

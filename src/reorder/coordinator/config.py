@@ -5,13 +5,11 @@ from pathlib import Path
 from msgspec import Struct, field
 
 from reorder.protocol.cluster import get_software_versions
+from reorder.protocol.coordination import HEARTBEAT_INTERVAL
 from reorder.transport.credentials import ConnectionInfo
 
-HEARTBEAT_INTERVAL = 0.5
-"""Seconds between the heartbeats of a node or driver."""
-
 MAX_COORDINATOR_COUNT = 3
-"""The rule for replicas that lost state, in consensus.py, is safe only up to this count."""
+"""The rule for replicas that lost state, in consensus/replica.py, is safe only up to this count."""
 
 
 class ClusterSettings(Struct, frozen=True, kw_only=True):

@@ -6,7 +6,7 @@ end (journal/membership.md). Heartbeats that are late but do arrive tell overloa
 
 import heapq
 
-from reorder.coordinator.config import HEARTBEAT_INTERVAL
+from reorder.protocol.coordination import HEARTBEAT_INTERVAL
 
 LATE_GAP = 2.5 * HEARTBEAT_INTERVAL
 MEMORY = 20.0

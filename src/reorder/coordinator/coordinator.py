@@ -6,12 +6,14 @@ from random import Random
 
 from msgspec import msgpack
 
+from reorder.consensus.log import Disk
+from reorder.consensus.messages import ConsensusMessage
+from reorder.consensus.replica import Replica
 from reorder.coordinator.config import ClusterSettings
-from reorder.coordinator.consensus import Replica
-from reorder.coordinator.consensus_messages import ConsensusMessage
 from reorder.coordinator.leader import Leader
-from reorder.coordinator.log import Disk
-from reorder.coordinator.messages import (
+from reorder.coordinator.record import Command, Record
+from reorder.protocol.cluster import Shutdown
+from reorder.protocol.coordination import (
     AdminRequest,
     ClientRequest,
     FindLeader,
@@ -21,8 +23,6 @@ from reorder.coordinator.messages import (
     ShutdownRequest,
     StatusRequest,
 )
-from reorder.coordinator.record import Command, Record
-from reorder.protocol.cluster import Shutdown
 from reorder.protocol.network import Network
 
 TICK_INTERVAL = 0.02

@@ -3,9 +3,9 @@
 from collections.abc import Mapping
 
 from reorder.coordinator.config import ClusterSettings
-from reorder.coordinator.messages import DriverHeartbeat
 from reorder.coordinator.record import Record
 from reorder.coordinator.session import SUSPECT_TIMEOUT, Session, find_software_mismatch
+from reorder.protocol.coordination import DriverHeartbeat
 
 
 class DriverSlot:

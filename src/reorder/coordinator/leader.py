@@ -4,10 +4,12 @@ import logging
 
 from msgspec import msgpack
 
+from reorder.consensus.replica import Replica
 from reorder.coordinator.config import ClusterSettings
-from reorder.coordinator.consensus import Replica
 from reorder.coordinator.membership import Membership
-from reorder.coordinator.messages import (
+from reorder.coordinator.record import Command, CommitCut, Record, ReleaseShards, StartEpoch
+from reorder.protocol.cluster import CutCommitted, Rejected, ShardsReleased
+from reorder.protocol.coordination import (
     ClientRequest,
     ClusterStatus,
     CommitRequest,
@@ -20,8 +22,6 @@ from reorder.coordinator.messages import (
     NodeHeartbeat,
     encode_view,
 )
-from reorder.coordinator.record import Command, CommitCut, Record, ReleaseShards, StartEpoch
-from reorder.protocol.cluster import CutCommitted, Rejected, ShardsReleased
 from reorder.protocol.network import Network
 
 logger = logging.getLogger(__name__)

@@ -6,11 +6,11 @@ from math import inf
 from reorder.coordinator.config import ClusterSettings
 from reorder.coordinator.congestion import CongestionEstimator
 from reorder.coordinator.driver_slot import DriverSlot
-from reorder.coordinator.messages import DriverHeartbeat, Heartbeat, NodeHeartbeat
 from reorder.coordinator.record import Record, StartEpoch
 from reorder.coordinator.session import SUSPECT_TIMEOUT, Session, find_software_mismatch
 from reorder.coordinator.suspicion import Link, SuspicionPolicy
 from reorder.protocol.cluster import Member
+from reorder.protocol.coordination import DriverHeartbeat, Heartbeat, NodeHeartbeat
 
 SCAN_INTERVAL = 0.1
 PROBE_DELAY = 0.25

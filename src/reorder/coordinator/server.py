@@ -7,9 +7,9 @@ import signal
 import time
 from contextlib import closing
 
+from reorder.consensus.disk import FileDisk
 from reorder.coordinator.config import CoordinatorConfig
 from reorder.coordinator.coordinator import TICK_INTERVAL, Coordinator, CoordinatorMessage
-from reorder.coordinator.file_disk import FileDisk
 from reorder.transport.address import parse_address
 from reorder.transport.endpoint import Endpoint
 from reorder.transport.runtime import run_server

@@ -2,8 +2,7 @@
 
 from math import inf
 
-from reorder.coordinator.config import HEARTBEAT_INTERVAL
-from reorder.coordinator.messages import Heartbeat
+from reorder.protocol.coordination import HEARTBEAT_INTERVAL, Heartbeat
 
 SUSPECT_TIMEOUT = 4 * HEARTBEAT_INTERVAL
 """A process that is silent for this long is given up as soon as there is a second reason to doubt it."""

@@ -13,17 +13,17 @@ from typing import Self
 
 from reorder.coordinator.admin import get_status
 from reorder.coordinator.config import MAX_COORDINATOR_COUNT, ClusterSettings
-from reorder.coordinator.messages import ClusterStatus
 from reorder.deploy.addresses import get_bind_host
 from reorder.deploy.directories import CONNECTION_FILE_NAME
 from reorder.deploy.host import start_coordinator
 from reorder.deploy.launcher import Launcher
 from reorder.deploy.resources import check_count, divide_resources, get_memory_domain
-from reorder.driver.session import notify_shutdown
+from reorder.driver.frontend.session import notify_shutdown
 from reorder.durability import sync_path
 from reorder.errors import ClusterError
 from reorder.node.config import NodeConfig
 from reorder.notebook.markup import format_bytes, render_card, render_fields
+from reorder.protocol.coordination import ClusterStatus
 from reorder.transport.address import format_address, parse_address
 from reorder.transport.credentials import (
     ConnectionInfo,

@@ -9,11 +9,11 @@ from typing import Any, Protocol
 
 import uvloop
 
-from reorder.coordinator.link import DriverIdentity, LinkMessage
-from reorder.driver.core import DriverCore
+from reorder.driver.core.machine import DriverCore
 from reorder.driver.settings import Settings
 from reorder.errors import ClusterError
 from reorder.protocol.cluster import get_software_versions
+from reorder.protocol.link import DriverIdentity, LinkMessage
 from reorder.protocol.messages import DataMessage
 from reorder.transport.credentials import ConnectionInfo
 from reorder.transport.endpoint import Endpoint

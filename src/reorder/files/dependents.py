@@ -3,7 +3,7 @@
 import os
 from collections.abc import Collection
 
-from reorder.driver.session import Session
+from reorder.driver.frontend.session import Session
 from reorder.errors import CorruptSourceError, SourceChangedError
 from reorder.primitives.expressions import Expression, Source, iterate_leaves
 

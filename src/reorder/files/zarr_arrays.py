@@ -7,15 +7,15 @@ from typing import Any
 import numpy as np
 import zarr
 
-from reorder.array.chunking import normalize_chunks
-from reorder.array.core import Array
-from reorder.array.creation import asarray
-from reorder.array.lowering import create_array
-from reorder.driver.session import get_session
+from reorder.array.core.array import Array
+from reorder.array.core.chunking import normalize_chunks
+from reorder.array.core.creation import asarray
+from reorder.array.core.lowering import create_array
+from reorder.driver.frontend.session import get_session
 from reorder.durability import sync_path
 from reorder.errors import CorruptSourceError
 from reorder.files.dependents import materialize_dependents
-from reorder.files.staging import begin_attempt, recover_target, resolve_path
+from reorder.files.posix.staging import begin_attempt, recover_target, resolve_path
 from reorder.files.zarr_metadata import make_source
 from reorder.files.zarr_writing import (
     check_replaceable,

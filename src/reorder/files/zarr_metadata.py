@@ -13,7 +13,7 @@ from zarr.core.buffer.cpu import Buffer
 from zarr.core.metadata import ArrayV2Metadata, ArrayV3Metadata
 from zarr.storage import LocalStore, MemoryStore, StorePath
 
-from reorder.files.fingerprints import get_change_threshold, take_fingerprint
+from reorder.files.posix.fingerprints import get_change_threshold, take_fingerprint
 from reorder.files.zarr_layout import ChunkCodec, DirectCodec, ZarrLayout
 from reorder.files.zarr_source import ZarrSource
 from reorder.protocol.grid import Region, get_region_slices

@@ -10,7 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from reorder.errors import CorruptSourceError
-from reorder.files.fingerprints import FileFingerprint, check_unchanged_since
+from reorder.files.posix.fingerprints import FileFingerprint, check_unchanged_since
 from reorder.files.zarr_layout import (
     ABSENT_CHUNK,
     SHARD_INDEX_CHECKSUM,

@@ -8,11 +8,11 @@ import zarr
 from numcodecs import Blosc
 from zarr.codecs import BloscCodec, Crc32cCodec
 
-from reorder.array.chunking import get_max_chunk
-from reorder.array.core import Array
-from reorder.array.lowering import create_array
-from reorder.array.views import get_unit_steps
-from reorder.files.staging import begin_attempt
+from reorder.array.core.array import Array
+from reorder.array.core.chunking import get_max_chunk
+from reorder.array.core.lowering import create_array
+from reorder.array.core.views import get_unit_steps
+from reorder.files.posix.staging import begin_attempt
 from reorder.files.zarr_metadata import get_layout, make_source
 from reorder.files.zarr_sink import ZarrSink
 from reorder.primitives.expressions import Concatenate, Expression, Source, Strided

@@ -2,15 +2,15 @@
 
 from functools import partial
 
-from reorder.coordinator.link import CoordinatorLink, LinkMessage
 from reorder.node.context import EpochContext
-from reorder.node.fetch import BlockFetcher
-from reorder.node.issue import IssueQueue
-from reorder.node.replication import BlockCopier, CutReplication, Repair
-from reorder.node.scheduler import Scheduler
-from reorder.node.supply import BlockSupply
-from reorder.node.task import Executors
+from reorder.node.scheduling.issue import IssueQueue
+from reorder.node.scheduling.scheduler import Scheduler
+from reorder.node.scheduling.task import Executors
+from reorder.node.transfer.fetch import BlockFetcher
+from reorder.node.transfer.replication import BlockCopier, CutReplication, Repair
+from reorder.node.transfer.supply import BlockSupply
 from reorder.protocol.cluster import Member, Notice, Rejected, ShardsReleased, Shutdown, View
+from reorder.protocol.link import CoordinatorLink, LinkMessage
 from reorder.protocol.messages import (
     Command,
     DefinePayloads,

@@ -9,13 +9,13 @@ import time
 from collections.abc import Callable
 from typing import Any
 
-from reorder.coordinator.link import LinkMessage
 from reorder.errors import ClusterError
 from reorder.executor.messages import TaskResult
 from reorder.node.config import NodeConfig
 from reorder.node.machine import NodeMachine
 from reorder.node.pool import ExecutorPool
 from reorder.protocol.cluster import Member, Rejected, get_software_versions
+from reorder.protocol.link import LinkMessage
 from reorder.protocol.messages import DataMessage
 from reorder.storage.store import BlockStore
 from reorder.transport.endpoint import Endpoint

@@ -7,9 +7,9 @@ from typing import Any
 from tqdm import tqdm
 
 from reorder.confinement.interpreter import get_ipython_shell
-from reorder.driver.core import DriverCore
+from reorder.driver.core.machine import DriverCore
 from reorder.driver.entry import Entry, EntryState
-from reorder.driver.session import Session
+from reorder.driver.frontend.session import Session
 
 DELAY_SECONDS = 1.5
 _BAR_FORMAT = "{percentage:3.0f}%|{bar:20}| "

@@ -12,7 +12,7 @@ from typing import Any
 
 from reorder.confinement.interpreter import get_ipython_shell
 from reorder.driver.call_site import LIBRARY_MODULES
-from reorder.driver.faults import describe_fault, get_attached_fault, get_error_chain
+from reorder.driver.frontend.faults import describe_fault, get_attached_fault, get_error_chain
 from reorder.errors import ClusterError, DiscardedArrayError
 
 _is_enabled = False

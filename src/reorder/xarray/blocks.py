@@ -11,8 +11,8 @@ import xarray as xr
 from numpy.typing import NDArray
 from xarray.core.dataarray import _THIS_ARRAY
 
-from reorder.array.core import Array
-from reorder.array.lowering import create_array, find_session
+from reorder.array.core.array import Array
+from reorder.array.core.lowering import create_array, find_session
 from reorder.driver.launch import Launch, OutputSpec
 from reorder.primitives.execution import TaskContext
 from reorder.primitives.expressions import Stored

@@ -14,9 +14,9 @@ from xarray.core.options import _get_keep_attrs
 from xarray.core.resample import Resample
 from xarray.groupers import RESAMPLE_DIM
 
-from reorder.array.core import Array
-from reorder.array.grouped import reduce_groups
-from reorder.array.shapes import moveaxis
+from reorder.array.core.array import Array
+from reorder.array.manipulation.shapes import moveaxis
+from reorder.array.reductions.grouped import reduce_groups
 
 _REDUCTION_NAMES: dict[Any, str] = {
     duck_array_ops.array_all: "all",

@@ -14,14 +14,14 @@ from xarray.backends.common import BackendArray
 from xarray.namedarray.parallelcompat import ChunkManagerEntrypoint
 from xarray.namedarray.pycompat import is_chunked_array
 
-from reorder.array import creation
-from reorder.array.blockwise import apply_blockwise
-from reorder.array.chunking import AUTO_TILE_BYTES, normalize_chunks
-from reorder.array.core import Array
-from reorder.array.gufunc import apply_gufunc
-from reorder.array.lowering import create_array
-from reorder.array.mapping import map_blocks
-from reorder.driver.session import get_session
+from reorder.array.core import creation
+from reorder.array.core.array import Array
+from reorder.array.core.blockwise import apply_blockwise
+from reorder.array.core.chunking import AUTO_TILE_BYTES, normalize_chunks
+from reorder.array.core.lowering import create_array
+from reorder.array.mapping.blocks import map_blocks
+from reorder.array.mapping.gufunc import apply_gufunc
+from reorder.driver.frontend.session import get_session
 from reorder.errors import ClusterError
 from reorder.primitives.expressions import Source
 from reorder.primitives.payload import pack_object

@@ -15,12 +15,12 @@ from xarray.core.missing import _floatize_x
 from xarray.namedarray.pycompat import is_chunked_array
 from zarr.storage import LocalStore
 
-from reorder.array.core import Array
-from reorder.array.rolling import ROLLING_NAMES, reduce_windows
-from reorder.array.series import fill_forward, fit_series, interpolate_linearly
-from reorder.driver.session import get_session
+from reorder.array.core.array import Array
+from reorder.array.numerics.series import fill_forward, fit_series, interpolate_linearly
+from reorder.array.reductions.rolling import ROLLING_NAMES, reduce_windows
+from reorder.driver.frontend.session import get_session
 from reorder.files.dependents import materialize_dependents
-from reorder.files.staging import resolve_path
+from reorder.files.posix.staging import resolve_path
 from reorder.xarray.blocks import is_distributed, map_blocks
 from reorder.xarray.storing import PendingWrite
 

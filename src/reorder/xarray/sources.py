@@ -12,7 +12,7 @@ from xarray.backends.zarr import ZarrArrayWrapper
 from xarray.core import indexing
 
 from reorder.errors import CorruptSourceError
-from reorder.files.fingerprints import FileFingerprint, take_fingerprint
+from reorder.files.posix.fingerprints import FileFingerprint, take_fingerprint
 from reorder.files.zarr_metadata import get_local_directory, make_source
 from reorder.files.zarr_source import ZarrSource
 

@@ -6,8 +6,8 @@ from typing import Any
 
 import zarr
 
-from reorder.array.chunking import fit_tiles
-from reorder.array.core import Array
+from reorder.array.core.array import Array
+from reorder.array.core.chunking import fit_tiles
 from reorder.files.zarr_metadata import get_local_directory
 from reorder.files.zarr_writing import write_region
 from reorder.protocol.grid import get_cell_region, get_chunk_counts, get_region_slices

@@ -8,11 +8,11 @@ from typing import Any
 import xarray as xr
 import zarr
 
-from reorder.array.core import Array
-from reorder.driver.session import get_session
+from reorder.array.core.array import Array
+from reorder.driver.frontend.session import get_session
 from reorder.files.dependents import materialize_dependents
-from reorder.files.filesystem import link_tree, sync_tree
-from reorder.files.staging import begin_attempt, resolve_path
+from reorder.files.posix.filesystem import link_tree, sync_tree
+from reorder.files.posix.staging import begin_attempt, resolve_path
 from reorder.files.zarr_writing import check_replaceable, choose_storage_options
 
 _STORAGE_ENCODINGS = ("chunks", "shards", "compressor", "compressors", "filters", "serializer")

@@ -14,7 +14,7 @@ from reorder.confinement.filters import is_confinement_available
 from reorder.confinement.fork import fork_confined
 from reorder.confinement.interpreter import get_ipython_shell
 from reorder.driver.entry import Entry, Prediction
-from reorder.driver.front_end import WAIT_SLICE_SECONDS, FrontEnd
+from reorder.driver.frontend.front_end import WAIT_SLICE_SECONDS, FrontEnd
 from reorder.driver.runahead.loops import is_inside_for_loop
 from reorder.driver.runahead.policy import ForkPolicy
 from reorder.driver.runahead.predictor import (

@@ -1,0 +1,392 @@
+"""The Array class: metadata, conversion to NumPy, and dispatch of every operation to the registry."""
+
+import operator
+from collections.abc import Callable, Collection, Iterator
+from math import prod
+from typing import Any, NamedTuple, NoReturn, Self
+
+import numpy as np
+from numpy.lib.mixins import NDArrayOperatorsMixin
+from numpy.typing import DTypeLike, NDArray
+
+from reorder.array.core.chunking import count_tiles, get_max_chunk
+from reorder.array.core.dispatch import IMPLEMENTATIONS
+from reorder.array.core.views import (
+    ComponentView,
+    Shape,
+    View,
+    append_view,
+    apply_view,
+    get_component_dtype,
+    get_view_tiles,
+)
+from reorder.driver.frontend.session import Session
+from reorder.driver.launch import Register
+from reorder.primitives.execution import PartReader
+from reorder.primitives.expressions import Expression, Literal, evaluate_region, iterate_leaves
+from reorder.protocol.grid import Grid, decode_chunks, get_chunk_counts, get_grid_shape, make_full_region
+
+_NUMPY_UFUNC_OVERRIDE = np.ndarray.__array_ufunc__
+_POWER_SHORTCUTS: dict[tuple[type, float], tuple[np.ufunc, str]] = {
+    (int, 2): (np.square, "biufc"),
+    (int, -1): (np.reciprocal, "fc"),
+    (float, 0.5): (np.sqrt, "fc"),
+}
+
+
+class Flags(NamedTuple):
+    writeable: bool
+    owndata: bool
+
+
+def _forward(key: Any) -> Callable[..., Any]:
+    """Return a method that calls the implementation registered under key."""
+
+    def method(self: "Array", /, *args: Any, **kwargs: Any) -> Any:
+        return IMPLEMENTATIONS[key](self, *args, **kwargs)
+
+    method.__doc__ = f"See numpy.{key.__name__}." if callable(key) else None
+    return method
+
+
+class Array(NDArrayOperatorsMixin):
+    """A distributed array with NumPy's semantics. Each operation is launched when it is called."""
+
+    __slots__ = (
+        "__weakref__",
+        "_register_tiles",
+        "_tiles",
+        "dtype",
+        "register",
+        "shape",
+        "views",
+        "writeable",
+    )
+    __array_priority__ = 20
+
+    def __init__(self, register: Register, shape: Shape, dtype: np.dtype[Any], tiles: Grid) -> None:
+        self.register = register
+        self.shape = shape
+        self.dtype = dtype
+        self.views: tuple[View, ...] = ()
+        """The steps from the register's value to this array."""
+        self.writeable = True
+        self._register_tiles = tiles
+        self._tiles: Grid | None = tiles
+
+    @classmethod
+    def from_register(cls, register: Register) -> Self:
+        value = register.get_value()
+        return cls(register, value.expression.shape, value.expression.dtype, value.tiles)
+
+    def get_expression(self) -> Expression:
+        """Return the current value. It is valid until the array or an alias is assigned to or dropped."""
+        expression = self.register.get_value().expression
+        for view in self.views:
+            expression = apply_view(expression, view)
+        return expression
+
+    def make_view(self, view: View, writeable: bool = True) -> Self:
+        """Return an array that aliases this one."""
+        dtype = get_component_dtype(self.dtype) if type(view) is ComponentView else self.dtype
+        result = type(self)(self.register, view.shape, dtype, self._register_tiles)
+        result.views = append_view(self.views, view, self.register_shape)
+        result.writeable = writeable and self.writeable
+        if result.views:
+            result._tiles = None
+        return result
+
+    @property
+    def session(self) -> Session:
+        return self.register.session  # type: ignore[return-value]
+
+    @property
+    def register_shape(self) -> Shape:
+        return get_grid_shape(self._register_tiles) if self.views else self.shape
+
+    @property
+    def tiles(self) -> Grid:
+        """The run-length encoded form of chunks."""
+        if self._tiles is None:
+            tiles = self._register_tiles
+            for view in self.views:
+                tiles = get_view_tiles(tiles, view)
+            self._tiles = tiles
+        return self._tiles
+
+    @property
+    def chunks(self) -> tuple[tuple[int, ...], ...]:
+        return tuple(map(decode_chunks, self.tiles))
+
+    @property
+    def chunksize(self) -> Shape:
+        return tuple(map(get_max_chunk, self.tiles))
+
+    @property
+    def numblocks(self) -> tuple[int, ...]:
+        """The number of tiles along each axis."""
+        return get_chunk_counts(self.tiles)
+
+    @property
+    def ndim(self) -> int:
+        return len(self.shape)
+
+    @property
+    def size(self) -> int:
+        return prod(self.shape)
+
+    @property
+    def itemsize(self) -> int:
+        return self.dtype.itemsize
+
+    @property
+    def nbytes(self) -> int:
+        return prod(self.shape) * self.dtype.itemsize
+
+    @property
+    def flags(self) -> Flags:
+        return Flags(self.writeable, not self.views)
+
+    @property
+    def T(self) -> "Array":
+        return self.transpose()
+
+    @property
+    def mT(self) -> "Array":
+        return IMPLEMENTATIONS[np.matrix_transpose](self)  # type: ignore[no-any-return]
+
+    @property
+    def real(self) -> "Array":
+        return IMPLEMENTATIONS[np.real](self)  # type: ignore[no-any-return]
+
+    @real.setter
+    def real(self, value: Any) -> None:
+        self.real[...] = value
+
+    @property
+    def imag(self) -> "Array":
+        return IMPLEMENTATIONS[np.imag](self)  # type: ignore[no-any-return]
+
+    @imag.setter
+    def imag(self, value: Any) -> None:
+        self.imag[...] = value
+
+    def compute(self) -> NDArray[Any]:
+        """Gather the array into a new NumPy array. This is a sync point."""
+        return gather_expression(self.session, self.get_expression())
+
+    def __array__(self, dtype: DTypeLike | None = None, copy: bool | None = None) -> NDArray[Any]:
+        """Gather. Without copy=True the result is read-only, because a write to it would be lost."""
+        if copy is False:
+            raise ValueError("a distributed array cannot be converted to a NumPy array with copy=False")
+        values = np.asarray(self.compute(), dtype)
+        values.flags.writeable = bool(copy)
+        return values
+
+    def item(self, *index: Any) -> Any:
+        if not index:
+            if self.size != 1:
+                raise ValueError("can only convert an array of size 1 to a Python scalar")
+            return self.compute().item()
+        key = index[0] if len(index) == 1 else index
+        return self[(*(key if isinstance(key, tuple) else np.unravel_index(key, self.shape)), ...)].item()
+
+    def tolist(self) -> Any:
+        return self.compute().tolist()
+
+    def _gather_scalar(self) -> NDArray[Any]:
+        if self.shape:
+            raise TypeError(
+                f"only 0-dimensional arrays can be converted to Python scalars, but shape={self.shape}"
+            )
+        return self.compute()
+
+    def __bool__(self) -> bool:
+        if self.size != 1:
+            raise ValueError(
+                f"the truth value of an array of shape={self.shape} is ambiguous; use any() or all()"
+            )
+        return bool(self.compute())
+
+    def __int__(self) -> int:
+        return int(self._gather_scalar())
+
+    def __float__(self) -> float:
+        return float(self._gather_scalar())
+
+    def __complex__(self) -> complex:
+        return complex(self._gather_scalar())
+
+    def __index__(self) -> int:
+        # NumPy calls this on any indexer and suppresses every exception, so metadata must reject it first.
+        if self.shape or self.dtype.kind not in "iu":
+            raise TypeError("only integer scalar arrays can be converted to a scalar index")
+        return operator.index(self.compute())
+
+    def __format__(self, format_spec: str) -> str:
+        return format(self._gather_scalar(), format_spec) if format_spec else repr(self)
+
+    def __len__(self) -> int:
+        if not self.shape:
+            raise TypeError("len() of unsized object")
+        return self.shape[0]
+
+    def __iter__(self) -> Iterator["Array"]:
+        return map(self.__getitem__, range(len(self)))
+
+    def __contains__(self, value: Any) -> bool:
+        return bool((self == value).any())
+
+    def __repr__(self) -> str:
+        return (
+            f"reorder.Array<shape={self.shape}, dtype={self.dtype}, chunksize={self.chunksize}, "
+            f"tiles={count_tiles(self.tiles)}>"
+        )
+
+    def _repr_inline_(self, max_width: int) -> str:
+        return f"reorder.Array<chunksize={self.chunksize}>"
+
+    def __reduce__(self) -> NoReturn:
+        raise TypeError(
+            "a reorder.Array cannot be pickled or captured by a task function; pass it as an argument of "
+            "map_blocks or apply_gufunc, or use its .compute() result"
+        )
+
+    def __copy__(self) -> "Array":
+        return self.copy()  # type: ignore[no-any-return]
+
+    def __deepcopy__(self, memo: dict[int, Any]) -> "Array":
+        return self.copy()  # type: ignore[no-any-return]
+
+    def __array_ufunc__(self, ufunc: np.ufunc, method: str, *inputs: Any, **kwargs: Any) -> Any:
+        for value in (*inputs, *kwargs["out"]) if "out" in kwargs else inputs:
+            override = getattr(type(value), "__array_ufunc__", _NUMPY_UFUNC_OVERRIDE)
+            if override is not Array.__array_ufunc__ and override is not _NUMPY_UFUNC_OVERRIDE:
+                return NotImplemented
+        if method != "__call__":
+            return IMPLEMENTATIONS[f"ufunc.{method}"](ufunc, *inputs, **kwargs)
+        if ufunc in IMPLEMENTATIONS:
+            return IMPLEMENTATIONS[ufunc](*inputs, **kwargs)
+        return IMPLEMENTATIONS["ufunc.gufunc" if ufunc.signature else "ufunc.__call__"](
+            ufunc, *inputs, **kwargs
+        )
+
+    def __array_function__(
+        self, function: Callable[..., Any], types: Collection[type], args: Any, kwargs: Any
+    ) -> Any:
+        for argument_type in types:
+            if not issubclass(argument_type, (Array, np.ndarray)):
+                return NotImplemented
+        return IMPLEMENTATIONS[function](*args, **kwargs)
+
+    def _raise_to_power(self, exponent: Any, **options: Any) -> Any:
+        """As ndarray does, use another ufunc for a simple exponent. Its special cases differ from power's."""
+        if type(exponent) in (int, float) and (shortcut := _POWER_SHORTCUTS.get((type(exponent), exponent))):
+            ufunc, kinds = shortcut
+            if self.dtype.kind in kinds:
+                return ufunc(self, **options)
+        return np.power(self, exponent, **options)
+
+    def __pow__(self, exponent: Any) -> Any:
+        return (
+            NotImplemented
+            if getattr(exponent, "__array_ufunc__", True) is None
+            else self._raise_to_power(exponent)
+        )
+
+    def __ipow__(self, exponent: Any) -> Any:
+        return self._raise_to_power(exponent, out=(self,))
+
+    def __getitem__(self, key: Any) -> "Array":
+        return IMPLEMENTATIONS["Array.__getitem__"](self, key)  # type: ignore[no-any-return]
+
+    def __setitem__(self, key: Any, value: Any) -> None:
+        IMPLEMENTATIONS["Array.__setitem__"](self, key, value)
+
+    def transpose(self, *axes: Any) -> "Array":
+        order = axes[0] if len(axes) == 1 and (axes[0] is None or np.iterable(axes[0])) else axes or None
+        return IMPLEMENTATIONS[np.transpose](self, order)  # type: ignore[no-any-return]
+
+    def reshape(self, *shape: Any, order: str = "C", copy: bool | None = None) -> "Array":
+        return IMPLEMENTATIONS[np.reshape](self, shape[0] if len(shape) == 1 else shape, order, copy=copy)  # type: ignore[no-any-return]
+
+    def flatten(self, order: str = "C") -> "Array":
+        return self.ravel(order).copy() if order == "K" else self.reshape(-1, order=order, copy=True)
+
+    def fill(self, value: Any) -> None:
+        self[...] = value
+
+    def conj(self) -> "Array":
+        return np.conjugate(self) if self.dtype.kind in "cO" else self  # type: ignore[return-value, unused-ignore]
+
+    def compress(self, condition: Any, axis: int | None = None) -> "Array":
+        return IMPLEMENTATIONS[np.compress](condition, self, axis)  # type: ignore[no-any-return]
+
+    def sort(self, axis: int = -1, *args: Any, **kwargs: Any) -> None:
+        self[...] = IMPLEMENTATIONS[np.sort](self, operator.index(axis), *args, **kwargs)
+
+    conjugate = conj
+    _repr_html_ = _forward("Array._repr_html_")
+    all = _forward(np.all)
+    any = _forward(np.any)
+    argmax = _forward(np.argmax)
+    argmin = _forward(np.argmin)
+    argsort = _forward(np.argsort)
+    astype = _forward("Array.astype")
+    choose = _forward(np.choose)
+    clip = _forward(np.clip)
+    copy = _forward(np.copy)
+    cumprod = _forward(np.cumprod)
+    cumsum = _forward(np.cumsum)
+    diagonal = _forward(np.diagonal)
+    dot = _forward(np.dot)
+    map_blocks = _forward("Array.map_blocks")
+    map_overlap = _forward("Array.map_overlap")
+    max = _forward(np.max)
+    mean = _forward(np.mean)
+    min = _forward(np.min)
+    nonzero = _forward(np.nonzero)
+    persist = _forward("Array.persist")
+    prod = _forward(np.prod)
+    ravel = _forward(np.ravel)
+    rechunk = _forward("Array.rechunk")
+    repeat = _forward(np.repeat)
+    round = _forward(np.round)
+    searchsorted = _forward(np.searchsorted)
+    squeeze = _forward(np.squeeze)
+    std = _forward(np.std)
+    sum = _forward(np.sum)
+    swapaxes = _forward(np.swapaxes)
+    take = _forward(np.take)
+    trace = _forward(np.trace)
+    var = _forward(np.var)
+    view = _forward("Array.view")
+
+
+def check_gather_size(session: Session, shape: Shape, dtype: np.dtype[Any]) -> None:
+    nbytes = prod(shape) * dtype.itemsize
+    if nbytes > session.max_gather_bytes:
+        raise MemoryError(
+            f"holding shape={shape}, dtype={dtype} in the driver takes {nbytes} bytes, above "
+            f"max_gather_bytes={session.max_gather_bytes}; select or reduce first, or raise "
+            "client.max_gather_bytes"
+        )
+
+
+def gather_expression(session: Session, expression: Expression) -> NDArray[Any]:
+    """Return the value of expression as a new NumPy array, subject to the gather limit."""
+    check_gather_size(session, expression.shape, expression.dtype)
+    if expression.dtype.hasobject:
+        session.sync()
+        return np.array(evaluate_on_driver(expression))
+    return session.read(expression)
+
+
+def evaluate_on_driver(expression: Expression) -> NDArray[Any]:
+    """Evaluate an expression that refers to no version. The result must not be written."""
+    return evaluate_region(expression, make_full_region(expression.shape), PartReader({}))
+
+
+def is_literal(expression: Expression) -> bool:
+    """Return whether the driver knows the value of expression without reading anything."""
+    return all(type(leaf) is Literal for leaf in iterate_leaves(expression))

@@ -1,0 +1,262 @@
+"""Lowers a kernel over labelled axes, as in einsum notation, to one stage."""
+
+from collections.abc import Collection, Hashable, Mapping, Sequence
+from math import prod
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from reorder.array.core.array import Array, check_gather_size
+from reorder.array.core.chunking import count_tiles, make_single_tile, subdivide_tiles
+from reorder.array.core.lowering import (
+    Input,
+    Tiled,
+    convert_input,
+    create_array,
+    find_session,
+    has_source,
+    load_input,
+    make_literal,
+)
+from reorder.driver.frontend.session import Session
+from reorder.driver.launch import Launch, OutputSpec
+from reorder.primitives.execution import PROGRESS_BYTES, PartReader, run_block
+from reorder.primitives.expressions import Stored
+from reorder.primitives.payload import Payload
+from reorder.primitives.stage import AxisMap, Loop, Operand, Output, Stage
+from reorder.protocol.grid import Chunks, Grid, get_bounds, get_chunk_counts, get_grid_shape
+from reorder.protocol.version import Placement, Version, encode_dtype
+
+Labels = Sequence[Hashable]
+"""One label per axis: a string of letters, or any sequence of hashable values."""
+
+
+def get_label_sizes(inputs: Sequence[tuple[Tiled | Input, Labels]]) -> dict[Hashable, int]:
+    """Return the length of each label. Length 1 broadcasts."""
+    sizes: dict[Hashable, int] = {}
+    for value, labels in inputs:
+        for label, length in zip(labels, value.shape, strict=True):
+            if sizes.get(label, 1) == 1:
+                sizes[label] = length
+            elif length not in (1, sizes[label]):
+                shapes = " ".join(str(value.shape) for value, _ in inputs)
+                raise ValueError(f"operands could not be broadcast together with shapes {shapes}")
+    return sizes
+
+
+def choose_loop_tiles(inputs: Sequence[tuple[Tiled | Input, Labels]], loop_labels: Labels) -> Grid:
+    """Tile each loop axis like the largest operand that spans it.
+
+    If that operand is split along axes that the kernel sees whole, the loop is split more finely instead, so
+    that a tile keeps about its size.
+    """
+    sizes = get_label_sizes(inputs)
+    tiled = [(value, labels) for value, labels in inputs if not isinstance(value, np.ndarray)]
+    tiled.sort(key=lambda item: -prod(item[0].shape))
+    chosen: dict[Hashable, Chunks] = {}
+    for value, labels in tiled:
+        for label, length, chunks in zip(labels, value.shape, value.tiles, strict=True):
+            if length == sizes[label]:
+                chosen.setdefault(label, chunks)
+    tiles = tuple(chosen.get(label) or ((sizes[label], 1),) for label in loop_labels)
+    if not tiled:
+        return tiles
+    largest, labels = tiled[0]
+    merged = tuple(
+        chunks for label, chunks in zip(labels, largest.tiles, strict=True) if label not in loop_labels
+    )
+    return subdivide_tiles(tiles, count_tiles(merged))
+
+
+def make_operands(inputs: Sequence[tuple[Tiled, Labels]], loop_labels: Labels) -> list[Operand]:
+    sizes = get_label_sizes(inputs)
+    maps = {label: AxisMap(axis) for axis, label in enumerate(loop_labels)}
+    return [
+        Operand(
+            value.expression,
+            tuple(
+                maps.get(label) if length == sizes[label] else None
+                for label, length in zip(labels, value.shape, strict=True)
+            ),
+        )
+        for value, labels in inputs
+    ]
+
+
+def _plan_blockwise(
+    inputs: Sequence[tuple[Tiled, Labels]],
+    outputs: Sequence[tuple[Labels, np.dtype[Any]]],
+    whole: Collection[Hashable],
+    sizes: Mapping[Any, int] | None,
+    tiles: Grid | None,
+) -> tuple[Grid, list[Operand], list[OutputSpec], list[Grid]]:
+    lengths = get_label_sizes(inputs)
+    loop_labels = [label for label in outputs[0][0] if label in lengths and label not in whole]
+    if tiles is None:
+        tiles = choose_loop_tiles(inputs, loop_labels)
+    maps = {label: AxisMap(axis) for axis, label in enumerate(loop_labels)}
+    operands = make_operands(inputs, loop_labels)
+    lengths.update(sizes or {})
+    specs = [
+        OutputSpec(tuple(lengths[label] for label in labels), np.dtype(dtype), tuple(map(maps.get, labels)))
+        for labels, dtype in outputs
+    ]
+    return tiles, operands, specs, [get_output_tiles(tiles, spec) for spec in specs]
+
+
+def get_output_tiles(loop_tiles: Grid, output: OutputSpec) -> Grid:
+    return tuple(
+        ((length, 1),) if axis is None else axis.chunks or loop_tiles[axis.loop_axis]
+        for axis, length in zip(output.axes, output.shape, strict=True)
+    )
+
+
+def plan_file_reads(
+    launch: Launch, tiles: Grid, values: Sequence[Tiled], operands: Sequence[Operand], per_tile: bool
+) -> tuple[Loop, list[Operand]]:
+    """Plan the loop, after storing each file-backed operand whose chunks several blocks would decode."""
+    loop = launch.plan_loop(tiles, operands, per_tile)
+    planned = list(operands)
+    for index, (value, operand) in enumerate(zip(values, operands, strict=False)):
+        if operand.expression is not value.expression or not has_source(value.expression):
+            continue
+        reads_per_chunk = 1.0
+        for chunks, axis in zip(value.tiles, operand.axes, strict=True):
+            if axis is not None:
+                bounds = get_bounds(axis.chunks or tiles[axis.loop_axis])
+                cuts = {bounds[tile] for tile in get_bounds(loop.blocks[axis.loop_axis])}
+                reads_per_chunk *= (len(cuts.union(get_bounds(chunks))) - 1) / (len(get_bounds(chunks)) - 1)
+        # One large tile is usually a contiguous variable, of which any part can be read on its own.
+        if reads_per_chunk > 2 and count_tiles(value.tiles) > 1:
+            planned[index] = Operand(launch.evaluate(*value), operand.axes)
+    return loop, planned
+
+
+def add_blockwise(
+    launch: Launch,
+    kernel: Payload,
+    inputs: Sequence[tuple[Tiled, Labels]],
+    outputs: Sequence[tuple[Labels, np.dtype[Any]]],
+    *,
+    whole: Collection[Hashable] = (),
+    sizes: Mapping[Any, int] | None = None,
+    tiles: Grid | None = None,
+    per_tile: bool = False,
+    takes_context: bool = False,
+    exact_dtypes: bool = False,
+) -> list[Tiled]:
+    """Add one stage that calls kernel(*inputs) on each block, and return its outputs.
+
+    The loop runs over the labels of the first output that some input has and that are not in whole; every
+    output must list them in the same order. The kernel sees all other axes whole. sizes gives the length of
+    output labels that are new or change length, and tiles overrides the loop's tiles.
+    """
+    tiles, operands, specs, output_tiles = _plan_blockwise(inputs, outputs, whole, sizes, tiles)
+    loop, operands = plan_file_reads(launch, tiles, [value for value, _ in inputs], operands, per_tile)
+    results: list[Stored] = launch.add_stage(
+        loop,
+        kernel,
+        operands,
+        specs,
+        per_tile=per_tile,
+        takes_context=takes_context,
+        exact_dtypes=exact_dtypes,
+    )
+    return list(map(Tiled, results, output_tiles))
+
+
+def apply_blockwise(
+    operation: str,
+    kernel: Payload,
+    inputs: Sequence[tuple[Any, Labels]],
+    outputs: Sequence[tuple[Labels, np.dtype[Any]]],
+    *,
+    fallible: bool = True,
+    whole: Collection[Hashable] = (),
+    sizes: Mapping[Any, int] | None = None,
+    tiles: Grid | None = None,
+    **stage_options: bool,
+) -> list[Array]:
+    """Run add_blockwise as one launch on Arrays or array-likes. With Python objects it runs in the driver."""
+    values = [(convert_input(value), labels) for value, labels in inputs]
+    session = find_session(value for value, _ in values)
+    if any(value.dtype.hasobject for value, _ in values) or any(
+        np.dtype(dtype).hasobject for _, dtype in outputs
+    ):
+        literals = [(gather_literal(value), labels) for value, labels in values]
+        tiles, operands, specs, output_tiles = _plan_blockwise(literals, outputs, whole, sizes, tiles)
+        arrays = run_stage_on_driver(session, tiles, kernel, operands, specs, **stage_options)
+        with session.begin_launch(operation) as launch:
+            return [
+                create_array(launch, *load_input(launch, *item))
+                for item in zip(arrays, output_tiles, strict=True)
+            ]
+    with session.begin_launch(operation, fallible=fallible) as launch:
+        loaded = [(load_input(launch, value), labels) for value, labels in values]
+        results = add_blockwise(
+            launch, kernel, loaded, outputs, whole=whole, sizes=sizes, tiles=tiles, **stage_options
+        )
+        return [create_array(launch, *result) for result in results]
+
+
+def apply_core_function(
+    operation: str,
+    kernel: Payload,
+    inputs: Sequence[tuple[Any, int]],
+    outputs: Sequence[tuple[tuple[int, ...], np.dtype[Any]]],
+    *,
+    fallible: bool = True,
+) -> list[Array]:
+    """Apply a vectorized generalized ufunc, such as np.linalg.solve, as one launch.
+
+    inputs are (array, number of trailing core axes); the leading axes broadcast. outputs are (core shape,
+    dtype). Core axes may be split into any tiles.
+    """
+    values = [(convert_input(value), core_ndim) for value, core_ndim in inputs]
+    loop_labels = range(-max(value.ndim - core_ndim for value, core_ndim in values), 0)
+    labelled_inputs = [
+        (value, [*range(core_ndim - value.ndim, 0), *(("input", index, axis) for axis in range(core_ndim))])
+        for index, (value, core_ndim) in enumerate(values)
+    ]
+    sizes = {
+        (index, axis): length for index, (shape, _) in enumerate(outputs) for axis, length in enumerate(shape)
+    }
+    labelled_outputs = [
+        ([*loop_labels, *((index, axis) for axis in range(len(shape)))], dtype)
+        for index, (shape, dtype) in enumerate(outputs)
+    ]
+    return apply_blockwise(
+        operation, kernel, labelled_inputs, labelled_outputs, fallible=fallible, sizes=sizes
+    )
+
+
+def gather_literal(value: Input) -> Tiled:
+    if isinstance(value, Array):
+        return Tiled(make_literal(value.compute()), value.tiles)
+    return Tiled(make_literal(value), make_single_tile(value.shape))
+
+
+def run_stage_on_driver(
+    session: Session,
+    tiles: Grid,
+    kernel: Payload,
+    operands: Sequence[Operand],
+    outputs: Sequence[OutputSpec],
+    **stage_options: Any,
+) -> list[NDArray[Any]]:
+    """Run a stage whose operands refer to no version in this process, and return its outputs."""
+    placement = Placement(1, 1, 0)
+    loop = Loop(tiles, make_single_tile(get_chunk_counts(tiles)), placement)
+    stage_outputs = []
+    for shape, dtype, axes in outputs:
+        check_gather_size(session, shape, dtype)
+        stage_outputs.append(
+            Output(Version(0, encode_dtype(dtype), make_single_tile(shape), placement), axes)
+        )
+    arrays = [
+        np.empty(get_grid_shape(output.version.blocks), output.version.dtype) for output in stage_outputs
+    ]
+    stage = Stage(loop, tuple(operands), tuple(stage_outputs), kernel, **stage_options)
+    run_block(stage, 0, PartReader({}), arrays, memoryview(bytearray(PROGRESS_BYTES)).cast("q"))
+    return arrays

@@ -1,0 +1,170 @@
+"""Converts between Arrays and expressions: operands into a launch, and results out of it."""
+
+from collections.abc import Callable, Iterable, Sequence
+from functools import lru_cache, partial
+from math import prod
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from reorder.array.core.array import Array, check_gather_size, evaluate_on_driver
+from reorder.array.core.chunking import make_single_tile, normalize_chunks
+from reorder.driver.frontend.session import Session, get_session
+from reorder.driver.launch import Launch
+from reorder.primitives.expressions import Expression, Literal, Source, Stored, get_versions, iterate_leaves
+from reorder.primitives.payload import Payload, pack_importable, pack_object
+from reorder.protocol.grid import Grid
+from reorder.protocol.version import encode_dtype
+
+MAX_LITERAL_BYTES = 256 << 10
+"""A larger NumPy operand is uploaded in blocks instead of being sent whole to every node."""
+
+MAX_LAZY_DEPTH = 8
+
+Input = Array | NDArray[Any]
+
+
+class Tiled(NamedTuple):
+    """An operand or an intermediate result inside a launch."""
+
+    expression: Expression
+    tiles: Grid
+
+    @property
+    def shape(self) -> tuple[int, ...]:
+        return self.expression.shape
+
+    @property
+    def dtype(self) -> np.dtype[Any]:
+        return self.expression.dtype
+
+
+def find_session(values: Iterable[Any]) -> Session:
+    """Return the session of the Arrays among values, or the current session if there is none."""
+    session = None
+    for value in values:
+        if isinstance(value, Array):
+            if session is None:
+                session = value.session
+            elif value.register.session is not session:
+                raise ValueError("the operands belong to different clients")
+    return session or get_session()
+
+
+def convert_input(value: Any, dtype: Any = None) -> Input:
+    """Return an Array unchanged and anything else as a NumPy array, without gathering."""
+    if isinstance(value, Array):
+        return value
+    if isinstance(value, list | tuple) and contains_array(value):
+        return np.stack([convert_input(item, dtype) for item in value])
+    if isinstance(value, np.ma.MaskedArray) and np.ma.is_masked(value):
+        raise TypeError("an Array cannot hold masked elements; use .filled(np.nan)")
+    return np.asarray(value, dtype)
+
+
+def contains_array(values: Sequence[Any]) -> bool:
+    types = set(map(type, values))
+    if any(issubclass(item_type, Array) for item_type in types):
+        return True
+    return bool(types & {list, tuple}) and any(
+        contains_array(item) for item in values if type(item) in (list, tuple)
+    )
+
+
+def pack_kernel(function: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Payload:
+    """Capture an importable function with leading and keyword arguments that are plain data."""
+    return pack_importable(partial(function, *args, **kwargs) if args or kwargs else function)
+
+
+pack_cached = lru_cache(maxsize=1024, typed=True)(pack_kernel)
+"""pack_kernel for hashable arguments."""
+
+
+def make_literal(values: NDArray[Any] | np.generic) -> Literal:
+    """Capture values by value, whatever their size."""
+    pack = pack_object if values.dtype.hasobject else pack_importable
+    return Literal(values.shape, encode_dtype(values.dtype), pack(np.asarray(values, order="C")))
+
+
+def load_input(launch: Launch, value: Input, tiles: Grid | None = None) -> Tiled:
+    """Return the expression of an Array or NumPy array. tiles applies to a NumPy array only."""
+    if isinstance(value, Array):
+        return Tiled(value.get_expression(), value.tiles)
+    if value.nbytes <= MAX_LITERAL_BYTES or value.dtype.hasobject:
+        return Tiled(make_literal(value), tiles or make_single_tile(value.shape))
+    tiles = tiles or normalize_chunks("auto", value.shape, value.dtype)
+    return Tiled(launch.upload(value, tiles), tiles)
+
+
+def create_array(launch: Launch, expression: Expression, tiles: Grid) -> Array:
+    """Return an Array that holds expression, unevaluated. It is usable once the launch has returned."""
+    return Array(launch.create_register(expression, tiles), expression.shape, expression.dtype, tiles)
+
+
+def evaluate_array(launch: Launch, expression: Expression, tiles: Grid) -> Array:
+    """Return an Array that holds the stored value of expression."""
+    return create_array(launch, store_expression(launch, expression, tiles), tiles)
+
+
+def store_expression(launch: Launch, expression: Expression, tiles: Grid, **partial_write: Any) -> Expression:
+    """Evaluate expression on the nodes, or in the driver if its elements are Python objects."""
+    if expression.dtype.hasobject:
+        check_gather_size(launch.session, expression.shape, expression.dtype)  # type: ignore[arg-type]
+        return make_literal(evaluate_on_driver(expression))
+    return launch.evaluate(expression, tiles, **partial_write)
+
+
+def copy_expression(launch: Launch, expression: Expression, tiles: Grid) -> Array:
+    """Return an Array that holds expression, which only moves elements, and is evaluated only if that pays.
+
+    It is evaluated if it is deeply nested, or would keep much larger versions alive.
+    """
+    if type(expression) is Stored:
+        return create_array(launch, expression, tiles)
+    pinned_bytes = sum(version.nbytes for version in set(get_versions(expression)))
+    if pinned_bytes > 2 * prod(expression.shape) * expression.dtype.itemsize or is_deep(expression):
+        return evaluate_array(launch, expression, tiles)
+    return create_array(launch, expression, tiles)
+
+
+def is_deep(expression: Expression, max_depth: int = MAX_LAZY_DEPTH) -> bool:
+    children = expression.get_children()
+    return bool(children) and (max_depth == 0 or any(is_deep(child, max_depth - 1) for child in children))
+
+
+def has_source(expression: Expression) -> bool:
+    return any(type(leaf) is Source for leaf in iterate_leaves(expression))
+
+
+def upload_array(session: Session, operation: str, values: NDArray[Any], tiles: Grid | None = None) -> Array:
+    """Return an Array that holds a copy of values, in one launch."""
+    if tiles is None:
+        tiles = normalize_chunks("auto", values.shape, values.dtype)
+    with session.begin_launch(operation) as launch:
+        expression = make_literal(values) if values.dtype.hasobject else launch.upload(values, tiles)
+        return create_array(launch, expression, tiles)
+
+
+def call_on_driver(function: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Any:
+    """Gather the Array arguments, call function, and return its results as Arrays.
+
+    This is how operations on Python objects run, since the nodes cannot store those.
+    """
+    arrays: list[Array] = []
+
+    def gather(value: Any) -> Any:
+        if type(value) in (list, tuple):
+            return type(value)(map(gather, value))
+        if not isinstance(value, Array):
+            return value
+        arrays.append(value)
+        return value.compute()
+
+    def upload(value: Any) -> Array:
+        values = np.asarray(value)
+        tiles = next((array.tiles for array in arrays if array.shape == values.shape), None)
+        return upload_array(find_session(arrays), getattr(function, "__name__", "function"), values, tiles)
+
+    result = function(*gather(args), **{name: gather(value) for name, value in kwargs.items()})
+    return tuple(map(upload, result)) if type(result) is tuple else upload(result)

@@ -1,0 +1,241 @@
+"""The algebra of views. A view is a chain of steps from a register's value, and holds no data."""
+
+from bisect import bisect_left, bisect_right
+from functools import lru_cache
+from math import prod
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.lib.stride_tricks import as_strided
+
+from reorder.array.core.chunking import make_single_tile, reshape_tiles, slice_chunks
+from reorder.primitives.expressions import Concatenate, Expression, Map, Reshape, Strided, Take
+from reorder.primitives.payload import pack_importable
+from reorder.primitives.regions import get_view_source
+from reorder.protocol.grid import Grid, encode_chunks, get_bounds, get_grid_shape, make_full_region
+from reorder.protocol.version import encode_dtype
+
+Shape = tuple[int, ...]
+Steps = tuple[tuple[int, ...], ...]
+
+
+class StridedView(NamedTuple):
+    """The fields of expressions.Strided."""
+
+    shape: Shape
+    offsets: tuple[int, ...]
+    steps: Steps
+
+
+class ReshapeView(NamedTuple):
+    shape: Shape
+
+
+class ComponentView(NamedTuple):
+    """The real or the imaginary part of a complex array."""
+
+    shape: Shape
+    is_imaginary: bool
+
+
+View = StridedView | ReshapeView | ComponentView
+
+_COMPONENT_FUNCTIONS = (pack_importable(np.real), pack_importable(np.imag))
+
+
+@lru_cache(maxsize=4096)
+def broadcast_shapes(*shapes: Shape) -> Shape:
+    return np.broadcast_shapes(*shapes)
+
+
+@lru_cache(maxsize=64)
+def get_unit_steps(ndim: int) -> Steps:
+    return tuple(tuple(int(row == column) for column in range(ndim)) for row in range(ndim))
+
+
+@lru_cache(maxsize=4096)
+def _compose_steps(inner: Steps, outer: Steps, base_ndim: int) -> Steps:
+    return tuple(
+        tuple(
+            sum(step * base[column] for step, base in zip(row, inner, strict=True))
+            for column in range(base_ndim)
+        )
+        for row in outer
+    )
+
+
+def compose_views(inner: StridedView | Strided, outer: StridedView) -> StridedView:
+    """Return the one view that equals outer applied to the result of inner."""
+    offsets = inner.offsets
+    for offset, row in zip(outer.offsets, inner.steps, strict=True):
+        if offset:
+            offsets = tuple([start + offset * step for start, step in zip(offsets, row, strict=True)])
+    return StridedView(outer.shape, offsets, _compose_steps(inner.steps, outer.steps, len(offsets)))
+
+
+def is_identity(view: View, base_shape: Shape) -> bool:
+    if view.shape != base_shape or type(view) is ComponentView:
+        return False
+    return type(view) is not StridedView or (
+        view.steps == get_unit_steps(len(base_shape)) and not any(view.offsets)
+    )
+
+
+def append_view(chain: tuple[View, ...], view: View, register_shape: Shape) -> tuple[View, ...]:
+    """Return chain followed by view, with steps of the same kind merged and identities removed."""
+    if chain:
+        last = chain[-1]
+        if type(last) is StridedView and type(view) is StridedView:
+            chain, view = chain[:-1], compose_views(last, view)
+        elif type(last) is ReshapeView and type(view) is ReshapeView:
+            chain = chain[:-1]
+    return chain if is_identity(view, chain[-1].shape if chain else register_shape) else (*chain, view)
+
+
+def apply_view(expression: Expression, view: View) -> Expression:
+    """Return the expression for a view of expression."""
+    if type(view) is StridedView:
+        if isinstance(expression, Strided):
+            view = compose_views(expression, view)
+            expression = expression.base
+        if type(expression) is Concatenate and 0 not in view.shape:
+            expression, view = _prune_operands(expression, view)
+        return expression if is_identity(view, expression.shape) else Strided(expression, *view)
+    if type(view) is ComponentView:
+        dtype_code = encode_dtype(get_component_dtype(expression.dtype))
+        return Map(view.shape, dtype_code, (expression,), _COMPONENT_FUNCTIONS[view.is_imaginary])
+    if type(expression) is Reshape:
+        expression = expression.base
+    return expression if expression.shape == view.shape else Reshape(expression, view.shape)
+
+
+def _prune_operands(joined: Concatenate, view: StridedView) -> tuple[Expression, StridedView]:
+    """Drop the operands that view does not reach, so that a launch names only the files that it reads."""
+    axis, bounds = joined.axis, get_bounds(joined.lengths)
+    start, stop = get_view_source(view.offsets, view.steps, make_full_region(view.shape))[0][axis]
+    first, last = bisect_right(bounds, start) - 1, bisect_left(bounds, stop)
+    if last - first == len(joined.operands):
+        return joined, view
+    operands = joined.operands[first:last]
+    shape = (*joined.shape[:axis], bounds[last] - bounds[first], *joined.shape[axis + 1 :])
+    lengths = encode_chunks(operand.shape[axis] for operand in operands)
+    offsets = (*view.offsets[:axis], view.offsets[axis] - bounds[first], *view.offsets[axis + 1 :])
+    return Concatenate(shape, joined.dtype_code, operands, axis, lengths), view._replace(offsets=offsets)
+
+
+def get_component_dtype(dtype: np.dtype[Any]) -> np.dtype[Any]:
+    return np.empty(0, dtype).real.dtype
+
+
+@lru_cache(maxsize=1024)
+def _get_source_axes(steps: Steps) -> tuple[int, ...]:
+    """Return the first base axis that each axis advances, or -1."""
+    return tuple(next((axis for axis, step in enumerate(row) if step), -1) for row in steps)
+
+
+def get_view_tiles(tiles: Grid, view: View) -> Grid:
+    """Return the tiles of a view. Of several axes that advance one base axis, the longest is tiled."""
+    if type(view) is ComponentView:
+        return tiles
+    if type(view) is not StridedView:
+        return reshape_tiles(tiles, get_grid_shape(tiles), view.shape)
+    shape, offsets, steps = view
+    if 0 in shape:
+        return make_single_tile(shape)
+    sources = _get_source_axes(steps)
+    grid = []
+    for axis, source in enumerate(sources):
+        length = shape[axis]
+        if source < 0 or (
+            sources.count(source) > 1
+            and axis
+            != max((other for other in range(len(shape)) if sources[other] == source), key=shape.__getitem__)
+        ):
+            grid.append(((length, 1),))
+        else:
+            grid.append(slice_chunks(tiles[source], offsets[source], steps[axis][source], length))  # type: ignore[arg-type]
+    return tuple(grid)
+
+
+@lru_cache(maxsize=1024)
+def make_transpose_view(shape: Shape, order: tuple[int, ...]) -> StridedView:
+    """Return the view whose axis k is axis order[k], or a new axis where that is -1.
+
+    Axes that order omits are fixed at index 0.
+    """
+    units = (*get_unit_steps(len(shape)), (0,) * len(shape))
+    return StridedView(
+        tuple((*shape, 1)[axis] for axis in order), units[-1], tuple(units[axis] for axis in order)
+    )
+
+
+@lru_cache(maxsize=1024)
+def make_broadcast_view(shape: Shape, target: Shape) -> StridedView:
+    if len(shape) > len(target) or any(
+        length not in (1, expected) for length, expected in zip(shape[::-1], target[::-1], strict=False)
+    ):
+        raise ValueError(f"could not broadcast input array from shape {shape} into shape {target}")
+    zero = (0,) * len(shape)
+    rows = [
+        zero if length == 1 else row for length, row in zip(shape, get_unit_steps(len(shape)), strict=True)
+    ]
+    return StridedView(target, zero, (zero,) * (len(target) - len(shape)) + tuple(rows))
+
+
+def make_slice_view(shape: Shape, axis: int, start: int, count: int, step: int = 1) -> StridedView:
+    """Return the view of count elements at start + i * step along one axis."""
+    units = get_unit_steps(len(shape))
+    return StridedView(
+        (*shape[:axis], count, *shape[axis + 1 :]),
+        tuple([start * unit for unit in units[axis]]),
+        (*units[:axis], tuple([step * unit for unit in units[axis]]), *units[axis + 1 :]),
+    )
+
+
+def transpose_expression(expression: Expression, order: tuple[int, ...]) -> Expression:
+    return apply_view(expression, make_transpose_view(expression.shape, order))
+
+
+def take_expression(expression: Expression, axis: int, indices: np.ndarray[Any, Any]) -> Expression:
+    """indices must be non-negative and within bounds. They are flattened."""
+    shape = (*expression.shape[:axis], indices.size, *expression.shape[axis + 1 :])
+    return Take(expression, shape, axis, indices.astype(np.int64, copy=False).tobytes())
+
+
+def broadcast_expression(expression: Expression, shape: Shape) -> Expression:
+    if expression.shape == shape:
+        return expression
+    return apply_view(expression, make_broadcast_view(expression.shape, shape))
+
+
+def make_reshape_view(shape: Shape, target: Shape) -> StridedView | ReshapeView:
+    """Return a reshape, as a strided view if it only adds and removes axes of length 1."""
+    axes = [axis for axis, length in enumerate(shape) if length != 1]
+    if [shape[axis] for axis in axes] != [length for length in target if length != 1]:
+        return ReshapeView(target)
+    return make_transpose_view(shape, tuple(-1 if length == 1 else axes.pop(0) for length in target))
+
+
+def reshape_expression(expression: Expression, shape: Shape) -> Expression:
+    if expression.shape == shape:
+        return expression
+    return apply_view(expression, make_reshape_view(expression.shape, shape))
+
+
+@lru_cache(maxsize=256)
+def make_layout(register_shape: Shape, chain: tuple[View, ...]) -> np.ndarray[Any, Any]:
+    """Return a NumPy array with the strides that the view has over a C-contiguous base.
+
+    It has no memory: use only its flags, its strides and reshape(copy=False).
+    """
+    strides = [2 * prod(register_shape[axis + 1 :]) for axis in range(len(register_shape))]
+    layout = as_strided(np.empty(1, np.int16), register_shape, strides)
+    for view in chain:
+        if type(view) is StridedView:
+            strides = [sum(map(int.__mul__, row, layout.strides)) for row in view.steps]
+            layout = as_strided(layout, view.shape, strides)
+        elif type(view) is ComponentView:
+            layout = as_strided(np.empty(1, np.int8), layout.shape, layout.strides)
+        else:
+            layout = layout.reshape(view.shape, copy=False)
+    return layout

@@ -1,0 +1,125 @@
+"""Replaces the value of an array, and thereby part of the register that it is a view of."""
+
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from reorder.array.core.array import Array
+from reorder.array.core.lowering import (
+    Input,
+    convert_input,
+    find_session,
+    load_input,
+    pack_cached,
+    store_expression,
+)
+from reorder.array.core.safety import is_safe_cast
+from reorder.array.core.views import (
+    ComponentView,
+    Shape,
+    StridedView,
+    View,
+    apply_view,
+    broadcast_expression,
+    reshape_expression,
+)
+from reorder.driver.launch import Launch
+from reorder.primitives.expressions import Expression, Map, Overlay, Stored
+from reorder.protocol.grid import Region
+from reorder.protocol.version import encode_dtype
+
+
+def check_writeable(target: Any) -> None:
+    if not isinstance(target, Array):
+        raise TypeError(
+            f"the result of a distributed operation cannot be written to a {type(target).__name__}; "
+            "convert the destination with reorder.asarray, or call .compute() on the operands"
+        )
+    if not target.writeable:
+        raise ValueError("assignment destination is read-only")
+
+
+def cast_expression(expression: Expression, dtype: np.dtype[Any]) -> Expression:
+    if expression.dtype == dtype:
+        return expression
+    return Map(expression.shape, encode_dtype(dtype), (expression,), pack_cached(np.asarray))
+
+
+def convert_value(value: Any, dtype: np.dtype[Any]) -> Input:
+    """Return the right side of an assignment. Anything that the driver holds is cast to dtype here."""
+    if isinstance(value, Array):
+        return value.compute().astype(dtype) if value.dtype.hasobject else value
+    if isinstance(value, np.generic):
+        (values := np.empty((), dtype))[()] = value
+        return values
+    return convert_input(value, dtype)
+
+
+def begin_write(target: Array, value: Input, *indices: Input, fallible: bool = False) -> Launch:
+    fallible = fallible or not is_safe_cast(value.dtype, target.dtype)
+    return find_session((target, value, *indices)).begin_launch("setitem", fallible=fallible)
+
+
+def load_value(launch: Launch, value: Input, shape: Shape, dtype: np.dtype[Any]) -> Expression:
+    """Return the right side of an assignment, cast to dtype and broadcast to shape."""
+    expression = load_input(launch, value).expression
+    extra_ndim = value.ndim - len(shape)
+    if extra_ndim > 0 and set(value.shape[:extra_ndim]) == {1}:
+        expression = reshape_expression(expression, value.shape[extra_ndim:])
+    return broadcast_expression(cast_expression(expression, dtype), shape)
+
+
+def write_expression(launch: Launch, target: Array, value: Expression, region: Region | None = None) -> None:
+    """Make value, which has the shape and dtype of target, its value. value may read target.
+
+    If value equals target outside region, the blocks there can be shared.
+    """
+    if not target.size:
+        return
+    current = target.register.get_value()
+    bases = [current.expression]
+    for view in target.views[:-1]:
+        bases.append(apply_view(bases[-1], view))
+    for view, base in zip(target.views[::-1], bases[::-1], strict=False):
+        value, region = _invert_view(view, base, value)
+    if target.views or type(value) is not Stored:
+        value = store_expression(launch, value, current.tiles, written_region=region, base=current.expression)
+    launch.assign(target.register, value)
+
+
+def _invert_view(view: View, base: Expression, value: Expression) -> tuple[Expression, Region | None]:
+    """Return base with the elements of view replaced by value, and a region that contains them if known."""
+    if type(view) is ComponentView:
+        function = pack_cached(_replace_component, view.is_imaginary)
+        return Map(base.shape, encode_dtype(base.dtype), (base, value), function), None
+    if type(view) is not StridedView:
+        return reshape_expression(value, base.shape), None
+    # In a writeable view, each axis longer than 1 advances exactly one axis of base, and no two the same.
+    starts, strides, counts = list(view.offsets), [1] * len(base.shape), [1] * len(base.shape)
+    value_offsets = [0] * len(view.shape)
+    value_steps = [[0] * len(view.shape) for _ in base.shape]
+    for axis, (length, row) in enumerate(zip(view.shape, view.steps, strict=True)):
+        for base_axis, step in enumerate(row):
+            if step and length > 1:
+                strides[base_axis], counts[base_axis] = abs(step), length
+                value_steps[base_axis][axis] = 1 if step > 0 else -1
+                if step < 0:
+                    starts[base_axis] += step * (length - 1)
+                    value_offsets[axis] = length - 1
+    value = apply_view(
+        value, StridedView(tuple(counts), tuple(value_offsets), tuple(map(tuple, value_steps)))
+    )
+    if value.shape == base.shape:
+        return value, None
+    region = tuple(
+        (start, start + stride * (count - 1) + 1)
+        for start, stride, count in zip(starts, strides, counts, strict=True)
+    )
+    return Overlay(base.shape, encode_dtype(base.dtype), (base, value), tuple(starts), tuple(strides)), region
+
+
+def _replace_component(is_imaginary: bool, values: NDArray[Any], component: NDArray[Any]) -> NDArray[Any]:
+    result = np.array(values)
+    (result.imag if is_imaginary else result.real)[...] = component
+    return result

@@ -1,0 +1,175 @@
+"""Calls of NumPy ufuncs: type resolution, safety, out=, where= and several outputs."""
+
+import operator
+from collections.abc import Callable, Sequence
+from functools import lru_cache
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from reorder.array.core.array import Array
+from reorder.array.core.blockwise import add_blockwise
+from reorder.array.core.dispatch import implements
+from reorder.array.core.lowering import (
+    Tiled,
+    call_on_driver,
+    create_array,
+    find_session,
+    pack_kernel,
+)
+from reorder.array.core.safety import are_numeric, is_safe_ufunc
+from reorder.array.core.views import broadcast_expression, broadcast_shapes
+from reorder.array.core.writing import check_writeable, write_expression
+from reorder.array.elementwise.functions import (
+    WEAK_SCALAR_TYPES,
+    apply_elementwise,
+    check_output,
+    choose_tiles,
+    convert_mask,
+    convert_operand,
+    load_operand,
+    make_probe,
+    store_output,
+)
+from reorder.primitives.payload import Payload, pack_object
+
+_COMPARISONS: dict[np.ufunc, Callable[[Any, Any], Any]] = {np.equal: operator.eq, np.not_equal: operator.ne}
+
+
+class UfuncPlan(NamedTuple):
+    function: Payload
+    dtypes: tuple[np.dtype[Any], ...]
+    """Of the loop's outputs."""
+    is_safe: bool
+    checks_scalars: bool
+    """Python scalars can overflow the loop's dtype."""
+
+
+def _make_probe(dtype: Any) -> Any:
+    """Return an operand without elements, so that a call resolves types but computes nothing."""
+    return np.empty(0, dtype) if isinstance(dtype, np.dtype) else dtype(1)
+
+
+@lru_cache(maxsize=4096)
+def plan_ufunc(
+    ufunc: np.ufunc, inputs: tuple[Any, ...], outputs: tuple[Any, ...], options: tuple[tuple[str, Any], ...]
+) -> UfuncPlan:
+    keywords = dict(options)
+    probes = list(map(_make_probe, inputs))
+    if not any(isinstance(probe, np.ndarray) for probe in probes):
+        probes = [np.empty(0, dtype) for dtype in inputs]
+    if ufunc in _COMPARISONS and not outputs and not options and not are_numeric(map(np.dtype, inputs)):
+        # Unlike the ufuncs, == and != accept structured dtypes and dtypes that cannot be compared.
+        comparison = _COMPARISONS[ufunc]
+        return UfuncPlan(pack_kernel(comparison), (comparison(*probes).dtype,), False, False)
+    results = ufunc(*probes, **keywords)
+    dtypes = tuple(result.dtype for result in (results if ufunc.nout > 1 else [results]))
+    if any(dtype is not None for dtype in outputs):
+        ufunc(
+            *probes, out=tuple(None if dtype is None else np.empty(0, dtype) for dtype in outputs), **keywords
+        )
+    operand_dtypes = [np.dtype(dtype) for dtype in (*inputs, *outputs) if dtype is not None]
+    loop_dtypes = (*operand_dtypes[: ufunc.nin], *dtypes)
+    if ufunc is np.power:
+        loop_dtypes = (dtypes[0],) * 3
+    is_safe = is_safe_ufunc(ufunc, loop_dtypes) and are_numeric(operand_dtypes[ufunc.nin :])
+    is_safe = is_safe and (not options or are_numeric(operand_dtypes))
+    if getattr(np, ufunc.__name__, None) is ufunc:
+        function = pack_kernel(ufunc, **keywords)
+    else:
+        function = pack_object(lambda *values: ufunc(*values, **keywords))
+    return UfuncPlan(function, dtypes, is_safe, int in inputs)
+
+
+@implements("ufunc.__call__")
+def apply_ufunc(
+    ufunc: np.ufunc, *inputs: Any, out: tuple[Any, ...] = (), where: Any = True, **options: Any
+) -> Any:
+    values = list(map(convert_operand, inputs))
+    for target in out:
+        if target is not None:
+            check_writeable(target)
+    if options:
+        options = {name: value for name, value in options.items() if name not in ("order", "subok")}
+    types: list[Any] = [type(value) if type(value) in WEAK_SCALAR_TYPES else value.dtype for value in values]
+    plan = plan_ufunc(
+        ufunc,
+        tuple(types),
+        tuple([None if target is None else target.dtype for target in out]) if out else (),
+        tuple(options.items()),
+    )
+    is_safe = plan.is_safe
+    if plan.checks_scalars and any(type(value) is int and not 0 <= value < 128 for value in values):
+        # NumPy raises OverflowError for a Python integer that the loop's dtype cannot represent.
+        with np.errstate(all="ignore"):
+            ufunc(*map(make_probe, values), **options)
+    if ufunc is np.power and type(values[1]) is int and values[1] >= 0:
+        is_safe = are_numeric(
+            map(np.dtype, (*types, *plan.dtypes, *(item.dtype for item in out if item is not None)))
+        )
+    if where is True and ufunc.nout == 1:
+        target = out[0] if out else None
+        return apply_elementwise(
+            ufunc.__name__, plan.function, values, plan.dtypes[0], fallible=not is_safe, out=target
+        )
+    results = _apply_general_ufunc(
+        ufunc, values, out or (None,) * ufunc.nout, where, options, plan.dtypes, is_safe
+    )
+    return results if ufunc.nout > 1 else results[0]
+
+
+def _apply_general_ufunc(
+    ufunc: np.ufunc,
+    values: Sequence[Any],
+    out: tuple[Any, ...],
+    where: Any,
+    options: dict[str, Any],
+    dtypes: Sequence[np.dtype[Any]],
+    is_safe: bool,
+) -> tuple[Array, ...]:
+    """Handle where= and several outputs. Elements that where excludes are zero in a new output."""
+    mask = convert_mask(where)
+    scalars = {index: value for index, value in enumerate(values) if type(value) in WEAK_SCALAR_TYPES}
+    initial = [
+        np.zeros((), dtype) if target is None else target for target, dtype in zip(out, dtypes, strict=True)
+    ]
+    operands = [mask, *initial, *(value for index, value in enumerate(values) if index not in scalars)]
+    shape = broadcast_shapes(*(value.shape for value in operands))
+    targets = [target for target in out if target is not None]
+    for target in targets:
+        check_output(target, shape)
+    if len({id(target.register) for target in targets}) < len(targets):
+        raise ValueError("the arrays in out must not be views of the same array")
+    arguments = (ufunc, scalars, options)
+    if any(value.dtype.hasobject for value in operands):
+        arrays = call_on_driver(_call_masked_ufunc, *arguments, *operands)
+        return tuple(map(store_output, arrays if ufunc.nout > 1 else [arrays], out))
+    with find_session(operands).begin_launch(ufunc.__name__, fallible=not is_safe) as launch:
+        tiles = choose_tiles(operands, shape)
+        labels = range(len(shape))
+        inputs = [
+            (Tiled(broadcast_expression(load_operand(launch, value, shape, tiles), shape), tiles), labels)
+            for value in operands
+        ]
+        kernel = pack_object(lambda *blocks: _call_masked_ufunc(*arguments, *blocks))
+        results = add_blockwise(
+            launch, kernel, inputs, [(labels, value.dtype) for value in initial], tiles=tiles
+        )
+        for target, result in zip(out, results, strict=True):
+            if target is not None:
+                write_expression(launch, target, result.expression)
+        return tuple(
+            create_array(launch, *result) if target is None else target
+            for target, result in zip(out, results, strict=True)
+        )
+
+
+def _call_masked_ufunc(
+    ufunc: np.ufunc, scalars: dict[int, Any], options: dict[str, Any], *blocks: NDArray[Any]
+) -> Any:
+    mask, *arrays = np.broadcast_arrays(*blocks)
+    outputs = tuple(map(np.array, arrays[: ufunc.nout]))
+    remaining = iter(arrays[ufunc.nout :])
+    inputs = [scalars[index] if index in scalars else next(remaining) for index in range(ufunc.nin)]
+    return ufunc(*inputs, out=outputs, where=mask, **options)

@@ -1,0 +1,1 @@
+"""Selection and assignment by slices, integer arrays and masks."""

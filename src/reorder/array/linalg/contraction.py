@@ -1,0 +1,203 @@
+"""Lowers a sum of products to a partial contraction per block and a sum of the partial results."""
+
+from collections.abc import Hashable, Mapping, Sequence
+from functools import partial
+from math import prod
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from reorder.array.core.array import Array
+from reorder.array.core.blockwise import Labels, get_label_sizes, make_operands
+from reorder.array.core.chunking import get_max_chunk
+from reorder.array.core.creation import zeros
+from reorder.array.core.lowering import (
+    Input,
+    Tiled,
+    call_on_driver,
+    create_array,
+    evaluate_array,
+    find_session,
+    load_input,
+)
+from reorder.array.core.partial_sums import add_block_sum
+from reorder.array.core.safety import are_numeric
+from reorder.array.core.views import transpose_expression
+from reorder.array.core.writing import cast_expression
+from reorder.driver.launch import Launch
+from reorder.primitives.planning import get_output_blocks
+from reorder.primitives.stage import Loop, make_identity_axes
+from reorder.protocol.grid import get_chunk_counts, get_grid_shape, make_regular_chunks
+from reorder.protocol.version import Placement
+
+Subscripts = tuple[int, ...]
+"""One label per axis, in the range that np.einsum accepts in its sublist form."""
+
+MAX_STREAMING_INTENSITY = 32
+"""Up to this many multiplications per element of the largest operand, moving it costs more than the work."""
+
+MIN_TASK_MULTIPLICATIONS = 1 << 23
+MIN_BLAS_MULTIPLICATIONS = 1 << 15
+NEGLIGIBLE_ELEMENTS = 1 << 14
+
+
+def _should_use_blas(
+    blocks: Sequence[NDArray[Any]], subscripts: Sequence[Subscripts], output: Subscripts, dtype: np.dtype[Any]
+) -> bool:
+    """Return whether np.einsum is faster with optimize=True, which copies operands into matrices."""
+    sizes = get_label_sizes(list(zip(blocks, subscripts, strict=True)))
+    if len(blocks) == 1 or prod(sizes.values()) < MIN_BLAS_MULTIPLICATIONS:
+        return False
+    if len(blocks) > 2:
+        return True
+    left, right, kept = set(subscripts[0]), set(subscripts[1]), set(output)
+    rows, columns, depth, batch = (
+        prod(sizes[label] for label in labels)
+        for labels in (kept - right, kept - left, (left & right) - kept, left & right & kept)
+    )
+    if dtype.char not in "fdFD" or depth == 1 or rows * columns * depth < 64:
+        return False
+    return min(rows, columns) > 1 or (batch == 1 and blocks[0].dtype == blocks[1].dtype == dtype)
+
+
+def _evaluate_einsum(
+    subscripts: Sequence[Subscripts], output: Subscripts, dtype: np.dtype[Any], *blocks: NDArray[Any]
+) -> NDArray[Any]:
+    optimize = _should_use_blas(blocks, subscripts, output, dtype)
+    result = _call_einsum(subscripts, output, dtype, blocks, optimize)
+    if not optimize and len(blocks) > 1 and dtype.kind in "fc" and np.isinf(result).any():
+        # Only the optimized form calls ufuncs, which report an overflow.
+        _call_einsum(subscripts, output, dtype, blocks, optimize=True)
+    return result
+
+
+def _call_einsum(
+    subscripts: Sequence[Subscripts],
+    output: Subscripts,
+    dtype: np.dtype[Any],
+    blocks: Sequence[NDArray[Any]],
+    optimize: bool,
+) -> NDArray[Any]:
+    if optimize:
+        blocks = [block.astype(dtype, copy=False) for block in blocks]
+    arguments = [item for pair in zip(blocks, subscripts, strict=True) for item in pair]
+    options: dict[str, Any] = {"optimize": True} if optimize else {"dtype": dtype, "casting": "unsafe"}
+    return np.asarray(np.einsum(*arguments, output, **options))
+
+
+def _count_elements(labels: Labels, sizes: Mapping[Hashable, int]) -> int:
+    return prod(sizes[label] for label in labels)
+
+
+def _plan_streaming_loop(
+    launch: Launch, inputs: Sequence[tuple[Tiled, Subscripts]], output: Subscripts
+) -> tuple[Loop, Subscripts] | None:
+    """Return the loop over the blocks of the largest operand, if nothing else in a task is larger."""
+    sizes = get_label_sizes(inputs)
+    largest, labels = max(inputs, key=lambda item: prod(item[0].shape))
+    work = prod(sizes.values())
+    if work > max(MIN_TASK_MULTIPLICATIONS, MAX_STREAMING_INTENSITY * prod(largest.shape)):
+        return None
+    chunks = {
+        label: chunks
+        for label, length, chunks in zip(labels, largest.shape, largest.tiles, strict=True)
+        if length == sizes[label]
+    }
+    loop = launch.plan_loop(tuple(chunks.values()), make_operands(inputs, tuple(chunks)))
+    blocks = get_output_blocks(loop, make_identity_axes(len(chunks)), get_grid_shape(loop.tiles))
+    block_sizes = dict(sizes)
+    block_sizes.update(zip(chunks, map(get_max_chunk, blocks), strict=True))
+    limit = max(NEGLIGIBLE_ELEMENTS, _count_elements(labels, block_sizes))
+    if any(_count_elements(other, block_sizes) > limit for other in (output, *(item[1] for item in inputs))):
+        return None
+    return loop, tuple(chunks)
+
+
+def _plan_balanced_loop(
+    launch: Launch, inputs: Sequence[tuple[Tiled, Subscripts]], output: Subscripts
+) -> tuple[Loop, Subscripts]:
+    """Repeatedly halve the label that leaves a task the fewest elements to read and write."""
+    cluster = launch.session.cluster_shape
+    sizes = get_label_sizes(inputs)
+    labels = (*output, *(label for _, labels in inputs for label in labels))
+    labels = tuple(dict.fromkeys(labels))
+    min_task_count = min(cluster.shard_count, prod(sizes.values()) // MIN_TASK_MULTIPLICATIONS)
+
+    def count_task_elements(block_sizes: Mapping[Hashable, int]) -> int:
+        """A partial result is written, read again and summed."""
+        is_partial = any(block_sizes[label] < sizes[label] for label in labels[len(output) :])
+        input_count = sum(_count_elements(subscripts, block_sizes) for _, subscripts in inputs)
+        return input_count + _count_elements(output, block_sizes) * (3 if is_partial else 1)
+
+    block_sizes, task_count = sizes, 1
+    while task_count < min_task_count or count_task_elements(block_sizes) > 8 * cluster.max_block_elements:
+        halved = [{**block_sizes, label: -(-size // 2)} for label, size in block_sizes.items() if size > 1]
+        if not halved:
+            break
+        block_sizes, task_count = min(halved, key=count_task_elements), 2 * task_count
+    tiles = tuple(make_regular_chunks(sizes[label], block_sizes[label]) for label in labels)
+    counts = get_chunk_counts(tiles)
+    blocks = tuple(make_regular_chunks(count, 1) for count in counts)
+    return Loop(tiles, blocks, Placement(prod(counts), cluster.shard_count, 0)), labels
+
+
+def _add_contraction(
+    launch: Launch, inputs: Sequence[tuple[Tiled, Subscripts]], output: Subscripts, dtype: np.dtype[Any]
+) -> Tiled:
+    plan = _plan_streaming_loop(launch, inputs, output)
+    if plan is None and len(inputs) > 2:
+        return _add_contraction(launch, _contract_cheapest_pair(launch, inputs, output, dtype), output, dtype)
+    loop, loop_labels = plan or _plan_balanced_loop(launch, inputs, output)
+    sizes = get_label_sizes(inputs)
+    trailing = [label for label in output if label not in loop_labels]
+    stored_labels = (*(label for label in loop_labels if label in output), *trailing)
+    result = add_block_sum(
+        launch,
+        loop,
+        partial(_evaluate_einsum, tuple(labels for _, labels in inputs), stored_labels, dtype),
+        make_operands(inputs, loop_labels),
+        [axis for axis, label in enumerate(loop_labels) if label not in output],
+        tuple(sizes[label] for label in trailing),
+        dtype,
+    )
+    order = tuple(map(stored_labels.index, output))
+    return Tiled(transpose_expression(result.expression, order), tuple(result.tiles[axis] for axis in order))
+
+
+def _contract_cheapest_pair(
+    launch: Launch, inputs: Sequence[tuple[Tiled, Subscripts]], output: Subscripts, dtype: np.dtype[Any]
+) -> list[tuple[Tiled, Subscripts]]:
+    """Replace the first pair of NumPy's greedy path, which depends only on shapes, by its contraction."""
+    probes = [item for value, labels in inputs for item in (np.broadcast_to(0, value.shape), labels)]
+    indices = np.einsum_path(*probes, output, optimize=("greedy", 1 << 62))[0][1][:2]
+    pair = [inputs[index] for index in indices]
+    others = [item for index, item in enumerate(inputs) if index not in indices]
+    needed = set(output).union(*(labels for _, labels in others))
+    kept = tuple(dict.fromkeys(label for _, labels in pair for label in labels if label in needed))
+    return [*others, (_add_contraction(launch, pair, kept, dtype), kept)]
+
+
+def contract_arrays(
+    operation: str, inputs: Sequence[tuple[Input, Labels]], output_labels: Labels, dtype: np.dtype[Any]
+) -> Array:
+    """Launch the sum, over the labels that are not in output_labels, of the product of inputs."""
+    sizes = get_label_sizes(inputs)
+    numbers = {label: number for number, label in enumerate(sizes)}
+    values = [value for value, _ in inputs]
+    subscripts = [tuple(numbers[label] for label in labels) for _, labels in inputs]
+    output = tuple(numbers[label] for label in output_labels)
+    if 0 in sizes.values():
+        return zeros([sizes[label] for label in output_labels], dtype)
+    if dtype.hasobject:
+        return call_on_driver(_evaluate_einsum, subscripts, output, dtype, *values)  # type: ignore[no-any-return]
+    fallible = not are_numeric(value.dtype for value in values)
+    with find_session(values).begin_launch(operation, fallible=fallible) as launch:
+        loaded = [
+            (load_input(launch, value), labels) for value, labels in zip(values, subscripts, strict=True)
+        ]
+        if dtype != np.float16:
+            return create_array(launch, *_add_contraction(launch, loaded, output, dtype))
+        # NumPy sums in float32. Partial results in float16 would be rounded, and could overflow.
+        expression, tiles = _add_contraction(launch, loaded, output, np.dtype(np.float32))
+        return evaluate_array(launch, cast_expression(expression, dtype), tiles)

@@ -1,0 +1,83 @@
+"""QR and singular value decompositions of one matrix that has many more rows than columns (TSQR).
+
+Each group of rows is factored by itself, one task factors the stacked triangles, and each group's orthogonal
+factor is multiplied by its part of that task's result.
+"""
+
+from collections.abc import Callable
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from reorder.array.core.array import Array
+from reorder.array.core.blockwise import add_blockwise
+from reorder.array.core.chunking import make_single_tile, merge_runs
+from reorder.array.core.core_axes import check_task_size, is_long_axis
+from reorder.array.core.lowering import Tiled, create_array, pack_cached
+from reorder.driver.launch import OutputSpec
+from reorder.primitives.stage import AxisMap, Operand
+from reorder.protocol.grid import get_chunk_counts
+
+MIN_GROUP_ASPECT_RATIO = 4
+
+
+def is_tall_skinny(matrix: Array) -> bool:
+    """Return whether matrix is larger than a block and can be split into at least two groups of rows."""
+    return (
+        matrix.ndim == 2
+        and is_long_axis(matrix, matrix.size)
+        and matrix.shape[0] >= 2 * MIN_GROUP_ASPECT_RATIO * matrix.shape[1]
+    )
+
+
+def compute_triangle(matrix: NDArray[Any]) -> Any:
+    return np.linalg.qr(matrix, "r")
+
+
+def compute_reduced_svd(matrix: NDArray[Any]) -> Any:
+    return np.linalg.svd(matrix, full_matrices=False)
+
+
+def decompose_tall_matrix(matrix: Array, function: Callable[..., Any]) -> list[Array]:
+    """Return the results of function: np.linalg.qr, np.linalg.svdvals, or one of the two above."""
+    session, (row_count, column_count) = matrix.session, matrix.shape
+    probe = function(np.empty((0, column_count, column_count), matrix.dtype))
+    has_vectors = isinstance(probe, tuple)
+    probes = probe if has_vectors else (probe,)
+    dtype = compute_triangle(np.empty((0, 1, 1), matrix.dtype)).dtype
+    cluster = session.cluster_shape
+    group_rows = min(cluster.max_block_elements // column_count, row_count // cluster.shard_count)
+    group_rows = max(group_rows, MIN_GROUP_ASPECT_RATIO * column_count)
+    group_count, remainder = divmod(row_count, group_rows)
+    tiles = (merge_runs([(group_rows, group_count - 1), (group_rows + remainder, 1)]),)
+    stack_shape = (get_chunk_counts(tiles)[0] * column_count, column_count)
+    largest_row_count = max(stack_shape[0], group_rows + remainder)
+    check_task_size(session, "the decomposition", largest_row_count * column_count * dtype.itemsize)
+    row_axes, stack_axes = (AxisMap(0), None), (AxisMap(0, ((column_count, group_count),)), None)
+    vector_spec = OutputSpec(matrix.shape, dtype, row_axes)
+    with session.begin_launch(
+        "qr" if function in (np.linalg.qr, compute_triangle) else "svd", fallible=True
+    ) as launch:
+        operands = [Operand(matrix.get_expression(), row_axes)]
+        loop = launch.plan_loop(tiles, operands, per_tile=True)
+        *vectors, stack = launch.add_stage(
+            loop,
+            pack_cached(np.linalg.qr if has_vectors else compute_triangle),
+            operands,
+            [*[vector_spec] * has_vectors, OutputSpec(stack_shape, dtype, stack_axes)],
+            per_tile=True,
+        )
+        outputs = [
+            ("sc" if has_vectors and not index else "cc"[: value.ndim - 1], value.dtype)
+            for index, value in enumerate(probes)
+        ]
+        stacked = Tiled(stack, make_single_tile(stack_shape))
+        results = add_blockwise(launch, pack_cached(function), [(stacked, "sc")], outputs, whole="sc")
+        if has_vectors:
+            operands = [Operand(vectors[0], row_axes), Operand(results[0].expression, stack_axes)]
+            (product,) = launch.add_stage(
+                loop, pack_cached(np.matmul), operands, [vector_spec], per_tile=True
+            )
+            results[0] = Tiled(product, (tiles[0], ((column_count, 1),)))
+        return [create_array(launch, *result) for result in results]

@@ -1,0 +1,148 @@
+"""Comparisons, masks, grids and other NumPy functions that are elementwise or made of views."""
+
+import operator
+from collections.abc import Callable, Sequence
+from functools import partial
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from reorder.array.core.array import Array
+from reorder.array.core.creation import asarray
+from reorder.array.core.dispatch import implements
+from reorder.array.core.lowering import convert_input, pack_cached
+from reorder.array.elementwise.functions import (
+    apply_elementwise,
+    apply_numpy_elementwise,
+    convert_operand,
+    make_probe,
+    store_output,
+)
+from reorder.array.manipulation.shapes import broadcast_to, get_diagonal
+
+
+def _apply_unary(function: Callable[..., Any], x: Array, out: Any = None) -> Array:
+    return apply_numpy_elementwise(function, x, out=out)
+
+
+for _function in (np.isposinf, np.isneginf, np.isreal, np.iscomplex, np.fix, np.sinc, np.i0):
+    implements(_function)(partial(_apply_unary, _function))
+
+
+@implements(np.angle)
+def compute_angle(z: Array, deg: bool = False) -> Array:
+    return apply_numpy_elementwise(np.angle, z, deg=deg)
+
+
+def _replace_non_finite(values: NDArray[Any], nan: Any, posinf: Any, neginf: Any) -> Any:
+    return np.nan_to_num(values, True, nan, posinf, neginf)
+
+
+@implements(np.nan_to_num)
+def nan_to_num(x: Array, copy: bool = True, nan: Any = 0.0, posinf: Any = None, neginf: Any = None) -> Array:
+    if any(np.ndim(value) for value in (nan, posinf, neginf)):
+        raise TypeError("nan, posinf and neginf must be scalars for reorder.Array; use np.where for arrays")
+    options = {"nan": nan, "posinf": posinf, "neginf": neginf}
+    scalars = {name: value.item() if isinstance(value, Array) else value for name, value in options.items()}
+    return apply_numpy_elementwise(_replace_non_finite, x, out=None if copy else x, **scalars)
+
+
+@implements(np.isclose)
+def isclose(a: Any, b: Any, rtol: Any = 1e-05, atol: Any = 1e-08, equal_nan: bool = False) -> Array:
+    return apply_numpy_elementwise(np.isclose, a, b, rtol, atol, equal_nan=equal_nan)
+
+
+@implements(np.allclose)
+def allclose(*arguments: Any, **options: Any) -> bool:
+    return bool(isclose(*arguments, **options).all())
+
+
+def _equals_or_both_nan(first: NDArray[Any], second: NDArray[Any]) -> Any:
+    return (first == second) | ((first != first) & (second != second))
+
+
+@implements(np.array_equal)
+def array_equal(a1: Any, a2: Any, equal_nan: bool = False) -> bool:
+    first, second = convert_input(a1), convert_input(a2)
+    function = _equals_or_both_nan if equal_nan else operator.eq
+    return first.shape == second.shape and bool(apply_numpy_elementwise(function, first, second).all())
+
+
+@implements(np.array_equiv)
+def array_equiv(a1: Any, a2: Any) -> bool:
+    first, second = convert_input(a1), convert_input(a2)
+    lengths = zip(first.shape[::-1], second.shape[::-1], strict=False)
+    return all(1 in pair or pair[0] == pair[1] for pair in lengths) and bool((first == second).all())
+
+
+def _select_choices(*operands: Any) -> Any:
+    count = len(operands) // 2
+    return np.select(operands[:count], operands[count:-1], operands[-1])
+
+
+@implements(np.select)
+def select(condlist: Sequence[Any], choicelist: Sequence[Any], default: Any = 0) -> Array:
+    if len(condlist) != len(choicelist):
+        raise ValueError(f"condlist has {len(condlist)} entries, but choicelist has {len(choicelist)}")
+    return apply_numpy_elementwise(_select_choices, *condlist, *choicelist, default)
+
+
+def _choose_elements(indices: NDArray[Any], *choices: Any, mode: Any) -> Any:
+    return np.choose(indices, choices, mode=mode)
+
+
+@implements(np.choose)
+def choose(a: Any, choices: Any, out: Any = None, mode: str = "raise") -> Array:
+    operands = [convert_input(a), *map(convert_operand, choices)]
+    dtype = _choose_elements(*map(make_probe, operands), mode=mode).dtype
+    return store_output(
+        apply_elementwise("choose", pack_cached(_choose_elements, mode=mode), operands, dtype), out
+    )
+
+
+def _keep_where(compare: np.ufunc, values: NDArray[Any], rows: NDArray[Any], columns: NDArray[Any]) -> Any:
+    return np.where(compare(rows, columns), values, np.zeros((), values.dtype))
+
+
+def _mask_diagonals(compare: np.ufunc, m: Array, k: int = 0) -> Array:
+    """Keep the elements for which compare(row + k, column) is true, and zero the others."""
+    if not m.ndim:
+        raise TypeError("a triangle is not defined for an array of ndim=0")
+    shape = m.shape[-2:] if m.ndim > 1 else m.shape * 2
+    offset = max(-shape[0], min(operator.index(k), shape[1]))
+    operands = [m, np.arange(shape[0])[:, None] + offset, np.arange(shape[1])]
+    return apply_elementwise(
+        "mask_diagonals", pack_cached(_keep_where, compare), operands, m.dtype, fallible=False
+    )
+
+
+implements(np.tril)(partial(_mask_diagonals, np.greater_equal))
+implements(np.triu)(partial(_mask_diagonals, np.less_equal))
+
+
+@implements(np.diag)
+def diag(v: Array, k: int = 0) -> Array:
+    if v.ndim == 2:
+        return get_diagonal(v, k)
+    if v.ndim != 1:
+        raise ValueError(f"v must have one or two dimensions, but has shape={v.shape}")
+    columns: Any = np.pad(v, (max(k, 0), max(-k, 0)))
+    return _mask_diagonals(np.equal, columns, k)
+
+
+@implements(np.meshgrid)
+def meshgrid(*xi: Any, copy: bool = True, sparse: bool = False, indexing: str = "xy") -> tuple[Array, ...]:
+    if indexing not in ("xy", "ij"):
+        raise ValueError(f"indexing={indexing!r} must be 'xy' or 'ij'")
+    axes = list(range(len(xi)))
+    if indexing == "xy":
+        axes[:2] = axes[:2][::-1]
+    grids = [
+        asarray(vector).reshape([np.size(vector) if index == axis else 1 for index in range(len(xi))])
+        for vector, axis in zip(xi, axes, strict=True)
+    ]
+    if not sparse:
+        shape = np.broadcast_shapes(*(grid.shape for grid in grids))
+        grids = [broadcast_to(grid, shape) for grid in grids]
+    return tuple(grid.copy() if copy else grid for grid in grids)

@@ -1,0 +1,51 @@
+"""np.apply_along_axis: a user function on each lane of an array."""
+
+from collections.abc import Callable
+from functools import partial
+from typing import Any
+
+import numpy as np
+from numpy.lib.array_utils import normalize_axis_index
+from numpy.typing import NDArray
+
+from reorder.array.core.array import Array
+from reorder.array.core.blockwise import apply_blockwise
+from reorder.array.core.dispatch import implements
+from reorder.primitives.execution import TaskContext
+from reorder.primitives.payload import pack_object
+
+
+def _apply_to_lanes(
+    function: Callable[..., Any], axis: int, context: TaskContext, tile: NDArray[Any]
+) -> None:
+    (output,) = context.outputs
+    for index in np.ndindex(*tile.shape[:axis], *tile.shape[axis + 1 :]):
+        key = (*index[:axis], ..., *index[axis:])
+        output[key] = function(tile[key])
+
+
+@implements(np.apply_along_axis)
+def apply_along_axis(func1d: Callable[..., Any], axis: int, arr: Array, *args: Any, **kwargs: Any) -> Array:
+    """The first lane's result sets the shape and dtype, so the driver also calls func1d on that lane."""
+    axis = normalize_axis_index(axis, arr.ndim)
+    if 0 in arr.shape[:axis] + arr.shape[axis + 1 :]:
+        raise ValueError(f"apply_along_axis requires at least one lane, but shape={arr.shape}")
+
+    def call_function(lane: NDArray[Any]) -> Any:
+        return func1d(lane, *args, **kwargs)
+
+    kernel = pack_object(partial(_apply_to_lanes, call_function, axis))
+    first = np.asarray(
+        call_function(np.asarray(arr[(0,) * axis + (slice(None),) + (0,) * (arr.ndim - axis - 1)]))
+    )
+    sizes = dict(enumerate(first.shape, start=arr.ndim))
+    labels = [*range(axis), *sizes, *range(axis + 1, arr.ndim)]
+    return apply_blockwise(
+        "apply_along_axis",
+        kernel,
+        [(arr, range(arr.ndim))],
+        [(labels, first.dtype)],
+        sizes=sizes,
+        per_tile=True,
+        takes_context=True,
+    )[0]

@@ -1,0 +1,139 @@
+"""Launches a user's function once per tile, and learns its result dtypes from real tiles only."""
+
+from collections.abc import Callable, Sequence
+from functools import partial
+from typing import Any, NamedTuple
+from weakref import ref
+
+import numpy as np
+
+from reorder.array.core.array import Array
+from reorder.array.core.blockwise import (
+    gather_literal,
+    get_output_tiles,
+    plan_file_reads,
+    run_stage_on_driver,
+)
+from reorder.array.core.chunking import merge_runs
+from reorder.array.core.lowering import Input, Tiled, create_array, find_session, load_input
+from reorder.driver.frontend.faults import Fault
+from reorder.driver.frontend.session import Session
+from reorder.driver.launch import OutputSpec
+from reorder.primitives.execution import DtypeMismatchError
+from reorder.primitives.payload import Payload, pack_object
+from reorder.primitives.stage import Axes, Operand
+from reorder.protocol.grid import Grid
+
+Dtypes = tuple[np.dtype[Any], ...]
+
+MAX_KNOWN_FUNCTIONS = 4096
+
+
+class _KnownDtypes(NamedTuple):
+    dtypes: Dtypes
+    is_mixed: bool
+    """Tiles differ in dtype, and are promoted."""
+    last_fault: Callable[[], Fault | None]
+    """A weak reference to the session's latest fault when dtypes were confirmed."""
+
+
+_known_dtypes: dict[tuple[bytes, Dtypes], _KnownDtypes] = {}
+"""Keyed by (digest of the kernel, input dtypes)."""
+
+
+class UserCall(NamedTuple):
+    operation: str
+    kernel: Callable[..., Any]
+    takes_context: bool
+    side_effects: bool
+    inputs: Sequence[Input]
+    make_operands: Callable[[Sequence[Tiled]], Sequence[Operand]]
+    tiles: Grid
+    outputs: Sequence[tuple[tuple[int, ...], Axes]]
+    """(shape, axes) of each result."""
+
+
+def launch_user_function(call: UserCall, dtypes: Sequence[Any] | None) -> list[Array]:
+    """Launch call. Without dtypes, predict them, and launch again if a tile returns others."""
+    kernel = pack_object(call.kernel)
+    if dtypes is not None:
+        declared = tuple(map(np.dtype, dtypes))
+        if all(dtype.itemsize for dtype in declared):
+            return _launch_stage(call, kernel, declared, exact_dtypes=False, wait=False)
+    session = find_session(call.inputs)
+    last_fault = _get_last_fault(session)
+    key = (kernel.get_digest(), tuple(value.dtype for value in call.inputs))
+    known = _known_dtypes.get(key)
+    predicted, is_mixed = known[:2] if known else ((_predict_dtype(key[1]),) * len(call.outputs), False)
+    # The latest fault may be a late mismatch of this function, so after any fault its dtypes are in doubt.
+    wait = known is None or (last_fault is not None and known.last_fault() is not last_fault)
+    is_observed = False
+    while True:
+        if is_mixed:
+            kernel = pack_object(partial(_promote_results, call.kernel, predicted))
+        try:
+            results = _launch_stage(call, kernel, predicted, exact_dtypes=True, wait=wait)
+            break
+        except DtypeMismatchError as error:
+            if _get_last_fault(session) is not last_fault:
+                raise  # Only the mismatch of an earlier, deferred launch is recorded as a fault.
+            if call.side_effects:
+                error.add_note("A function with side_effects=True is not run again: pass its result dtype.")
+                raise
+            observed = error.args[1]
+        promoted = tuple(map(np.promote_types, predicted, observed)) if is_observed else observed
+        if is_observed and is_mixed and promoted == predicted:
+            raise TypeError(f"the function returned dtypes {observed} and {predicted}, which do not promote")
+        predicted, is_mixed, is_observed, wait = promoted, is_observed, True, True
+    if len(_known_dtypes) >= MAX_KNOWN_FUNCTIONS:
+        _known_dtypes.clear()
+    _known_dtypes[key] = _KnownDtypes(predicted, is_mixed, ref(last_fault) if last_fault else lambda: None)
+    return results
+
+
+def _get_last_fault(session: Session) -> Fault | None:
+    return session.faults[-1] if session.faults else None
+
+
+def _predict_dtype(input_dtypes: Dtypes) -> np.dtype[Any]:
+    numeric = [dtype for dtype in input_dtypes if dtype.kind in "biufc"]
+    return np.result_type(*numeric) if numeric else next(iter(input_dtypes), np.dtype(float))
+
+
+def _promote_results(kernel: Callable[..., Any], dtypes: Dtypes, *arguments: Any) -> Any:
+    result = kernel(*arguments)
+    values = [
+        np.asanyarray(value).astype(np.promote_types(np.asarray(value).dtype, dtype), copy=False)
+        for value, dtype in zip(result if len(dtypes) > 1 else [result], dtypes, strict=True)
+    ]
+    return values if len(dtypes) > 1 else values[0]
+
+
+def _launch_stage(
+    call: UserCall, kernel: Payload, dtypes: Dtypes, exact_dtypes: bool, wait: bool
+) -> list[Array]:
+    session = find_session(call.inputs)
+    outputs = [
+        OutputSpec(shape, dtype, axes) for (shape, axes), dtype in zip(call.outputs, dtypes, strict=True)
+    ]
+    output_tiles = [tuple(map(merge_runs, get_output_tiles(call.tiles, output))) for output in outputs]
+    options: dict[str, Any] = {
+        "per_tile": True,
+        "takes_context": call.takes_context,
+        "exact_dtypes": exact_dtypes,
+    }
+    if any(dtype.hasobject for dtype in (*dtypes, *(value.dtype for value in call.inputs))):
+        operands = call.make_operands(list(map(gather_literal, call.inputs)))
+        arrays = run_stage_on_driver(session, call.tiles, kernel, operands, outputs, **options)
+        with session.begin_launch(call.operation) as launch:
+            return [
+                create_array(launch, *load_input(launch, *item))
+                for item in zip(arrays, output_tiles, strict=True)
+            ]
+    with session.begin_launch(
+        call.operation, fallible=True, side_effects=call.side_effects, wait=wait
+    ) as launch:
+        values = [load_input(launch, value) for value in call.inputs]
+        loop, operands = plan_file_reads(launch, call.tiles, values, call.make_operands(values), True)
+        results = launch.add_stage(loop, kernel, operands, outputs, **options)
+        return [create_array(launch, *item) for item in zip(results, output_tiles, strict=True)]

@@ -1,0 +1,1 @@
+"""Derivatives, integrals, interpolation and fits along an axis."""

@@ -1,0 +1,160 @@
+"""Differences, derivatives, integrals and convolutions along an axis."""
+
+from typing import Any
+
+import numpy as np
+from numpy.lib.array_utils import normalize_axis_index, normalize_axis_tuple
+from numpy.typing import NDArray
+
+from reorder.array.core.array import Array
+from reorder.array.core.chunking import merge_runs
+from reorder.array.core.core_axes import apply_to_axes, check_task_size
+from reorder.array.core.creation import asarray
+from reorder.array.core.dispatch import implements
+from reorder.array.core.lowering import call_on_driver, convert_input, create_array, find_session, pack_kernel
+from reorder.array.core.safety import are_numeric
+from reorder.array.manipulation.shapes import slice_axis
+from reorder.driver.launch import OutputSpec
+from reorder.primitives.execution import TaskContext
+from reorder.primitives.stage import AxisMap, Operand, make_identity_axes
+from reorder.protocol.grid import encode_chunks, get_bounds, get_relative_slices
+
+
+def _split_neighbors(array: Array, axis: int) -> tuple[Array, Array]:
+    """Return views of elements 1: and :-1 along axis."""
+    return slice_axis(array, axis, slice(1, None)), slice_axis(array, axis, slice(None, -1))
+
+
+@implements(np.diff)
+def diff(a: Any, n: int = 1, axis: int = -1, prepend: Any = None, append: Any = None) -> Any:
+    result: Any = asarray(a)
+    if n < 0:
+        raise ValueError(f"order must be non-negative, but n={n}")
+    if n == 0:
+        return result
+    axis = normalize_axis_index(axis, result.ndim)
+    if prepend is not None or append is not None:
+        end_shape = (*result.shape[:axis], 1, *result.shape[axis + 1 :])
+        parts = [convert_input(part) for part in (prepend, result, append) if part is not None]
+        result = np.concatenate(
+            [part if part.ndim else np.broadcast_to(part, end_shape) for part in parts], axis
+        )
+    for _ in range(n):
+        result = (np.not_equal if result.dtype == bool else np.subtract)(*_split_neighbors(result, axis))
+    return result
+
+
+def _differentiate_whole(spacing: Any, axis: int, edge_order: Any, block: NDArray[Any]) -> Any:
+    return np.gradient(block, spacing, axis=axis, edge_order=edge_order)
+
+
+def _differentiate_with_halo(
+    spacing: Any, axis: int, edge_order: Any, context: TaskContext, block: NDArray[Any]
+) -> Any:
+    interior = get_relative_slices(context.region, context.get_operand_region(0))
+    return _differentiate_whole(spacing, axis, edge_order, block)[interior]
+
+
+def _differentiate_axis(array: Array, spacing: Any, axis: int, edge_order: int) -> Array:
+    spacing = spacing.compute() if isinstance(spacing, Array) else spacing
+    dtype = _differentiate_whole(spacing, 1, edge_order, np.empty((0, array.shape[axis]), array.dtype)).dtype
+    fallible = not are_numeric([array.dtype])
+    if np.ndim(spacing):
+        coordinates = np.asarray(spacing)
+        steps = np.diff(coordinates.astype(float) if coordinates.dtype.kind in "iu" else coordinates)
+        if (steps == steps[0]).all():
+            spacing = steps[0]
+    # On a block whose own spacing is uniform, NumPy would use a formula that skips a NaN in the center.
+    if np.ndim(spacing) or dtype.hasobject or not array.size:
+        kernel = pack_kernel(_differentiate_whole, spacing, axis, edge_order)
+        return apply_to_axes("gradient", kernel, array, [axis], array.shape, dtype, fallible=fallible)
+    axes = make_identity_axes(array.ndim)
+    halo = 1 if edge_order == 1 else 2
+    halo_axes = (*axes[:axis], AxisMap(axis, None, halo, halo), *axes[axis + 1 :])
+    with array.session.begin_launch("gradient", fallible=fallible) as launch:
+        operands = [Operand(array.get_expression(), halo_axes)]
+        kernel = pack_kernel(_differentiate_with_halo, spacing, axis, edge_order)
+        loop, outputs = launch.plan_loop(array.tiles, operands), [OutputSpec(array.shape, dtype, axes)]
+        (result,) = launch.add_stage(loop, kernel, operands, outputs, takes_context=True)
+        return create_array(launch, result, array.tiles)
+
+
+@implements(np.gradient)
+def gradient(f: Any, *spacings: Any, axis: Any = None, edge_order: int = 1) -> Array | tuple[Array, ...]:
+    array = asarray(f)
+    axes = normalize_axis_tuple(range(array.ndim) if axis is None else axis, array.ndim)
+    if not spacings or (len(spacings) == 1 and not np.ndim(spacings[0])):
+        spacings = (spacings or (1.0,)) * len(axes)
+    if len(spacings) != len(axes):
+        raise TypeError(f"gradient received {len(spacings)} spacings for axes={axes}")
+    results = tuple(
+        _differentiate_axis(array, *item, edge_order) for item in zip(spacings, axes, strict=True)
+    )
+    return results[0] if len(results) == 1 else results
+
+
+@implements(np.trapezoid)
+def trapezoid(y: Any, x: Any = None, dx: Any = 1.0, axis: int = -1) -> Any:
+    array = asarray(y)
+    index = normalize_axis_index(axis, array.ndim)
+    if x is not None:
+        x = convert_input(x)
+        dx = np.diff(x).reshape(-1, *[1] * (array.ndim - index - 1)) if x.ndim == 1 else np.diff(x, axis=axis)
+    return (dx * np.add(*_split_neighbors(array, index)) / 2.0).sum(axis)
+
+
+@implements(np.unwrap)
+def unwrap(p: Array, discont: Any = None, axis: int = -1, **options: Any) -> Array:
+    axis, dtype = (
+        normalize_axis_index(axis, p.ndim),
+        np.unwrap(np.empty(0, p.dtype), discont, **options).dtype,
+    )
+    kernel = pack_kernel(np.unwrap, discont=discont, axis=axis, **options)
+    return apply_to_axes("unwrap", kernel, p, [axis], p.shape, dtype, fallible=not are_numeric([p.dtype]))
+
+
+@implements(np.convolve)
+def convolve(a: Any, v: Any, mode: str = "full") -> Array:
+    signal, weights = sorted((asarray(a), asarray(v)), key=lambda array: -array.size)
+    if signal.ndim > 1 or weights.ndim > 1 or not weights.size:
+        raise ValueError(
+            f"convolve requires non-empty vectors, not shapes {signal.shape} and {weights.shape}"
+        )
+    width = weights.size
+    # The ranges of the full convolution that each mode returns.
+    ranges = {
+        "full": (0, signal.size + width - 1),
+        "same": ((width - 1) // 2, (width - 1) // 2 + signal.size),
+        "valid": (width - 1, signal.size),
+    }
+    if mode not in ranges:
+        raise ValueError(f"mode={mode!r} must be one of {tuple(ranges)}")
+    dtype = np.convolve(np.ones(1, signal.dtype), np.ones(1, weights.dtype)).dtype
+    if dtype.hasobject:
+        return call_on_driver(np.convolve, a, v, mode)  # type: ignore[no-any-return]
+    (start, stop), signal, weights = ranges[mode], signal.reshape(-1), weights.reshape(-1)
+    check_task_size(signal.session, "convolve", weights.nbytes)
+    bounds = np.clip([*get_bounds(signal.tiles[0])[:-1], stop], start, stop)
+    chunks = encode_chunks(np.diff(bounds).tolist())
+    with find_session([signal, weights]).begin_launch(
+        "convolve", fallible=not are_numeric([dtype])
+    ) as launch:
+        operands = [
+            Operand(signal.get_expression(), (AxisMap(0, None, width - 1),)),
+            Operand(weights.get_expression(), (None,)),
+        ]
+        loop = launch.plan_loop(signal.tiles, operands)
+        outputs = [OutputSpec((stop - start,), dtype, (AxisMap(0, chunks),))]
+        kernel = pack_kernel(_convolve_block, start)
+        (result,) = launch.add_stage(loop, kernel, operands, outputs, takes_context=True)
+        return create_array(launch, result, (merge_runs(chunks),))
+
+
+def _convolve_block(start: int, context: TaskContext, signal: NDArray[Any], weights: NDArray[Any]) -> None:
+    """The signal is not padded, because a zero times a weight that is NaN or infinite would be NaN."""
+    (output,) = context.outputs
+    offset = max(start, context.region[0][0]) - context.get_operand_region(0)[0][0]
+    if len(output) and offset == len(weights) - 1 and offset + len(output) == len(signal):
+        output[...] = np.convolve(signal, weights, "valid")
+    elif len(output):
+        output[...] = np.convolve(signal, weights)[offset : offset + len(output)]

@@ -1,0 +1,1 @@
+"""Reductions over axes, groups and windows."""

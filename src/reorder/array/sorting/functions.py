@@ -1,0 +1,158 @@
+"""Sorting, and lookups in sorted or tabulated values."""
+
+from collections.abc import Callable, Sequence
+from functools import partial
+from typing import Any
+
+import numpy as np
+from numpy.lib.array_utils import normalize_axis_index
+from numpy.typing import NDArray
+
+from reorder.array.core.array import Array
+from reorder.array.core.blockwise import apply_blockwise
+from reorder.array.core.core_axes import apply_to_axes, check_task_size, is_long_axis
+from reorder.array.core.creation import arange, asarray
+from reorder.array.core.dispatch import implements
+from reorder.array.core.lowering import Input, convert_input, find_session, pack_kernel
+from reorder.array.core.partial_sums import sum_over_blocks
+from reorder.array.core.safety import are_numeric
+from reorder.array.manipulation.shapes import moveaxis
+from reorder.array.sorting.columnsort import SORTABLE_KINDS, sort_long_lanes
+
+
+def _sort_along_axis(function: Callable[..., Any], array: Array, axis: int | None, **options: Any) -> Array:
+    if axis is None or (function is np.argsort and not array.ndim):
+        array, axis = array.reshape(-1), 0
+    axis = normalize_axis_index(axis, array.ndim)
+    dtype = function(np.empty(0, array.dtype), **options).dtype
+    length = array.shape[axis]
+    if array.size and is_long_axis(array, length) and array.dtype.kind in SORTABLE_KINDS:
+        lanes = moveaxis(array, axis, -1)
+        is_stable = bool(options.get("stable")) or str(options["kind"])[0] in "sSmM"
+        result = sort_long_lanes(lanes.reshape(-1, length), function is np.argsort, is_stable)
+        return moveaxis(result.reshape(lanes.shape), -1, axis)
+    kernel = pack_kernel(function, axis=axis, **options)
+    return apply_to_axes(function.__name__, kernel, array, [axis], array.shape, dtype, fallible=False)
+
+
+@implements(np.sort)
+def sort(a: Array, axis: int | None = -1, kind: Any = None, order: Any = None, **options: Any) -> Array:
+    return _sort_along_axis(np.sort, a, axis, kind=kind, order=order, **options)
+
+
+@implements(np.argsort)
+def argsort(a: Array, axis: int | None = -1, kind: Any = None, order: Any = None, **options: Any) -> Array:
+    return _sort_along_axis(np.argsort, a, axis, kind=kind, order=order, **options)
+
+
+def _check_partition(array: Array, kth: Any, axis: int | None, kind: Any) -> None:
+    np.partition(np.zeros(1), 0, kind=kind)
+    length = array.size if axis is None else array.shape[normalize_axis_index(axis, array.ndim)]
+    indices = np.asarray(kth)
+    if indices.dtype.kind not in "iu":
+        raise TypeError(f"kth must be an integer or a sequence of integers, not dtype={indices.dtype}")
+    if length and ((indices < -length) | (indices >= length)).any():
+        raise ValueError(f"kth={kth} is out of bounds for length={length}")
+
+
+@implements(np.partition)
+def partition(
+    a: Array, kth: Any, axis: int | None = -1, kind: Any = "introselect", order: Any = None
+) -> Array:
+    """Sort, which is a valid partition for every kth."""
+    _check_partition(a, kth, axis, kind)
+    return sort(a, axis, order=order)
+
+
+@implements(np.argpartition)
+def argpartition(
+    a: Array, kth: Any, axis: int | None = -1, kind: Any = "introselect", order: Any = None
+) -> Array:
+    _check_partition(a, kth, axis, kind)
+    return argsort(a, axis, order=order)
+
+
+@implements(np.take_along_axis)
+def take_along_axis(arr: Any, indices: Any, axis: int | None = -1) -> Array:
+    source, positions = asarray(arr), convert_input(indices)
+    if axis is None:
+        source, axis = source.reshape(-1), 0
+    axis = normalize_axis_index(axis, source.ndim)
+    if positions.dtype.kind not in "iu":
+        raise IndexError(f"indices must be an integer array, not dtype={positions.dtype}")
+    if positions.ndim != source.ndim:
+        raise ValueError(f"indices has ndim={positions.ndim}, but arr has ndim={source.ndim}")
+    labels = range(source.ndim)
+    if is_long_axis(source, source.shape[axis]):
+        key = [
+            positions if label == axis else arange(length).reshape(-1, *[1] * (source.ndim - label - 1))
+            for label, length in enumerate(source.shape)
+        ]
+        return source[tuple(key)]
+    inputs = [(source, ["source" if label == axis else label for label in labels]), (positions, labels)]
+    whole = [] if positions.shape[axis] > source.shape[axis] else [axis]
+    kernel = pack_kernel(np.take_along_axis, axis=axis)
+    return apply_blockwise("take_along_axis", kernel, inputs, [(labels, source.dtype)], whole=whole)[0]
+
+
+def _look_up(operation: str, function: Callable[..., Any], keys: Any, tables: Sequence[Any]) -> Array:
+    """Launch function(keys, *tables), which is elementwise in keys and sees each table whole."""
+    values: list[Input] = [convert_input(keys), *map(convert_input, tables)]
+    check_task_size(find_session(values), operation, sum(table.nbytes for table in values[1:]))
+    # A built-in function checks its arguments on no keys, so only a table on the nodes can still be invalid.
+    probes = [
+        np.zeros(np.minimum(table.shape, 1), table.dtype) if isinstance(table, Array) else table
+        for table in values[1:]
+    ]
+    dtype = function(np.empty(0, values[0].dtype), *probes).dtype
+    fallible = any(isinstance(table, Array) for table in values[1:]) or not are_numeric(
+        value.dtype for value in values
+    )
+    inputs = [(value, [(index, axis) for axis in range(value.ndim)]) for index, value in enumerate(values)]
+    return apply_blockwise(
+        operation, pack_kernel(function), inputs, [(inputs[0][1], dtype)], fallible=fallible
+    )[0]
+
+
+def _search_table(keys: NDArray[Any], table: NDArray[Any], side: Any) -> Any:
+    return np.searchsorted(table, keys, side)
+
+
+@implements(np.searchsorted)
+def searchsorted(a: Any, v: Any, side: str = "left", sorter: Any = None) -> Array:
+    table, keys = convert_input(a), convert_input(v)
+    if table.ndim != 1:
+        raise ValueError(f"a must be one-dimensional, but has shape={table.shape}")
+    if sorter is not None:
+        if np.shape(sorter) != table.shape:
+            raise ValueError(f"sorter has shape={np.shape(sorter)}, but a has shape={table.shape}")
+        table = take_along_axis(table, sorter)
+    function = partial(_search_table, side=side)
+    if isinstance(table, Array) and is_long_axis(table, table.size) and not is_long_axis(table, keys.size):
+        dtype = function(np.empty(0, keys.dtype), np.empty(0, table.dtype)).dtype
+        inputs = [(keys, range(keys.ndim)), (table, "t")]
+        return sum_over_blocks("searchsorted", function, inputs, "t", keys.shape, dtype, fallible=False)
+    return _look_up("searchsorted", function, keys, [table])
+
+
+@implements(np.digitize)
+def digitize(x: Any, bins: Any, right: bool = False) -> Array:
+    return _look_up("digitize", partial(np.digitize, right=right), x, [bins])
+
+
+@implements(np.interp)
+def interp(x: Any, xp: Any, fp: Any, left: Any = None, right: Any = None, period: Any = None) -> Array:
+    if np.shape(xp) != np.shape(fp):
+        raise ValueError(f"xp has shape={np.shape(xp)}, but fp has shape={np.shape(fp)}")
+    xp, fp = (map(asarray, (xp, fp))) if Array in (type(xp), type(fp)) else (xp, fp)
+    left, right, period = (item.item() if isinstance(item, Array) else item for item in (left, right, period))
+    return _look_up("interp", partial(np.interp, left=left, right=right, period=period), x, [xp, fp])
+
+
+@implements(np.isin)
+def isin(
+    element: Any, test_elements: Any, assume_unique: bool = False, invert: bool = False, *, kind: Any = None
+) -> Array:
+    element, test_elements = convert_input(element), convert_input(test_elements)
+    np.isin(np.empty(0, element.dtype), np.empty(0, test_elements.dtype), kind=kind)
+    return _look_up("isin", partial(np.isin, invert=invert), element, [test_elements])

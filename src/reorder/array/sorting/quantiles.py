@@ -1,0 +1,177 @@
+"""Medians and quantiles. Each lane is sorted once, and all lanes are then interpolated together."""
+
+import warnings
+from collections.abc import Callable
+from functools import partial
+from math import prod
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.lib.array_utils import normalize_axis_tuple
+from numpy.typing import NDArray
+
+from reorder.array.core.array import Array
+from reorder.array.core.blockwise import apply_blockwise
+from reorder.array.core.core_axes import check_task_size, is_long_axis
+from reorder.array.core.creation import asarray
+from reorder.array.core.dispatch import implements
+from reorder.array.core.lowering import call_on_driver, pack_kernel
+from reorder.array.elementwise.functions import store_output
+from reorder.array.manipulation.shapes import expand_dims, moveaxis
+from reorder.array.sorting.columnsort import SORTABLE_KINDS
+from reorder.array.sorting.functions import sort
+from reorder.array.sorting.radix_select import MAX_SELECTED_QUANTILES, select_ranks, supports_radix_select
+
+_DISCRETE_METHODS = ("lower", "higher", "nearest", "inverted_cdf", "closest_observation")
+_NAN_KINDS = "fcmM"
+
+
+class _Estimator(NamedTuple):
+    """Computes quantiles from order statistics. Its arrays have one row per lane."""
+
+    fractions: NDArray[np.float64]
+    method: Any
+    """A method of np.quantile, or "median"."""
+    skips_nan: bool
+    dtype: np.dtype[Any]
+
+    def locate_ranks(self, counts: NDArray[np.intp]) -> tuple[NDArray[np.intp], NDArray[np.float64]]:
+        """Return the lower ranks followed by the upper ranks, and the weight of each upper rank."""
+        last = np.maximum(counts, 1)[:, None] - 1
+        if self.method in ("linear", "median"):
+            positions = last * self.fractions.ravel()
+        else:
+            # The fractional rank of a quantile is the same quantile of the ranks.
+            distinct, inverse = np.unique(last.ravel(), return_inverse=True)
+            table = [
+                np.quantile(np.arange(rank + 1.0), self.fractions.ravel(), method=self.method)
+                for rank in distinct
+            ]
+            positions = np.array(table)[inverse]
+        lower = positions.astype(np.intp)
+        return np.hstack([lower, np.minimum(lower + 1, last)]), positions - lower
+
+    def interpolate_ranks(
+        self, values: NDArray[Any], weights: NDArray[np.float64], counts: NDArray[np.intp], length: int
+    ) -> NDArray[Any]:
+        """Return one row per quantile. values are at the located ranks, and counts exclude NaN."""
+        lower, upper = np.hsplit(values.astype(self.dtype) if values.dtype.kind in "biu" else values, 2)
+        result = lower.astype(self.dtype)
+        if self.method == "median":
+            is_even = weights > 0
+            result[is_even] = np.mean([lower[is_even], upper[is_even]], axis=0)
+        elif self.method not in _DISCRETE_METHODS and self.dtype.kind in "fmM":
+            weight_dtype = self.dtype if self.dtype.kind == "f" else weights.dtype
+            difference = upper - lower
+            from_upper = upper - difference * (1 - weights).astype(weight_dtype)
+            result[...] = np.where(
+                weights >= 0.5, from_upper, lower + difference * weights.astype(weight_dtype)
+            )
+        if self.skips_nan and not counts.all():
+            warnings.warn("All-NaN slice encountered", RuntimeWarning, stacklevel=1)
+        if not self.skips_nan and values.dtype.kind in _NAN_KINDS:
+            result[counts < length] = "NaT" if self.dtype.kind in "mM" else np.nan
+        return result.T
+
+
+def _estimate_block(estimator: _Estimator, axes: tuple[int, ...], block: NDArray[Any]) -> NDArray[Any]:
+    length = prod(block.shape[axis] for axis in axes)
+    moved = np.moveaxis(block, axes, range(-len(axes), 0))
+    lanes = np.array(moved, order="C").reshape(-1, length)
+    lanes.sort()
+    counts = np.full(len(lanes), length)
+    if block.dtype.kind in _NAN_KINDS and np.isnan(lanes[:, -1]).any():
+        counts -= np.count_nonzero(np.isnan(lanes), axis=1)
+    ranks, weights = estimator.locate_ranks(counts)
+    result = estimator.interpolate_ranks(np.take_along_axis(lanes, ranks, 1), weights, counts, length)
+    return result.reshape(estimator.fractions.shape + moved.shape[: block.ndim - len(axes)])
+
+
+def _estimate_long_lanes(estimator: _Estimator, array: Array, axes: tuple[int, ...], length: int) -> Array:
+    """Select or sort across tasks. The driver reads only counts, and two elements per quantile."""
+    moved = moveaxis(array, axes, range(-len(axes), 0))
+    is_selectable = (
+        supports_radix_select(array.dtype) and 0 < estimator.fractions.size <= MAX_SELECTED_QUANTILES
+    )
+    if length == array.size and is_selectable:
+        selected, count = select_ranks(array, lambda count: estimator.locate_ranks(np.array([count]))[0][0])
+        values, counts = selected[None], np.array([count])
+    else:
+        lanes = sort(moved.reshape(-1, length))
+        counts = np.full(len(lanes), length)
+        if array.dtype.kind in _NAN_KINDS:
+            counts -= np.asarray(np.isnan(lanes).sum(axis=1))
+        values = lanes[np.arange(len(lanes))[:, None], estimator.locate_ranks(counts)[0]].compute()
+    result = estimator.interpolate_ranks(values, estimator.locate_ranks(counts)[1], counts, length)
+    return asarray(result.reshape(estimator.fractions.shape + moved.shape[: array.ndim - len(axes)]))
+
+
+def _compute_quantiles(
+    function: Callable[..., Any], a: Any, axis: Any, keepdims: bool, fractions: Any, **options: Any
+) -> Array:
+    """Compute function(a, **options), which equals the quantiles at fractions."""
+    array, operation = asarray(a), function.__name__
+    axes = normalize_axis_tuple(range(array.ndim) if axis is None else axis, array.ndim)
+    if not array.size or array.dtype.hasobject:
+        return call_on_driver(function, array, axis=axis, keepdims=keepdims, **options)  # type: ignore[no-any-return]
+    dtype = function(np.zeros((1, 1), array.dtype), axis=0, **options).dtype
+    method = options.get("method", "median")
+    if method == "linear" and operation.endswith("quantile") and np.asarray(options["q"]).dtype.kind in "biu":
+        method = "lower"  # NumPy does not interpolate for an integer q, so an infinity does not become NaN.
+    estimator = _Estimator(np.asarray(fractions, float), method, operation.startswith("nan"), dtype)
+    length, leading_ndim = prod(array.shape[index] for index in axes), estimator.fractions.ndim
+    if is_long_axis(array, length) and array.dtype.kind in SORTABLE_KINDS:
+        result = _estimate_long_lanes(estimator, array, axes, length)
+    else:
+        check_task_size(array.session, operation, length * array.itemsize)
+        sizes = dict(enumerate(estimator.fractions.shape, start=-leading_ndim))
+        labels = [*sizes, *(index for index in range(array.ndim) if index not in axes)]
+        (result,) = apply_blockwise(
+            operation,
+            pack_kernel(_estimate_block, estimator, axes),
+            [(array, range(array.ndim))],
+            [(labels, dtype)],
+            fallible=array.dtype.kind not in "biufc",
+            sizes=sizes,
+        )
+    return expand_dims(result, [index + leading_ndim for index in axes]) if keepdims else result
+
+
+def _compute_median(
+    function: Callable[..., Any],
+    a: Any,
+    axis: Any = None,
+    out: Any = None,
+    overwrite_input: bool = False,
+    keepdims: bool = False,
+) -> Array:
+    return store_output(_compute_quantiles(function, a, axis, keepdims, 0.5), out)
+
+
+def _compute_scaled_quantiles(
+    function: Callable[..., Any],
+    scale: int,
+    a: Any,
+    q: Any,
+    axis: Any = None,
+    out: Any = None,
+    overwrite_input: bool = False,
+    method: str = "linear",
+    keepdims: bool = False,
+    *,
+    weights: Any = None,
+) -> Array:
+    if weights is not None:
+        raise TypeError(f"{function.__name__} of reorder.Array does not accept weights; use apply_gufunc")
+    q = q.compute() if isinstance(q, Array) else q
+    return store_output(
+        _compute_quantiles(function, a, axis, keepdims, np.divide(q, scale), q=q, method=method), out
+    )
+
+
+implements(np.median)(partial(_compute_median, np.median))
+implements(np.nanmedian)(partial(_compute_median, np.nanmedian))
+implements(np.quantile)(partial(_compute_scaled_quantiles, np.quantile, 1))
+implements(np.nanquantile)(partial(_compute_scaled_quantiles, np.nanquantile, 1))
+implements(np.percentile)(partial(_compute_scaled_quantiles, np.percentile, 100))
+implements(np.nanpercentile)(partial(_compute_scaled_quantiles, np.nanpercentile, 100))

@@ -1,0 +1,1 @@
+"""The I/O thread: the state machines that dispatch, retire, commit and replay launches."""

@@ -1,0 +1,1 @@
+"""Change detection and atomic publication on a POSIX file system."""

@@ -1,0 +1,1 @@
+"""Moves blocks between nodes, for tasks, for commits and for repair."""

@@ -1,0 +1,251 @@
+"""The state machine through which a node or the driver talks to the coordinators."""
+
+from collections import deque
+from math import inf
+
+from reorder.protocol.cluster import Cut, CutCommitted, Member, Notice, ShardsReleased, View
+from reorder.protocol.coordination import (
+    HEARTBEAT_INTERVAL,
+    CommitRequest,
+    DetachRequest,
+    DriverHeartbeat,
+    DriverIdentity,
+    EncodedView,
+    FindLeader,
+    Heartbeat,
+    LeaderContact,
+    LinkMessage,
+    NodeHeartbeat,
+    NotLeader,
+    decode_view,
+)
+from reorder.protocol.network import Network
+
+__all__ = ["CoordinatorLink", "DriverIdentity", "LinkMessage"]
+
+SEARCH_TIMEOUT = 0.9
+"""After a heartbeat is unanswered for this long, the link also asks the other replicas."""
+
+LEADER_TIMEOUT = 4.0
+"""After this long it stops its heartbeats, so that a node which can send but not receive is evicted."""
+
+COMMIT_RETRY_INTERVAL = 2.0
+
+RECONNECT_INTERVAL = 5.0
+"""The link keeps a connection to every replica, so that a failover does not wait for handshakes."""
+
+PROMPT_REPORT_COUNT = 4
+"""Further suspects of one epoch wait for the next heartbeat."""
+
+
+class CoordinatorLink:
+    """Finds the leader, sends heartbeats, retries requests and filters notices.
+
+    Pass every message that is an instance of LinkMessage to handle_message, whatever its sender: a
+    replacement coordinator can send before the link knows its address. After Rejected, Shutdown or detach,
+    the link is closed and sends nothing.
+    """
+
+    def __init__(self, coordinators: list[str], identity: Member | DriverIdentity, network: Network) -> None:
+        if not coordinators:
+            raise ValueError("coordinators must contain at least one address")
+        self.last_contact_time = -inf
+        """Time of the last answer from a leader that has a quorum. Starts at the time of the first tick."""
+        self._coordinators = tuple(coordinators)
+        self._known_coordinators = set(coordinators)
+        self._connected_coordinators: set[str] = set()
+        self._reconnect_deadline = -inf
+        self._identity = identity
+        self._network = network
+        self._is_closed = False
+        self._now = -inf
+        self._leader: str | None = None
+        self._term = 0
+        self._leader_time = 0.0
+        self._heartbeat_deadline = -inf
+        self._unanswered_since = inf
+        self._metrics: dict[str, float] = {}
+        self._epoch = 0
+        self._suspects: list[str | None] = []
+        self._repaired_shards: set[int] = set()
+        self._former_shards: set[int] = set()
+        self._cut_number = 0
+        self._commit_requests: deque[CommitRequest] = deque()
+        self._commit_deadline = inf
+
+    def is_coordinator(self, peer: str) -> bool:
+        return peer in self._known_coordinators
+
+    def set_metrics(self, metrics: dict[str, float]) -> None:
+        """Set the values that the following heartbeats carry to the status command."""
+        self._metrics = {name: float(value) for name, value in metrics.items()}
+
+    def request_commit(self, epoch: int, cut: Cut) -> None:
+        """Retry cut until CutCommitted, or a newer View whose catalog.cut_number tells the outcome."""
+        if epoch != self._epoch:
+            return
+        expected_number = self._cut_number + len(self._commit_requests) + 1
+        if cut.number != expected_number:
+            raise ValueError(f"cut number={cut.number} in epoch={epoch}, expected {expected_number}")
+        self._commit_requests.append(CommitRequest(epoch, cut))
+        if len(self._commit_requests) == 1:
+            self._send_commit_request()
+
+    def report_suspect(self, epoch: int, address: str | None) -> None:
+        """Ask for a new epoch, because the link to address failed or, with None, for a local reason."""
+        if epoch == self._epoch and address not in self._suspects:
+            self._suspects.append(address)
+            if len(self._suspects) <= PROMPT_REPORT_COUNT:
+                self._send_heartbeat()
+
+    def report_repaired(self, epoch: int, shards: list[int]) -> None:
+        """Report that this node has every committed block of shards.
+
+        Report every shard that the node holds, in every epoch: a view does not list absent former holders.
+        """
+        if epoch == self._epoch:
+            self._repaired_shards.update(shards)
+            self._heartbeat_deadline = -inf
+
+    def detach(self) -> None:
+        """Tell the leader, without retry, that the driver is closing, and close the link."""
+        if self._leader is not None:
+            self._network.send(self._leader, DetachRequest())
+        self._close()
+
+    def handle_tick(self, now: float) -> None:
+        if self._now == -inf:
+            self.last_contact_time = now
+        self._now = now
+        if self._is_closed:
+            return
+        if now >= self._heartbeat_deadline:
+            self._heartbeat_deadline = now + HEARTBEAT_INTERVAL
+            if now - self._unanswered_since > LEADER_TIMEOUT:
+                self._leader = None
+            if self._leader is None or now - self._unanswered_since > SEARCH_TIMEOUT:
+                self._search_leader()
+            self._unanswered_since = min(self._unanswered_since, now)
+            self._send_heartbeat()
+        if now >= self._reconnect_deadline and self._leader is not None:
+            self._reconnect_deadline = now + RECONNECT_INTERVAL
+            for address in self._coordinators:
+                if address not in self._connected_coordinators:
+                    self._network.send(address, FindLeader())
+        if now >= self._commit_deadline:
+            self._send_commit_request()
+
+    def handle_link_failure(self, peer: str, now: float) -> None:
+        self._connected_coordinators.discard(peer)
+        if peer == self._leader:
+            self._leader = None
+            self._search_leader()
+
+    def handle_message(self, peer: str, message: LinkMessage, now: float) -> Notice | None:
+        if self._is_closed:
+            return None
+        self._now = now
+        self._connected_coordinators.add(peer)
+        match message:
+            case LeaderContact():
+                self._handle_leader_contact(peer, message)
+            case NotLeader():
+                self._handle_not_leader(peer, message)
+            case EncodedView():
+                return self._accept_view(decode_view(message)) if message.epoch > self._epoch else None
+            case CutCommitted():
+                return self._accept_commit(message)
+            case ShardsReleased():
+                return self._accept_release(message)
+            case _:
+                self._close()
+                return message
+        return None
+
+    def _handle_leader_contact(self, peer: str, message: LeaderContact) -> None:
+        if self._leader is not None and message.term < self._term:
+            return
+        is_new_leader = peer != self._leader or message.term != self._term
+        self._leader, self._term, self._leader_time = peer, message.term, message.time
+        self._coordinators = message.coordinators
+        self._known_coordinators.update(message.coordinators)
+        self.last_contact_time = self._now
+        self._unanswered_since = inf
+        if is_new_leader or message.is_probe:
+            self._send_heartbeat()
+        if is_new_leader:
+            self._send_commit_request()
+
+    def _handle_not_leader(self, peer: str, message: NotLeader) -> None:
+        # The sender's list may be outdated, so it only adds addresses.
+        added = [address for address in message.coordinators if address not in self._coordinators]
+        self._coordinators += tuple(added)
+        self._known_coordinators.update(added)
+        if peer == self._leader:
+            self._leader = None
+            self._search_leader()
+        elif self._leader is None:
+            for address in added:
+                self._network.send(address, FindLeader())
+
+    def _accept_view(self, view: View) -> View | None:
+        if isinstance(self._identity, DriverIdentity):
+            if view.driver != self._identity.name:
+                return None
+        else:
+            index = view.members.index(self._identity) if self._identity in view.members else -1
+            self._former_shards = {
+                number for number, shard in enumerate(view.shards) if index in shard.former_holders
+            }
+        # A node may have been given the port of a coordinator that was replaced.
+        self._known_coordinators.difference_update(member.address for member in view.members)
+        self._epoch = view.epoch
+        self._cut_number = view.catalog.cut_number
+        self._suspects = []
+        self._repaired_shards = set()
+        self._commit_requests.clear()
+        self._send_heartbeat()  # The leader sends no further view until this one is confirmed.
+        return view
+
+    def _accept_commit(self, message: CutCommitted) -> CutCommitted | None:
+        if not self._commit_requests or message != CutCommitted(self._epoch, self._cut_number + 1):
+            return None
+        self._cut_number = message.number
+        self._commit_requests.popleft()
+        self._send_commit_request()
+        return message
+
+    def _accept_release(self, message: ShardsReleased) -> ShardsReleased | None:
+        shards = sorted(self._former_shards.intersection(message.shards))
+        if message.epoch != self._epoch or not shards:
+            return None
+        self._former_shards.difference_update(shards)
+        return ShardsReleased(message.epoch, shards)
+
+    def _search_leader(self) -> None:
+        for address in self._coordinators:
+            if address != self._leader:
+                self._network.send(address, FindLeader())
+
+    def _send_heartbeat(self) -> None:
+        if self._leader is None:
+            return
+        common = (self._epoch, self._term, self._leader_time, list(self._suspects), self._metrics)
+        heartbeat: Heartbeat
+        if isinstance(self._identity, DriverIdentity):
+            heartbeat = DriverHeartbeat(*common, self._identity)
+        else:
+            heartbeat = NodeHeartbeat(
+                *common, self._identity, sorted(self._repaired_shards), sorted(self._former_shards)
+            )
+        self._network.send(self._leader, heartbeat)
+
+    def _send_commit_request(self) -> None:
+        self._commit_deadline = inf
+        if self._commit_requests and self._leader is not None:
+            self._commit_deadline = self._now + COMMIT_RETRY_INTERVAL
+            self._network.send(self._leader, self._commit_requests[0])
+
+    def _close(self) -> None:
+        self._is_closed = True
+        self._leader = None
