@@ -62,6 +62,8 @@ class Entry(Struct, eq=False):
     """The call has returned. Only a confirmed entry retires."""
     is_deferred: bool = False
     """A fallible launch whose exception is raised at a later sync point."""
+    return_time: float = 0.0
+    """The wall clock when the call of a fallible launch returned, or 0 while it blocks."""
     ordinal: int = 0
     """Position among the entries that have stages, by which a prediction is paired with its launch."""
     end_load: Load = Load()

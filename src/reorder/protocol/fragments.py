@@ -1,4 +1,4 @@
-"""Splits part of a block into messages of bounded size."""
+"""Splits part of a block into messages of bounded size, and joins them again."""
 
 from collections.abc import Iterator
 from typing import Any
@@ -25,3 +25,21 @@ def iterate_fragments(values: NDArray[Any], offset: int = 0) -> Iterator[tuple[i
     for start in range(0, len(values), max(step, 1)):
         rows = values[start : start + step] if step else values[start, ...]
         yield from iterate_fragments(rows, offset + start * row_bytes)
+
+
+class FragmentAssembler:
+    """Joins the fragments of one part of a block, which may arrive in any order."""
+
+    __slots__ = ("missing_bytes",)
+
+    def __init__(self, nbytes: int) -> None:
+        self.missing_bytes = nbytes
+
+    def add_fragment(self, memory: memoryview | None, offset: int, data: memoryview) -> bool:
+        """Copy data into memory, or only count it if memory is None. Return whether it was the last."""
+        if len(data) > self.missing_bytes:
+            raise ValueError(f"a fragment of {len(data)} bytes exceeds missing_bytes={self.missing_bytes}")
+        if memory is not None:
+            memory[offset : offset + len(data)] = data
+        self.missing_bytes -= len(data)
+        return not self.missing_bytes

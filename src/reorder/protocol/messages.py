@@ -1,12 +1,12 @@
 """Messages between the driver and the nodes. Each belongs to one epoch and is ignored in a later one.
 
-Commands travel down the retire tree and reports travel up. A sequence number is never reused, not even after
-a squash, so a report about squashed work cannot be mistaken for one about its replacement.
+Commands travel down the retire tree and reports travel up. An epoch never reuses a sequence number, not even
+after a squash, so a report about squashed work cannot be mistaken for one about its replacement.
 """
 
-from enum import IntEnum
+from enum import IntEnum, IntFlag
 
-from msgspec import Struct
+from msgspec import Struct, field
 
 from reorder.protocol.grid import Region, get_region_shape
 from reorder.protocol.version import BlockKey, Version
@@ -15,6 +15,7 @@ TaskKey = tuple[int, int, int]
 """(sequence, stage, linear tile index): the total order in which faults count as earlier."""
 
 FRAGMENT_BYTES = 1 << 20
+DIGEST_MODULUS = 1 << 64
 
 
 class Location(Struct, frozen=True, array_like=True, gc=False):
@@ -47,12 +48,44 @@ class TaskFault(Struct, frozen=True, array_like=True):
 
 
 class TaskOutput(Struct, frozen=True, array_like=True):
-    """Text or a warning from a task, held back until its launch commits."""
+    """Text or a warning from a task, held back until its launch is observable."""
 
     key: TaskKey
     channel: str
     """stdout, stderr, or the qualified name of a warning category."""
     text: str
+
+
+class TaskProperties(IntFlag):
+    """What an executor detected about a task. A launch with any of these commits before it is observed."""
+
+    NONE = 0
+    READS_FILES = 1
+    """The task read a file that is not a fingerprinted source. Its launch commits before it returns."""
+    IRREPRODUCIBLE = 2
+
+
+class TaskSummary(Struct, frozen=True, array_like=True, gc=False):
+    """The result of one finished block task."""
+
+    digest: int = 0
+    """The sum modulo DIGEST_MODULUS of the hashes of the output blocks. It does not depend on version ids."""
+    properties: TaskProperties = TaskProperties.NONE
+
+
+class LaunchSummary(Struct, frozen=True, array_like=True, gc=False):
+    """The combination of the summaries of any number of tasks of one dispatch, in any order."""
+
+    digest: int = 0
+    properties: TaskProperties = TaskProperties.NONE
+    tile_count: int = 0
+
+    def combine(self, other: "LaunchSummary") -> "LaunchSummary":
+        return LaunchSummary(
+            (self.digest + other.digest) % DIGEST_MODULUS,
+            self.properties | other.properties if other.properties else self.properties,
+            self.tile_count + other.tile_count,
+        )
 
 
 class Message(Struct, tag=True, array_like=True):
@@ -73,6 +106,8 @@ class Dispatch(Command):
     """The large payloads that the descriptor refers to."""
     side_effects: bool
     is_predicted: bool
+    return_time: float = 0.0
+    """The driver's wall clock when the launching call returned, or 0 while that call blocks."""
 
 
 class DefinePayloads(Command):
@@ -93,6 +128,12 @@ class Replicate(Command):
     sequence: int
     versions: list[Version]
     durable: bool
+    is_background: bool = False
+    """Nothing waits for the copies, so they yield to all other transfers."""
+
+
+class CancelReplication(Command):
+    """End every Replicate so far without an answer. Blocks that have been copied stay until their Free."""
 
 
 class Free(Command):
@@ -108,6 +149,10 @@ class Report(Message):
     """Present if it is lower than every fault that the subtree reported before."""
     replica_fault: TaskFault | None
     outputs: list[TaskOutput]
+    summaries: dict[int, LaunchSummary] = field(default_factory=dict)
+    """By sequence number, for the tasks that finished since the previous report."""
+    statistics: dict[str, int] = field(default_factory=dict)
+    """Increments since the previous report."""
 
 
 class Pull(Message):
@@ -164,6 +209,7 @@ DataMessage = (
     | DefinePayloads
     | Squash
     | Replicate
+    | CancelReplication
     | Free
     | Report
     | Pull

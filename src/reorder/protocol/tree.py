@@ -4,12 +4,25 @@ The driver is the root. Each subtree is a contiguous range of member indices, he
 """
 
 from bisect import bisect_left
-from collections import OrderedDict, deque
+from collections import Counter, OrderedDict, deque
 from functools import lru_cache
 from itertools import pairwise
 from math import isqrt
 
-from reorder.protocol.messages import Command, Dispatch, Replicate, Report, Squash, TaskFault, TaskOutput
+from reorder.protocol.messages import (
+    DIGEST_MODULUS,
+    CancelReplication,
+    Command,
+    Dispatch,
+    LaunchSummary,
+    Replicate,
+    Report,
+    Squash,
+    TaskFault,
+    TaskKey,
+    TaskOutput,
+    TaskSummary,
+)
 from reorder.protocol.network import Network
 
 ROOT = -1
@@ -66,7 +79,7 @@ class Watermark:
         if fault.key[0] in self._party_counts and (self.fault is None or fault.key < self.fault.key):
             self.fault = fault
 
-    def squash_commands(self, key: tuple[int, int, int]) -> None:
+    def squash_commands(self, key: TaskKey) -> None:
         """Forget the commands and the fault that start after key."""
         counts = self._party_counts
         while counts and (next(reversed(counts)), 0, 0) > key:
@@ -86,6 +99,9 @@ class RetireTree:
         self.launches = Watermark()
         self.replicas = Watermark()
         self.outputs: list[TaskOutput] = []
+        self.summaries: dict[int, LaunchSummary] = {}
+        self.statistics: Counter[str] = Counter()
+        """Increments of the client's statistics. Like outputs and summaries, a report empties them."""
         self._last_report = Report(epoch, 0, 0, None, None, [])
 
     def forward_command(self, command: Command) -> None:
@@ -103,6 +119,18 @@ class RetireTree:
             self.replicas.open_command(command.sequence, children)
         elif type(command) is Squash:
             self.launches.squash_commands(command.key)
+        elif type(command) is CancelReplication:
+            self.replicas.squash_commands((0, 0, 0))
+
+    def record_summary(self, key: TaskKey, summary: TaskSummary, tile_count: int) -> None:
+        """Count one finished block task. Call this exactly once for it, before its launch is finished."""
+        # The odd factor tells equal outputs of different stages apart, and loses no bit of the digest.
+        digest = summary.digest * (2 * key[1] + 1) % DIGEST_MODULUS
+        self._add_summary(key[0], LaunchSummary(digest, summary.properties, tile_count))
+
+    def _add_summary(self, sequence: int, summary: LaunchSummary) -> None:
+        previous = self.summaries.get(sequence)
+        self.summaries[sequence] = summary if previous is None else previous.combine(summary)
 
     def handle_report(self, child: str, report: Report) -> None:
         if report.fault is not None:
@@ -110,20 +138,29 @@ class RetireTree:
         if report.replica_fault is not None:
             self.replicas.record_fault(report.replica_fault)
         self.outputs += report.outputs
+        for sequence, summary in report.summaries.items():
+            self._add_summary(sequence, summary)
+        if report.statistics:
+            self.statistics.update(report.statistics)
         self.launches.record_child_watermark(child, report.launch_watermark)
         self.replicas.record_child_watermark(child, report.replica_watermark)
 
-    def send_report(self, parent: str) -> None:
-        """Send one report for all changes since the last call, if there are any."""
+    def send_report(self, parent: str, includes_progress: bool = False) -> None:
+        """Send one report if there is a new watermark or fault.
+
+        With includes_progress, which is meant for a timer, new summaries or statistics suffice.
+        """
         last, launches, replicas = self._last_report, self.launches, self.replicas
         fault = None if launches.fault is last.fault else launches.fault
         replica_fault = None if replicas.fault is last.replica_fault else replicas.fault
-        if fault or launches.value != last.launch_watermark or replicas.value != last.replica_watermark:
+        has_advanced = launches.value != last.launch_watermark or replicas.value != last.replica_watermark
+        if fault or has_advanced or (includes_progress and (self.summaries or self.statistics)):
             outputs = _remove_repeated_warnings(self.outputs) if self.outputs else []
-            self._network.send(
-                parent, Report(self._epoch, launches.value, replicas.value, fault, replica_fault, outputs)
-            )
-            self.outputs = []
+            report = Report(self._epoch, launches.value, replicas.value, fault, replica_fault, outputs)
+            report.summaries, report.statistics = self.summaries, dict(self.statistics)
+            self._network.send(parent, report)
+            self.outputs, self.summaries = [], {}
+            self.statistics.clear()
             last.launch_watermark, last.replica_watermark = launches.value, replicas.value
             last.fault, last.replica_fault = launches.fault, replicas.fault
 

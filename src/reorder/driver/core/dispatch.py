@@ -80,6 +80,7 @@ class Dispatcher:
                 list(payloads),
                 entry.side_effects,
                 entry.origin is None,
+                entry.return_time,
             )
         )
         self.tree.launches.finish_command(entry.sequence)

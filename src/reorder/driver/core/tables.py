@@ -4,17 +4,11 @@ from collections import Counter
 from collections.abc import Callable
 from typing import NamedTuple
 
-from reorder.driver.call_site import get_source_name
+from reorder.driver.core.descriptions import decode_bindings, encode_bindings
 from reorder.driver.entry import Entry
-from reorder.driver.launch import Origin, Value
-from reorder.primitives.expressions import Expression, Stored, iterate_leaves
-from reorder.primitives.stage import encode_inline, make_decoder
-from reorder.protocol.cluster import Binding, Catalog, Cut
-from reorder.protocol.grid import Grid
+from reorder.driver.launch import Value
+from reorder.protocol.cluster import Catalog, Cut
 from reorder.protocol.version import Version
-
-BINDING_FORMAT = 1
-_decode_binding = make_decoder(tuple[int, Expression, Grid, Origin])
 
 
 class PendingCut(NamedTuple):
@@ -35,21 +29,11 @@ class DurablePart(NamedTuple):
 
 
 def make_cut_message(cut: PendingCut, durable: DurablePart) -> Cut:
-    bindings = {
-        key: _encode_binding(value, key in durable.values) if value else None
-        for key, value in (cut.values | durable.values).items()
-    }
+    bindings = encode_bindings(cut.values | durable.values, set(durable.values))
     removed_ids, durable_ids = (
         [version.id for version in group] for group in (cut.removed, durable.versions)
     )
     return Cut(cut.number, cut.added, removed_ids, durable_ids, bindings)
-
-
-def _encode_binding(value: Value, is_durable: bool) -> Binding:
-    # A later driver cannot map the temporary file of a notebook cell to the cell's name.
-    origin = value.origin._replace(filename=get_source_name(value.origin.filename))
-    encoded = encode_inline((BINDING_FORMAT, value.expression, value.tiles, origin))
-    return Binding(origin.label, encoded, is_durable)
 
 
 class RenameTables:
@@ -58,13 +42,7 @@ class RenameTables:
     def __init__(self, catalog: Catalog, free_version: Callable[[Version], None]) -> None:
         self._free_version = free_version
         self.cut_number = catalog.cut_number
-        self.committed: dict[str, Value] = {}
-        for key, binding in catalog.bindings.items():
-            _, expression, tiles, origin = _decode_binding(binding.value)
-            for leaf in iterate_leaves(expression):
-                if type(leaf) is Stored:
-                    leaf.version = catalog.versions[leaf.version.id]
-            self.committed[key] = Value(expression, tiles, origin)
+        self.committed = decode_bindings(catalog)
         self.durable_versions = {catalog.versions[version_id] for version_id in catalog.durable_versions}
         self.durable_keys = {key for key, binding in catalog.bindings.items() if binding.is_durable}
         self.discard_uncommitted()
