@@ -8,19 +8,18 @@ from random import Random
 from typing import NamedTuple
 
 import reorder as ro
-from reorder.coordinator.suspicion import MAX_QUARANTINE
-from reorder.driver.frontend import session as session_module
-from reorder.driver.frontend.registers import PUBLISHED_PREFIX
-from reorder.driver.frontend.session import Session
 from reorder.driver.settings import Settings
-from reorder.node.transfer.replication import REPAIR_RETRY_SECONDS
+from tests.simulation import driver_adapter, front_end_adapter
 from tests.simulation.block_stores import Violation
 from tests.simulation.cluster import SimulatedCluster
 from tests.simulation.cluster_faults import FaultInjector, Profile
+from tests.simulation.front_end_adapter import PUBLISHED_PREFIX, get_register_key
 from tests.simulation.kernels import TileError
+from tests.simulation.membership_adapter import MAX_QUARANTINE_SECONDS
 from tests.simulation.model import Model, Snapshot
+from tests.simulation.node_adapter import REPAIR_RETRY_SECONDS
 from tests.simulation.predictions import SimulatedRunahead
-from tests.simulation.processes import DriverKilled, FrontEndLock
+from tests.simulation.processes import DriverKilled
 from tests.simulation.programs import (
     OPERATION_WEIGHTS,
     VARIABLE_COUNT,
@@ -107,8 +106,8 @@ class CheckedProgram:
 
     def _disconnect(self):
         if self._session is not None:
-            self.statistics += self._session.core.statistics
-            session_module._open_sessions.remove(self._session)
+            self.statistics += driver_adapter.get_statistics(self._session.backend.core)
+            front_end_adapter.abandon_session(self._session)
         self._session, self._variables = None, {}
 
     def _connect(self):
@@ -120,13 +119,11 @@ class CheckedProgram:
         while self._session is None:
             backend = self.cluster.start_driver(self._settings)
             try:
-                self._session = Session(backend, ro.Array.from_register)
+                self._session = front_end_adapter.open_session(backend)
             except ro.ClusterError as error:
                 self._check_cluster_error(error)
                 backend.close()
         session = self._session
-        session.lock = FrontEndLock()
-        session_module.activate_session(session)
         if self._settings.runahead and self._settings.mode == "precise":
             session.runahead = SimulatedRunahead(session, self._random)
         self._recover_arrays()
@@ -134,8 +131,7 @@ class CheckedProgram:
     def _recover_arrays(self):
         """P4: the new driver finds a prefix of the program that includes every observed launch."""
         session, model = self._session, self._model
-        published = map(ro.Array.from_register, session.registers.published.values())
-        arrays = {array.register.key: array for array in (*session.recover_arrays().values(), *published)}
+        arrays = front_end_adapter.get_recoverable_arrays(session)
         contents = dict.fromkeys(arrays)
         for key, array in arrays.items():
             self.cluster.record_progress()
@@ -266,7 +262,7 @@ class CheckedProgram:
         variable, name = self._variables[random.choice(sorted(self._variables))], random.choice("ab")
         launches_before = session.launch_count
         try:
-            session.publish(name, variable.array.get_expression(), variable.array.tiles)
+            front_end_adapter.publish_array(session, name, variable.array)
         finally:
             if session.launch_count > launches_before:
                 self._append_snapshot(
@@ -286,11 +282,9 @@ class CheckedProgram:
     def _run_restore(self, step, random):
         values, name = self._model.current.values, random.choice("ab")
         if values.get(PUBLISHED_PREFIX + name) is not None:
-            with self._session.begin_launch("get_published") as launch:
-                value = self._session.get_published_value(name)
-                register = launch.create_register(value.expression, value.tiles)
-            self._variables[random.randrange(VARIABLE_COUNT)] = Variable(ro.Array.from_register(register))
-            self._append_snapshot(step, values | {register.key: values[PUBLISHED_PREFIX + name]})
+            variable = Variable(front_end_adapter.get_published_array(self._session, name))
+            self._variables[random.randrange(VARIABLE_COUNT)] = variable
+            self._append_snapshot(step, values | {variable.key: values[PUBLISHED_PREFIX + name]})
 
     def _run_sleep(self, step, random):
         self._session.backend.sleep(random.choice([0.02, 0.2, 2, 2]) * random.random())
@@ -311,23 +305,21 @@ class CheckedProgram:
 
     def _check_window(self):
         """P7: only a single launch may exceed a bound. A replay may queue more, but not dispatch more."""
-        core, settings = self._session.core, self._settings
-        window = core.window
-        # An unconfirmed entry was interrupted, and its cancellation is on its way.
-        entries = [
-            entry for entry in (*window.complete, *window.running, *window.queued) if entry.is_confirmed
-        ]
-        loads = [item.load for item in (*entries, *self._session._batch)]
-        launch_count, task_count = sum(load.launches for load in loads), sum(load.tasks for load in loads)
-        is_exceeded = launch_count > settings.max_window_launches or task_count > settings.max_window_tasks
-        if is_exceeded and launch_count > 1 and not core.statistics["recoveries"] and core.failure is None:
-            raise Violation(f"P7: the window holds {launch_count} launches with {task_count} tasks")
-        dispatched = [entry.load for entry in (*window.complete, *window.running) if entry.records]
-        if len(dispatched) > 1 and (
-            sum(load.launches for load in dispatched) > settings.max_window_launches
-            or sum(load.tasks for load in dispatched) > settings.max_window_tasks
-        ):
-            raise Violation(f"P7: the nodes hold {dispatched}")
+        core, settings = self._session.backend.core, self._settings
+
+        def is_exceeded(loads):
+            return (
+                sum(load.launches for load in loads) > settings.max_window_launches
+                or sum(load.tasks for load in loads) > settings.max_window_tasks
+            )
+
+        if (loads := driver_adapter.get_admitted_loads(core)) is not None:
+            loads += front_end_adapter.get_batched_loads(self._session)
+            if is_exceeded(loads) and sum(load.launches for load in loads) > 1:
+                raise Violation(f"P7: the window holds {loads}")
+        loads = driver_adapter.get_dispatched_loads(core)
+        if is_exceeded(loads) and len(loads) > 1:
+            raise Violation(f"P7: the nodes hold {loads}")
 
     def _check_output(self, is_complete):
         """P2: each launch that took effect prints once, in program order, and no other launch prints."""
@@ -376,12 +368,12 @@ class CheckedProgram:
         model.roll_back(session.launch_count, session.get_published_names())
         values = model.current.values
         for name, variable in list(self._variables.items()):
-            if (variable.key in values) != (variable.array.register.value is not None):
+            if (variable.key in values) == front_end_adapter.is_discarded(variable.array):
                 raise Violation(f"P2: the existence of {variable.key} is wrong after {fault}")
             if variable.key not in values:
                 del self._variables[name]
         for array in fault.arrays.values():
-            name, key = self._random.randrange(VARIABLE_COUNT), array.register.key
+            name, key = self._random.randrange(VARIABLE_COUNT), get_register_key(array)
             if name not in self._variables and values.get(key) is not None:
                 self._variables[name] = Variable(array)
         model.history = [model.current._replace(live_keys=self._get_live_keys())]
@@ -393,7 +385,7 @@ class CheckedProgram:
         while not self._injector.is_idle:
             self._session.backend.sleep(0.2)
         self.cluster.network.heal()
-        self.cluster.record_progress(MAX_QUARANTINE)
+        self.cluster.record_progress(MAX_QUARANTINE_SECONDS)
         while not self.cluster.is_stable():
             self._session.backend.sleep(0.2)
         self.cluster.record_progress()

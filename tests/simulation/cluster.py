@@ -2,10 +2,8 @@
 
 from itertools import count
 
-from reorder.coordinator.config import ClusterSettings
-from reorder.driver.entry import Load
-from reorder.protocol.cluster import Member, get_software_versions
 from reorder.protocol.grid import is_empty_region
+from tests.simulation import driver_adapter, membership_adapter, node_adapter
 from tests.simulation.block_stores import NodeDisk, StorageRegistry, Violation
 from tests.simulation.coordinators import SimulatedCoordinators
 from tests.simulation.network import SimulatedNetwork
@@ -47,9 +45,7 @@ class SimulatedCluster:
         self._deadline = PROGRESS_TIMEOUT
         node_count = random.choice([2, 3, 3, 4, 4, 5, 7])
         self._host_count = random.choice([1, 2, 3, node_count])
-        settings = ClusterSettings(
-            expected_node_count=node_count, failure_timeout=1.5, driver_timeout=2.5, restart_timeout=3.0
-        )
+        settings = membership_adapter.make_cluster_settings(node_count)
         self.coordinators = SimulatedCoordinators(self.network, settings, tick_interval=0.1)
         for _ in range(node_count):
             self.add_node()
@@ -62,29 +58,19 @@ class SimulatedCluster:
 
     def start_node(self, node_id, address, host, executor_count, disk):
         """Without an address, the node listens on a new port."""
-        member = Member(
+        member = membership_adapter.make_member(
             node_id,
             next(self._numbers) if node_id in self.nodes else 0,
             address or f"node:{next(self._numbers)}",
             host,
-            host,
             executor_count,
             self._memory_bytes,
-            1 << 30,
-            get_software_versions(),
         )
         self.nodes[node_id] = SimulatedNode(self, member, disk)
 
     def start_driver(self, settings):
         self.backend = SimulatedBackend(self, f"driver-{next(self._numbers)}", settings)
-        link = self.backend.core.link
-        request_commit = link.request_commit
-
-        def request_checked_commit(epoch, cut):
-            self._check_copies(cut)
-            request_commit(epoch, cut)
-
-        link.request_commit = request_checked_commit
+        driver_adapter.observe_cuts(self.backend.core, self._check_copies)
         return self.backend
 
     def record_progress(self, extra_seconds=0.0):
@@ -98,7 +84,9 @@ class SimulatedCluster:
 
     def _check_copies(self, cut):
         """P4: a cut is proposed only after its blocks have reached two nodes, on two hosts if possible."""
-        host_count = min(2, len({member.host for member in self.backend.core.view.members}))
+        host_count = min(
+            2, len({member.host for member in driver_adapter.get_view(self.backend.core).members})
+        )
         for key, _ in iterate_block_keys(cut.added_versions):
             owners = self.storage.owners.get(key, ())
             if len(owners) < 2 or len({host for _, host in owners}) < host_count:
@@ -106,21 +94,19 @@ class SimulatedCluster:
 
     def is_stable(self):
         """Return whether every process is in the current epoch, and no past fault is about to end it."""
-        leader = self.coordinators.get_leader()
+        members = {node_id: node.member for node_id, node in self.nodes.items()}
+        epoch = membership_adapter.get_stable_epoch(self.coordinators, members)
+        view = driver_adapter.get_view(self.backend.core)
         processes = [process for process in self.network.processes.values() if process.is_alive]
         return (
-            leader is not None
-            and leader.leader is not None
-            and not leader.leader._is_epoch_pending
-            and not self.backend.core.link._suspects
-            and not any(node.process.is_alive and node.machine.link._suspects for node in self.nodes.values())
+            view is not None
+            and view.epoch == epoch
+            and not driver_adapter.has_suspects(self.backend.core)
             and all(connection.is_open for process in processes for connection in process.links.values())
-            and self.backend.core.view is not None
-            and self.backend.core.view.epoch == leader.record.epoch
-            and all(map(self.coordinators.is_voting, self.coordinators.addresses))
-            and leader.record.members == {node_id: node.member for node_id, node in self.nodes.items()}
             and all(
-                node.process.is_alive and node.machine.view and node.machine.view.epoch == leader.record.epoch
+                node.process.is_alive
+                and node_adapter.get_epoch(node) == epoch
+                and not node_adapter.has_suspects(node)
                 for node in self.nodes.values()
             )
         )
@@ -129,26 +115,26 @@ class SimulatedCluster:
         """Return whether the cluster is stable and each holder has its committed blocks."""
         if not self.is_stable():
             return False
-        record = self.coordinators.get_leader().record
+        catalog = membership_adapter.get_catalog(self.coordinators)
         return all(
             key in self.nodes[node_id].store
-            for key, shard in iterate_block_keys(record.catalog.versions.values())
-            for node_id in record.shards[shard].holders
+            for key, shard in iterate_block_keys(catalog.versions.values())
+            for node_id in membership_adapter.get_holders(self.coordinators, shard)
         )
 
     def is_saved(self):
         """Return whether each holder has synced its blocks of the durable versions."""
-        record = self.coordinators.get_leader().record
-        versions = [record.catalog.versions[version_id] for version_id in record.catalog.durable_versions]
+        catalog = membership_adapter.get_catalog(self.coordinators)
+        versions = [catalog.versions[version_id] for version_id in catalog.durable_versions]
         return all(
             key in self.nodes[node_id].disk.synced_keys
             for key, shard in iterate_block_keys(versions)
-            for node_id in record.shards[shard].holders
+            for node_id in membership_adapter.get_holders(self.coordinators, shard)
         )
 
     def has_every_block(self):
         """Return whether some node has an intact copy of each committed block."""
-        versions = self.coordinators.get_leader().record.catalog.versions.values()
+        versions = membership_adapter.get_catalog(self.coordinators).versions.values()
         return all(
             any(node.store.has_intact_copy(key) for node in self.nodes.values())
             for key, _ in iterate_block_keys(versions)
@@ -163,26 +149,13 @@ class SimulatedCluster:
 
     def find_leaks(self):
         """Describe what remains on the nodes and in the catalog. Call it when no array exists."""
-        catalog = self.coordinators.get_leader().record.catalog
-        window = self.backend.core.window
-        leaks = {
-            "catalog": [*catalog.versions, *catalog.bindings],
-            "driver versions": [*window.versions],
-            "driver load": window.load != Load() and window.load,
-            "driver bytes": self.backend.core.tables.stored_bytes,
+        catalog = membership_adapter.get_catalog(self.coordinators)
+        states = {node_id: node_adapter.get_retained_state(node) for node_id, node in self.nodes.items()}
+        states["driver"] = driver_adapter.get_retained_state(self.backend.core)
+        states["catalog"] = {"versions": [*catalog.versions], "bindings": [*catalog.bindings]}
+        return {
+            f"{owner} {name}": value
+            for owner, state in states.items()
+            for name, value in state.items()
+            if value
         }
-        for node_id, node in self.nodes.items():
-            epoch = node.machine._epoch
-            for name, value in {
-                "blocks": node.store.get_keys(),
-                "pins": node.store.pin_count,
-                "running tasks": list(node.executions),
-                "leases": list(epoch.supply._leases),
-                "waiters": list(epoch.supply._waiters),
-                "pulls": list(epoch.supply._pending_pulls),
-                "transfers": list(epoch.fetcher._transfers),
-                "launches": list(epoch.scheduler._launches),
-                "blocks to repair": epoch.repair.absent_count,
-            }.items():
-                leaks[f"{node_id} {name}"] = value
-        return {name: value for name, value in leaks.items() if value}

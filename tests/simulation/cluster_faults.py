@@ -2,6 +2,7 @@
 
 from enum import IntEnum
 
+from tests.simulation import node_adapter
 from tests.simulation.block_stores import NodeDisk
 
 
@@ -149,8 +150,7 @@ class FaultInjector:
             self._network.partition(addresses, [late_name], is_one_way=True)
         else:
             self._network.partition([late_name], others, is_one_way=True)
-        if node.machine.view is not None:
-            node.process.run_callback(node.machine.link.report_suspect, node.machine.view.epoch, None)
+        node_adapter.request_epoch(node)
         self._call_later(self._random.uniform(0.1, 0.7), self._network.heal)
 
     def _lose_one_message(self):

@@ -9,8 +9,8 @@ from typing import NamedTuple
 
 import numpy as np
 
-from reorder.driver.frontend.registers import PUBLISHED_PREFIX
 from tests.simulation.block_stores import Violation
+from tests.simulation.front_end_adapter import PUBLISHED_PREFIX
 
 NOISE_SLOT_COUNT = 3
 

@@ -10,6 +10,7 @@ import numpy as np
 
 import reorder as ro
 from tests.simulation import kernels
+from tests.simulation.front_end_adapter import get_register_key
 from tests.simulation.model import NOISE_SLOT_COUNT, make_constant
 
 VARIABLE_COUNT = 4
@@ -29,7 +30,7 @@ class Variable(NamedTuple):
 
     @property
     def key(self):
-        return self.array.register.key
+        return get_register_key(self.array)
 
     def select(self, values):
         """Return this variable's view of the model value of its register."""

@@ -16,44 +16,21 @@ from contextlib import ExitStack, redirect_stdout
 from functools import partial
 from multiprocessing import Pool
 from random import Random
-from types import SimpleNamespace
 from unittest.mock import patch
 
-from reorder.driver.core import dispatch
-from reorder.driver.core import machine as core
-from reorder.driver.frontend import front_end
-from reorder.node.scheduling import scheduler
-from reorder.node.transfer import fetch, replication, supply
-from reorder.primitives import stage
-from reorder.protocol import fragments
+from tests.simulation import driver_adapter, front_end_adapter, node_adapter
 from tests.simulation.checker import CheckedProgram
 from tests.simulation.scenarios import MIXED_SCENARIOS, SCENARIOS
-
-
-def _draw_constants(random):
-    """Scale the size limits down, so that arrays of a few hundred bytes take every path."""
-    inline_bytes, control_bytes, fragment_bytes = random.choice([(8, 8, 40), (32, 64, 64), (32, 999, 999)])
-    return [
-        (supply, "MAX_INLINE_BYTES", inline_bytes),
-        (fetch, "MAX_INLINE_BYTES", inline_bytes),
-        (supply, "MAX_CONTROL_BYTES", control_bytes),
-        (fragments, "FRAGMENT_BYTES", fragment_bytes),
-        (stage, "MAX_INLINE_BYTES", random.choice([100, 4096])),
-        (dispatch, "MAX_PAYLOAD_BYTES", random.choice([500, 1 << 26])),
-        (scheduler, "ADMITTED_TASKS_PER_EXECUTOR", random.choice([1, 3, 64, 64])),
-        (replication, "MAX_REPAIR_TRANSFERS", random.choice([1, 64])),
-        (core, "MAX_UNCOMMITTED_ENTRIES", random.choice([3, 16384, 16384])),
-        (front_end, "MAX_BATCH_STAGES", random.choice([3, 128, 128])),
-        (front_end, "secrets", SimpleNamespace(randbits=random.getrandbits)),
-    ]
 
 
 def run_seed(seed, scenario_name=None, trace=lambda *items: None):
     """Return counters of what the run covered, or raise an exception with a note that names the seed."""
     scenario = SCENARIOS[scenario_name] if scenario_name else MIXED_SCENARIOS[seed % len(MIXED_SCENARIOS)]
     with ExitStack() as resources:
-        for replacement in _draw_constants(Random(-seed - 1)):
-            resources.enter_context(patch.object(*replacement))
+        random = Random(-seed - 1)
+        for adapter in (node_adapter, driver_adapter, front_end_adapter):
+            for replacement in adapter.draw_constants(random):
+                resources.enter_context(patch.object(*replacement))
         stdout = resources.enter_context(redirect_stdout(io.StringIO()))
         # The time at which an array is dropped must not depend on what the process allocated earlier.
         gc.freeze()

@@ -11,14 +11,6 @@ from tests.simulation.system import run_seed
 
 SEEDS_PER_TEST = 75
 
-REGRESSION_SEEDS = {
-    planted_bugs.read_copy_of_former_holder: [5, 102, 420, 880],
-    planted_bugs.never_retry_repair: [122, 126, 252, 350],
-}
-"""Seeds that have found the bugs which are too rare to search for in every run."""
-
-FREQUENT_BUGS = [bug for bug in planted_bugs.PLANTED_BUGS if bug not in REGRESSION_SEEDS]
-
 
 @pytest.mark.parametrize("first_seed", range(0, 6 * SEEDS_PER_TEST, SEEDS_PER_TEST))
 def test_random_programs_under_random_faults(first_seed):
@@ -41,14 +33,6 @@ def test_scenario(scenario_name):
     assert totals["recoveries"]
 
 
-@pytest.mark.parametrize("plant_bug", REGRESSION_SEEDS, ids=lambda function: function.__name__)
-def test_regression_seeds(plant_bug):
-    for seed in REGRESSION_SEEDS[plant_bug]:
-        assert run_seed(seed, planted_bugs.PLANTED_BUGS[plant_bug])["recoveries"]
-    # A change of the random stream can make these seeds miss the bug. planted_bugs.main finds new ones.
-    assert list(planted_bugs.iterate_detections(plant_bug, REGRESSION_SEEDS[plant_bug]))
-
-
 def test_seed_determines_the_run():
     def record_trace(seed):
         lines = []
@@ -59,7 +43,7 @@ def test_seed_determines_the_run():
     assert [record_trace(seed) for seed in reversed(range(10))] == traces[::-1]
 
 
-@pytest.mark.parametrize("plant_bug", FREQUENT_BUGS, ids=lambda function: function.__name__)
+@pytest.mark.parametrize("plant_bug", planted_bugs.PLANTED_BUGS, ids=lambda function: function.__name__)
 def test_planted_bug_is_detected(plant_bug):
     seed, error = next(planted_bugs.iterate_detections(plant_bug, range(1500)))
     assert f"--first {seed} " in error.__notes__[-1]

@@ -1,0 +1,58 @@
+"""The simulator's only access to the internals of the driver core."""
+
+from reorder.driver.core import dispatch, machine
+from reorder.driver.entry import Load
+
+
+def draw_constants(random):
+    """Return (module, name, value) for each limit that small programs must reach."""
+    return [
+        (dispatch, "MAX_PAYLOAD_BYTES", random.choice([500, 1 << 26])),
+        (machine, "MAX_UNCOMMITTED_ENTRIES", random.choice([3, 16384, 16384])),
+    ]
+
+
+def get_view(core):
+    return core.view
+
+
+def get_statistics(core):
+    return core.statistics
+
+
+def has_suspects(core):
+    return bool(core.link._suspects)
+
+
+def observe_cuts(core, on_cut):
+    """Call on_cut(cut) before each cut is proposed to the coordinators."""
+
+    def request_observed_commit(epoch, cut):
+        on_cut(cut)
+        request_commit(epoch, cut)
+
+    request_commit = core.link.request_commit
+    core.link.request_commit = request_observed_commit
+
+
+def get_admitted_loads(core):
+    """Return the Load of each entry of the window, or None if a replay may have refilled it."""
+    if core.statistics["recoveries"] or core.failure is not None:
+        return None
+    window = core.window
+    # An unconfirmed entry was interrupted, and its cancellation is on its way.
+    return [entry.load for entry in (*window.complete, *window.running, *window.queued) if entry.is_confirmed]
+
+
+def get_dispatched_loads(core):
+    """Return the Load of each entry that the nodes hold."""
+    return [entry.load for entry in (*core.window.complete, *core.window.running) if entry.records]
+
+
+def get_retained_state(core):
+    """Return what must be empty or zero once no array exists, by name."""
+    return {
+        "versions": [*core.window.versions],
+        "load": core.window.load != Load() and core.window.load,
+        "bytes": core.tables.stored_bytes,
+    }

@@ -1,0 +1,69 @@
+"""Planted bugs of the driver core. Each is a context manager that patches the production code."""
+
+from unittest.mock import patch
+
+from reorder.driver.core import machine as core
+from reorder.driver.core import tables, window
+from reorder.protocol import network, tree
+from tests.simulation.node_bugs import accept_old_epochs
+
+
+def omit_epoch_check_in_driver():
+    return accept_old_epochs(core.DriverCore)
+
+
+def report_first_error_to_arrive():
+    def keep_first_fault(watermark, fault):
+        if watermark.fault is None:
+            record_fault(watermark, fault)
+
+    record_fault = tree.Watermark.record_fault
+    return patch.object(tree.Watermark, "record_fault", keep_first_fault)
+
+
+def free_version_before_commit():
+    def begin_cut_and_free(rename_tables):
+        cut = begin_cut(rename_tables)
+        for version in cut.removed:
+            version_id = version.id
+            rename_tables._free_version(version)
+            version.id = version_id
+        return cut
+
+    begin_cut = tables.RenameTables.begin_cut
+    return patch.object(tables.RenameTables, "begin_cut", begin_cut_and_free)
+
+
+def adopt_wrong_prediction():
+    class AnyDescriptor(bytes):
+        def __ne__(self, other):
+            return False
+
+    return patch.object(window, "encode_with_digests", lambda *arguments: AnyDescriptor())
+
+
+def send_after_link_failure():
+    def send_to_any_peer(epoch_network, peer, message):
+        epoch_network._network.send(peer, message)
+
+    return patch.object(network.EpochNetwork, "send", send_to_any_peer)
+
+
+def forget_launches_after_rollback_of_drops():
+    def submit_without_naming(driver, entry):
+        if driver.failure is None:
+            submit_entry(driver, entry)
+
+    submit_entry = core.DriverCore.submit_entry
+    return patch.object(core.DriverCore, "submit_entry", submit_without_naming)
+
+
+PLANTED_BUGS = {
+    omit_epoch_check_in_driver: "staggered_epoch",
+    report_first_error_to_arrive: None,
+    free_version_before_commit: None,
+    adopt_wrong_prediction: None,
+    send_after_link_failure: "lost_message",
+    forget_launches_after_rollback_of_drops: "no_members",
+}
+"""The scenario in which each is searched for."""

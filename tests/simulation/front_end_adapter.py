@@ -1,0 +1,62 @@
+"""The simulator's only access to the internals of the front end, apart from predictions.py."""
+
+from types import SimpleNamespace
+
+import reorder as ro
+from reorder.driver.frontend import front_end, registers
+from reorder.driver.frontend import session as session_module
+from reorder.primitives import stage
+from tests.simulation.processes import FrontEndLock
+
+PUBLISHED_PREFIX = registers.PUBLISHED_PREFIX
+
+
+def draw_constants(random):
+    """Return (module, name, value) for each limit that small programs must reach, and for the keys."""
+    return [
+        (stage, "MAX_INLINE_BYTES", random.choice([100, 4096])),
+        (front_end, "MAX_BATCH_STAGES", random.choice([3, 128, 128])),
+        (front_end, "secrets", SimpleNamespace(randbits=random.getrandbits)),
+    ]
+
+
+def open_session(backend):
+    session = session_module.Session(backend, ro.Array.from_register)
+    session.lock = FrontEndLock()
+    session_module.activate_session(session)
+    return session
+
+
+def abandon_session(session):
+    """Deactivate session without a commit, as the death of its process does."""
+    session_module._open_sessions.remove(session)
+
+
+def get_register_key(array):
+    return array.register.key
+
+
+def is_discarded(array):
+    return array.register.value is None
+
+
+def get_batched_loads(session):
+    """Return the Load of each launch that the front end has not yet passed to the core."""
+    return [item.load for item in session._batch]
+
+
+def get_recoverable_arrays(session):
+    """Return the arrays that an earlier driver left, published or not, by register key."""
+    published = map(ro.Array.from_register, session.registers.published.values())
+    return {get_register_key(array): array for array in (*session.recover_arrays().values(), *published)}
+
+
+def publish_array(session, name, array):
+    session.publish(name, array.get_expression(), array.tiles)
+
+
+def get_published_array(session, name):
+    with session.begin_launch("get_published") as launch:
+        value = session.get_published_value(name)
+        register = launch.create_register(value.expression, value.tiles)
+    return ro.Array.from_register(register)

@@ -1,0 +1,39 @@
+"""The whole-system simulator's only access to the internals of the coordinators."""
+
+from reorder.coordinator import suspicion
+from reorder.coordinator.config import ClusterSettings
+from reorder.protocol.cluster import Member, get_software_versions
+
+MAX_QUARANTINE_SECONDS = suspicion.MAX_QUARANTINE
+
+
+def make_cluster_settings(node_count):
+    return ClusterSettings(
+        expected_node_count=node_count, failure_timeout=1.5, driver_timeout=2.5, restart_timeout=3.0
+    )
+
+
+def make_member(node_id, incarnation, address, host, executor_count, memory_bytes):
+    versions = get_software_versions()
+    return Member(node_id, incarnation, address, host, host, executor_count, memory_bytes, 1 << 30, versions)
+
+
+def get_stable_epoch(coordinators, members):
+    """Return the epoch, if every replica votes, exactly members are admitted and no change is pending."""
+    leader = coordinators.get_leader()
+    is_stable = (
+        leader is not None
+        and leader.leader is not None
+        and not leader.leader._is_epoch_pending
+        and all(map(coordinators.is_voting, coordinators.addresses))
+        and leader.record.members == members
+    )
+    return leader.record.epoch if is_stable else None
+
+
+def get_catalog(coordinators):
+    return coordinators.get_leader().record.catalog
+
+
+def get_holders(coordinators, shard):
+    return coordinators.get_leader().record.shards[shard].holders

@@ -1,0 +1,84 @@
+"""Planted bugs of the node. Each is a context manager that patches the production code."""
+
+import copy
+from unittest.mock import patch
+
+from reorder.node import machine
+from reorder.node.scheduling import scheduler
+from reorder.node.transfer import replication, supply
+from reorder.protocol import messages
+from reorder.protocol.cluster import Catalog, Shard
+from tests.simulation.block_stores import SimulatedMapper, SimulatedStore
+
+
+def accept_old_epochs(machine_type):
+    def handle_any_epoch(receiver, peer, message, now):
+        if isinstance(message, messages.Message) and receiver.view is not None:
+            message.epoch = max(message.epoch, receiver.view.epoch)
+        handle_message(receiver, peer, message, now)
+
+    handle_message = machine_type.handle_message
+    return patch.object(machine_type, "handle_message", handle_any_epoch)
+
+
+def commit_with_one_copy():
+    def replicate_on_primaries(context, *arguments):
+        primary_context = copy.copy(context)
+        primary_context.held_shards = context.primary_shards
+        replication.CutReplication(primary_context, *arguments)
+
+    return patch.object(machine, "CutReplication", replicate_on_primaries)
+
+
+def omit_epoch_check_in_node():
+    return accept_old_epochs(machine.NodeMachine)
+
+
+def omit_epoch_check_of_lease():
+    return patch.object(SimulatedMapper, "check_epoch", lambda mapper, epoch: None)
+
+
+def ignore_release_of_lease():
+    return patch.object(supply.BlockSupply, "handle_release", lambda *arguments: None)
+
+
+def ignore_corruption_found_by_write():
+    set_handler = SimulatedStore.set_loss_handler
+    return patch.object(SimulatedStore, "set_loss_handler", lambda store, _: set_handler(store, lambda: None))
+
+
+def repair_into_memory_only():
+    def repair_without_durable_versions(context, supply, copier, catalog, report_repaired):
+        return replication.Repair(
+            context, supply, copier, Catalog(versions=catalog.versions), report_repaired
+        )
+
+    return patch.object(machine, "Repair", repair_without_durable_versions)
+
+
+def read_copy_of_former_holder():
+    def admit_with_former_holders(node_scheduler, task):
+        context, shards = node_scheduler.context, node_scheduler.context.shards
+        context.shards = [Shard(shard.holders + shard.former_holders) for shard in shards]
+        admit_task(node_scheduler, task)
+        context.shards = shards
+
+    admit_task = scheduler.Scheduler._admit_task
+    return patch.object(scheduler.Scheduler, "_admit_task", admit_with_former_holders)
+
+
+def never_retry_repair():
+    return patch.object(replication.Repair, "handle_tick", lambda repair, now: None)
+
+
+PLANTED_BUGS = {
+    commit_with_one_copy: None,
+    omit_epoch_check_in_node: "staggered_epoch",
+    omit_epoch_check_of_lease: "staggered_epoch",
+    ignore_release_of_lease: None,
+    ignore_corruption_found_by_write: "corrupt_segment",
+    repair_into_memory_only: "moving_shards",
+    read_copy_of_former_holder: "released_shards",
+    never_retry_repair: "full_disk",
+}
+"""The scenario in which each is searched for."""
