@@ -1,7 +1,9 @@
-"""Runs xarray on reorder arrays: the chunk manager, the overrides while connected, and atomic writers."""
+"""Runs xarray on reorder arrays: the chunk manager, the patches while connected, and atomic writers.
 
-from reorder.xarray.accessor import ReorderAccessor
-from reorder.xarray.blocks import map_blocks
-from reorder.xarray.configuration import configure_xarray
+xarray imports this package in every program, through the chunk manager's entry point. The public names are
+therefore listed in __init__.pyi and imported on first use.
+"""
 
-__all__ = ["ReorderAccessor", "configure_xarray", "map_blocks"]
+import lazy_loader
+
+__getattr__, __dir__, __all__ = lazy_loader.attach_stub(__name__, __file__)

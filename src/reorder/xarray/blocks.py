@@ -9,7 +9,6 @@ import cloudpickle
 import numpy as np
 import xarray as xr
 from numpy.typing import NDArray
-from xarray.core.dataarray import _THIS_ARRAY
 
 from reorder.array.core.array import Array
 from reorder.array.core.lowering import create_array, find_session
@@ -19,25 +18,9 @@ from reorder.primitives.expressions import Stored
 from reorder.primitives.payload import pack_object
 from reorder.primitives.stage import AxisMap, Operand
 from reorder.protocol.grid import Chunks, Grid, encode_chunks, get_bounds, get_grid_shape, get_region_slices
+from reorder.xarray.objects import VALUES_NAME, Labelled, convert_to_dataset, get_variables, is_distributed
 
 MAX_TEMPLATE_BYTES = 1 << 20
-
-Labelled = xr.Dataset | xr.DataArray
-
-
-def get_variables(data: Labelled) -> Mapping[Hashable, xr.Variable]:
-    """Return the data variables and coordinates. The values of a DataArray have the key _THIS_ARRAY."""
-    return _convert_to_dataset(data).variables
-
-
-def is_distributed(data: Any) -> bool:
-    return isinstance(data, Labelled) and any(
-        isinstance(item._data, Array) for item in get_variables(data).values()
-    )
-
-
-def _convert_to_dataset(data: Labelled) -> xr.Dataset:
-    return data._to_temp_dataset() if isinstance(data, xr.DataArray) else data
 
 
 class Skeleton(NamedTuple):
@@ -56,16 +39,21 @@ class Skeleton(NamedTuple):
         variables = dict(rest.variables)
         for (name, (dimensions, attributes)), values in zip(self.holes.items(), arrays, strict=True):
             variables[name] = xr.Variable(dimensions, values, attributes)
-        dataset = rest._replace_with_new_dims(
-            {name: variables[name] for name in self.names}, set(self.coordinate_names)
+        coordinates = {name: variables[name] for name in self.names if name in self.coordinate_names}
+        dataset = xr.Dataset(
+            {name: variables[name] for name in self.names if name not in coordinates},
+            xr.Coordinates(coordinates, dict(rest.xindexes)),
+            rest.attrs,
         )
-        if _THIS_ARRAY not in variables:
+        if VALUES_NAME not in variables:
             return dataset
-        return xr.DataArray()._from_temp_dataset(dataset, self.array_name)
+        array = dataset[VALUES_NAME]
+        array.name = self.array_name
+        return array
 
 
 def _make_skeleton(data: Labelled, hole_names: Sequence[Hashable]) -> Skeleton:
-    dataset = _convert_to_dataset(data)
+    dataset = convert_to_dataset(data)
     variables = dataset.variables
     return Skeleton(
         dataset.drop_vars(hole_names),
@@ -137,9 +125,7 @@ def map_blocks(
     objects = xr.unify_chunks(*xr.align(*[arguments[index] for index in positions], join="exact", copy=False))
     variables: list[xr.Variable] = []
     for index, data in zip(positions, objects, strict=True):
-        distributed = {
-            name: item for name, item in get_variables(data).items() if isinstance(item._data, Array)
-        }
+        distributed = {name: item for name, item in get_variables(data).items() if is_distributed(item)}
         arguments[index] = _make_skeleton(data, list(distributed))
         variables += distributed.values()
     chunks = {
@@ -249,7 +235,7 @@ def _convert_template(template: Labelled, input_chunks: Mapping[Hashable, Chunks
     computed = [
         name
         for name, item in variables.items()
-        if name not in template.coords or (isinstance(item._data, Array) and item.ndim)
+        if name not in template.coords or (is_distributed(item) and item.ndim)
     ]
     chunks = {
         name: encode_chunks(template.chunksizes.get(name, (size,))) for name, size in template.sizes.items()

@@ -1,173 +1,77 @@
-"""The chunk manager that xarray loads from the entry point group xarray.chunkmanagers."""
+"""The chunk manager that xarray loads from the entry point group xarray.chunkmanagers.
 
-import traceback
-from collections.abc import Callable, Sequence
-from functools import partial
-from itertools import accumulate, pairwise
+xarray loads it in every program that uses any chunked array. It therefore imports nothing of this package,
+and no private name of xarray, until it is asked to handle an array.
+"""
+
+import importlib
+import sys
+from collections.abc import Callable
+from functools import cached_property
 from typing import Any
 
-import numpy as np
-import xarray as xr
-from numpy.lib.array_utils import normalize_axis_tuple
-from numpy.typing import NDArray
-from xarray.backends.common import BackendArray
 from xarray.namedarray.parallelcompat import ChunkManagerEntrypoint
-from xarray.namedarray.pycompat import is_chunked_array
-
-from reorder.array.core import creation
-from reorder.array.core.array import Array
-from reorder.array.core.blockwise import apply_blockwise
-from reorder.array.core.chunking import AUTO_TILE_BYTES, normalize_chunks
-from reorder.array.core.lowering import create_array
-from reorder.array.mapping.blocks import map_blocks
-from reorder.array.mapping.gufunc import apply_gufunc
-from reorder.driver.frontend.session import get_session
-from reorder.errors import ClusterError
-from reorder.primitives.expressions import Source
-from reorder.primitives.payload import pack_object
-from reorder.protocol.grid import decode_chunks, get_bounds
-from reorder.protocol.version import encode_dtype
-from reorder.xarray.sources import get_wrapper_chain, make_reader_source
-from reorder.xarray.storing import PendingWrite
 
 
 class ReorderManager(ChunkManagerEntrypoint[Any]):
-    """Implements chunked_array_type="reorder"."""
+    """Implements chunked_array_type="reorder". Options that only tune Dask's graph have no effect."""
+
+    available = sys.platform == "linux"
 
     def __init__(self) -> None:
-        self.array_cls = Array
+        pass
+
+    @cached_property
+    def _operations(self) -> Any:
+        return importlib.import_module("reorder.xarray.chunked_arrays")
+
+    @property
+    def array_cls(self) -> Any:  # type: ignore[override]
+        return self._operations.Array
 
     @property
     def array_api(self) -> Any:
-        return creation
+        return importlib.import_module("reorder.array.core.creation")
 
-    def chunks(self, data: Array) -> tuple[tuple[int, ...], ...]:
+    def is_chunked_array(self, data: Any) -> bool:
+        return "reorder.array" in sys.modules and isinstance(data, self.array_cls)
+
+    def chunks(self, data: Any) -> Any:
         return data.chunks
 
-    def get_auto_chunk_size(self) -> int:
-        return AUTO_TILE_BYTES
+    def get_auto_chunk_size(self) -> Any:
+        return importlib.import_module("reorder.array.core.chunking").AUTO_TILE_BYTES
 
-    def normalize_chunks(
-        self,
-        chunks: Any,
-        shape: Any = None,
-        limit: Any = None,
-        dtype: Any = None,
-        previous_chunks: Any = None,
-    ) -> tuple[tuple[int, ...], ...]:
-        dtype = np.dtype(dtype)
-        previous = None if previous_chunks is None else normalize_chunks(previous_chunks, shape, dtype)
-        return tuple(map(decode_chunks, normalize_chunks(chunks, shape, dtype, previous, limit)))
+    def normalize_chunks(self, *args: Any, **options: Any) -> Any:
+        return self._operations.normalize_chunk_sizes(*args, **options)
 
     def from_array(self, data: Any, chunks: Any, **dask_options: Any) -> Any:
-        """Return an Array, without reading a file. Python objects, such as cftime dates, stay in NumPy."""
-        if is_chunked_array(data) and not isinstance(data, Array):
-            raise TypeError(
-                f"a {type(data).__module__}.{type(data).__name__} cannot be converted implicitly; open the "
-                "data again while the client is connected, or call .compute() on it first"
-            )
-        if data.dtype.hasobject:
-            return np.asarray(data)
-        chain = get_wrapper_chain(data)
-        if not isinstance(chain[-1], BackendArray):
-            return creation.asarray(data, chunks=chunks)
-        try:
-            session = get_session()
-        except ClusterError:
-            if _is_default_open_zarr():
-                return data.array
-            raise
-        dtype = data.dtype.newbyteorder("=")
-        tiles = normalize_chunks(chunks, data.shape, dtype)
-        source = Source(tuple(data.shape), encode_dtype(dtype), pack_object(make_reader_source(chain)))
-        with session.begin_launch("open") as launch:
-            return create_array(launch, source, tiles)
+        return self._operations.create_from_array(data, chunks)
 
-    def rechunk(self, data: Array, chunks: Any, **dask_options: Any) -> Array:
-        return creation.asarray(data, chunks=chunks)
+    def rechunk(self, data: Any, chunks: Any, **dask_options: Any) -> Any:
+        return self._operations.rechunk_array(data, chunks)
 
     def compute(self, *data: Any, **dask_options: Any) -> tuple[Any, ...]:
-        return tuple(item.compute() if isinstance(item, Array) else item for item in data)
+        return tuple(item.compute() if self.is_chunked_array(item) else item for item in data)
 
     def persist(self, *data: Any, **dask_options: Any) -> tuple[Any, ...]:
-        return tuple(item.persist() if isinstance(item, Array) else item for item in data)
+        return tuple(item.persist() if self.is_chunked_array(item) else item for item in data)
 
-    def unify_chunks(self, *args: Any, **dask_options: Any) -> tuple[dict[Any, Any], list[Array]]:
-        """Split every dimension at each bound that any array has. args alternates arrays and dimensions."""
-        pairs = list(zip(args[::2], args[1::2], strict=True))
-        bounds: dict[Any, set[int]] = {}
-        for array, dimensions in pairs:
-            for dimension, chunks in zip(dimensions, array.tiles, strict=True):
-                bounds.setdefault(dimension, set()).update(get_bounds(chunks))
-        sizes = {
-            dimension: tuple(stop - start for start, stop in pairwise(sorted(points))) or (0,)
-            for dimension, points in bounds.items()
-        }
-        return sizes, [self.rechunk(array, [sizes[name] for name in names]) for array, names in pairs]
+    def unify_chunks(self, *args: Any, **dask_options: Any) -> Any:
+        return self._operations.unify_chunks(*args)
 
-    def shuffle(self, x: Array, indexer: Any, axis: int, chunks: Any) -> Array:
-        """Return x with the groups of indexer in order along axis, and each group inside one tile."""
-        if chunks not in (None, "auto"):
-            raise ValueError(f"chunks must be None or 'auto' for a shuffle, not {chunks!r}")
-        positions = np.arange(x.shape[axis])
-        groups = [positions[group] for group in indexer]
-        bounds = [0]
-        for start, stop in pairwise(accumulate(map(len, groups), initial=0)):
-            if start > bounds[-1] and stop - bounds[-1] > x.chunksize[axis]:
-                bounds.append(start)
-        indices = np.concatenate(groups)
-        sizes = np.diff([*bounds, len(indices)])
-        return self.rechunk(x[(*[slice(None)] * axis, indices)], {axis: sizes})
+    def shuffle(self, x: Any, indexer: Any, axis: int, chunks: Any) -> Any:
+        return self._operations.shuffle_groups(x, indexer, axis, chunks)
 
     def apply_gufunc(self, func: Callable[..., Any], signature: str, *args: Any, **options: Any) -> Any:
-        return apply_gufunc(func, signature, *args, **options)
+        gufunc = importlib.import_module("reorder.array.mapping.gufunc")
+        return gufunc.apply_gufunc(func, signature, *args, **options)
 
     def map_blocks(self, func: Callable[..., Any], *args: Any, **options: Any) -> Any:
-        return map_blocks(func, *args, **options)
+        return importlib.import_module("reorder.array.mapping.blocks").map_blocks(func, *args, **options)
 
-    def reduction(
-        self,
-        arr: Array,
-        func: Callable[..., Any],
-        combine_func: Any = None,
-        aggregate_func: Any = None,
-        axis: int | Sequence[int] | None = None,
-        dtype: Any = None,
-        keepdims: bool = False,
-    ) -> Any:
-        """Reduce in one level: each task sees the reduced axes whole."""
-        axes = normalize_axis_tuple(range(arr.ndim) if axis is None else axis, arr.ndim)
-        kernel = pack_object(partial(_reduce_block, func, aggregate_func or func, axes))
-        kept_axes = [index for index in range(arr.ndim) if index not in axes]
-        outputs = [(kept_axes, arr.dtype if dtype is None else dtype)]
-        (result,) = apply_blockwise("reduction", kernel, [(arr, range(arr.ndim))], outputs)
-        return np.expand_dims(result, axes) if keepdims else result
+    def reduction(self, *args: Any, **options: Any) -> Any:
+        return self._operations.reduce_whole_axes(*args, **options)
 
-    def store(self, sources: Any, targets: Any, **options: Any) -> PendingWrite | None:
-        if isinstance(sources, Array):
-            sources, targets = [sources], [targets]
-        write = PendingWrite(sources, targets, options.get("regions") or [None] * len(sources))
-        if not options.get("compute", True):
-            return write
-        write.compute()
-        return None
-
-
-def _is_default_open_zarr() -> bool:
-    """Return whether the caller is an open_zarr that asked for no chunks.
-
-    open_zarr uses the only installed chunk manager by default, even in a program that never connects. Such a
-    program must behave as it does without this package.
-    """
-    return any(
-        frame.f_code is xr.open_zarr.__code__
-        and frame.f_locals["chunked_array_type"] is None
-        and frame.f_locals["chunks"] == {}
-        for frame, _ in traceback.walk_stack(None)
-    )
-
-
-def _reduce_block(
-    reduce: Callable[..., Any], aggregate: Callable[..., Any], axes: tuple[int, ...], values: NDArray[Any]
-) -> Any:
-    return aggregate(reduce(values, axis=axes, keepdims=True), axis=axes, keepdims=False)
+    def store(self, sources: Any, targets: Any, **options: Any) -> Any:
+        return self._operations.store_arrays(sources, targets, **options)

@@ -7,7 +7,7 @@ from typing import Any
 import numpy as np
 import xarray as xr
 from numpy.typing import NDArray
-from xarray.core import duck_array_ops
+from xarray.core import _aggregations, duck_array_ops, groupby
 from xarray.core.common import _is_numeric_aggregatable_dtype
 from xarray.core.groupby import _resolve_group
 from xarray.core.options import _get_keep_attrs
@@ -17,6 +17,8 @@ from xarray.groupers import RESAMPLE_DIM
 from reorder.array.core.array import Array
 from reorder.array.manipulation.shapes import moveaxis
 from reorder.array.reductions.grouped import reduce_groups
+from reorder.xarray.compat.patching import Original, Patch
+from reorder.xarray.objects import is_distributed
 
 _REDUCTION_NAMES: dict[Any, str] = {
     duck_array_ops.array_all: "all",
@@ -157,3 +159,32 @@ def _reduce_remainder(
     reduced = reduce(rest)
     expanded = reduced.expand_dims({new_dimension: len(groups)})
     return expanded.copy(data={name: expanded[name].data.copy() for name in expanded.data_vars})
+
+
+def is_flox_compatible(original: Original, obj: Any) -> bool:
+    return not is_distributed(obj) and bool(original(obj))
+
+
+PATCHES = [
+    Patch(groupby.ResolvedGrouper, "__post_init__", resolve_labels),
+    Patch(groupby.DataArrayGroupByBase, "reduce", reduce_grouped),
+    Patch(groupby.DatasetGroupByBase, "reduce", reduce_grouped),
+    Patch(groupby, "contains_only_chunked_or_numpy", is_flox_compatible),
+    Patch(_aggregations, "contains_only_chunked_or_numpy", is_flox_compatible),
+]
+PRIVATE_ATTRIBUTES = [
+    "xarray:Variable._data",
+    "xarray:DataArray._replace_maybe_drop_dims",
+    "xarray:Dataset._replace_with_new_dims",
+    *[
+        f"xarray.core.groupby:GroupBy.{name}"
+        for name in (
+            "_by_chunked",
+            "_group_dim",
+            "_maybe_reindex",
+            "_maybe_unstack",
+            "_obj",
+            "_restore_dim_order",
+        )
+    ],
+]

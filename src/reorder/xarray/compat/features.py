@@ -1,0 +1,33 @@
+"""The features that patch xarray while a client is connected. This module imports none of them."""
+
+from reorder.xarray.compat.patching import Feature
+
+_PACKAGE = "reorder.xarray.compat"
+
+FEATURES = (
+    Feature(f"{_PACKAGE}.datetimes", "dates and the dt accessor"),
+    Feature(f"{_PACKAGE}.groupby", "groupby and resample"),
+    Feature(f"{_PACKAGE}.indexing", "idxmax and idxmin"),
+    Feature(f"{_PACKAGE}.other_managers", "combining with Dask arrays"),
+    Feature(f"{_PACKAGE}.rolling", "rolling"),
+    Feature(f"{_PACKAGE}.series", "interp, ffill, bfill, polyfit and quantile"),
+    Feature(
+        f"{_PACKAGE}.mapping",
+        "calling a function on each tile",
+        ("xarray:map_blocks", "xarray:Dataset.map_blocks", "xarray:DataArray.map_blocks"),
+    ),
+    Feature(f"{_PACKAGE}.opening", "opening files", ("xarray:open_mfdataset",), is_unsafe_for_all_data=True),
+    Feature(
+        f"{_PACKAGE}.writing",
+        "writing files safely",
+        (
+            "xarray:save_mfdataset",
+            *[
+                f"xarray:{class_name}.{method_name}"
+                for class_name in ("Dataset", "DataArray", "DataTree")
+                for method_name in ("to_zarr", "to_netcdf")
+            ],
+        ),
+        is_unsafe_for_all_data=True,
+    ),
+)

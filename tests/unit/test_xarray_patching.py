@@ -1,0 +1,82 @@
+"""The checks and the installation of the patches of xarray, and the isolation of the entry point."""
+
+import subprocess
+import sys
+import types
+import warnings
+
+import numpy as np
+import pytest
+import xarray as xr
+from xarray.core import missing, parallel
+
+import reorder as ro
+from reorder.xarray import configure_xarray
+from reorder.xarray.compat.features import FEATURES
+from reorder.xarray.compat.patching import Feature, Patch, install_features
+
+
+def get_patched_names():
+    functions = {"interp": missing.interp, "push": missing.push, "map_blocks": xr.map_blocks}
+    return {name for name, function in functions.items() if hasattr(function, "__wrapped__")}
+
+
+def test_every_feature_is_compatible_with_the_installed_xarray():
+    speed_features = [feature._replace(unsafe_functions=()) for feature in FEATURES]
+    with warnings.catch_warnings(action="error"), install_features(speed_features):
+        assert get_patched_names() == {"interp", "push", "map_blocks"}
+    assert not get_patched_names()
+
+
+@pytest.mark.parametrize(
+    "changed_push", [lambda array, axis, n: None, lambda array, limit, axis: None, lambda array, n: None]
+)
+def test_incompatible_speed_feature_is_skipped_whole_with_one_warning(monkeypatch, changed_push):
+    monkeypatch.setattr(missing, "push", changed_push)
+    monkeypatch.delattr("xarray.core.groupby.GroupBy._maybe_unstack")
+    with pytest.warns(RuntimeWarning, match="_maybe_unstack.*push") as records, install_features(FEATURES):
+        assert get_patched_names() == {"map_blocks"}
+    assert len(records) == 1
+
+
+def test_incompatible_safety_feature_refuses_its_functions(monkeypatch, tmp_path):
+    features = [
+        feature._replace(module_name="reorder.absent") for feature in FEATURES if feature.unsafe_functions
+    ]
+    dataset = xr.Dataset({"t": ("x", np.arange(3.0))})
+    with install_features(features):
+        with pytest.raises(NotImplementedError, match="to_zarr is refused"):
+            dataset.to_zarr(tmp_path / "store")
+        assert dataset.map_blocks(lambda tile: tile + 1).equals(dataset + 1)
+    assert not list(tmp_path.iterdir())
+    dataset.to_netcdf(tmp_path / "file.nc")
+
+
+def test_map_blocks_of_an_array_is_refused_without_its_patch(monkeypatch, shared_cluster):
+    monkeypatch.setattr(parallel, "map_blocks", lambda function, data: None)
+    with ro.connect(shared_cluster.address), pytest.raises(NotImplementedError, match="map_blocks"):
+        xr.DataArray([1, 2]).chunk(1).map_blocks(abs)
+
+
+def test_failed_installation_leaves_no_patch(monkeypatch):
+    module = types.ModuleType("immutable_feature")
+    module.PATCHES = [Patch(int, "bit_length", lambda original, value: 0)]
+    monkeypatch.setitem(sys.modules, module.__name__, module)
+    monkeypatch.setattr(
+        "reorder.xarray.configuration.FEATURES", [*FEATURES, Feature(module.__name__, "test")]
+    )
+    with pytest.raises(TypeError, match="immutable"):
+        configure_xarray()
+    assert not get_patched_names()
+    assert xr.get_options()["chunk_manager"] == "dask"
+
+
+def test_entry_point_imports_nothing_else():
+    program = """
+import sys
+from xarray.namedarray.parallelcompat import list_chunkmanagers
+assert not list_chunkmanagers()["reorder"].is_chunked_array([])
+print(*sorted(name for name in sys.modules if name.startswith("reorder")))
+"""
+    result = subprocess.run([sys.executable, "-c", program], capture_output=True, text=True, check=True)
+    assert result.stdout.split() == ["reorder", "reorder.xarray", "reorder.xarray.manager"]
