@@ -1,6 +1,8 @@
 """The record that the coordinators replicate, and the messages that deliver it to nodes and the driver."""
 
 import sys
+from collections import Counter
+from collections.abc import Callable
 from functools import cache
 from importlib import metadata
 
@@ -107,6 +109,29 @@ class View(Struct, tag=True, array_like=True):
     """State at the start of the epoch. Nodes receive it without bindings."""
     reason: str = ""
     """Why the epoch changed, for logs and error messages."""
+    shards_per_executor: int = 1
+    """Constant for the life of a cluster. Any placement of a multiple of len(shards) // shards_per_executor
+    blocks gives each executor an equal share. More blocks spread a lost node's share over more nodes."""
+
+    def get_primary_index(self, shard: int) -> int:
+        return self.shards[shard].holders[0]
+
+    def get_block_shard(self, version: Version, block: int) -> Shard:
+        return self.shards[version.placement.get_shard(block)]
+
+    def get_block_primary(self, version: Version, block: int) -> Member:
+        return self.members[self.get_primary_index(version.placement.get_shard(block))]
+
+    def compute_capacity(self, get_member_bytes: Callable[[Member], int]) -> int:
+        """Return the size of one copy of evenly placed data at which the first member is full."""
+        shard_counts = Counter(index for shard in self.shards for index in shard.holders)
+        return min(
+            (
+                get_member_bytes(self.members[index]) * len(self.shards) // shard_count
+                for index, shard_count in shard_counts.items()
+            ),
+            default=0,
+        )
 
     def get_departed_peers(self, successor: "View") -> set[str]:
         """Return the members and the driver of this view that successor does not include."""

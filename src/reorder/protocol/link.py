@@ -51,6 +51,10 @@ class CoordinatorLink:
             raise ValueError("coordinators must contain at least one address")
         self.last_contact_time = -inf
         """Time of the last answer from a leader that has a quorum. Starts at the time of the first tick."""
+        self.is_commit_requested = False
+        """Nodes wait to leave or to take over shards. The driver should commit whatever retires."""
+        self.has_uncommitted_work = False
+        """Kept current by the driver. While it is true, primaries move only if they must."""
         self._coordinators = tuple(coordinators)
         self._known_coordinators = set(coordinators)
         self._connected_coordinators: set[str] = set()
