@@ -7,6 +7,8 @@ import pytest
 import reorder as ro
 from reorder.deploy.resources import get_usable_core_count
 
+pytest_plugins = ["pytester", "tests.cluster_logs"]
+
 hypothesis.settings.register_profile(
     "untimed", deadline=None, suppress_health_check=[hypothesis.HealthCheck.too_slow]
 )

@@ -13,7 +13,7 @@ import time
 import traceback
 from collections import Counter
 from contextlib import ExitStack, redirect_stdout
-from functools import partial
+from itertools import product
 from multiprocessing import Pool
 from random import Random
 from unittest.mock import patch
@@ -52,13 +52,14 @@ def run_seed(seed, scenario_name=None, trace=lambda *items: None):
         return statistics
 
 
-def _try_seed(scenario_name, seed):
+def _try_seed(run):
+    scenario_name, seed = run
     start = time.process_time()
     try:
         statistics = run_seed(seed, scenario_name)
     except BaseException as error:  # A program's KeyboardInterrupt must not end the worker.
         frame = traceback.extract_tb(error.__traceback__)[-1]
-        print(f"seed={seed}: {frame.name}: {error!r:.300}", flush=True)
+        print(f"scenario={scenario_name} seed={seed}: {frame.name}: {error!r:.300}", flush=True)
         statistics = Counter(failed_seeds=1)
     return statistics + Counter(seeds=1, cpu_seconds=time.process_time() - start)
 
@@ -72,17 +73,17 @@ def main():
         "--trace", action="store_true", help="print each step and fault, and stop at a failure"
     )
     parser.add_argument("--scenario", choices=SCENARIOS, help="restrict the kinds of step and fault")
+    parser.add_argument("--all-scenarios", action="store_true", help="run the seeds in each named scenario")
     options = parser.parse_args()
     seeds = range(options.first, options.first + options.seeds)
+    runs = list(product(SCENARIOS if options.all_scenarios else [options.scenario], seeds))
     totals = Counter()
     if options.trace:
-        for seed in seeds:
-            totals += run_seed(seed, options.scenario, lambda *items: print(*items, file=sys.stderr))
+        for scenario_name, seed in runs:
+            totals += run_seed(seed, scenario_name, lambda *items: print(*items, file=sys.stderr))
     else:
         with Pool(options.jobs) as pool:
-            totals = sum(
-                pool.imap_unordered(partial(_try_seed, options.scenario), seeds, chunksize=5), totals
-            )
+            totals = sum(pool.imap_unordered(_try_seed, runs, chunksize=5), totals)
     print(*(f"{name}={totals[name]:.0f}" for name in sorted({*totals, "failed_seeds"})))
     sys.exit(totals["failed_seeds"] > 0)
 
