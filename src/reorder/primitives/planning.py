@@ -25,12 +25,17 @@ class ClusterShape(NamedTuple):
     shard_count: int
     max_block_elements: int
     min_block_elements: int = 1 << 17
+    shards_per_executor: int = 1
+
+    @property
+    def executor_count(self) -> int:
+        return max(1, self.shard_count // self.shards_per_executor)
 
 
 def plan_loop(
     tiles: Grid, operands: Sequence[Operand], per_tile: bool, cluster: ClusterShape, seed: int
 ) -> Loop:
-    """Return the loop over tiles. A per_tile loop has unknown cost, so it uses every shard that it can.
+    """Return the loop over tiles. A per_tile loop has unknown cost, so it uses every executor that it can.
 
     seed places small arrays that have no stored operand.
     """
@@ -49,7 +54,7 @@ def plan_loop(
     if not is_movable:
         return loop
     shard = find_first_shard([operand.expression for operand in operands])
-    offset = (seed if shard is None else shard) % cluster.shard_count
+    offset = (seed * cluster.shards_per_executor if shard is None else shard) % cluster.shard_count
     return Loop(tiles, loop.blocks, Placement(loop.placement.block_count, cluster.shard_count, offset))
 
 
@@ -71,7 +76,7 @@ def _plan_blocks(
             inherited := _inherit_loop(tiles, layout.blocks, layout.placement, axes)
         ):
             return inherited, False
-    is_movable = block_count == 1 or (block_count <= 8 and block_count * 4 <= cluster.shard_count)
+    is_movable = block_count == 1 or (block_count <= 8 and block_count * 4 <= cluster.executor_count)
     return Loop(tiles, blocks, Placement(block_count, cluster.shard_count, 0)), is_movable
 
 
@@ -82,11 +87,11 @@ def plan_tile_loop(tiles: Grid, shard_count: int, offset: int = 0) -> Loop:
 
 
 def _choose_block_count(element_count: int, per_tile: bool, cluster: ClusterShape) -> int:
-    wave_count = max(1, -(-element_count // (cluster.shard_count * cluster.max_block_elements)))
+    wave_count = max(1, -(-element_count // (cluster.executor_count * cluster.max_block_elements)))
     if per_tile or wave_count > 1:
-        return wave_count * cluster.shard_count
+        return wave_count * cluster.executor_count
     min_elements = min(cluster.min_block_elements, cluster.max_block_elements)
-    return max(1, min(cluster.shard_count, element_count // min_elements))
+    return max(1, min(cluster.executor_count, element_count // min_elements))
 
 
 @lru_cache(maxsize=1024)
@@ -122,6 +127,8 @@ def _inherit_loop(tiles: Grid, version_blocks: Grid, placement: Placement, axes:
             return None
         previous_axis = axis_map.loop_axis
         tile_bounds = get_bounds(axis_map.chunks or tiles[previous_axis])
+        if tile_bounds[-1] != block_bounds[-1]:
+            return None  # The loop covers only part of the version.
         indices = [bisect_left(tile_bounds, bound) for bound in block_bounds[:-1]] + [len(tile_bounds) - 1]
         if len(set(indices)) < len(indices) or tuple(tile_bounds[index] for index in indices) != block_bounds:
             return None

@@ -1,0 +1,92 @@
+"""Keys that identify what a task computes, independently of version ids, block plans and placement.
+
+Two reproducible tasks compute the same bytes for a box of tiles if their stages have the same signature and
+the box has the same input key. A key covers the bytes of stored inputs and the description of all others, so
+computing it reads no file.
+"""
+
+from itertools import product
+from typing import Any
+
+import numpy as np
+from msgspec import msgpack
+from xxhash import xxh3_128
+
+from reorder.primitives.expressions import Expression, Overlay, Reader, Stored
+from reorder.primitives.payload import REFERENCE_PREFIX, Payload
+from reorder.primitives.stage import Environment, Stage
+from reorder.protocol.grid import Region, is_empty_region
+
+KEY_BYTES = 16
+MAX_KEYED_TILES = 4096
+"""A block with more tiles has one key for all of them."""
+
+
+def has_tile_keys(stage: Stage, tile_count: int) -> bool:
+    """Return whether a block of tile_count tiles has one key per tile, as opposed to one in total."""
+    return stage.per_tile and tile_count <= MAX_KEYED_TILES
+
+
+def compute_signature(stage: Stage, environment: Environment) -> bytes:
+    """Return a digest of everything besides the operands' values that determines the result of a tile."""
+    operands = [(item.axes, item.expression.shape, str(item.expression.dtype)) for item in stage.operands]
+    outputs = [(item.axes, item.version.shape, item.version.dtype_code) for item in stage.outputs]
+    options = (stage.per_tile, stage.takes_context, stage.exact_dtypes, stage.lazy_operands)
+    return _compute_digest((stage.kernel, options, stage.loop.tiles, operands, outputs, environment))
+
+
+def compute_input_keys(stage: Stage, block: int, reader: Reader) -> bytes:
+    """Return the keys of a block, each of KEY_BYTES, in C order of its tiles."""
+    boxes = [stage.loop.get_tile_ranges(block)]
+    if has_tile_keys(stage, np.prod([stop - start for start, stop in boxes[0]], dtype=int).item()):
+        boxes = list(product(*[[(index, index + 1) for index in range(*span)] for span in boxes[0]]))
+    hasher = _RegionHasher(reader)
+    return b"".join(
+        _compute_digest(
+            [hasher.hash_region(item.expression, item.get_region(stage.loop, box)) for item in stage.operands]
+        )
+        for box in boxes
+    )
+
+
+class _RegionHasher:
+    def __init__(self, reader: Reader) -> None:
+        self._reader = reader
+        self._parameter_digests: dict[int, bytes] = {}
+        self._region_digests: dict[tuple[int, Region], bytes] = {}
+        """By id of the expression. Tiles often share a region, such as a whole table of weights."""
+
+    def hash_region(self, expression: Expression, region: Region) -> bytes:
+        key = (id(expression), region)
+        if key not in self._region_digests:
+            self._region_digests[key] = b"" if is_empty_region(region) else self._hash(expression, region)
+        return self._region_digests[key]
+
+    def _hash(self, expression: Expression, region: Region) -> bytes:
+        if type(expression) is Stored:
+            values = np.ascontiguousarray(self._reader(expression.version, region))
+            contents = xxh3_128(values.reshape(-1).view(np.uint8).data).digest()
+            return _compute_digest((expression.version.dtype_code, region, contents))
+        children = expression.get_child_regions(region)
+        if type(expression) is Overlay and len(children) == 1:
+            # A patch elsewhere in the array must not change the key of this region.
+            base, value = expression.operands
+            if children[0][0] is base and base is not value and base.dtype == expression.dtype:
+                return self.hash_region(base, region)
+        digests = [self.hash_region(*child) for child in children]
+        return _compute_digest((self._hash_parameters(expression), region, digests))
+
+    def _hash_parameters(self, expression: Expression) -> bytes:
+        if id(expression) not in self._parameter_digests:
+            children: Any = tuple((child.shape, str(child.dtype)) for child in expression.get_children())
+            self._parameter_digests[id(expression)] = _compute_digest(expression.replace_children(children))
+        return self._parameter_digests[id(expression)]
+
+
+def _encode_payload(payload: Payload) -> bytes:
+    """A node holds a large payload only as its digest."""
+    return payload.data if payload.data[:1] == REFERENCE_PREFIX else payload.get_digest()
+
+
+def _compute_digest(value: object) -> bytes:
+    return xxh3_128(msgpack.encode(value, enc_hook=_encode_payload)).digest()
