@@ -1,15 +1,15 @@
 """Runs a random program on a simulated cluster, and checks all that it observes against the model."""
 
+import dataclasses
 import gc
 from collections import Counter
-from itertools import groupby
 from math import inf
 from random import Random
 from typing import NamedTuple
 
 import reorder as ro
 from reorder.driver.settings import Settings
-from tests.simulation import driver_adapter, front_end_adapter
+from tests.simulation import driver_adapter, files_adapter, front_end_adapter
 from tests.simulation.block_stores import Violation
 from tests.simulation.cluster import SimulatedCluster
 from tests.simulation.cluster_faults import FaultInjector, Profile
@@ -29,8 +29,9 @@ from tests.simulation.programs import (
     Variable,
     generate_steps,
 )
+from tests.simulation.source_files import SOURCE_PATHS, SourceFiles
 
-_PROGRAM_ERRORS = (TileError, ValueError, ro.ClusterError, KeyboardInterrupt)
+_PROGRAM_ERRORS = (TileError, ValueError, ro.ClusterError, ro.SourceChangedError, KeyboardInterrupt)
 
 
 class _PendingError(NamedTuple):
@@ -63,11 +64,15 @@ class CheckedProgram:
             fan_out=random.choice([2, 2, 32]),
             min_block_elements=random.choice([1, 1, 12, 1 << 17]),
         )
+        self._settings = dataclasses.replace(self._settings, **dict(scenario.settings))
         self._size = random.randint(4, 7)
         self._steps = generate_steps(random, scenario.step_kinds)
         self._fault_probability = random.choice([0.4] if scenario.fault_names else [0, 0.1, 0.2, 0.4])
         self._interrupt_probability = random.choice([0, 0, 0.05, 0.3])
         self._model = Model()
+        self._files = SourceFiles(self._size)
+        self._step_sources = frozenset()
+        """A superset of the sources that the running step reads."""
         self._session = None
         self._variables = {}
         self._pending_error = None
@@ -129,7 +134,7 @@ class CheckedProgram:
         self._recover_arrays()
 
     def _recover_arrays(self):
-        """P4: the new driver finds a prefix of the program that includes every observed launch."""
+        """P4: the new driver finds a prefix of the program that includes every commit."""
         session, model = self._session, self._model
         arrays = front_end_adapter.get_recoverable_arrays(session)
         contents = dict.fromkeys(arrays)
@@ -139,6 +144,9 @@ class CheckedProgram:
                 contents[key] = array.compute()
             except ro.ClusterError as error:
                 self._check_cluster_error(error)
+            except ro.SourceChangedError as error:
+                # The driver may have died before its last step could be recorded.
+                self._check_source_error(error, self._files.dependencies.get(key, self._step_sources))
         pending, self._pending_error = self._pending_error, None
         if pending is not None:
             model.history = model.history[:1] + [
@@ -152,7 +160,8 @@ class CheckedProgram:
         }
         keys = [key for key in values if values[key] is not None and not key.startswith(PUBLISHED_PREFIX)]
         self._variables = {name: Variable(arrays[key]) for name, key in enumerate(keys)}
-        model.history = [Snapshot(0, values, self._get_live_keys())]
+        model.history = [Snapshot(session.launch_count, values, self._get_live_keys())]
+        model.observed_launch_count = 0
         self._trace("recovered", keys)
 
     # Steps
@@ -160,10 +169,21 @@ class CheckedProgram:
     def _get_live_keys(self):
         return frozenset(variable.key for variable in self._variables.values())
 
-    def _append_snapshot(self, step, values, lines=()):
-        lines = self._model.current.lines + ((lines,) if lines else ())
-        snapshot = Snapshot(self._session.launch_count, values, self._get_live_keys(), lines, step.index)
+    def _append_snapshot(self, step, values, operation=None):
+        snapshot = Snapshot(
+            self._session.launch_count,
+            values,
+            self._get_live_keys(),
+            self._model.current.lines + ((operation.lines,) if operation and operation.lines else ()),
+            step.index,
+            bool(operation and operation.is_irreproducible),
+            operation and operation.undetectable_slot,
+            self._step_sources,
+        )
         self._model.history.append(snapshot)
+
+    def _record_operands(self, keys):
+        self._step_sources = frozenset().union(*(self._files.dependencies[key] for key in keys))
 
     def _run_step(self, step):
         session, backend = self._session, self._session.backend
@@ -175,7 +195,8 @@ class CheckedProgram:
             delay = self._random.expovariate(self._random.choice([10, 300, 3000]))
             self.cluster.scheduler.call_later(delay, _interrupt_backends, interrupted_backends)
         last_fault = session.faults[-1] if session.faults else None
-        error = None
+        error, launches_before = None, session.launch_count
+        self._record_operands([])
         try:
             if step.kind in OPERATION_WEIGHTS:
                 self._run_statement(step)
@@ -190,13 +211,18 @@ class CheckedProgram:
             self._trace("raised", repr(error), getattr(error, "__notes__", ""))
             self.statistics[type(error).__name__] += 1
             fault = session.faults[-1] if session.faults and session.faults[-1] is not last_fault else None
-            self._check_error(step, error, fault)
+            self._check_error(step, error, fault, launches_before)
             error.__traceback__ = None
+        self._check_output(is_complete=False)
 
     def _run_statement(self, step):
         session = self._session
-        statement = Statement(step, self._variables, self._size, self._pending_error is not None)
+        is_doomed = self._pending_error is not None
+        statement = Statement(step, self._variables, self._size, is_doomed, self._model.current.values)
         operation, launches_before = statement.operation, session.launch_count
+        self._record_operands(statement.operand_keys)
+        if operation is not None and operation.is_in_place:
+            self._files.dependencies[statement.get_written_key()] = self._step_sources
         if operation is not None and operation.is_fallible:
             if session.runahead is not None:
                 session.runahead.prepare_fork(self._steps[step.index :], self._variables, self._size)
@@ -211,11 +237,13 @@ class CheckedProgram:
             if session.launch_count > launches_before and operation.is_in_place and not operation.is_fallible:
                 self._append_snapshot(step, statement.apply_to_model(self._model.current.values))
             elif session.launch_count > launches_before and operation.lines:
-                self._append_snapshot(step, self._model.current.values, operation.lines)
+                self._append_snapshot(step, self._model.current.values, operation)
             raise
-        self._append_snapshot(
-            step, statement.apply_to_model(self._model.current.values), operation and operation.lines
-        )
+        self._append_snapshot(step, statement.apply_to_model(self._model.current.values), operation)
+        if operation is not None and not operation.is_fallible:
+            self._files.dependencies[statement.get_written_key()] = (
+                self._step_sources | operation.opened_sources
+            )
         if self._pending_error is not None and self._pending_error.step == step.index:
             if self._settings.mode == "precise":
                 raise Violation(f"P1: step {step} returned instead of raising {operation.error}")
@@ -226,13 +254,15 @@ class CheckedProgram:
             self.cluster.returned_steps.add(step.index)
         self._check_window()
 
-    def _record_sync(self, includes_drops=True):
+    def _record_observation(self):
         if self._pending_error is not None:
             raise Violation(f"P8: a sync point returned although {self._pending_error} was not reported")
-        if includes_drops:
-            del self._model.history[:-1]
-        self._model.record_commit(self._session.launch_count)
+        self._model.record_observation(self._session.launch_count)
         self._check_output(is_complete=True)
+
+    def _record_sync(self):
+        self._record_observation()
+        del self._model.history[:-1]
 
     def _run_read(self, step, random):
         if self._variables:
@@ -240,8 +270,9 @@ class CheckedProgram:
             self._check_variable(self._variables[random.choice(sorted(self._variables))], slice(start, None))
 
     def _check_variable(self, variable, rows=slice(None)):
+        self._record_operands([variable.key])
         actual = variable.array[rows].compute()
-        self._record_sync(includes_drops=False)
+        self._record_observation()
         expected = variable.select(self._model.current.values[variable.key])[rows]
         if not self._model.match_values(expected, actual):
             raise Violation(f"P9: {variable.key} is\n{actual}\nbut the constant term is\n{expected[..., 0]}")
@@ -251,6 +282,7 @@ class CheckedProgram:
         self._record_sync()
 
     def _run_save(self, step, random):
+        self._record_operands(list(self._files.dependencies))
         self._session.sync(durable=True)
         self._record_sync()
         self._saved_values = {key: self._model.current.values[key] for key in self._get_live_keys()}
@@ -261,6 +293,8 @@ class CheckedProgram:
         session, values = self._session, self._model.current.values
         variable, name = self._variables[random.choice(sorted(self._variables))], random.choice("ab")
         launches_before = session.launch_count
+        self._record_operands([variable.key])
+        self._files.dependencies[PUBLISHED_PREFIX + name] |= self._step_sources
         try:
             front_end_adapter.publish_array(session, name, variable.array)
         finally:
@@ -284,7 +318,18 @@ class CheckedProgram:
         if values.get(PUBLISHED_PREFIX + name) is not None:
             variable = Variable(front_end_adapter.get_published_array(self._session, name))
             self._variables[random.randrange(VARIABLE_COUNT)] = variable
+            self._files.dependencies[variable.key] = self._files.dependencies[PUBLISHED_PREFIX + name]
             self._append_snapshot(step, values | {variable.key: values[PUBLISHED_PREFIX + name]})
+
+    def _run_change_source(self, step, random):
+        self._files.change_file(random.choice(SOURCE_PATHS))
+
+    def _run_overwrite_source(self, step, random):
+        path = random.choice(SOURCE_PATHS)
+        self._record_operands(list(self._files.dependencies))
+        files_adapter.prepare_overwrite(self._session, path)
+        self._record_observation()
+        self._files.overwrite_file(path)
 
     def _run_sleep(self, step, random):
         self._session.backend.sleep(random.choice([0.02, 0.2, 2, 2]) * random.random())
@@ -322,22 +367,43 @@ class CheckedProgram:
             raise Violation(f"P7: the nodes hold {loads}")
 
     def _check_output(self, is_complete):
-        """P2: each launch that took effect prints once, in program order, and no other launch prints."""
-        lines = self._stdout.getvalue().splitlines()
-        actual = tuple(tuple(sorted(group)) for _, group in groupby(lines, lambda line: line.split()[0]))
-        expected = self._model.current.lines
-        if actual != (expected if is_complete else expected[: len(actual)]):
-            raise Violation(f"P2: the tasks printed {actual}, but {expected} was expected")
+        """P2: each launch that took effect prints once, in program order, and no other launch prints.
+
+        Return the lines so far, as Snapshot.lines has them.
+        """
+        lines, expected, actual = self._stdout.getvalue().splitlines(), self._model.current.lines, ()
+        for launch_lines in expected:
+            if lines:
+                actual += (tuple(sorted(lines[: len(launch_lines)])),)
+                del lines[: len(launch_lines)]
+        if lines or actual != (expected if is_complete else expected[: len(actual)]):
+            raise Violation(f"P2: the tasks printed {actual} and {lines}, but {expected} was expected")
+        printer = next(snapshot for snapshot in self._model.history if len(snapshot.lines) >= len(actual))
+        if printer is not self._model.history[0]:
+            self._model.record_observation(printer.launch_count)
+        return actual
+
+    def _can_rerun_differ(self):
+        """Return whether a launch that may be uncommitted cannot be repeated, through no fault of a node."""
+        sources = self._step_sources.union(*(snapshot.sources for snapshot in self._model.history[1:]))
+        return self._model.has_diverged() or self._files.has_changed(sources)
 
     def _check_cluster_error(self, error):
         is_loss_possible = self._profile >= Profile.CRASHES and isinstance(error, ro.DataLostError)
-        if self._profile == Profile.SINGLE or (self._is_healthy and not is_loss_possible):
+        is_mismatch_possible = isinstance(error, ro.NodeLostError) and self._can_rerun_differ()
+        if (self._profile == Profile.SINGLE and not is_mismatch_possible) or (
+            self._is_healthy and not is_loss_possible
+        ):
             raise Violation(f"P5: {error!r} was raised under profile={self._profile.name}") from error
         if type(error) is ro.ClusterError and error.__cause__ is not None:
             raise Violation(f"P5: a safe launch failed: {error!r}") from error
 
-    def _check_error(self, step, error, fault):
-        pending = self._pending_error
+    def _check_source_error(self, error, sources):
+        if not self._files.has_changed(sources):
+            raise Violation(f"{error!r} was raised, but no other program changed {set(sources)}") from error
+
+    def _check_error(self, step, error, fault, launches_before):
+        pending, model = self._pending_error, self._model
         error_type = fault.error_type if fault else type(error).__name__
         is_expected = (
             fault is not None
@@ -346,26 +412,39 @@ class CheckedProgram:
             and pending.expected.tile_index in (None, fault.tile_index)
             and pending.launches_before < fault.launch_index <= pending.launches_after
         )
-        if is_expected:
-            if self._session.launch_count != fault.launch_index - 1:
-                raise Violation(f"P2: launch_count={self._session.launch_count} after {fault}")
-        elif error_type in ("TileError", "ValueError"):
+        if is_expected and self._session.launch_count != fault.launch_index - 1:
+            raise Violation(f"P2: launch_count={self._session.launch_count} after {fault}")
+        is_task_error = is_expected or error_type == "SourceChangedError"
+        if error_type == "SourceChangedError":
+            later = [item for item in model.history if fault and item.launch_count >= fault.launch_index]
+            self._check_source_error(error, later[0].sources if later else self._step_sources)
+        elif not is_expected and error_type in ("TileError", "ValueError"):
             raise Violation(f"P3: {fault} was reported, but {pending} was expected") from error
-        elif isinstance(error, ro.ClusterError):
+        elif not is_expected and isinstance(error, ro.ClusterError):
             self._check_cluster_error(error)
-        if fault is not None:
-            self._check_rollback(step, fault)
-        elif pending is not None and pending.step == step.index and pending.launches_after == inf:
-            self._pending_error = None
+        if fault is None:
+            if pending is not None and pending.step == step.index and pending.launches_after == inf:
+                self._pending_error = None
+            return
+        if is_task_error:
+            kept_count = launches_before if self._settings.mode == "precise" else model.observed_launch_count
+            if fault.launch_index <= kept_count:
+                raise Violation(f"P5/P9: {fault} undid some of {kept_count} finished launches") from error
+        self._check_rollback(fault, is_task_error)
 
-    def _check_rollback(self, step, fault):
+    def _check_rollback(self, fault, is_task_error):
         """P2: the arrays are those from before the rollback point, and the others are discarded."""
         session, model, pending = self._session, self._model, self._pending_error
         if pending is not None and session.launch_count >= pending.launches_after:
             raise Violation(f"P8: {pending} was lost in a rollback to launch_count={session.launch_count}")
         self._pending_error = None
         self._effect_launch_counts = dict.fromkeys(self._effect_launch_counts, -1)
+        printed_lines = self._check_output(is_complete=False)
+        if pending is not None and model.observed_launch_count >= pending.launches_after:
+            raise Violation(f"P2: output of {pending} or of a later launch was printed")
         model.roll_back(session.launch_count, session.get_published_names())
+        if is_task_error:
+            model.record_observation(session.launch_count)
         values = model.current.values
         for name, variable in list(self._variables.items()):
             if (variable.key in values) == front_end_adapter.is_discarded(variable.array):
@@ -376,7 +455,10 @@ class CheckedProgram:
             name, key = self._random.randrange(VARIABLE_COUNT), get_register_key(array)
             if name not in self._variables and values.get(key) is not None:
                 self._variables[name] = Variable(array)
-        model.history = [model.current._replace(live_keys=self._get_live_keys())]
+        if not is_task_error and len(printed_lines) > len(model.current.lines):
+            # P9: a ClusterError may undo a launch whose output has been printed.
+            model.history[-1] = model.current._replace(lines=printed_lines)
+        model.history[-1] = model.current._replace(live_keys=self._get_live_keys())
         if self._random.random() < 0.5:
             fault.release()
 
@@ -385,7 +467,8 @@ class CheckedProgram:
         while not self._injector.is_idle:
             self._session.backend.sleep(0.2)
         self.cluster.network.heal()
-        self.cluster.record_progress(MAX_QUARANTINE_SECONDS)
+        # A quarantine doubles only after the previous one, so it cannot exceed the time that has passed.
+        self.cluster.record_progress(min(MAX_QUARANTINE_SECONDS, self.cluster.scheduler.now))
         while not self.cluster.is_stable():
             self._session.backend.sleep(0.2)
         self.cluster.record_progress()
@@ -399,13 +482,19 @@ class CheckedProgram:
         while self.cluster.has_every_block() and not (self.cluster.is_repaired() and self.cluster.is_saved()):
             self._session.backend.sleep(0.2)
 
+    def _check_final_variable(self, variable):
+        try:
+            self._check_variable(variable)
+        except ro.SourceChangedError as error:
+            self._check_source_error(error, self._step_sources)
+
     def _check_final_state(self):
         """P6 and progress: without faults, launches are accepted, arrays are readable and nothing leaks."""
         session = self._session
         for variable in self._variables.values():
             self.cluster.record_progress()
             try:
-                self._check_variable(variable)
+                self._check_final_variable(variable)
             except ro.DataLostError as error:
                 self._check_cluster_error(error)
                 is_saved = self._saved_values.get(variable.key) is self._model.current.values[variable.key]
@@ -413,7 +502,7 @@ class CheckedProgram:
                     raise Violation(f"{variable.key} was lost after a durable sync") from error
                 self._session.backend.sleep(REPAIR_RETRY_SECONDS + 1)
                 if self.cluster.has_every_block():
-                    self._check_variable(variable)
+                    self._check_final_variable(variable)
         self._wait_for_repair()
         variable = self._variables = {}
         for index, kind in enumerate(["upload", "map", "read"], len(self._steps) + 1):

@@ -4,6 +4,10 @@ import signal
 from dataclasses import dataclass, field
 from math import inf
 
+from reorder.protocol.messages import TaskProperties
+
+INVALID_VALUE = 0x5EED_0BAD_5EED
+
 
 class TileError(Exception):
     """args is (step index, tile index)."""
@@ -14,7 +18,7 @@ class TaskState:
     """What the executor tells the running task, and what the task did besides computing its result."""
 
     nonce: int = 0
-    """Equal for all tasks of one dispatch, and different for each dispatch."""
+    """Different for each run of a task."""
     is_confined: bool = True
     returned_steps: set = field(default_factory=set)
     exit_code: int | None = None
@@ -23,6 +27,10 @@ class TaskState:
     outputs: list = field(default_factory=list)
     effect_steps: list = field(default_factory=list)
     noise_slot: int | None = None
+    properties: TaskProperties = TaskProperties.NONE
+    """What a real executor would have detected."""
+    tile_runs: list = field(default_factory=list)
+    """(step index, tile index) for each call of transform_tile and check_tile."""
 
 
 class TaskCapture:
@@ -45,6 +53,7 @@ def _exit_executor(signal_number):
 def transform_tile(tile, step, block_id=None, failing=(), crashing=(), slow=(), prints=False):
     """Return 3 * tile + step. The keywords are collections of tile indices."""
     state = TaskCapture.state
+    state.tile_runs.append((step, block_id))
     if block_id in slow and state.stall_tile is None:
         state.stall_seconds, state.stall_tile = 0.7, block_id
     if prints:
@@ -61,9 +70,21 @@ def run_forever(tile):
     return tile
 
 
-def add_noise(tile, slot):
-    TaskCapture.state.noise_slot = slot
-    return tile + TaskCapture.state.nonce
+def check_tile(tile, step, block_id=None, prints=False):
+    """Like transform_tile, but the data determines the failure, so that a retry has the same arguments."""
+    failing = [block_id] if (tile == INVALID_VALUE).any() else []
+    return transform_tile(tile, step, block_id, failing, prints=prints)
+
+
+def add_noise(tile, slot, noisy_tile, is_detectable, block_id=None):
+    """Add the nonce of this run to the tile at index noisy_tile."""
+    state = TaskCapture.state
+    if is_detectable:
+        state.properties |= TaskProperties.IRREPRODUCIBLE
+    if block_id != noisy_tile:
+        return tile
+    state.noise_slot = slot
+    return tile + state.nonce
 
 
 def write_file(tile, step):

@@ -1,7 +1,7 @@
 """The sequential NumPy model of a program, with the history that a rollback or a new driver may return to.
 
 Every operation is linear. A value has a last axis of coefficients: the constant term, then one for the
-unknown nonce of each non-deterministic launch. The first read that depends on a nonce fixes it.
+unknown nonce of each non-deterministic launch. The first read that depends on a nonce fixes it for good.
 """
 
 from itertools import product
@@ -34,6 +34,12 @@ class Snapshot(NamedTuple):
     lines: tuple = ()
     """What the tasks have printed, as one sorted tuple per launch."""
     step: int = -1
+    is_irreproducible: bool = False
+    """The runtime can tell that the step may not run again once it has been observed."""
+    undetectable_slot: int | None = None
+    """The noise slot of a step that appears to be reproducible."""
+    sources: frozenset = frozenset()
+    """A superset of the sources that the step reads."""
 
     def get_published_names(self):
         keys = [key for key in self.values if key.startswith(PUBLISHED_PREFIX)]
@@ -46,6 +52,8 @@ class Model:
         """The first snapshot is known to be committed, and the last is current."""
         self.nonces = [{} for _ in range(NOISE_SLOT_COUNT)]
         """The nonces that tasks have used, for each slot."""
+        self.observed_launch_count = 0
+        """Only a ClusterError or the death of the driver may undo these launches."""
         self._observed_nonces = {}
 
     @property
@@ -53,16 +61,29 @@ class Model:
         return self.history[-1]
 
     def record_commit(self, launch_count):
-        """Every launch up to launch_count has become observable, so none of them may be lost."""
+        """No launch up to launch_count may be lost any more."""
         while any(self.history[0].launch_count < item.launch_count <= launch_count for item in self.history):
             del self.history[0]
 
+    def record_observation(self, launch_count):
+        """A value, an error or printed output that follows launch_count launches has reached the program."""
+        self.observed_launch_count = max(self.observed_launch_count, launch_count)
+        for snapshot in list(self.history):
+            if snapshot.is_irreproducible and snapshot.launch_count <= launch_count:
+                self.record_commit(snapshot.launch_count)
+
+    def has_diverged(self):
+        """Return whether a launch that appears reproducible and may be uncommitted has given two results."""
+        slots = [snapshot.undetectable_slot for snapshot in self.history[1:]]
+        return any(slot is not None and len(self.nonces[slot]) > 1 for slot in slots)
+
     def roll_back(self, launch_count, published_names):
-        for snapshot in reversed(self.history):
+        self.observed_launch_count = min(self.observed_launch_count, launch_count)
+        for index, snapshot in reversed(list(enumerate(self.history))):
             if snapshot.launch_count <= launch_count and snapshot.get_published_names() == published_names:
                 if any(snapshot.launch_count < other.launch_count <= launch_count for other in self.history):
                     break
-                self.history = [snapshot]
+                del self.history[index + 1 :]
                 return
         states = [(item.launch_count, item.get_published_names()) for item in self.history]
         raise Violation(f"the rollback to {launch_count, published_names} is to none of the states {states}")
@@ -97,6 +118,4 @@ class Model:
                 )
             ):
                 return snapshot
-        raise Violation(
-            f"the recovered keys={list(arrays)} match no prefix that includes every observed launch"
-        )
+        raise Violation(f"P4: the recovered keys={list(arrays)} match no prefix that includes every commit")

@@ -9,12 +9,14 @@ from typing import NamedTuple
 import numpy as np
 
 import reorder as ro
-from tests.simulation import kernels
+from tests.simulation import files_adapter, kernels
 from tests.simulation.front_end_adapter import get_register_key
 from tests.simulation.model import NOISE_SLOT_COUNT, make_constant
+from tests.simulation.source_files import SOURCE_PATHS, get_current_source
 
 VARIABLE_COUNT = 4
 
+_BINARY_KINDS = ("chain", "reduction", "accumulation", "assignment")
 _VIEWS = (
     lambda array: array.swapaxes(0, 1),
     lambda array: array[::-1],
@@ -53,6 +55,9 @@ class Operation(NamedTuple):
     is_fallible: bool = False
     error: ExpectedError | None = None
     lines: tuple = ()
+    is_irreproducible: bool = False
+    undetectable_slot: int | None = None
+    opened_sources: frozenset = frozenset()
 
 
 class Step(NamedTuple):
@@ -65,12 +70,16 @@ class Step(NamedTuple):
 class OperationFactory:
     """Each make_ method returns one kind of Operation on the array first and another one."""
 
-    def __init__(self, step, random, size, first, is_doomed):
-        """is_doomed says that an earlier launch fails, so that this one is certain to be squashed."""
+    def __init__(self, step, random, size, first, first_values, is_doomed):
+        """first_values is the model value of first, or None in a prediction.
+
+        is_doomed says that an earlier launch fails, so that this one is certain to be squashed.
+        """
         self._step = step
         self._random = random
         self._size = size
         self._first = first
+        self._first_values = first_values
         self._is_doomed = is_doomed
 
     def _draw_chunks(self):
@@ -87,6 +96,23 @@ class OperationFactory:
         tiles = list(product(*map(range, self._first.numblocks)))
         return sorted(
             self._random.sample(tiles, self._random.choice([1, self._random.randint(1, len(tiles))]))
+        )
+
+    def _get_tile_slices(self, tile):
+        chunks = self._first.chunks
+        return tuple(
+            slice(sum(sizes[:i]), sum(sizes[: i + 1])) for sizes, i in zip(chunks, tile, strict=True)
+        )
+
+    def make_source(self):
+        source, chunks = (
+            get_current_source(self._random.choice(SOURCE_PATHS), self._size),
+            self._draw_chunks(),
+        )
+        return Operation(
+            lambda x, y: files_adapter.open_source(source, chunks),
+            lambda x, y: make_constant(source.make_values()),
+            opened_sources=frozenset([source]),
         )
 
     def make_upload(self):
@@ -125,12 +151,42 @@ class OperationFactory:
         slices = self._draw_slices()
         return Operation(assign, assign, is_in_place=True)
 
-    def make_fill(self):
-        slices, value = self._draw_slices(), self._step.seed
+    def _fill_slices(self, slices, value):
         return Operation(
             lambda x, y: x.__setitem__(slices, value),
             lambda x, y: x.__setitem__(slices, make_constant(value)),
             is_in_place=True,
+        )
+
+    def make_fill(self):
+        return self._fill_slices(self._draw_slices(), self._step.seed)
+
+    def _draw_element(self):
+        return tuple(slice(index, index + 1) for index in self._random.choices(range(self._size), k=2))
+
+    def make_damage(self):
+        return self._fill_slices(self._draw_element(), kernels.INVALID_VALUE)
+
+    def make_repair(self):
+        """Overwrite the element of the damage step that has the same seed, or its whole row."""
+        slices = self._draw_element()
+        return self._fill_slices(slices[: self._random.choice([1, 2, 2])], self._step.seed)
+
+    def make_check(self):
+        """All check steps with one seed have the same function and arguments."""
+        label, prints, error = 1000 + self._step.seed, self._random.random() < 0.5, None
+        tiles = list(product(*map(range, self._first.numblocks)))
+        if self._first_values is not None:
+            is_invalid = (self._first_values == make_constant(kernels.INVALID_VALUE)).all(axis=-1)
+            failing = [tile for tile in tiles if is_invalid[self._get_tile_slices(tile)].any()]
+            error = ExpectedError(kernels.TileError, failing[0]) if failing else None
+        return self._map_tiles(
+            kernels.check_tile,
+            lambda x, y: 3 * x + make_constant(label),
+            error,
+            tuple(sorted(f"{label} {tile}" for tile in tiles if prints)),
+            step=label,
+            prints=prints,
         )
 
     def make_power(self):
@@ -192,10 +248,19 @@ class OperationFactory:
         tiles = self._draw_tiles()
         return self._transform_tiles(ExpectedError(ro.ExecutorCrashError, tiles[0]), crashing=tiles)
 
+    def _add_noise(self, is_detectable):
+        slot, tile = self._step.noise_slot, self._draw_tiles()[-1]
+        unit = make_constant(np.zeros((self._size, self._size), np.int64))
+        unit[(*self._get_tile_slices(tile), 1 + slot)] = 1
+        return self._map_tiles(
+            kernels.add_noise, lambda x, y: x + unit, slot=slot, noisy_tile=tile, is_detectable=is_detectable
+        )
+
     def make_noise(self):
-        slot = self._step.noise_slot
-        unit = np.eye(1 + NOISE_SLOT_COUNT, dtype=np.int64)[1 + slot]
-        return self._map_tiles(kernels.add_noise, lambda x, y: x + unit, slot=slot)
+        return self._add_noise(True)._replace(is_irreproducible=True)
+
+    def make_hidden_noise(self):
+        return self._add_noise(False)._replace(undetectable_slot=self._step.noise_slot)
 
     def make_effect(self):
         return self._map_tiles(
@@ -203,11 +268,12 @@ class OperationFactory:
             lambda x, y: x + make_constant(1),
             step=self._step.index,
             side_effects=self._random.random() < 0.5,
-        )
+        )._replace(is_irreproducible=True)
 
 
 OPERATION_WEIGHTS = {
     "upload": 2,
+    "source": 2,
     "chain": 4,
     "reduction": 1,
     "copy": 1,
@@ -220,7 +286,11 @@ OPERATION_WEIGHTS = {
     "slow_map": 0.5,
     "failure": 3,
     "crash": 0.3,
-    "noise": 2,
+    "noise": 1.5,
+    "hidden_noise": 1,
+    "damage": 0,
+    "repair": 0,
+    "check": 0,
     "effect": 1,
     "view": 1,
     "drop": 1.5,
@@ -234,44 +304,57 @@ COMMAND_WEIGHTS = {
     "restore": 0.5,
     "sleep": 1,
     "settle": 0.7,
+    "change_source": 0.3,
+    "overwrite_source": 0.4,
 }
 """Steps that wait or involve the session, at which a prediction ends."""
+RETRY_KINDS = ("damage", "check", "read", "repair", "check")
+"""The steps for which the kind "retry" stands. They have one seed and one operand."""
 
 
 def generate_steps(random, kinds):
     """Unless kinds are given, each program omits some, so that the others combine more often."""
     weights = {
         kind: weight * random.choice([0, 1, 1, 3])
-        for kind, weight in (OPERATION_WEIGHTS | COMMAND_WEIGHTS).items()
+        for kind, weight in (OPERATION_WEIGHTS | COMMAND_WEIGHTS | {"retry": 0.7}).items()
     }
     weights["chain"] += 0.1
     weights = Counter(kinds) or weights
-    steps, noise_count = [], 0
-    for index, kind in enumerate(
-        random.choices(list(weights), list(weights.values()), k=random.randint(8, 36))
-    ):
-        if kind == "noise" and noise_count == NOISE_SLOT_COUNT:
+    steps, noise_count, step_count = [], 0, random.randint(8, 36)
+    while len(steps) < step_count:
+        (kind,), seed = random.choices(list(weights), list(weights.values())), random.getrandbits(32)
+        if kind.endswith("noise") and noise_count == NOISE_SLOT_COUNT:
             kind = "map"
-        steps.append(Step(index, kind, random.getrandbits(32), noise_count))
-        noise_count += kind == "noise"
+        for step_kind in RETRY_KINDS if kind == "retry" else [kind]:
+            steps.append(Step(len(steps), step_kind, seed, noise_count))
+        noise_count += kind.endswith("noise")
     return steps
 
 
 class Statement:
     """One step of OPERATION_WEIGHTS, bound to variables. A step that lacks operands is an upload."""
 
-    def __init__(self, step, variables, size, is_doomed):
-        random = Random(step.seed)
-        kind = step.kind if variables else "upload"
+    def __init__(self, step, variables, size, is_doomed, values=None):
+        """values has the model value of each register, except in a prediction."""
+        random = Random(-step.seed)
+        kind = step.kind if variables or step.kind == "source" else "upload"
         names = sorted(variables) or [None]
+        first_name, second_name = random.choices(names, k=2)
+        self.target = first_name if kind == "drop" else random.randrange(VARIABLE_COUNT)
+        if kind in RETRY_KINDS:
+            first_name, self.target = names[0], VARIABLE_COUNT - 1
         self._variables = variables
-        self.first, self.second = (variables.get(random.choice(names)) for _ in range(2))
-        self.target = random.choice(names) if kind == "drop" else random.randrange(VARIABLE_COUNT)
+        self.first, self.second = first, _ = variables.get(first_name), variables.get(second_name)
         self._view = random.choice(_VIEWS) if kind == "view" else None
         self.operation = None
         if kind not in ("drop", "view"):
-            factory = OperationFactory(step, random, size, self.first and self.first.array, is_doomed)
+            first_values = first and values and first.select(values[first.key])
+            factory = OperationFactory(
+                step, Random(step.seed), size, first and first.array, first_values, is_doomed
+            )
             self.operation = getattr(factory, f"make_{kind}")()
+        operand_count = 2 if kind in _BINARY_KINDS else int(kind not in ("upload", "source", "drop", "view"))
+        self.operand_keys = [variable.key for variable in (self.first, self.second)[:operand_count]]
 
     def execute(self):
         first, second = self.first, self.second
@@ -284,13 +367,16 @@ class Statement:
             if not self.operation.is_in_place:
                 self._variables[self.target] = Variable(result)
 
+    def get_written_key(self):
+        return (self.first if self.operation.is_in_place else self._variables[self.target]).key
+
     def apply_to_model(self, values):
         """Return the register values after the statement has been executed."""
         if self.operation is None:
             return values
         first, second = (item and item.select(values[item.key]) for item in (self.first, self.second))
         if not self.operation.is_in_place:
-            return values | {self._variables[self.target].key: self.operation.model(first, second)}
+            return values | {self.get_written_key(): self.operation.model(first, second)}
         written = values[self.first.key].copy()
         self.operation.model(self.first.select(written), second)
         return values | {self.first.key: written}

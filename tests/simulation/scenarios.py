@@ -11,6 +11,8 @@ class Scenario(NamedTuple):
     profile: Profile
     step_kinds: tuple = ()
     fault_names: tuple = ()
+    settings: tuple = ()
+    """(name, value) pairs of Settings."""
 
 
 MIXED_SCENARIOS = tuple(
@@ -18,7 +20,29 @@ MIXED_SCENARIOS = tuple(
 )
 """Without a named scenario, seeds take these in turn."""
 
+_RARE_COMMITS = (("commit_interval", 1000),)
+
 SCENARIOS = {
+    "observed_values": Scenario(
+        Profile.SINGLE,
+        ("map", "chain", "accumulation", "noise", "failure", "read", "read", "settle"),
+        ("restart_node", "restart_node", "kill_driver"),
+        _RARE_COMMITS,
+    ),
+    "hidden_noise": Scenario(
+        Profile.SINGLE, ("hidden_noise", "chain", "read", "read", "settle"), ("restart_node",), _RARE_COMMITS
+    ),
+    "changing_sources": Scenario(
+        Profile.SINGLE,
+        (*["source", "read"] * 2, "chain", "fill", "map", "change_source", "overwrite_source", "settle"),
+        ("restart_node", "restart_node", "kill_driver"),
+        _RARE_COMMITS,
+    ),
+    "retries": Scenario(
+        Profile.SINGLE,
+        ("retry", "retry", "upload", "map", "fill"),
+        ("restart_node", "add_node", "kill_executor"),
+    ),
     "lost_message": Scenario(Profile.TRANSIENT, ("failure", "failure", "map", "read"), ("lose_one_message",)),
     "staggered_epoch": Scenario(
         Profile.TRANSIENT, ("chain", "accumulation", "reduction", "failure", "read"), ("stagger_epoch",)
