@@ -7,7 +7,7 @@ from msgspec import Struct
 
 from reorder.primitives.stage import Environment
 from reorder.protocol.grid import Region
-from reorder.protocol.messages import Location
+from reorder.protocol.messages import Location, TaskSummary
 from reorder.protocol.version import BlockKey
 
 FRAME_HEADER = struct.Struct("<Q")
@@ -34,6 +34,8 @@ class TaskRequest(Struct, array_like=True, gc=False):
     is_predicted: bool
     payloads: dict[bytes, bytes | None]
     """The large payloads of the launch. None stands for one that came with the previous request."""
+    return_time: float = 0.0
+    """As in protocol.messages.Dispatch."""
 
 
 class TaskStatus(IntEnum):
@@ -53,3 +55,11 @@ class TaskResult(Struct, array_like=True, gc=False):
     detail: bytes
     outputs: list[tuple[str, str]]
     """(channel, text), as in protocol.messages.TaskOutput."""
+    summary: TaskSummary = TaskSummary()
+    """Set on SUCCESS."""
+    has_executor_read_files: bool = False
+    """Some user task of this executor has read a file, whose contents a library may have cached."""
+    read_bytes: int = 0
+    """Bytes that the task read from files."""
+    diagnostics: str = ""
+    """On EXCEPTION: what the task printed, logged and warned."""

@@ -13,6 +13,7 @@ from threadpoolctl import threadpool_limits
 
 from reorder.confinement.effects import confine_executor, is_confinement_available
 from reorder.executor.capture import OutputCapture
+from reorder.executor.digests import compute_digest
 from reorder.executor.file_reads import FileReadDetector
 from reorder.executor.messages import FORGET_PEERS_FRAME, FRAME_HEADER, TaskRequest, TaskResult, TaskStatus
 from reorder.linux import request_kill_on_parent_exit
@@ -20,7 +21,7 @@ from reorder.primitives.exceptions import encode_exception
 from reorder.primitives.execution import PartReader, run_block
 from reorder.primitives.stage import Stage, make_decoder
 from reorder.protocol.grid import Region, get_region_shape
-from reorder.protocol.messages import Location
+from reorder.protocol.messages import Location, TaskProperties, TaskSummary
 from reorder.protocol.version import BlockKey, decode_dtype
 from reorder.storage.interface import ArenaUnavailableError, CorruptSegmentError
 from reorder.storage.mapper import LocationMapper
@@ -84,20 +85,23 @@ class TaskRunner:
             os.chdir(request.environment.working_directory)
         except OSError:
             os.chdir(_FALLBACK_DIRECTORY)
-        before_tiles = self._file_reads.start_watching if request.is_predicted and self._file_reads else None
+        before_tiles = self._file_reads.start_watching if self._file_reads else None
         self._capture.begin(request.environment)
         try:
             run_block(stage, request.block, reader, outputs, self._progress, before_tiles)
         except BaseException as error:
-            is_premature = self._has_read_files() or (request.is_predicted and isinstance(error, OSError))
+            is_premature = (self._has_read_files() or isinstance(error, OSError)) and request.is_predicted
             self._capture.finish()
             if is_premature:
                 return TaskResult(TaskStatus.PREMATURE_READ, 0, b"", [])
             return TaskResult(TaskStatus.EXCEPTION, self._progress[0], encode_exception(error), [])
-        if self._has_read_files():
+        has_read_files = self._has_read_files()
+        if has_read_files and request.is_predicted:
             self._capture.finish()
             return TaskResult(TaskStatus.PREMATURE_READ, 0, b"", [])
-        return TaskResult(TaskStatus.SUCCESS, 0, b"", self._capture.finish())
+        properties = TaskProperties.READS_FILES if has_read_files else TaskProperties.NONE
+        summary = TaskSummary(compute_digest(outputs, request.block), properties)
+        return TaskResult(TaskStatus.SUCCESS, 0, b"", self._capture.finish(), summary)
 
     def _has_read_files(self) -> bool:
         return self._file_reads is not None and self._file_reads.stop_watching()
