@@ -1,14 +1,19 @@
 """The simulator's only access to the internals of the driver core."""
 
-from reorder.driver.core import dispatch, machine
+from reorder.driver.core import commit, cut_policy, dispatch
 from reorder.driver.entry import Load
 
 
 def draw_constants(random):
     """Return (module, name, value) for each limit that small programs must reach."""
+    large_cut_bytes = 1 << 24
     return [
         (dispatch, "MAX_PAYLOAD_BYTES", random.choice([500, 1 << 26])),
-        (machine, "MAX_UNCOMMITTED_ENTRIES", random.choice([3, 16384, 16384])),
+        (cut_policy, "MAX_UNCOMMITTED_ENTRIES", random.choice([3, 16384, 16384])),
+        (cut_policy, "MAX_UNCOMMITTED_LOG_BYTES", random.choice([1000, 1 << 28, 1 << 28])),
+        (cut_policy, "NETWORK_BYTES_PER_SECOND", random.choice([100, 100e6])),
+        (cut_policy, "MIN_LARGE_CUT_BYTES", large_cut_bytes),
+        (commit, "MIN_LARGE_CUT_BYTES", large_cut_bytes),
     ]
 
 
@@ -44,6 +49,18 @@ def get_admitted_loads(core):
     return [entry.load for entry in (*window.complete, *window.running, *window.queued) if entry.is_confirmed]
 
 
+def get_core_loads(core):
+    """Like get_admitted_loads, with unconfirmed entries."""
+    if core.statistics["recoveries"] or core.failure is not None:
+        return None
+    return [entry.load for entry in core.window.get_entries()]
+
+
+def get_commit_deadline_seconds(settings):
+    """Return the longest that a retired launch may wait for its cut to begin on a healthy cluster."""
+    return cut_policy.MAX_INTERVAL_FACTOR * settings.commit_interval
+
+
 def get_dispatched_loads(core):
     """Return the Load of each entry that the nodes hold."""
     return [entry.load for entry in (*core.window.complete, *core.window.running) if entry.records]
@@ -52,7 +69,8 @@ def get_dispatched_loads(core):
 def get_retained_state(core):
     """Return what must be empty or zero once no array exists, by name."""
     return {
-        "versions": [*core.window.versions],
-        "load": core.window.load != Load() and core.window.load,
+        "versions": [*core.versions._by_serial],
+        "load": core.window._dispatched_load != Load() and core.window._dispatched_load,
+        "entries": core.window.get_entries(),
         "bytes": core.tables.stored_bytes,
     }

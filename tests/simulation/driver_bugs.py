@@ -24,10 +24,7 @@ def report_first_error_to_arrive():
 def free_version_before_commit():
     def begin_cut_and_free(rename_tables):
         cut = begin_cut(rename_tables)
-        for version in cut.removed:
-            version_id = version.id
-            rename_tables._free_version(version)
-            version.id = version_id
+        rename_tables._versions._freed += [(version.id, version.placement) for version in cut.removed]
         return cut
 
     begin_cut = tables.RenameTables.begin_cut
@@ -36,8 +33,8 @@ def free_version_before_commit():
 
 def adopt_wrong_prediction():
     class AnyDescriptor(bytes):
-        def __ne__(self, other):
-            return False
+        def __eq__(self, other):
+            return True
 
     return patch.object(window, "encode_with_digests", lambda *arguments: AnyDescriptor())
 

@@ -26,7 +26,7 @@ class _Fork:
         self._core = session.core
 
     def send_prediction(self, entry):
-        if entry.side_effects or self._core.has_effectful_kernel(entry):
+        if entry.side_effects or self._core.kernels.has_effectful_kernel(entry):
             raise _ForkExit
         prediction = Prediction(entry.ordinal, entry.load, entry.make_descriptor(), entry.encode_uploads())
         self.predictions.append(encode_inline(prediction))

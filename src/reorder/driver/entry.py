@@ -1,5 +1,6 @@
 """One entry of the reorder buffer: a fallible launch, or a batch of safe launches and drops."""
 
+from collections.abc import Callable
 from enum import IntEnum
 from typing import Any, NamedTuple
 
@@ -9,7 +10,8 @@ from numpy.typing import NDArray
 from reorder.driver.call_site import WarningState
 from reorder.driver.launch import Origin, Value
 from reorder.primitives.stage import Descriptor, Environment, Operand, Stage
-from reorder.protocol.messages import TaskFault, TaskOutput
+from reorder.protocol.identifiers import LaunchPosition, SequenceNumber
+from reorder.protocol.messages import LaunchSummary, TaskFault, TaskOutput, TaskProperties
 from reorder.protocol.version import Version
 
 
@@ -46,7 +48,9 @@ class EntryState(IntEnum):
     DISPATCHED = 1
     COMPLETE = 2
     """Complete without a fault, as is every older entry."""
-    COMMITTED = 3
+    RETIRED = 3
+    """Part of the state that the program can observe. A new epoch queues it again."""
+    COMMITTED = 4
 
 
 class Entry(Struct, eq=False):
@@ -57,7 +61,18 @@ class Entry(Struct, eq=False):
     origin: Origin | None = None
     """The first launch. None if the entry holds only drops, or is a prediction."""
     uploads: dict[Version, NDArray[Any]] = field(default_factory=dict)
+    payload_bytes: int = 0
+    """Of the pickled functions and constants that records refer to."""
     side_effects: bool = False
+    """Run unconfined and alone, after all older launches have committed."""
+    stages_files: bool = False
+    """Write only files that nothing sees before a commit: run like side_effects, without that wait."""
+    properties: TaskProperties = TaskProperties.NONE
+    """As declared. The I/O thread adds what the executors detect, before the entry is complete."""
+    split: Callable[[int], tuple["Entry", "Entry"]] | None = None
+    """For a batch: return new entries for the launches before a launch index, and for the others."""
+    context: Any = None
+    """Belongs to the front end."""
     is_confirmed: bool = True
     """The call has returned. Only a confirmed entry retires."""
     is_deferred: bool = False
@@ -71,7 +86,15 @@ class Entry(Struct, eq=False):
 
     # The remaining fields belong to the driver's I/O thread.
     state: EntryState = EntryState.QUEUED
-    sequence: int = 0
+    position: LaunchPosition = LaunchPosition(0)
+    """That of its last launch."""
+    sequence: SequenceNumber = SequenceNumber(0)
+    summary: LaunchSummary = LaunchSummary()
+    """Of the tasks that have finished since the last dispatch."""
+    retired_digest: int | None = None
+    """The digest with which the entry last retired."""
+    abort_cause: Exception | None = None
+    """The entry fails with this as soon as it is the oldest."""
     descriptor: bytes = b""
     outputs: list[TaskOutput] = field(default_factory=list)
     dispatched_load: Load = Load()
@@ -79,6 +102,25 @@ class Entry(Struct, eq=False):
     is_replay: bool = False
     dispatch_time: float = 0.0
     complete_time: float = 0.0
+
+    @property
+    def runs_alone(self) -> bool:
+        return self.side_effects or self.stages_files
+
+    @property
+    def is_reproducible(self) -> bool:
+        has_digest = bool(self.summary.tile_count) or not self.records
+        return has_digest and not (self.properties or self.side_effects)
+
+    @property
+    def needs_prompt_commit(self) -> bool:
+        """Whether a replay depends on files that the program may change once the call has returned."""
+        return self.runs_alone or TaskProperties.READS_FILES in self.properties
+
+    @property
+    def log_bytes(self) -> int:
+        """Return the memory of the driver that only a commit frees."""
+        return self.payload_bytes + sum([values.nbytes for values in self.uploads.values()])
 
     def get_output_versions(self) -> list[Version]:
         return [output.version for record in self.records for output in record.stage.outputs]
@@ -108,8 +150,6 @@ class Failure(Struct):
     """The oldest squashed launch."""
     cause: TaskFault | Exception
     table: dict[str, Value]
-    uncommitted_entry: Entry | None = None
-    """The youngest entry that table includes, if it has retired but not committed."""
 
 
 class TimelineEvent(NamedTuple):

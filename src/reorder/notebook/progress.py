@@ -82,7 +82,7 @@ class ProgressBar:
 
     def _format_progress(self, waited_seconds: float) -> str:
         clock = f"[{tqdm.format_interval(waited_seconds)}]"
-        if self._session.core.seconds_without_quorum > DELAY_SECONDS:
+        if self._session.channel.seconds_without_quorum > DELAY_SECONDS:
             return f"{clock} waiting for the coordinators"
         if not self._session.core.window.dispatcher.can_replicate:
             return f"{clock} waiting for nodes"

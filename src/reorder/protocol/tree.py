@@ -62,6 +62,9 @@ class Watermark:
         for child in children:
             self._forwarded.setdefault(child, deque()).append(sequence)
 
+    def is_open(self, sequence: int) -> bool:
+        return sequence in self._party_counts
+
     def finish_command(self, sequence: int) -> None:
         counts = self._party_counts
         if sequence in counts:

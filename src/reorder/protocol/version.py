@@ -9,6 +9,9 @@ import numpy as np
 from msgspec import Struct
 
 from reorder.protocol.grid import Grid, Region, get_cell_region, get_chunk_counts, get_grid_shape
+from reorder.protocol.identifiers import VersionId
+
+NO_VERSION_ID = VersionId(0)
 
 BlockKey = tuple[int, int]
 """(version id, linear block index). Every copy of a key has the same bytes, in every epoch."""
@@ -53,7 +56,7 @@ class Placement(Struct, frozen=True, array_like=True, gc=False):
         )
 
 
-class Version(Struct, eq=False, array_like=True, gc=False):
+class Version(Struct, frozen=True, eq=False, array_like=True, gc=False):
     """One immutable value of an array. Instances compare by identity.
 
     A block is a box of whole tiles, stored in C order. It is the unit of storage, transfer and issue.
@@ -64,8 +67,11 @@ class Version(Struct, eq=False, array_like=True, gc=False):
     dtype_code: str
     blocks: Grid
     placement: Placement
-    id: int = 0
-    """Name on the nodes. Each dispatch, including a replay, assigns an id that was never used before."""
+    id: VersionId = NO_VERSION_ID
+    """Name on the nodes. Each dispatch, including a replay, assigns an id that was never used before.
+
+    In the driver, core.versions.VersionTable owns it. It is NO_VERSION_ID unless the version is on the nodes.
+    """
 
     @property
     def shape(self) -> tuple[int, ...]:

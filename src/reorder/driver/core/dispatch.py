@@ -1,4 +1,4 @@
-"""The root of the retire tree: names versions, and sends commands to the nodes that need them."""
+"""The root of the retire tree: sends commands to the nodes that need them."""
 
 from collections.abc import Iterable, Iterator
 from typing import Any
@@ -10,7 +10,17 @@ from reorder.primitives.stage import encode_with_digests
 from reorder.protocol.cluster import View
 from reorder.protocol.fragments import iterate_fragments
 from reorder.protocol.grid import select_region
-from reorder.protocol.messages import DefinePayloads, Dispatch, Free, Replicate, Squash, TaskKey, Upload
+from reorder.protocol.identifiers import SequenceNumber, VersionId
+from reorder.protocol.messages import (
+    CancelReplication,
+    DefinePayloads,
+    Dispatch,
+    Free,
+    Replicate,
+    Squash,
+    TaskKey,
+    Upload,
+)
 from reorder.protocol.network import EpochNetwork, Network
 from reorder.protocol.tree import ROOT, RetireTree
 from reorder.protocol.version import Placement, Version
@@ -19,10 +29,12 @@ MAX_PAYLOAD_BYTES = 1 << 26
 """The nodes forget their payloads when the total passes this."""
 MAX_ROUTED_BLOCKS = 64
 """A command about more blocks goes to every node, so that its cost here stays constant."""
+ENCODING_ERRORS = (OverflowError, RecursionError, UnicodeError)
+"""What the encoder raises for an integer, an expression or a text that it cannot represent."""
 
 
 class Dispatcher:
-    """Lasts for one epoch. Ids and sequence numbers start from the epoch, so no other epoch repeats them."""
+    """Lasts for one epoch. Its sequence numbers mean nothing in another."""
 
     def __init__(self, view: View, network: Network, fan_out: int) -> None:
         self.view = view
@@ -33,18 +45,17 @@ class Dispatcher:
             len(shard.holders) >= view.replica_count for shard in view.shards
         )
         self._fan_out = fan_out
-        self._last_id = view.epoch << 36
-        self._last_sequence = 0
+        self._last_sequence = SequenceNumber(0)
         self._defined_digests: set[bytes] = set()
         self._defined_bytes = 0
-        self._freed: list[tuple[int, Placement]] = []
 
     def mute(self) -> None:
         """Send no more commands: the epoch has ended."""
         self.tree = RetireTree(self.network, self.view.epoch, [], ROOT)
 
-    def get_primary_address(self, version: Version, block: int) -> str:
-        return self.view.members[self.view.shards[version.placement.get_shard(block)].holders[0]].address
+    def _allocate_sequence(self) -> SequenceNumber:
+        self._last_sequence = SequenceNumber(self._last_sequence + 1)
+        return self._last_sequence
 
     def _find_targets(self, placements: Iterable[tuple[Placement, bool]]) -> list[int] | None:
         """Return the members that hold the blocks of each (placement, include_backups)."""
@@ -58,15 +69,12 @@ class Dispatcher:
         return sorted(targets)
 
     def dispatch_entry(self, entry: Entry) -> None:
-        for version in entry.get_output_versions():
-            self._last_id += 1
-            version.id = self._last_id
+        """Send entry, whose versions have ids. It raises one of ENCODING_ERRORS only before it has sent."""
         payloads: dict[bytes, bytes] = {}
         entry.descriptor = encode_with_digests(entry.make_descriptor(), payloads)
         if not payloads.keys() <= self._defined_digests:
             self._define_payloads(payloads)
-        self._last_sequence += 1
-        entry.sequence, entry.state = self._last_sequence, EntryState.DISPATCHED
+        entry.sequence, entry.state = self._allocate_sequence(), EntryState.DISPATCHED
         targets = self._find_targets(
             (r.stage.loop.placement, r.stage.base is not None) for r in entry.records
         )
@@ -78,7 +86,7 @@ class Dispatcher:
                 entry.sequence,
                 entry.descriptor,
                 list(payloads),
-                entry.side_effects,
+                entry.runs_alone,
                 entry.origin is None,
                 entry.return_time,
             )
@@ -87,14 +95,16 @@ class Dispatcher:
         for version, values in entry.uploads.items():
             for block in range(version.placement.block_count):
                 uploads = self._iterate_uploads(entry.sequence, version, version.id, block, values)
-                self.network.send_bulk(self.get_primary_address(version, block), uploads, lambda: None)
+                self.network.send_bulk(
+                    self.view.get_block_primary(version, block).address, uploads, lambda: None
+                )
 
     def _iterate_uploads(
         self, sequence: int, version: Version, version_id: int, block: int, values: NDArray[Any]
     ) -> Iterator[Upload]:
         block_values = select_region(values, version.get_block_region(block))
         for offset, data in iterate_fragments(block_values) if block_values.size else ():
-            if version.id != version_id:
+            if not self.tree.launches.is_open(sequence):
                 return
             yield Upload(self.view.epoch, sequence, (version_id, block), block_values.nbytes, offset, data)
 
@@ -113,25 +123,24 @@ class Dispatcher:
     def squash_after(self, key: TaskKey) -> None:
         self.tree.forward_command(Squash(self.view.epoch, None, self._fan_out, key))
 
-    def replicate_versions(self, versions: list[Version], durable: bool) -> int:
+    def replicate_versions(
+        self, versions: list[Version], durable: bool, is_background: bool
+    ) -> SequenceNumber:
         """Return the sequence number that the replica watermark reaches when every holder has versions."""
-        self._last_sequence += 1
+        sequence = self._allocate_sequence()
         targets = self._find_targets((version.placement, True) for version in versions)
         self.tree.forward_command(
-            Replicate(self.view.epoch, targets, self._fan_out, self._last_sequence, versions, durable)
+            Replicate(self.view.epoch, targets, self._fan_out, sequence, versions, durable, is_background)
         )
-        self.tree.replicas.finish_command(self._last_sequence)
-        return self._last_sequence
+        self.tree.replicas.finish_command(sequence)
+        return sequence
 
-    def free_version(self, version: Version) -> None:
-        if version.id:
-            self._freed.append((version.id, version.placement))
-            version.id = 0
+    def cancel_replication(self) -> None:
+        self.tree.forward_command(CancelReplication(self.view.epoch, None, self._fan_out))
 
-    def send_frees(self) -> None:
-        if self._freed:
-            targets = self._find_targets((placement, True) for _, placement in self._freed)
+    def send_frees(self, freed: list[tuple[VersionId, Placement]]) -> None:
+        if freed:
+            targets = self._find_targets((placement, True) for _, placement in freed)
             self.tree.forward_command(
-                Free(self.view.epoch, targets, self._fan_out, [item[0] for item in self._freed])
+                Free(self.view.epoch, targets, self._fan_out, [item[0] for item in freed])
             )
-            self._freed = []

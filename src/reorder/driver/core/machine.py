@@ -1,70 +1,37 @@
-"""The driver's state machine: retires and commits entries, and decides what each fault or new epoch leads to.
+"""The driver's state machine: routes events to its parts, and decides what each fault or epoch leads to.
 
-Only the driver's I/O thread calls it. The front end reads its public attributes and posts calls.
+Only the driver's I/O thread calls it. The user's thread reaches it through driver.channel.
 """
 
-from collections import Counter, defaultdict, deque
-from typing import NamedTuple
+from collections import Counter, deque
+from collections.abc import Callable
 
-from msgspec.structs import astuple
-
-from reorder.driver.core.commit import Committer, DurabilityRequest
+from reorder.driver.core.commit import Committer
+from reorder.driver.core.cut_policy import CutPolicy, CutUrgency
 from reorder.driver.core.dispatch import Dispatcher
+from reorder.driver.core.kernels import KernelHistory
+from reorder.driver.core.limits import Limits, compute_limits
+from reorder.driver.core.observation import ObservationTracker
 from reorder.driver.core.reads import BlockReader, ReadRequest
+from reorder.driver.core.recovery_policy import RecoveryPolicy
+from reorder.driver.core.requests import SyncLevel, SyncRequest
 from reorder.driver.core.tables import RenameTables
+from reorder.driver.core.versions import VersionTable
 from reorder.driver.core.window import Window
-from reorder.driver.entry import Entry, EntryState, Failure, Load, Prediction, StageRecord, TimelineEvent
+from reorder.driver.entry import Entry, EntryState, Failure, Load, Prediction, TimelineEvent
 from reorder.driver.settings import Settings
-from reorder.errors import ClusterError, DataLostError, LaunchCancelledError, NodeLostError
-from reorder.primitives.planning import ClusterShape
+from reorder.errors import (
+    ClusterError,
+    DataLostError,
+    DiscardedArrayError,
+    LaunchCancelledError,
+    NodeLostError,
+)
 from reorder.protocol.cluster import CutCommitted, Notice, Rejected, Shutdown, View
+from reorder.protocol.identifiers import LaunchPosition
 from reorder.protocol.link import CoordinatorLink, DriverIdentity, LinkMessage
-from reorder.protocol.messages import FaultKind, Fragment, Message, Missing, Report, TaskFault, TaskOutput
+from reorder.protocol.messages import FaultKind, Fragment, Message, Missing, Report, TaskFault
 from reorder.protocol.network import Network
-
-MAX_UNCOMMITTED_ENTRIES = 16384
-FORCED_CUT_EPOCHS = 4
-"""After more failures than this without a commit, whatever retires is committed at once."""
-MAX_EPOCHS_WITHOUT_PROGRESS = 8
-"""Work is abandoned once more failures than this have restarted it, over more than recovery_timeout."""
-PREDICTION_LIFETIME = 2.0
-"""Seconds that predictions are kept while the real driver launches nothing."""
-MAX_TICK_SECONDS = 0.5
-"""A longer gap between ticks means that this process was paused, which does not count toward a timeout."""
-
-
-class Limits(NamedTuple):
-    """What the members of the current epoch can take."""
-
-    cluster_shape: ClusterShape
-    window: Load
-    capacity_bytes: int
-    """For one copy of all data, in memory and on disk."""
-    replica_count: int
-
-    def can_store(self, stored_bytes: int, new_bytes: int) -> bool:
-        """Small results may use a reserve, so that the arrays of a full cluster can still be inspected."""
-        reserve_bytes = self.capacity_bytes // 20 if new_bytes < self.capacity_bytes // 200 else 0
-        return stored_bytes + new_bytes <= self.capacity_bytes + reserve_bytes
-
-    def get_prediction_limit(self, stored_bytes: int) -> Load:
-        """Predictions leave half of the free capacity to real launches, in case they are wrong."""
-        launches, tasks, nbytes = astuple(self.window)
-        return Load(launches, tasks, min(nbytes, (self.capacity_bytes - stored_bytes) // 2))
-
-
-def compute_limits(view: View, settings: Settings) -> Limits:
-    memory_bytes = min(member.memory_bytes for member in view.members)
-    storage_bytes = min(member.memory_bytes + member.disk_bytes for member in view.members)
-    executor_bytes = min(member.memory_bytes // member.executor_count for member in view.members)
-    max_block_elements = max(1, min(settings.max_block_elements, executor_bytes // 128))
-    window_bytes = settings.max_window_bytes or memory_bytes * len(view.members) // 4
-    return Limits(
-        ClusterShape(len(view.shards), max_block_elements, settings.min_block_elements),
-        Load(settings.max_window_launches, settings.max_window_tasks, window_bytes),
-        int(0.9 * storage_bytes) * len(view.members) // view.replica_count,
-        view.replica_count,
-    )
 
 
 class DriverCore:
@@ -79,52 +46,52 @@ class DriverCore:
     ) -> None:
         self.settings = settings
         self.coordinators = coordinators
+        self.commands: deque[Callable[[], None]] = deque()
         self.link = CoordinatorLink(coordinators, identity, network)
         self.statistics: Counter[str] = Counter()
         self.timeline: deque[TimelineEvent] = deque(maxlen=10_000)
-        self.window = Window(self.statistics, self._record_squash)
+        self.versions = VersionTable()
+        self.window = Window(self.versions, self.statistics, self._record_squash)
+        self.observations = ObservationTracker()
+        self.recovery = RecoveryPolicy(settings)
+        self.kernels = KernelHistory()
         self.view: View | None = None
         self.is_attached = False
         self.retired_load = Load()
         """end_load of the youngest retired entry."""
-        self.released_outputs: deque[tuple[StageRecord, TaskOutput]] = deque()
         self.failure: Failure | None = None
-        """While set, submitted entries are dropped: they are younger than the failure."""
+        """While set, submitted entries and requests are dropped: they are younger than the failure."""
         self.fatal_error: ClusterError | None = None
-        self.seconds_without_quorum = 0.0
         self._network = network
+        self._cut_policy = CutPolicy(settings.commit_interval)
         self._reader = BlockReader(network)
-        self._commit_target: Entry | None = None
-        self._last_entry: Entry | None = None
-        self._effectful_kernels: set[bytes] = set()
-        self._file_read_counts: Counter[bytes] = Counter()
-        self._now = self._last_tick = self._last_contact = 0.0
-        self._timers: defaultdict[str, float] = defaultdict(float)
-        self._epochs_without_progress = 0
+        self._requests: list[SyncRequest] = []
+        self._last_position = self._last_launch_position = LaunchPosition(0)
+        self._now = 0.0
+
+    # Events from the user's thread
+
+    def run_commands(self) -> None:
+        while self.commands:
+            self.commands.popleft()()
 
     def submit_entry(self, entry: Entry) -> None:
-        if entry is self._last_entry:
+        if entry.position:
             return
-        self._last_entry = entry
+        # One position per launch, so that the parts of a split batch have positions of their own.
+        entry.position = self._last_position = LaunchPosition(
+            self._last_position + max(1, entry.load.launches)
+        )
         if self.failure is not None:
             if self.failure.entry is None and entry.origin is not None:
                 self.failure.entry = entry
             self._record_squash(entry)
             return
-        if self.has_effectful_kernel(entry):
+        if entry.origin is not None:
+            self._last_launch_position = entry.position
+        if self.kernels.has_effectful_kernel(entry):
             entry.side_effects = True
         self.window.add_entry(entry)
-
-    def has_effectful_kernel(self, entry: Entry) -> bool:
-        """Whether entry calls a user function that has attempted an external effect before."""
-        return bool(self._effectful_kernels) and not self._effectful_kernels.isdisjoint(
-            _get_user_kernels(entry)
-        )
-
-    def has_file_reading_kernel(self, entry: Entry) -> bool:
-        """Whether a user function of entry keeps reading files. A single time may have been an import."""
-        counts = self._file_read_counts
-        return bool(counts) and any(counts[digest] > 1 for digest in _get_user_kernels(entry))
 
     def add_prediction(self, prediction: Prediction) -> bool:
         """Return False if later predictions of the same fork will be refused."""
@@ -134,6 +101,7 @@ class DriverCore:
         self.window.discard_predictions()
 
     def cancel_entry(self, entry: Entry) -> None:
+        """Squash the youngest entry, whose call was interrupted before it returned."""
         self.window.cancel_entry(entry)
         if self.failure is None or self.failure.entry is not entry:
             return
@@ -143,21 +111,32 @@ class DriverCore:
             # A rollback to the last cut also undoes older drops, which the front end has to learn.
             self.failure.entry = None
 
-    def request_commit(self, entry: Entry | None, durability: DurabilityRequest | None = None) -> None:
-        """Take a cut as soon as entry has retired."""
-        self._commit_target = entry
-        self.committer.durability_request = durability
+    def cancel_launches(self) -> None:
+        """Squash from the oldest launch that has not yet completed for the first time, if there is one."""
+        self._advance_pipeline()
+        entries = self.window.get_entries()
+        oldest = next((entry for entry in entries if entry.origin and entry.retired_digest is None), None)
+        if oldest is not None and self.failure is None:
+            oldest.abort_cause = LaunchCancelledError("cancelled")
+
+    def add_request(self, request: SyncRequest) -> None:
+        includes_drops = request.level in (SyncLevel.COMMITTED, SyncLevel.DURABLE)
+        request.position = self._last_position if includes_drops else self._last_launch_position
+        if self.failure is None:
+            self._requests.append(request)
+
+    def cancel_request(self, request: SyncRequest) -> None:
+        """Nothing waits for request any more."""
+        if request in self._requests:
+            self._requests.remove(request)
+        if self._reader.request is request:
+            self._reader.cancel_pulls()
 
     def acknowledge_failure(self, failure: Failure) -> None:
         if self.failure is failure:
             self.failure = None
 
-    def start_read(self, request: ReadRequest) -> None:
-        self._reader.request = request
-        self._reader.send_pulls(self.window.dispatcher)
-
-    def cancel_read(self) -> None:
-        self._reader.cancel_request(self.window.dispatcher.view.epoch)
+    # Events from the network
 
     def handle_message(self, peer: str, message: Message | LinkMessage, now: float) -> None:
         if not isinstance(message, Message):
@@ -182,140 +161,330 @@ class DriverCore:
         elif isinstance(notice, CutCommitted):
             if self.view is not None and notice.epoch == self.view.epoch:
                 self.committer.handle_cut_number(notice.number)
+                self._record_commits()
         elif isinstance(notice, Rejected):
             self.fatal_error = ClusterError(notice.reason)
         elif isinstance(notice, Shutdown):
             self.fatal_error = ClusterError("the cluster has been shut down")
 
     def _install_view(self, view: View) -> None:
-        """Learn the fate of the cut in progress, then replay every uncommitted entry."""
         is_growth = self.view is not None and set(self.view.members) < set(view.members)
         self.view = view
         if self.is_attached:
-            # The nodes discard all uncommitted work themselves, so the old epoch needs no more commands.
-            self.window.dispatcher.mute()
-            self.committer.handle_cut_number(view.catalog.cut_number)
-            if view.catalog.cut_number != self.tables.cut_number:
-                raise RuntimeError(
-                    f"cut_number={view.catalog.cut_number} differs from {self.tables.cut_number}"
-                )
-            self.window.requeue_entries(self.committer.abandon_uncommitted())
-            for entry in self.window.queued:
-                entry.is_replay = True
-            self.statistics["recoveries"] += 1
-            self._epochs_without_progress += self._has_work() and not is_growth
+            self._replay_uncommitted(view)
+            self.recovery.handle_epoch(self._has_work() and not is_growth)
         elif view.members:
-            self.tables = RenameTables(view.catalog, self.window.free_version)
-            self.committer = Committer(self.tables, self.link, self._record_commit)
-            self.window.versions = {version.serial: version for version in view.catalog.versions.values()}
+            self.tables = RenameTables(view.catalog, self.versions)
+            self.committer = Committer(self.tables, self.link, self._cut_policy, self.statistics)
         else:
             return
+        self.versions.begin_epoch(view.epoch)
         self.window.dispatcher = Dispatcher(view, self._network, self.settings.fan_out)
+        self._cut_policy.handle_view(view)
         if view.members:
             self.limits = compute_limits(view, self.settings)
-        self._timers["data_loss"] = 0
-        self._reader.send_pulls(self.window.dispatcher)
         self.is_attached = True
-        if (
-            self._epochs_without_progress > MAX_EPOCHS_WITHOUT_PROGRESS
-            and self._timers["recovery"] > self.settings.recovery_timeout
-        ):
+        if self.recovery.has_too_many_restarts:
             self._abandon_work()
 
-    def _has_work(self) -> bool:
-        committer = self.committer
-        return bool(
-            not self.window.is_empty
-            or self._reader.request
-            or committer.retired_entries
-            or not committer.is_idle
+    def _replay_uncommitted(self, view: View) -> None:
+        """Learn from view whether the cut in progress committed, and queue every later entry again."""
+        # The nodes discard all uncommitted work themselves, so the old epoch needs no more commands.
+        self.window.dispatcher.mute()
+        self._reader.forget_pulls()
+        self.committer.handle_cut_number(view.catalog.cut_number)
+        self._record_commits()
+        if view.catalog.cut_number != self.tables.cut_number:
+            raise RuntimeError(f"cut_number={view.catalog.cut_number} differs from {self.tables.cut_number}")
+        self.window.requeue_entries(self._discard_uncommitted())
+        self.tables.forget_replication()
+        for entry in self.window.queued:
+            entry.is_replay = True
+        self.statistics["recoveries"] += 1
+
+    def _discard_uncommitted(self) -> list[Entry]:
+        self.observations.discard_uncommitted()
+        return self.committer.discard_uncommitted()
+
+    def handle_tick(self, now: float) -> None:
+        self.link.handle_tick(now)
+        window, reader, recovery = self.window, self._reader, self.recovery
+        if not self.is_attached:
+            recovery.handle_tick(now, self.link.last_contact_time)
+            return
+        self.link.has_uncommitted_work = bool(window.get_oldest_entry() or self.committer.get_oldest_entry())
+        is_input_lost = window.fault is not None and window.fault.kind == FaultKind.DATA_LOST
+        recovery.handle_tick(
+            now,
+            self.link.last_contact_time,
+            has_work=self._has_work(),
+            is_stalled=(self._has_work() and not window.dispatcher.can_dispatch) or self._is_commit_stalled(),
+            is_data_lost=is_input_lost or reader.lost_block is not None,
+            has_only_predictions=window.is_empty and window.prediction_count > 0,
         )
+        if recovery.have_predictions_expired:
+            window.discard_predictions()
+        if reader.lost_block is not None and recovery.has_data_loss_timed_out:
+            message = f"no member holds block {reader.lost_block} of the array; retry when a holder returns"
+            self._fail_reads(DataLostError(message))
+        if recovery.has_stall_timed_out and self.committer.is_idle:
+            self._abandon_work()
+
+    # The pipeline
 
     def advance(self, now: float) -> None:
         self._now = now
-        if not self.is_attached:
-            return
-        window = self.window
-        self._advance_pipeline()
-        if (fault := window.get_final_fault()) is not None and not self.committer.has_uncommitted_launches:
-            self._resolve_fault(window.running[0], fault)
-        if window.dispatcher.can_dispatch:
-            window.dispatcher.send_frees()
-            limits = self.limits.window, self.limits.get_prediction_limit(self.tables.stored_bytes)
-            window.dispatch_entries(lambda: not self.committer.has_uncommitted_launches, *limits, now)
-            if window.running and not window.running[0].records:
-                self.advance(now)
+        if self.is_attached:
+            self.run_commands()
+            self._advance_pipeline()
 
     def _advance_pipeline(self) -> None:
-        window, committer = self.window, self.committer
-        window.collect_reports(self._now)
+        window, now = self.window, self._now
+        window.collect_reports(now)
+        self._retire_and_commit()
+        self._resolve_oldest_entry()
+        self._serve_requests()
+        if window.dispatcher.can_dispatch:
+            window.dispatcher.send_frees(self.versions.take_freed())
+            prediction_limit = self.limits.get_prediction_limit(self.tables.stored_bytes)
+            window.dispatch_entries(self._admit_effects, self.limits.window, prediction_limit, now)
+            if window.running and not window.running[0].records:
+                self._advance_pipeline()
+
+    def _retire_and_commit(self) -> None:
+        committer, dispatcher = self.committer, self.window.dispatcher
         while True:
-            self._retire_entries()
-            if (error := committer.advance(window.dispatcher, self._now)) is not None:
+            while self._can_retire():
+                self._retire_entry(self.window.pop_complete_entry())
+            if (error := committer.advance(dispatcher, self._now)) is not None:
                 self._roll_back_to_commit(error)
-            elif committer.is_idle and self._is_cut_due() and not self._is_cut_blocked():
-                request = committer.durability_request if window.is_empty else None
-                committer.begin_cut(window.dispatcher, request, self._now)
-            elif not self._can_retire():
+                continue
+            self._record_commits()
+            if not committer.is_idle:
+                committer.abandon_background_cut(dispatcher, self._get_cut_urgency() == CutUrgency.REQUIRED)
+            if committer.is_idle and (urgency := self._get_cut_urgency()):
+                request = self._get_durability_request()
+                if not committer.is_blocked(dispatcher, request is not None):
+                    committer.begin_cut(dispatcher, urgency, request, self._now)
+                    continue
+            if not self._can_retire():
                 return
 
     def _can_retire(self) -> bool:
-        max_entries = MAX_UNCOMMITTED_ENTRIES if self.settings.commit_interval else 1
         complete = self.window.complete
         return (
-            bool(complete) and complete[0].is_confirmed and len(self.committer.retired_entries) < max_entries
+            bool(complete)
+            and complete[0].is_confirmed
+            and complete[0].abort_cause is None
+            and self.observations.is_verified(complete[0])
+            and not self._cut_policy.is_full(self.committer.backlog)
         )
 
-    def _retire_entries(self) -> None:
-        while self._can_retire():
-            entry = self.window.pop_complete_entry()
-            self.committer.retire_entry(entry, self._now)
-            self.retired_load = max(self.retired_load, entry.end_load)
-            self.statistics["launches_retired"] += entry.load.launches
-            if entry.side_effects and self._commit_target is None:
-                self._commit_target = entry
+    def _retire_entry(self, entry: Entry) -> None:
+        entry.state = EntryState.RETIRED
+        self.committer.retire_entry(entry, self._now)
+        self.observations.retire_entry(entry)
+        self.retired_load = max(self.retired_load, entry.end_load)
+        self.statistics["launches_retired"] += entry.load.launches
 
-    def _is_cut_due(self) -> bool:
-        window, committer = self.window, self.committer
-        if committer.durability_request is not None and window.is_empty:
-            return True
-        if not committer.retired_entries:
-            return False
-        target = self._commit_target
-        return (
-            (target is not None and target.state == EntryState.COMPLETE and target not in window.complete)
-            or committer.has_interval_passed(self.settings.commit_interval, window.is_empty, self._now)
-            # While failures keep coming, each replay must start further on than the last.
-            or self._epochs_without_progress > FORCED_CUT_EPOCHS
-            or window.get_final_fault() is not None
-            or (bool(window.queued) and window.queued[0].side_effects and not window.running)
-            or self.tables.reclaimable_bytes > self.limits.window.nbytes
-            or len(committer.retired_entries) >= MAX_UNCOMMITTED_ENTRIES
-        )
-
-    def _is_cut_blocked(self) -> bool:
-        """Whether a cut would need second copies that too few members exist for."""
-        needs_copies = self.tables.has_new_versions or self.committer.durability_request is not None
-        dispatcher = self.window.dispatcher
-        if needs_copies:
-            return not dispatcher.can_replicate
-        return not dispatcher.can_dispatch and bool(
-            self.tables.durable_keys and self.committer.retired_entries
-        )
-
-    def _record_commit(self, entries: list[Entry]) -> None:
-        # A forced cut may only have saved work that preceded the failures, so it does not restart the count.
-        was_forced = self._epochs_without_progress > FORCED_CUT_EPOCHS
-        self._epochs_without_progress = FORCED_CUT_EPOCHS if was_forced else 0
+    def _record_commits(self) -> None:
+        if not (entries := self.committer.take_committed_entries()):
+            return
+        self.recovery.handle_commit()
+        self.observations.handle_commit(entries[-1].position)
         for entry in entries:
-            for output in sorted(entry.outputs, key=lambda output: output.key):
-                self.released_outputs.append((entry.records[output.key[1]], output))
             self.statistics["launches_committed"] += entry.load.launches
             self.statistics["tasks_committed"] += entry.load.tasks
             self._record_event(entry, "committed")
-            entry.uploads, entry.state = {}, EntryState.COMMITTED
-            if entry is self._commit_target:
-                self._commit_target = None
+            entry.uploads, entry.split, entry.state = {}, None, EntryState.COMMITTED
+
+    @property
+    def has_uncommitted_launches(self) -> bool:
+        return self.committer.has_uncommitted_launches or any(
+            item.origin for item in self.window.get_entries()
+        )
+
+    def _has_work(self) -> bool:
+        return bool(not self.window.is_empty or self._requests or self.committer.get_oldest_entry())
+
+    # What waits for a commit
+
+    def _has_retired(self, position: LaunchPosition) -> bool:
+        oldest = self.window.get_oldest_entry()
+        return oldest is None or oldest.position > position
+
+    def _is_met(self, request: SyncRequest) -> bool:
+        """Whether request, whose entries have retired, needs no further cut."""
+        if request.level == SyncLevel.OBSERVABLE:
+            return self.observations.can_observe(request.position)
+        if request.level == SyncLevel.DURABLE:
+            return request.is_done
+        oldest = self.committer.get_oldest_entry()
+        return oldest is None or oldest.position > request.position
+
+    def _get_durability_request(self) -> SyncRequest | None:
+        requests = self._requests if self.window.is_empty else ()
+        return next((item for item in requests if item.level == SyncLevel.DURABLE and not item.is_done), None)
+
+    def _is_commit_awaited(self) -> bool:
+        """Whether a request, an error or a launch with effects can proceed only after a cut."""
+        if any(self._has_retired(item.position) and not self._is_met(item) for item in self._requests):
+            return True
+        window = self.window
+        oldest = window.get_oldest_entry()
+        if oldest is None:
+            return False
+        if self._has_failed(oldest):
+            return not self._can_report_failure(oldest)
+        return oldest.state == EntryState.QUEUED and oldest.runs_alone and not self._can_run_effects(oldest)
+
+    def _get_cut_urgency(self) -> CutUrgency:
+        if self._is_commit_awaited() and (
+            self.committer.get_oldest_entry() or self._get_durability_request()
+        ):
+            return CutUrgency.REQUIRED
+        tables = self.tables
+        is_under_pressure = (
+            self.recovery.forces_cuts
+            or self.link.is_commit_requested
+            or tables.reclaimable_bytes > self.limits.window.nbytes
+        )
+        return self._cut_policy.get_urgency(
+            self.committer.backlog, tables.new_bytes, self.window.is_empty, is_under_pressure, self._now
+        )
+
+    def _is_commit_stalled(self) -> bool:
+        return self._get_cut_urgency() == CutUrgency.REQUIRED and self.committer.is_blocked(
+            self.window.dispatcher, self._get_durability_request() is not None
+        )
+
+    def _can_run_effects(self, entry: Entry) -> bool:
+        """Whether the older entries, which have all retired, allow entry to act outside the cluster."""
+        if entry.side_effects:
+            return not self.committer.has_uncommitted_launches
+        return self.observations.can_observe(entry.position)
+
+    def _admit_effects(self, entry: Entry) -> bool:
+        if not self._can_run_effects(entry):
+            return False
+        self._observe_state_before(entry)
+        return True
+
+    def _observe_state_before(self, entry: Entry) -> None:
+        self.observations.record_observation(LaunchPosition(entry.position - max(1, entry.load.launches)))
+
+    def _serve_requests(self) -> None:
+        for request in self._requests:
+            if request.is_done or not self._has_retired(request.position) or not self._is_met(request):
+                continue
+            if request.level == SyncLevel.OBSERVABLE:
+                self.observations.record_observation(request.position)
+            if isinstance(request, ReadRequest):
+                self._serve_read(request)
+            else:
+                request.finish()
+        if self._requests:
+            self._requests = [request for request in self._requests if not request.is_done]
+
+    def _serve_read(self, request: ReadRequest) -> None:
+        # The inputs of a Fault do not keep their arrays alive, so they can even die during the read.
+        if not all(map(self.tables.is_live, request.versions.values())):
+            self._fail_reads(DiscardedArrayError("the value has been overwritten, dropped or rolled back"))
+        elif not request.missing_parts:
+            request.finish()
+        elif self._reader.request is None and self.window.dispatcher.can_dispatch:
+            self._reader.send_pulls(request, self.window.dispatcher)
+
+    def _fail_reads(self, error: Exception) -> None:
+        self._reader.cancel_pulls()
+        for request in self._requests:
+            if isinstance(request, ReadRequest) and not request.is_done:
+                request.finish(error)
+
+    # Failures
+
+    def _has_failed(self, oldest: Entry) -> bool:
+        """Whether the oldest entry of the window will never retire as it is."""
+        if oldest.abort_cause is not None:
+            return True
+        if oldest.state == EntryState.COMPLETE:
+            return not self.observations.is_verified(oldest)
+        return self.window.get_final_fault() is not None
+
+    def _can_report_failure(self, entry: Entry) -> bool:
+        """A failed replay leaves the program at a committed state. Any other error is an observation."""
+        if entry.retired_digest is not None:
+            return not self.committer.has_uncommitted_launches
+        return self.observations.can_observe(entry.position)
+
+    def _resolve_oldest_entry(self) -> None:
+        entry = self.window.get_oldest_entry()
+        if entry is None or not self._has_failed(entry) or not self._can_report_failure(entry):
+            return
+        if entry.abort_cause is not None:
+            self._report_failure(entry, entry.abort_cause)
+        elif (fault := self.window.get_final_fault()) is not None:
+            self._resolve_fault(entry, fault)
+        else:
+            self.statistics["digest_mismatches"] += 1
+            message = (
+                "a launch whose results you have seen gave other values when it was run again after a node "
+                "loss, so its function is not reproducible. Call client.sync() after such a launch"
+            )
+            self._report_failure(entry, NodeLostError(message))
+
+    def _resolve_fault(self, entry: Entry, fault: TaskFault) -> None:
+        """Everything older than entry has retired, and fault is its least."""
+        if fault.kind == FaultKind.EXTERNAL_EFFECT:
+            entry.side_effects = True
+            self.kernels.record_effect(entry)
+            self.statistics["effect_reissues"] += 1
+            self.window.requeue_entries()
+        elif fault.kind == FaultKind.PREMATURE_READ:
+            self.kernels.record_file_read(entry)
+            self.statistics["read_reissues"] += 1
+            self.window.requeue_entries()
+        elif fault.kind != FaultKind.DATA_LOST or self.recovery.has_data_loss_timed_out:
+            origin = entry.records[fault.key[1]].origin
+            # The launches of a batch that precede the failed one must stay. Part of an observed batch has no
+            # digest to compare with, so its error names its first launch.
+            if entry.split is None or origin == entry.origin or self.observations.is_observed(entry):
+                self._report_failure(entry, fault)
+            else:
+                self.window.split_oldest_entry(*entry.split(origin.launch_index))
+
+    def _report_failure(self, entry: Entry, cause: TaskFault | Exception) -> None:
+        self._observe_state_before(entry)
+        self._fail(Failure(entry, cause, dict(self.tables.retired)), [])
+
+    def _roll_back_to_commit(self, error: ClusterError) -> None:
+        entries = self._discard_uncommitted()
+        oldest = next((entry for entry in (*entries, *self.window.get_entries()) if entry.origin), None)
+        previous = self.failure.entry if self.failure else None
+        self._fail(Failure(oldest or previous, error, dict(self.tables.committed)), entries)
+
+    def _fail(self, failure: Failure, retired_entries: list[Entry]) -> None:
+        self._requests = []
+        self._reader.cancel_pulls()
+        self.recovery.handle_rollback()
+        self.failure = failure
+        self.window.discard_entries(retired_entries)
+
+    def _abandon_work(self) -> None:
+        """Fail the read in progress and roll back the uncommitted launches. No cut may be in progress."""
+        view = self.window.dispatcher.view
+        reason = (
+            f"for recovery_timeout={self.settings.recovery_timeout} s the cluster could not commit: "
+            f"epoch {view.epoch} has {len(view.members)} members and replicas={view.replica_count} "
+            f"({view.reason})"
+        )
+        self.recovery.handle_rollback()
+        if not self.window.is_empty or self._is_commit_stalled():
+            self._roll_back_to_commit(NodeLostError(reason))
+        else:
+            self._fail_reads(NodeLostError(reason))
+
+    # History
 
     def _record_squash(self, entry: Entry) -> None:
         self.statistics["launches_squashed" if entry.origin else "predictions_squashed"] += (
@@ -329,108 +498,3 @@ class DriverCore:
             self.timeline.append(
                 TimelineEvent(entry.origin, entry.load.launches, entry.load.tasks, *times, outcome)
             )
-
-    def _resolve_fault(self, entry: Entry, fault: TaskFault) -> None:
-        """Everything older than entry has committed, and fault is its least."""
-        if fault.kind == FaultKind.EXTERNAL_EFFECT:
-            entry.side_effects = True
-            self._effectful_kernels.update(_get_user_kernels(entry))
-            self.statistics["effect_reissues"] += 1
-            self.window.requeue_entries()
-        elif fault.kind == FaultKind.PREMATURE_READ:
-            self._file_read_counts.update(_get_user_kernels(entry))
-            self.statistics["read_reissues"] += 1
-            self.window.requeue_entries()
-        elif (
-            fault.kind != FaultKind.DATA_LOST or self._timers["data_loss"] >= self.settings.data_loss_timeout
-        ):
-            self._fail(Failure(entry, fault, dict(self.tables.retired)), [])
-
-    def _roll_back_to_commit(self, error: ClusterError) -> None:
-        entries = self.committer.abandon_uncommitted()
-        window = self.window
-        pending = (*entries, *window.complete, *window.running, *window.queued)
-        oldest = next((entry for entry in pending if entry.origin), None)
-        previous = self.failure.entry if self.failure else None
-        self._fail(Failure(oldest or previous, error, dict(self.tables.committed)), entries)
-
-    def cancel_launches(self) -> None:
-        """Squash from the oldest launch that is not yet complete, if there is one."""
-        self.advance(self._now)
-        window = self.window
-        oldest = next(
-            (entry for entry in (*window.complete, *window.running, *window.queued) if entry.origin), None
-        )
-        if oldest is not None and self.failure is None:
-            error, table = LaunchCancelledError("cancelled"), dict(self.tables.retired)
-            self._fail(Failure(oldest, error, table, self.committer.get_last_uncommitted_entry()), [])
-
-    def _fail(self, failure: Failure, retired_entries: list[Entry]) -> None:
-        self._commit_target = self.committer.durability_request = None
-        self._epochs_without_progress = 0
-        self.failure = failure
-        self.window.discard_entries(retired_entries)
-
-    def handle_tick(self, now: float) -> None:
-        elapsed, self._last_tick = min(now - self._last_tick, MAX_TICK_SECONDS), now
-        self.link.handle_tick(now)
-        has_contact = self.link.last_contact_time != self._last_contact
-        self._last_contact = self.link.last_contact_time
-        self.seconds_without_quorum = 0.0 if has_contact else self.seconds_without_quorum + elapsed
-        if self.is_attached:
-            self._check_timeouts(elapsed)
-
-    def _update_timer(self, name: str, is_running: bool, elapsed: float) -> float:
-        self._timers[name] = self._timers[name] + elapsed if is_running else 0
-        return self._timers[name]
-
-    def _check_timeouts(self, elapsed: float) -> None:
-        window, reader, settings = self.window, self._reader, self.settings
-        view = window.dispatcher.view
-        if (
-            self._update_timer("predictions", window.is_empty and window.prediction_count > 0, elapsed)
-            > PREDICTION_LIFETIME
-        ):
-            window.discard_predictions()
-        reader.check_versions(view.epoch)
-        is_data_lost = reader.lost_key is not None or (
-            window.fault is not None and window.fault.kind == FaultKind.DATA_LOST
-        )
-        if (
-            self._update_timer("data_loss", is_data_lost, elapsed) >= settings.data_loss_timeout
-            and reader.lost_key
-        ):
-            message = f"no member holds block {reader.lost_key[1]} of the array; retry when a holder returns"
-            reader.cancel_request(view.epoch, DataLostError(message))
-        has_work = self._has_work()
-        if not has_work:
-            self._epochs_without_progress = 0
-        self._update_timer("recovery", self._epochs_without_progress > 0, elapsed)
-        is_stalled = (has_work and not window.dispatcher.can_dispatch) or self._is_cut_blocked()
-        if (
-            self._update_timer("stall", is_stalled, elapsed) > settings.recovery_timeout
-            and self.committer.is_idle
-        ):
-            self._abandon_work()
-
-    def _abandon_work(self) -> None:
-        """Fail the read in progress and roll back the uncommitted launches. No cut may be in progress."""
-        window, reader, settings = self.window, self._reader, self.settings
-        view = window.dispatcher.view
-        self._timers["stall"] = self._epochs_without_progress = 0
-        reason = (
-            f"for recovery_timeout={settings.recovery_timeout} s the cluster could not commit: "
-            f"epoch {view.epoch} has {len(view.members)} members and replicas={view.replica_count} "
-            f"({view.reason})"
-        )
-        reader.cancel_request(view.epoch, NodeLostError(reason))
-        if not window.is_empty or self._is_cut_blocked():
-            self._roll_back_to_commit(NodeLostError(reason))
-
-
-def _get_user_kernels(entry: Entry) -> list[bytes]:
-    return [
-        record.stage.kernel.get_digest()
-        for record in entry.records
-        if record.stage.kernel and record.stage.per_tile
-    ]

@@ -1,10 +1,10 @@
 """The retired and committed rename tables, and from them the lifetime of every version."""
 
 from collections import Counter
-from collections.abc import Callable
 from typing import NamedTuple
 
 from reorder.driver.core.descriptions import decode_bindings, encode_bindings
+from reorder.driver.core.versions import VersionTable
 from reorder.driver.entry import Entry
 from reorder.driver.launch import Value
 from reorder.protocol.cluster import Catalog, Cut
@@ -18,6 +18,8 @@ class PendingCut(NamedTuple):
     values: dict[str, Value | None]
     added: list[Version]
     removed: list[Version]
+    unreplicated: list[Version]
+    """The versions of values that some holder may lack: those of added, and older ones under repair."""
 
 
 class DurablePart(NamedTuple):
@@ -31,7 +33,7 @@ class DurablePart(NamedTuple):
 def make_cut_message(cut: PendingCut, durable: DurablePart) -> Cut:
     bindings = encode_bindings(cut.values | durable.values, set(durable.values))
     removed_ids, durable_ids = (
-        [version.id for version in group] for group in (cut.removed, durable.versions)
+        [int(version.id) for version in group] for group in (cut.removed, durable.versions)
     )
     return Cut(cut.number, cut.added, removed_ids, durable_ids, bindings)
 
@@ -39,8 +41,11 @@ def make_cut_message(cut: PendingCut, durable: DurablePart) -> Cut:
 class RenameTables:
     """A version is freed as soon as neither table, nor the cut in progress, refers to it."""
 
-    def __init__(self, catalog: Catalog, free_version: Callable[[Version], None]) -> None:
-        self._free_version = free_version
+    def __init__(self, catalog: Catalog, versions: VersionTable) -> None:
+        self._versions = versions
+        versions.add_committed(catalog.versions.values())
+        self._replicated: set[Version] = set()
+        """Committed versions that every holder has confirmed in this epoch."""
         self.cut_number = catalog.cut_number
         self.committed = decode_bindings(catalog)
         self.durable_versions = {catalog.versions[version_id] for version_id in catalog.durable_versions}
@@ -63,6 +68,13 @@ class RenameTables:
         """Bytes that the next cut has to copy."""
         self.reclaimable_bytes = 0
         """Bytes of dead versions that the next cut frees."""
+        self._cut_versions: set[Version] = set()
+        self.dead_cut_bytes = 0
+        """Bytes that the cut in progress adds, and that have died since it began."""
+
+    def forget_replication(self) -> None:
+        """A new epoch can have new holders, which copy their blocks in the background."""
+        self._replicated.clear()
 
     def retire_entry(self, entry: Entry) -> None:
         counts = self._reference_counts
@@ -90,6 +102,8 @@ class RenameTables:
             if version in self._protected:
                 self._removed[version] = None
                 self.reclaimable_bytes += version.nbytes
+                if version in self._cut_versions:
+                    self.dead_cut_bytes += version.nbytes
             else:
                 del self._added[version]
                 self.new_bytes -= version.nbytes
@@ -97,14 +111,19 @@ class RenameTables:
 
     def _release_version(self, version: Version) -> None:
         self.stored_bytes -= version.nbytes
-        self._free_version(version)
+        self._versions.free_version(version)
 
     def is_live(self, version: Version) -> bool:
         return version in self._reference_counts
 
-    @property
-    def has_new_versions(self) -> bool:
-        return bool(self._added)
+    def get_unreplicated_versions(self) -> list[Version]:
+        """Return the versions that the holders must confirm before the retired table counts as committed."""
+        versions: dict[Version, None] = {}
+        for key in self._changed_keys:
+            value, old_value = self.retired.get(key), self.committed.get(key)
+            if value is not None and (old_value is None or old_value.expression is not value.expression):
+                versions.update(dict.fromkeys(value.versions))
+        return [version for version in versions if version not in self._replicated]
 
     def plan_durable_part(self, cut: PendingCut, values: dict[str, Value]) -> DurablePart:
         """Return what makes values durable. They must include every value that cut writes."""
@@ -120,14 +139,33 @@ class RenameTables:
             for key in self._changed_keys
             if key in self.retired or key in self.committed
         }
-        cut = PendingCut(self.cut_number + 1, values, list(self._added), list(self._removed))
+        added, removed = list(self._added), list(self._removed)
+        cut = PendingCut(self.cut_number + 1, values, added, removed, self.get_unreplicated_versions())
+        self._cut_versions = set(added)
         self._protected.update(self._added)
         self._changed_keys, self._added, self._removed = {}, {}, {}
-        self.new_bytes = self.reclaimable_bytes = 0
+        self.new_bytes = self.reclaimable_bytes = self.dead_cut_bytes = 0
         return cut
+
+    def abandon_cut(self, cut: PendingCut) -> None:
+        """Return the changes of cut, which was never proposed, to those of the next cut."""
+        self._changed_keys = dict.fromkeys(cut.values) | self._changed_keys
+        self._removed = dict.fromkeys(cut.removed) | self._removed
+        self.reclaimable_bytes += sum(version.nbytes for version in cut.removed) - self.dead_cut_bytes
+        self._cut_versions, self.dead_cut_bytes = set(), 0
+        for version in cut.added:
+            self._protected.remove(version)
+            if self.is_live(version):
+                self._added[version] = None
+                self.new_bytes += version.nbytes
+            else:
+                del self._removed[version]
+                self._release_version(version)
 
     def commit_cut(self, cut: PendingCut, durable: DurablePart) -> None:
         self.cut_number = cut.number
+        self._cut_versions, self.dead_cut_bytes = set(), 0
+        self._replicated.update(cut.unreplicated)
         for key, value in cut.values.items():
             if value is None:
                 del self.committed[key]
@@ -139,4 +177,5 @@ class RenameTables:
         for version in cut.removed:
             self._protected.remove(version)
             self.durable_versions.discard(version)
+            self._replicated.discard(version)
             self._release_version(version)

@@ -6,12 +6,15 @@ from itertools import chain
 
 import numpy as np
 
-from reorder.driver.core.dispatch import Dispatcher
+from reorder.driver.core.dispatch import ENCODING_ERRORS, Dispatcher
+from reorder.driver.core.versions import VersionTable
 from reorder.driver.entry import Entry, EntryState, Load, Prediction, StageRecord
 from reorder.driver.launch import Origin
+from reorder.errors import ClusterError
 from reorder.primitives.expressions import Stored, iterate_leaves
 from reorder.primitives.stage import encode_with_digests
-from reorder.protocol.messages import TaskFault
+from reorder.protocol.identifiers import LaunchPosition, SequenceNumber
+from reorder.protocol.messages import LaunchSummary, TaskFault
 from reorder.protocol.version import Version
 
 _PREDICTED_ORIGIN = Origin(0, "prediction", "", 0)
@@ -25,7 +28,10 @@ class Window:
 
     dispatcher: Dispatcher
 
-    def __init__(self, statistics: Counter[str], on_squash: Callable[[Entry], None]) -> None:
+    def __init__(
+        self, versions: VersionTable, statistics: Counter[str], on_squash: Callable[[Entry], None]
+    ) -> None:
+        self._versions = versions
         self._statistics = statistics
         self._on_squash = on_squash
         self.complete: deque[Entry] = deque()
@@ -35,11 +41,8 @@ class Window:
         self.queued_predictions: deque[Entry] = deque()
         self.fault: TaskFault | None = None
         """The least fault so far. Its entry is the youngest running one, and nothing more is dispatched."""
-        self.versions: dict[int, Version] = {}
-        """Live versions by serial, through which a prediction finds its inputs."""
-        self.load = Load()
         self._dispatched_load = Load()
-        """The part of load that the nodes hold. A replay can queue more than fits in the window."""
+        """What the nodes hold. A replay can queue more than fits in the window."""
         self._by_sequence: dict[int, Entry] = {}
         self._last_ordinal = 0
 
@@ -51,10 +54,13 @@ class Window:
     def prediction_count(self) -> int:
         return len(self.running_predictions) + len(self.queued_predictions)
 
-    def free_version(self, version: Version) -> None:
-        if self.versions.get(version.serial) is version:
-            del self.versions[version.serial]
-        self.dispatcher.free_version(version)
+    def get_entries(self) -> list[Entry]:
+        """Return the real entries, oldest first."""
+        return [*self.complete, *self.running, *self.queued]
+
+    def get_oldest_entry(self) -> Entry | None:
+        entries = self.complete or self.running or self.queued
+        return entries[0] if entries else None
 
     def add_entry(self, entry: Entry) -> None:
         if entry.records:
@@ -66,7 +72,6 @@ class Window:
                 self.queued_predictions.popleft()
         if entry.state == EntryState.QUEUED:
             self.queued.append(entry)
-            self.load = self.load.add(entry.load)
 
     def _set_dispatched_load(self, entry: Entry, load: Load) -> None:
         total = self._dispatched_load = self._dispatched_load.subtract(entry.dispatched_load).add(load)
@@ -79,7 +84,6 @@ class Window:
     def pop_complete_entry(self) -> Entry:
         entry = self.complete.popleft()
         self._set_dispatched_load(entry, Load())
-        self.load = self.load.subtract(entry.load)
         return entry
 
     def add_prediction(self, prediction: Prediction) -> bool:
@@ -104,23 +108,24 @@ class Window:
         """Let entry take over the oldest prediction if their descriptors and uploads are the same bytes."""
         prediction = self.running_predictions[0]
         versions, predicted_versions = entry.get_output_versions(), prediction.get_output_versions()
-        if len(versions) != len(predicted_versions) or entry.side_effects:
+        if len(versions) != len(predicted_versions) or entry.runs_alone:
             return False
         if entry.encode_uploads() != prediction.encode_uploads():
             return False
-        for version, predicted in zip(versions, predicted_versions, strict=True):
-            version.id = predicted.id
-        if encode_with_digests(entry.make_descriptor(), {}) != prediction.descriptor:
-            for version in versions:
-                version.id = 0
+        self._versions.transfer_ids(predicted_versions, versions)
+        try:
+            is_equal = encode_with_digests(entry.make_descriptor(), {}) == prediction.descriptor
+        except ENCODING_ERRORS:
+            is_equal = False
+        if not is_equal:
+            self._versions.transfer_ids(versions, predicted_versions)
             return False
         self.running_predictions.popleft()
-        self.load = self.load.subtract(prediction.load).add(entry.load)
         self._set_dispatched_load(prediction, Load())
         self._set_dispatched_load(entry, entry.load)
-        self.versions.update((version.serial, version) for version in versions)
         entry.state, entry.sequence = EntryState.DISPATCHED, prediction.sequence
         entry.outputs, entry.dispatch_time = prediction.outputs, prediction.dispatch_time
+        entry.summary = prediction.summary
         self._by_sequence[entry.sequence] = entry
         # Only entries without stages can be queued ahead of a running prediction.
         self.running += [*self.queued, entry]
@@ -136,43 +141,42 @@ class Window:
             self._drop_entries(self.running_predictions)
 
     def dispatch_entries(
-        self, is_committed: Callable[[], bool], limit: Load, prediction_limit: Load, now: float
+        self, admit_effects: Callable[[Entry], bool], limit: Load, prediction_limit: Load, now: float
     ) -> None:
-        """Dispatch what may run. An entry with side effects runs alone, once all older ones commit."""
+        """Dispatch what may run. One that runs alone also needs admit_effects, once it is the oldest."""
         while self.queued:
             entry = self.queued[0]
             if entry.records:
-                if self.fault is not None or self._is_running_effects():
+                if self.fault is not None or entry.abort_cause is not None or self._is_running_effects():
                     return
-                if entry.side_effects and (self.complete or self.running or not is_committed()):
+                if entry.runs_alone and (self.complete or self.running or not admit_effects(entry)):
                     return
                 if self._dispatched_load.launches and not self._dispatched_load.add(entry.load).is_within(
                     limit
                 ):
                     return
-                self._dispatch_entry(entry, now)
+                if not self._dispatch_entry(entry, now):
+                    return
                 self._statistics["launches_dispatched"] += entry.load.launches
             elif self.fault is not None and not self.running_predictions:
                 return
             self.running.append(self.queued.popleft())
         while self.queued_predictions and self.fault is None and not self._is_running_effects():
             entry = self.queued_predictions[0]
-            if not self.load.add(entry.load).is_within(prediction_limit):
+            if not self._dispatched_load.add(entry.load).is_within(prediction_limit):
                 return
-            if not self._resolve_predicted_inputs(entry):
+            if not self._resolve_predicted_inputs(entry) or not self._dispatch_entry(entry, now):
                 self.queued_predictions.clear()
                 return
-            self._dispatch_entry(entry, now)
-            self.load = self.load.add(entry.load)
             self.running_predictions.append(self.queued_predictions.popleft())
 
     def _is_running_effects(self) -> bool:
-        return bool(self.running) and self.running[0].side_effects
+        return bool(self.running) and self.running[0].runs_alone
 
     def _resolve_predicted_inputs(self, entry: Entry) -> bool:
         """Point the inputs of a prediction at the live versions with their serials, if these are alike."""
         outputs = {version.serial: version for version in entry.get_output_versions()}
-        if not outputs.keys().isdisjoint(self.versions):
+        if any(map(self._versions.find_version, outputs)):
             return False
         for record in entry.records:
             stage = record.stage
@@ -188,7 +192,7 @@ class Window:
         return True
 
     def _find_version(self, predicted: Version, outputs: dict[int, Version]) -> Version | None:
-        version = outputs.get(predicted.serial) or self.versions.get(predicted.serial)
+        version = outputs.get(predicted.serial) or self._versions.find_version(predicted.serial)
         if version is None or (version.dtype_code, version.blocks) != (
             predicted.dtype_code,
             predicted.blocks,
@@ -196,23 +200,37 @@ class Window:
             return None
         return version
 
-    def _dispatch_entry(self, entry: Entry, now: float) -> None:
-        self.dispatcher.dispatch_entry(entry)
+    def _dispatch_entry(self, entry: Entry, now: float) -> bool:
+        """Return False, and set abort_cause, if entry cannot be encoded."""
+        self._versions.assign_ids(entry.get_output_versions())
         for record in entry.records:
             if not all(version.id for version in record.inputs):
                 raise RuntimeError(f"launch {record.origin} reads a version that has been freed")
-        self.versions.update((version.serial, version) for version in entry.get_output_versions())
+        try:
+            self.dispatcher.dispatch_entry(entry)
+        except ENCODING_ERRORS as error:
+            self._reset_entry(entry)
+            entry.abort_cause = ClusterError(f"the launch could not be encoded for the nodes: {error!r}")
+            return False
         self._by_sequence[entry.sequence] = entry
         self._set_dispatched_load(entry, entry.load)
         entry.dispatch_time = now
+        return True
 
     def collect_reports(self, now: float) -> None:
-        """Take the outputs, the least fault and the watermark from the root of the tree."""
+        """Take the outputs, the summaries, the least fault and the watermark from the root of the tree."""
         tree = self.dispatcher.tree
         for output in tree.outputs:
             if (entry := self._by_sequence.get(output.key[0])) is not None:
                 entry.outputs.append(output)
         tree.outputs.clear()
+        for sequence, summary in tree.summaries.items():
+            if (entry := self._by_sequence.get(sequence)) is not None:
+                entry.summary = entry.summary.combine(summary)
+        tree.summaries.clear()
+        if tree.statistics:
+            self._statistics.update(tree.statistics)
+            tree.statistics.clear()
         if (fault := tree.launches.fault) is not None and fault is not self.fault:
             self._halt_after(fault)
         watermark = (
@@ -221,6 +239,8 @@ class Window:
         while self.running and self.running[0].sequence <= watermark:
             entry = self.running.popleft()
             self._by_sequence.pop(entry.sequence, None)
+            if entry.summary.properties:
+                entry.properties |= entry.summary.properties
             entry.descriptor, entry.complete_time, entry.state = b"", now, EntryState.COMPLETE
             self.complete.append(entry)
 
@@ -256,14 +276,14 @@ class Window:
         self._set_dispatched_load(entry, Load())
         self._by_sequence.pop(entry.sequence, None)
         for version in entry.get_output_versions():
-            self.free_version(version)
-        entry.state, entry.sequence, entry.outputs = EntryState.QUEUED, 0, []
+            self._versions.free_version(version)
+        entry.state, entry.sequence, entry.outputs = EntryState.QUEUED, SequenceNumber(0), []
+        entry.summary = LaunchSummary()
 
     def _drop_entries(self, entries: deque[Entry]) -> None:
         while entries:
             entry = entries.popleft()
             self._reset_entry(entry)
-            self.load = self.load.subtract(entry.load)
             self._on_squash(entry)
 
     def requeue_entries(self, retired_entries: Iterable[Entry] = ()) -> None:
@@ -275,10 +295,19 @@ class Window:
         self.queued = deque(chain(retired_entries, self.complete, self.running, self.queued))
         self.complete.clear()
         self.running.clear()
-        self.load = Load()
         for entry in self.queued:
             self._reset_entry(entry)
-            self.load = self.load.add(entry.load)
+
+    def split_oldest_entry(self, older: Entry, younger: Entry) -> None:
+        """Undo every dispatch, and replace the oldest entry by its two parts."""
+        self.requeue_entries()
+        entry = self.queued.popleft()
+        younger.position, younger.end_load = entry.position, entry.end_load
+        older.position = LaunchPosition(entry.position - younger.load.launches)
+        older.end_load = entry.end_load.subtract(entry.load).add(older.load)
+        for part in (younger, older):
+            part.is_replay, part.retired_digest = entry.is_replay, entry.retired_digest
+            self.queued.appendleft(part)
 
     def discard_entries(self, retired_entries: Iterable[Entry] = ()) -> None:
         self.requeue_entries(retired_entries)

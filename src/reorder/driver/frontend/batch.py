@@ -1,5 +1,6 @@
 """Turns launches into reorder-buffer entries."""
 
+from functools import partial
 from typing import Any
 
 from msgspec import Struct
@@ -94,6 +95,8 @@ def build_entry(log_records: list[LogRecord]) -> Entry:
         entry.uploads.update(item.uploads)
         launch_count += item.load.launches
         task_count += item.load.tasks
+    if launch_count > 1:
+        entry.split = partial(_split_batch, log_records)
     if launch_count > 1 and len(entry.records) > 1:
         live_versions = {version for value in entry.writes.values() if value for version in value.versions}
         entry.records = fuse_stages(entry.records, live_versions)
@@ -101,3 +104,10 @@ def build_entry(log_records: list[LogRecord]) -> Entry:
         launch_count, task_count, sum(record.stage.get_allocated_bytes() for record in entry.records)
     )
     return entry
+
+
+def _split_batch(log_records: list[LogRecord], launch_index: int) -> tuple[Entry, Entry]:
+    index = next(
+        i for i, item in enumerate(log_records) if item.origin and item.origin.launch_index == launch_index
+    )
+    return build_entry(log_records[:index]), build_entry(log_records[index:])

@@ -148,7 +148,7 @@ def build_error(failure: Failure, next_origin: Origin) -> tuple[BaseException, F
     remote_traceback = ""
     if cause.kind == FaultKind.EXCEPTION:
         error, remote_traceback = decode_exception(cause.detail)
-        if entry.is_confirmed and not entry.is_deferred:
+        if (entry.is_confirmed and not entry.is_deferred) or entry.retired_digest is not None:
             task_error = error
             if entry.is_replay:
                 error = NodeLostError(
@@ -160,9 +160,10 @@ def build_error(failure: Failure, next_origin: Origin) -> tuple[BaseException, F
     else:
         error_type, text = _CLUSTER_ERRORS[cause.kind]
         error = error_type(f"{text} ({cause.detail.decode()})")
-    fault = make_fault(error, record.origin)
+    fault = make_fault(error, first_origin)
     fault.remote_traceback = remote_traceback
-    _locate_tile(fault, record, cause.key[2])
+    if record.origin == first_origin:
+        _locate_tile(fault, record, cause.key[2])
     error.add_note(f"{describe_fault(fault)}\n{state_note}")
     return error, fault
 

@@ -4,6 +4,7 @@ KeyboardInterrupt may arrive between any two calls. Each launch therefore takes 
 to the batch, or the confirmation of its entry), and what follows that step can be repeated.
 """
 
+import copy
 import os
 import secrets
 import sys
@@ -19,7 +20,8 @@ from numpy.typing import NDArray
 
 from reorder.driver.backend import Backend
 from reorder.driver.call_site import EnvironmentCapture, find_user_line
-from reorder.driver.core.commit import DurabilityRequest
+from reorder.driver.channel import Channel
+from reorder.driver.core.requests import SyncLevel, SyncRequest
 from reorder.driver.entry import Entry, EntryState, Failure, Load
 from reorder.driver.frontend.batch import (
     LogRecord,
@@ -79,6 +81,7 @@ class FrontEnd(ABC):
     def __init__(self, backend: Backend, wrap_register: Callable[[Register], Any]) -> None:
         self.backend = backend
         self.core = backend.core
+        self.channel = Channel(backend)
         self.settings = self.core.settings
         self.runahead: Runahead | None = None
         self.wait_observer: WaitObserver | None = None
@@ -108,7 +111,9 @@ class FrontEnd(ABC):
                 "coordinator majority answered, or the cluster has no nodes; see `reorder status`"
             )
         self._serial = secrets.randbits(62 - SERIAL_BITS) << SERIAL_BITS
-        self._inherited_versions = set(self.core.window.versions.values())
+        self._inherited_versions = {
+            v for value in self.channel.get_committed_values().values() for v in value.versions
+        }
         self.registers = RegisterFile(self, dict(self.core.tables.committed))
         backend.post_timer(MAX_BATCH_SECONDS, self._poll_drops)
 
@@ -138,7 +143,7 @@ class FrontEnd(ABC):
         try:
             if self._is_building:
                 raise RuntimeError(f"operation={operation!r} began inside another launch")
-            if self.core.released_outputs and not self.is_predicting:
+            if self.channel.released_outputs and not self.is_predicting:
                 self.release_outputs()
             origin = Origin(self.launch_count + 1, operation, *find_user_line())
             self._is_building = True
@@ -179,10 +184,7 @@ class FrontEnd(ABC):
                 raise ValueError("an input array belongs to another client")
 
     def has_uncommitted_launches(self) -> bool:
-        entry = self._last_launch_entry
-        return any(record.origin for record in self._batch) or bool(
-            entry and entry.state != EntryState.COMMITTED
-        )
+        return any(record.origin for record in self._batch) or self.channel.has_uncommitted_launches
 
     def _apply_launch(self, launch: Launch) -> None:
         self.launch_count = launch.origin.launch_index
@@ -289,7 +291,7 @@ class FrontEnd(ABC):
     def _submit_entry(self, entry: Entry) -> None:
         entry.ordinal = self._ordinal + bool(entry.records)
         entry.end_load = self._submitted_load.add(entry.load)
-        arguments = (self.core.submit_entry, entry)
+        command = self.channel.make_submission(entry)
         try:
             self._batch, self._batch_stage_count, self._ordinal, self._last_entry = (
                 [],
@@ -301,12 +303,12 @@ class FrontEnd(ABC):
             if entry.origin is not None:
                 self._last_launch_entry = entry
             if not self.is_predicting:
-                self.backend.post_call(*arguments)
+                self.channel.post(command)
             elif entry.records and self.runahead is not None:
                 self.runahead.send_prediction(entry)
         except KeyboardInterrupt:
             # The state machine ignores an entry that it has already received.
-            self.backend.post_call(*arguments)
+            self.channel.post(command)
             raise
 
     def _run_fallible_launch(self, launch: Launch, record: LogRecord) -> None:
@@ -319,19 +321,23 @@ class FrontEnd(ABC):
             self._submit_entry(entry)
             if not entry.is_deferred and not self.is_predicting:
                 self._wait_for_completion(entry)
+            has_outputs = bool(entry.outputs) or entry.is_replay
             entry.is_confirmed = True
             self._apply_launch(launch)
         except BaseException:
             if entry.is_confirmed:
                 self._apply_launch(launch)
             elif self._last_entry is entry:
-                self.backend.post_call(self.core.cancel_entry, entry)
+                self.channel.post(self.channel.make_cancellation(entry))
                 self._submitted_load, self._last_entry, self._last_launch_entry = previous
                 self._load = self._submitted_load
                 self.stop_runahead("interrupt")
             raise
-        if entry.outputs and not entry.is_deferred and not self.is_predicting:
-            self.commit_launches()
+        if not entry.is_deferred and not self.is_predicting:
+            if entry.needs_prompt_commit:
+                self.commit_launches(include_drops=False)
+            elif has_outputs:
+                self.wait_for_request(SyncRequest(SyncLevel.OBSERVABLE))
 
     def _wait_for_completion(self, entry: Entry) -> None:
         def is_complete() -> bool:
@@ -354,24 +360,23 @@ class FrontEnd(ABC):
 
     def commit_launches(self, durable: bool = False, include_drops: bool = True) -> None:
         """Wait until every launch so far has committed, or raise the error of the earliest that failed."""
+        level = SyncLevel.COMMITTED if include_drops else SyncLevel.LAUNCHES_COMMITTED
+        self.wait_for_request(SyncRequest(SyncLevel.DURABLE if durable else level))
+
+    def wait_for_request(self, request: SyncRequest) -> None:
         self.flush_batch()
         if self.is_predicting:
             self.stop_runahead("sync point")
-        entry = self._last_entry if include_drops else self._last_launch_entry
-        request = DurabilityRequest() if durable else None
-        if request is not None or (entry is not None and entry.state != EntryState.COMMITTED):
-            self.backend.post_call(self.core.request_commit, entry, request)
-            self.wait_until(
-                lambda: (
-                    (entry is None or entry.state == EntryState.COMMITTED)
-                    and (request is None or request.is_done)
-                )
-            )
-        elif self.core.failure is not None:
-            self.wait_until(lambda: True)
+        try:
+            self.channel.add_request(request)
+            self.wait_until(lambda: request.is_done)
+        except BaseException:
+            self.channel.cancel_request(request)
+            raise
         self.release_outputs()
-        if request is not None and request.error is not None:
-            raise request.error
+        if request.error is not None:
+            # Raising the original would form a reference cycle that keeps the caller's arrays alive.
+            raise copy.copy(request.error)
 
     def wait_until(self, predicate: Callable[[], bool]) -> None:
         """Block until predicate holds. Every wait is a sync point: it raises a pending error instead."""
@@ -384,7 +389,7 @@ class FrontEnd(ABC):
         try:
             while not self.backend.wait_until(can_wake, WAIT_SLICE_SECONDS):
                 waited_seconds = self.backend.get_time() - start
-                if min(core.seconds_without_quorum, waited_seconds) > max(timeout, 2.0):
+                if min(self.channel.seconds_without_quorum, waited_seconds) > max(timeout, 2.0):
                     raise ClusterError(
                         f"no coordinator majority answered for recovery_timeout={timeout} s. This call had "
                         "no effect; launches that have returned will commit when the coordinators are back"
@@ -415,13 +420,13 @@ class FrontEnd(ABC):
         self._batch, self._batch_stage_count = [], 0
         revived = self.registers.roll_back(failure.table, reason)
         self._load = self._submitted_load = self.core.retired_load
-        self._last_entry = self._last_launch_entry = failure.uncommitted_entry
+        self._last_entry = self._last_launch_entry = None
         if origin is not None:
             self.launch_count = origin.launch_index - 1
         if not isinstance(error, DtypeMismatchError) or (failure.entry and failure.entry.is_deferred):
             self._record_fault(fault, revived)
         try:
-            self.backend.post_call(self.core.acknowledge_failure, failure)
+            self.channel.post(self.channel.make_acknowledgement(failure))
             self.backend.wait_until(lambda: True, self.settings.recovery_timeout)
             self.release_outputs()
         except KeyboardInterrupt as interrupt:
@@ -447,7 +452,7 @@ class FrontEnd(ABC):
 
     def release_outputs(self) -> None:
         """Print the output and show the warnings of committed launches, in program order."""
-        outputs = self.core.released_outputs
+        outputs = self.channel.released_outputs
         previous = None
         shown: set[tuple[str, str]] = set()
         while outputs:

@@ -1,6 +1,5 @@
 """What the array layer and the client call: launches, reads, sync points and named arrays."""
 
-import copy
 from collections.abc import Callable
 from math import prod
 from typing import Any, TypeVar
@@ -11,13 +10,13 @@ from numpy.typing import NDArray
 from reorder.driver.backend import Backend
 from reorder.driver.core.machine import DriverCore
 from reorder.driver.core.reads import ReadRequest
+from reorder.driver.core.requests import SyncLevel, SyncRequest
 from reorder.driver.frontend.batch import make_drop_record
 from reorder.driver.frontend.faults import Fault, get_fault, label_registers
 from reorder.driver.frontend.front_end import WAIT_SLICE_SECONDS, FrontEnd
 from reorder.driver.frontend.registers import PUBLISHED_PREFIX
 from reorder.driver.launch import Launch, Register, Value
-from reorder.errors import ClusterError, DiscardedArrayError, LaunchCancelledError
-from reorder.primitives.execution import PartReader
+from reorder.errors import ClusterError, LaunchCancelledError
 from reorder.primitives.expressions import Expression, Reads, collect_reads, evaluate_region, get_versions
 from reorder.protocol.grid import Grid, Region, make_full_region, make_regular_chunks
 
@@ -74,9 +73,9 @@ class Session(FrontEnd):
         with self.lock:
             self.enter_sync_point()
             self.flush_batch()
-            self.backend.post_call(self.core.cancel_launches)
+            self.channel.cancel_launches()
             try:
-                self.wait_until(lambda: True)
+                self.wait_for_request(SyncRequest(SyncLevel.OBSERVABLE))
             except LaunchCancelledError as error:
                 return get_fault(error)
             return None
@@ -105,25 +104,12 @@ class Session(FrontEnd):
         with self.lock:
             self.check_open()
             self.enter_sync_point()
-            self.commit_launches(include_drops=False)
-            versions = get_versions(expression)
-            self.check_versions(versions)
-            if not all(self.core.tables.is_live(version) for version in versions):
-                raise DiscardedArrayError("the value has been overwritten or dropped, or was never committed")
+            self.check_versions(get_versions(expression))
             reads: Reads = []
             collect_reads(expression, region, reads)
             request = ReadRequest(reads)
-            if not request.is_done:
-                try:
-                    self.backend.post_call(self.core.start_read, request)
-                    self.wait_until(lambda: request.is_done)
-                except BaseException:
-                    self.backend.post_call(self.core.cancel_read)
-                    raise
-            if request.error is not None:
-                # Raising the original would form a reference cycle that keeps the caller's arrays alive.
-                raise copy.copy(request.error)
-        values = evaluate_region(expression, region, PartReader(request.parts))
+            self.wait_for_request(request)
+        values = evaluate_region(expression, region, request.reader)
         self._bytes_gathered += values.nbytes
         is_private = values.flags.owndata and values.flags.writeable and bool(reads)
         return values if is_private else np.array(values, order="C")
@@ -183,10 +169,10 @@ class Session(FrontEnd):
         core = self.core
         return {
             **{name: core.statistics[name] for name in STATISTIC_NAMES},
-            "bytes_replicated": core.committer.bytes_replicated,
+            "bytes_replicated": core.statistics["bytes_replicated"],
             "bytes_stored": core.tables.stored_bytes,
             "bytes_gathered": self._bytes_gathered,
-            "cuts_committed": core.committer.cut_count,
+            "cuts_committed": core.statistics["cuts_committed"],
             "node_count": len(core.view.members) if core.view else 0,
             **(self.runahead.get_statistics() if self.runahead else RUNAHEAD_OFF_STATISTICS),
         }
@@ -197,7 +183,7 @@ class Session(FrontEnd):
             if self.is_closed:
                 return
             self.stop_runahead("client closed")
-            is_reachable = self.core.fatal_error is None and self.core.seconds_without_quorum < 2.0
+            is_reachable = self.core.fatal_error is None and self.channel.seconds_without_quorum < 2.0
             has_pending_launches = self.has_uncommitted_launches()
             try:
                 if is_reachable or has_pending_launches:

@@ -210,9 +210,9 @@ class RunaheadController:
         self._last_stop = reason
 
     def send_prediction(self, entry: Entry) -> None:
-        if entry.side_effects or self._core.has_effectful_kernel(entry):
+        if entry.side_effects or self._core.kernels.has_effectful_kernel(entry):
             exit_with_reason("side effects")
-        if self._core.has_file_reading_kernel(entry):
+        if self._core.kernels.has_file_reading_kernel(entry):
             exit_with_reason("task reads files")
         write_prediction(self._child_descriptor, entry)
 

@@ -1,0 +1,134 @@
+"""The one interface between the user's thread and the driver's I/O thread.
+
+Commands go one way, in order. The other way, the user's thread reads the properties below, each of which the
+I/O thread replaces in one step, and the is_done and error of its own requests.
+"""
+
+from collections import deque
+from collections.abc import Callable
+from functools import partial
+from typing import TypeVar
+
+from reorder.driver.backend import Backend
+from reorder.driver.core.limits import Limits
+from reorder.driver.core.machine import DriverCore
+from reorder.driver.core.requests import SyncRequest
+from reorder.driver.entry import Entry, Failure, Load, StageRecord
+from reorder.driver.launch import Value
+from reorder.errors import ClusterError
+from reorder.protocol.cluster import View
+from reorder.protocol.messages import TaskOutput
+
+Result = TypeVar("Result")
+Command = Callable[[], None]
+
+WAIT_SLICE_SECONDS = 0.25
+
+
+class Channel:
+    def __init__(self, backend: Backend) -> None:
+        self._backend = backend
+        self._core = core = backend.core
+        self.settings = core.settings
+        self.coordinators = core.coordinators
+        self.commands: deque[Command] = core.commands
+        """The I/O thread runs these after wake, and otherwise at its next tick."""
+        self.released_outputs: deque[tuple[StageRecord, TaskOutput]] = core.observations.released_outputs
+        """The text and warnings of observable launches, in program order, for the user's thread to take."""
+
+    # Commands
+
+    def wake(self) -> None:
+        self._backend.post_call(self._core.run_commands)
+
+    def post(self, command: Command) -> None:
+        self.commands.append(command)
+        self.wake()
+
+    def make_submission(self, entry: Entry) -> Command:
+        return partial(self._core.submit_entry, entry)
+
+    def make_cancellation(self, entry: Entry) -> Command:
+        """Return the command that squashes the youngest entry, which must not have been confirmed."""
+        return partial(self._core.cancel_entry, entry)
+
+    def make_acknowledgement(self, failure: Failure) -> Command:
+        """Return the command after which entries and requests are accepted again."""
+        return partial(self._core.acknowledge_failure, failure)
+
+    def add_request(self, request: SyncRequest) -> None:
+        """Start to work toward request. The caller need not wait for it."""
+        self.post(partial(self._core.add_request, request))
+
+    def cancel_request(self, request: SyncRequest) -> None:
+        self.post(partial(self._core.cancel_request, request))
+
+    def cancel_launches(self) -> None:
+        """Make the oldest unfinished launch fail with LaunchCancelledError, if there is one."""
+        self.post(self._core.cancel_launches)
+
+    def stop(self, error: ClusterError) -> None:
+        """End every present and future wait with error."""
+        self._core.fatal_error = error
+
+    def inspect_core(self, function: Callable[[DriverCore], Result]) -> Result:
+        """Return function(core), called on the I/O thread so that the state cannot change meanwhile."""
+        results: list[Result] = []
+        self.post(lambda: results.append(function(self._core)))
+        while not self._backend.wait_until(lambda: True, WAIT_SLICE_SECONDS):
+            pass
+        return results[0]
+
+    # State
+
+    @property
+    def is_attached(self) -> bool:
+        return self._core.is_attached
+
+    @property
+    def view(self) -> View | None:
+        return self._core.view
+
+    @property
+    def limits(self) -> Limits:
+        return self._core.limits
+
+    @property
+    def stored_bytes(self) -> int:
+        """One copy of every version of the retired and the committed state."""
+        return self._core.tables.stored_bytes
+
+    @property
+    def retired_load(self) -> Load:
+        return self._core.retired_load
+
+    @property
+    def failure(self) -> Failure | None:
+        return self._core.failure
+
+    @property
+    def fatal_error(self) -> ClusterError | None:
+        return self._core.fatal_error
+
+    @property
+    def seconds_without_quorum(self) -> float:
+        return self._core.recovery.seconds_without_quorum
+
+    @property
+    def has_predictions(self) -> bool:
+        return self._core.window.prediction_count > 0
+
+    @property
+    def has_uncommitted_launches(self) -> bool:
+        """As of the commands that have run."""
+        return self._core.has_uncommitted_launches
+
+    def get_statistics(self) -> dict[str, int]:
+        return dict(self._core.statistics)
+
+    def get_committed_values(self) -> dict[str, Value]:
+        """Return the arrays that earlier drivers left, by key. Call this before the first submission."""
+        return dict(self._core.tables.committed)
+
+    def get_durable_keys(self) -> set[str]:
+        return set(self._core.tables.durable_keys)

@@ -1,0 +1,107 @@
+"""When to commit. See journal/retired-observation.md."""
+
+from enum import IntEnum
+
+from reorder.driver.entry import Entry
+from reorder.protocol.cluster import View
+
+COPY_TIME_FACTOR = 10
+"""A busy cluster runs this many times as long as a cut would take before it takes one unasked."""
+MAX_INTERVAL_FACTOR = 600
+"""Whatever a cut costs, it is taken after this multiple of commit_interval."""
+MAX_UNCOMMITTED_ENTRIES = 16384
+MAX_UNCOMMITTED_LOG_BYTES = 1 << 28
+"""Of the uploads and payloads that the driver keeps for a replay."""
+MIN_LARGE_CUT_BYTES = 1 << 24
+"""A smaller cut is not worth abandoning, and its duration says little about bandwidth."""
+NETWORK_BYTES_PER_SECOND = 100e6
+SHARED_MEMORY_BYTES_PER_SECOND = 500e6
+"""Per node, until a large cut has been timed."""
+RETRY_SECONDS = 5.0
+"""After a cut that nothing required has failed."""
+
+
+class CutUrgency(IntEnum):
+    NONE = 0
+    BACKGROUND = 1
+    """The copies have the lowest priority, and the cut is abandoned if a large version in it dies."""
+    FORCED = 2
+    """The cut keeps its versions until it ends. If it fails, nothing is rolled back."""
+    REQUIRED = 3
+    """The program cannot continue without it. If it fails, the uncommitted launches are rolled back."""
+
+
+class Backlog:
+    """Consecutive entries that have retired and not committed."""
+
+    def __init__(self) -> None:
+        self.entries: list[Entry] = []
+        self.first_retire_time = self.last_retire_time = 0.0
+        self.log_bytes = 0
+        self.has_launches = False
+        """As opposed to drops alone."""
+        self.needs_prompt_commit = False
+
+    def add_entry(self, entry: Entry, now: float) -> None:
+        if not self.entries:
+            self.first_retire_time = now
+        self.last_retire_time = now
+        self.entries.append(entry)
+        self.log_bytes += entry.log_bytes
+        self.has_launches |= entry.origin is not None
+        self.needs_prompt_commit |= entry.needs_prompt_commit
+
+    def extend(self, younger: "Backlog") -> None:
+        for entry in younger.entries:
+            self.add_entry(entry, younger.last_retire_time)
+
+
+class CutPolicy:
+    """Weighs the time that a cut takes against the work that a replay would repeat."""
+
+    def __init__(self, commit_interval: float) -> None:
+        self._interval = commit_interval
+        self._assumed_seconds_per_byte = 0.0
+        self._measured_seconds_per_byte: float | None = None
+        self._retry_time = 0.0
+
+    def handle_view(self, view: View) -> None:
+        is_one_host = len({member.memory_domain for member in view.members}) == 1
+        rate = SHARED_MEMORY_BYTES_PER_SECOND if is_one_host else NETWORK_BYTES_PER_SECOND
+        self._assumed_seconds_per_byte = (view.replica_count - 1) / (rate * max(1, len(view.members)))
+        self._retry_time = 0.0
+
+    def record_copy(self, nbytes: int, seconds: float) -> None:
+        if nbytes >= MIN_LARGE_CUT_BYTES:
+            self._measured_seconds_per_byte = seconds / nbytes
+
+    def record_failure(self, now: float) -> None:
+        self._retry_time = now + RETRY_SECONDS
+
+    def is_full(self, backlog: Backlog) -> bool:
+        """Whether no further entry may retire until backlog is in a cut."""
+        max_entry_count = MAX_UNCOMMITTED_ENTRIES if self._interval else 1
+        return len(backlog.entries) >= max_entry_count or backlog.log_bytes >= MAX_UNCOMMITTED_LOG_BYTES
+
+    def get_urgency(
+        self, backlog: Backlog, new_bytes: int, is_idle: bool, is_under_pressure: bool, now: float
+    ) -> CutUrgency:
+        """Return the urgency of a cut that no call waits for, and that would copy new_bytes.
+
+        is_under_pressure: failures keep coming, a node is leaving, or a commit would free much memory.
+        """
+        if not backlog.entries:
+            return CutUrgency.NONE
+        if backlog.needs_prompt_commit or self.is_full(backlog):
+            return CutUrgency.REQUIRED
+        if now < self._retry_time:
+            return CutUrgency.NONE
+        copy_seconds = new_bytes * (self._measured_seconds_per_byte or self._assumed_seconds_per_byte)
+        max_age = min(
+            max(self._interval, COPY_TIME_FACTOR * copy_seconds), MAX_INTERVAL_FACTOR * self._interval
+        )
+        if is_under_pressure or now - backlog.first_retire_time >= max_age:
+            return CutUrgency.FORCED
+        if is_idle and now - backlog.last_retire_time >= self._interval:
+            return CutUrgency.FORCED
+        return CutUrgency.NONE

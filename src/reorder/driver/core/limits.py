@@ -1,0 +1,44 @@
+"""What the members of an epoch can take: the bounds of blocks, of the window and of stored data."""
+
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from reorder.driver.entry import Load
+from reorder.driver.settings import Settings
+from reorder.primitives.planning import ClusterShape
+from reorder.protocol.cluster import View
+
+USABLE_STORAGE_FRACTION = 0.9
+
+
+class Limits(NamedTuple):
+    cluster_shape: ClusterShape
+    window: Load
+    capacity_bytes: int
+    """For one copy of all data, in memory and on disk."""
+    replica_count: int
+
+    def can_store(self, stored_bytes: int, new_bytes: int) -> bool:
+        """Small results may use a reserve, so that the arrays of a full cluster can still be inspected."""
+        reserve_bytes = self.capacity_bytes // 20 if new_bytes < self.capacity_bytes // 200 else 0
+        return stored_bytes + new_bytes <= self.capacity_bytes + reserve_bytes
+
+    def get_prediction_limit(self, stored_bytes: int) -> Load:
+        """Predictions leave half of the free capacity to real launches, in case they are wrong."""
+        return replace(self.window, nbytes=min(self.window.nbytes, (self.capacity_bytes - stored_bytes) // 2))
+
+
+def compute_limits(view: View, settings: Settings) -> Limits:
+    members, shard_count = view.members, len(view.shards)
+    storage_bytes = view.compute_capacity(lambda member: member.memory_bytes + member.disk_bytes)
+    memory_bytes = view.compute_capacity(lambda member: member.memory_bytes) * view.replica_count
+    executor_bytes = min(member.memory_bytes // member.executor_count for member in members)
+    max_block_elements = max(1, min(settings.max_block_elements, executor_bytes // 128))
+    window_bytes = settings.max_window_bytes or memory_bytes // 4
+    return Limits(
+        ClusterShape(shard_count, max_block_elements, settings.min_block_elements),
+        Load(settings.max_window_launches, settings.max_window_tasks, window_bytes),
+        int(USABLE_STORAGE_FRACTION * storage_bytes),
+        view.replica_count,
+    )

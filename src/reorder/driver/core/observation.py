@@ -1,0 +1,63 @@
+"""What the program may see of launches that have retired but not committed.
+
+A replay must reproduce every launch up to the youngest one that the program has observed, which covers
+control dependence without any analysis. A launch that a replay may not reproduce commits first instead.
+"""
+
+from collections import deque
+
+from reorder.driver.entry import Entry, StageRecord
+from reorder.protocol.identifiers import LaunchPosition
+from reorder.protocol.messages import TaskOutput
+
+
+class ObservationTracker:
+    def __init__(self) -> None:
+        self.observed_position = LaunchPosition(0)
+        self.released_outputs: deque[tuple[StageRecord, TaskOutput]] = deque()
+        """In program order, each once. The front end takes them."""
+        self._irreproducible: deque[Entry] = deque()
+        """Retired and not committed."""
+        self._with_outputs: deque[Entry] = deque()
+        """Retired, and behind an irreproducible entry."""
+
+    def is_observed(self, entry: Entry) -> bool:
+        return entry.position <= self.observed_position
+
+    def is_verified(self, entry: Entry) -> bool:
+        """Whether the complete entry agrees with all that the program has seen."""
+        return not self.is_observed(entry) or entry.summary.digest == entry.retired_digest
+
+    def can_observe(self, position: LaunchPosition) -> bool:
+        """Whether the program may see the state at position, provided that it has retired."""
+        return not self._irreproducible or self._irreproducible[0].position > position
+
+    def record_observation(self, position: LaunchPosition) -> None:
+        if not self.can_observe(position):
+            raise RuntimeError(f"position={position} follows an irreproducible launch that has not committed")
+        self.observed_position = max(self.observed_position, position)
+
+    def retire_entry(self, entry: Entry) -> None:
+        entry.retired_digest = entry.summary.digest
+        if not entry.is_reproducible:
+            self._irreproducible.append(entry)
+        if entry.outputs and not self.is_observed(entry):
+            self._with_outputs.append(entry)
+            self._release_outputs()
+
+    def handle_commit(self, position: LaunchPosition) -> None:
+        while self._irreproducible and self._irreproducible[0].position <= position:
+            self._irreproducible.popleft()
+        self._release_outputs()
+
+    def _release_outputs(self) -> None:
+        while self._with_outputs and self.can_observe(self._with_outputs[0].position):
+            entry = self._with_outputs.popleft()
+            self.record_observation(entry.position)
+            outputs, entry.outputs = sorted(entry.outputs, key=lambda output: output.key), []
+            self.released_outputs += [(entry.records[output.key[1]], output) for output in outputs]
+
+    def discard_uncommitted(self) -> None:
+        """The retired entries will be replayed or rolled back."""
+        self._irreproducible.clear()
+        self._with_outputs.clear()

@@ -1,0 +1,29 @@
+"""What the user's thread waits for."""
+
+from enum import Enum, auto
+
+from reorder.protocol.identifiers import LaunchPosition
+
+
+class SyncLevel(Enum):
+    OBSERVABLE = auto()
+    """Every launch has retired, and those that a replay may not reproduce have committed."""
+    LAUNCHES_COMMITTED = auto()
+    COMMITTED = auto()
+    """The drops after the last launch have committed too."""
+    DURABLE = auto()
+    """All live arrays are on disk too."""
+
+
+class SyncRequest:
+    """Asks that all entries submitted before it reach level. After a failure it is never done."""
+
+    def __init__(self, level: SyncLevel) -> None:
+        self.level = level
+        self.position = LaunchPosition(0)
+        self.is_done = False
+        self.error: Exception | None = None
+        """Why a request that is done was not met, although no launch was rolled back."""
+
+    def finish(self, error: Exception | None = None) -> None:
+        self.error, self.is_done = error, True
