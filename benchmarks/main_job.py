@@ -96,7 +96,7 @@ def serve_peer(
             start = time.perf_counter()
             if peer:
                 arguments = peer, da, variant, archive_path, inputs, archive.singular_cell
-                series = run_graph_job(*arguments, output_directory, timer)
+                series = run_graph_job(*arguments, output_directory, timer)[2:]
             else:
                 series = run_numpy_job(archive_path, inputs, output_directory, timer)
             seconds = time.perf_counter() - start

@@ -60,7 +60,9 @@ def _compare_tile(
     return np.concatenate([maxima, sums])[:, None, None]
 
 
-def verify_in_cluster(result: JobResult, archive: GeneratedArchive, inputs: JobInputs) -> dict[str, float]:
+def verify_in_cluster(
+    result: JobResult, archive: GeneratedArchive, inputs: JobInputs, map_blocks: Any = ro.map_blocks
+) -> dict[str, float]:
     """Compare every value with NumPy, and gather about 20 MB.
 
     Tasks compare the anomalies and the trend. The driver checks the stations and the global mean, and also
@@ -70,7 +72,7 @@ def verify_in_cluster(result: JobResult, archive: GeneratedArchive, inputs: JobI
     trend = result.trend[None].rechunk((1, *result.anomaly.chunks[1:]))
     chunks = ((3 + 2 * step_count,), *[(1,) * len(sizes) for sizes in result.anomaly.chunks[1:]])
     compare_tile = partial(_compare_tile, archive=archive, inputs=inputs)
-    summary = ro.map_blocks(compare_tile, result.anomaly, trend, chunks=chunks, dtype=np.float64)
+    summary = map_blocks(compare_tile, result.anomaly, trend, chunks=chunks, dtype=np.float64)
     anomaly_error, trend_error, magnitude = np.asarray(summary[:3].max(axis=(1, 2)))
     weighted_sum, area = np.asarray(summary[3:].sum(axis=(1, 2))).reshape(2, -1)
 

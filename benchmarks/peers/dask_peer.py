@@ -32,13 +32,16 @@ class DaskPeer:
         return list(self.client.gather(futures))
 
 
+WORKER_OPTIONS = ["--nthreads", "1", "--no-nanny", "--memory-limit", "0"]
+
+
 @contextmanager
 def start_peer(core_count: int) -> Iterator[DaskPeer]:
     with ExitStack() as stack:
         directory = stack.enter_context(TemporaryDirectory())
         scheduler_file = f"{directory}/scheduler.json"
         shared = ["--scheduler-file", scheduler_file, "--host", "127.0.0.1", "--no-dashboard"]
-        worker = ["worker", *shared, "--nthreads", "1", "--no-nanny", "--memory-limit", "0"]
+        worker = ["worker", *shared, *WORKER_OPTIONS]
         for arguments in [["scheduler", *shared], *[[*worker, "--local-directory", directory]] * core_count]:
             command = [sys.executable, "-m", "dask", *arguments]
             process = stack.enter_context(subprocess.Popen(command, env=os.environ | SETTINGS))

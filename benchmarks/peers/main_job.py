@@ -20,7 +20,7 @@ import numpy as np
 import zarr
 
 from reorder.demo.inputs import JobInputs
-from reorder.demo.job import ANOMALY_STORE, RIDGE, TREND_STORE
+from reorder.demo.job import ANOMALY_STORE, RIDGE, TREND_STORE, JobResult
 from reorder.demo.kernels import filter_tile, smooth_tile
 from reorder.demo.timing import StepTimer
 
@@ -144,10 +144,10 @@ def run_graph_job(
     archive: Path,
     inputs: JobInputs,
     singular_cell: tuple[int, int],
-    output_directory: Path,
+    output_directory: Path | None,
     timer: StepTimer,
-) -> tuple[Any, Any]:
-    """Run with da, which is dask.array or dask_array. Return station series and global mean."""
+) -> JobResult:
+    """Run with da, which is dask.array or dask_array. Without output_directory it writes nothing."""
     is_precise, is_blockwise = "precise" in variant, "blockwise" in variant
     meta = np.empty((0, 0, 0), np.float32)
 
@@ -222,8 +222,15 @@ def run_graph_job(
             sums = sum_weighted(anomaly, inputs.area_weights)
         sums = finish_step(sums)
     with timer.measure_step("write"):
-        stores = create_stores(inputs, output_directory)
-        writes = da.store([trend, anomaly], list(stores), lock=False, compute=False)
+        if output_directory is None:
+            results = peer.client.persist([trend, anomaly, sums, *([] if is_precise else [station_series])])
+            peer.wait([future for array in results for future in get_futures(array)])
+            trend, anomaly, sums = results[:3]
+            station_series = station_series if is_precise else results[3]
+            writes = None
+        else:
+            stores = create_stores(inputs, output_directory)
+            writes = da.store([trend, anomaly], list(stores), lock=False, compute=False)
         station_series, sums, _ = da.compute(station_series, sums, writes, scheduler=peer.client)
     sums = sums.reshape(len(sums), -1, 2).sum(axis=1)
-    return station_series.T, sums[:, 0] / sums[:, 1]
+    return JobResult(trend, anomaly, station_series.T, sums[:, 0] / sums[:, 1])

@@ -1,0 +1,167 @@
+"""M1 to M3: the main job on separate machines, through the final commit, beside Dask.
+
+Each machine reads its own copy of the archive, and nothing is written. Every result is verified.
+"""
+
+import os
+import subprocess
+import sys
+import time
+from collections.abc import Callable
+from contextlib import ExitStack
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+import click
+import numpy as np
+
+import reorder as ro
+from benchmarks.harness import comparison
+from benchmarks.harness.cluster_archive import generate_archive, verify_in_cluster
+from benchmarks.harness.comparison import Run
+from benchmarks.harness.report import output_option, print_line, write_report
+from benchmarks.peers.main_job import run_graph_job
+from reorder.demo.archive import write_archive
+from reorder.demo.generator import GeneratedArchive
+from reorder.demo.inputs import JobInputs
+from reorder.demo.runner import time_job
+from reorder.demo.timing import StepTimer
+
+TARGETS = {
+    "M1": ((240, 1441, 2880), (182, 184)),
+    "M2": ((240, 1441, 2880), (32, 56)),
+    "M3": ((240, 8161, 16320), (168, 168)),
+}
+"""(shape, tile shape): 4 GB in 128 and in 2,392 tiles, and 128 GB."""
+ARCHIVE_TIME = 1_700_000_000
+"""The modification time of every file, so that the copies are one source."""
+BYTE_STATISTICS = ("bytes_replicated", "bytes_transferred", "bytes_read")
+
+shape_option = click.option("--shape", type=int, nargs=3, help="Months, rows, columns.  [default: by TARGET]")
+target_argument = click.argument("target", type=click.Choice(list(TARGETS)))
+
+
+@click.group(help=__doc__)
+def main() -> None:
+    pass
+
+
+@main.command("write-archive")
+@target_argument
+@click.argument("archive_path", type=click.Path(path_type=Path))
+@shape_option
+def write_local_archive(target: str, archive_path: Path, shape: tuple[int, ...] | None) -> None:
+    """Write this machine's copy of the archive. Use the same path on all machines, the client's included."""
+    write_archive(GeneratedArchive(shape or TARGETS[target][0], 0), archive_path)
+    for path in (archive_path, *archive_path.rglob("*")):
+        os.utime(path, (ARCHIVE_TIME, ARCHIVE_TIME))
+
+
+@main.command("start-dask")
+@click.argument("scheduler_address")
+@click.option("--host", required=True, help="This machine's address.")
+@click.option("--workers", "worker_count", type=int, default=os.cpu_count(), help="0 starts the scheduler.")
+def start_dask(scheduler_address: str, host: str, worker_count: int) -> None:
+    """Run Dask's processes of this machine, in their fastest configuration, until they are terminated."""
+    from benchmarks.peers.dask_peer import SETTINGS, WORKER_OPTIONS
+
+    shared = ["--host", host, "--no-dashboard"]
+    commands = [["worker", scheduler_address, *shared, *WORKER_OPTIONS]] * worker_count
+    commands = commands or [["scheduler", *shared, "--port", scheduler_address.rpartition(":")[2]]]
+    environment = os.environ | SETTINGS | comparison.PEER_ENVIRONMENT | {"OPENBLAS_NUM_THREADS": "1"}
+    with ExitStack() as stack:
+        for arguments in commands:
+            stack.enter_context(subprocess.Popen([sys.executable, "-m", "dask", *arguments], env=environment))
+
+
+def run_reorder(
+    client: ro.Client,
+    open_archive: Callable[[], Any],
+    archive: GeneratedArchive,
+    inputs: JobInputs,
+    sync_steps: bool,
+) -> Run:
+    client.sync()
+    before = client.get_stats()
+    run = time_job(client, open_archive, inputs, None, sync_steps)
+    after = client.get_stats()
+    record = {name: after[name] - before[name] for name in BYTE_STATISTICS if name in after}
+    record |= {"seconds": run.wall_seconds, "step_seconds": run.step_seconds}
+    record |= {"bytes_stored": after["bytes_stored"] - before["bytes_stored"]}
+    record["errors"] = verify_in_cluster(run.result, archive, inputs)
+    del run
+    client.sync()
+    return record
+
+
+def run_dask(
+    peer: Any, variant: str, archive_path: Path, archive: GeneratedArchive, inputs: JobInputs
+) -> Run:
+    import dask.array as da
+
+    timer, start = StepTimer(), time.perf_counter()
+    result = run_graph_job(peer, da, variant, archive_path, inputs, archive.singular_cell, None, timer)
+    record = {"seconds": time.perf_counter() - start, "step_seconds": timer.step_seconds}
+
+    def map_blocks(*arguments: Any, dtype: Any, **options: Any) -> Any:
+        return da.map_blocks(*arguments, meta=np.empty((0, 0, 0), dtype), **options).persist()
+
+    return record | {"errors": verify_in_cluster(result, archive, inputs, map_blocks)}
+
+
+@main.command("run")
+@target_argument
+@click.option("--address", required=True, help="The connection file of the running reorder cluster.")
+@click.option(
+    "--archive", "archive_path", type=click.Path(path_type=Path), help="Default: generated in memory."
+)
+@click.option("--dask-scheduler", help="The address of Dask's scheduler. Needs --archive.")
+@click.option("--rounds", "round_count", type=click.IntRange(min=1), default=3, show_default=True)
+@click.option("--sync-steps", is_flag=True, help="Commit after each step, to time the steps.")
+@shape_option
+@output_option
+def run_comparison(
+    target: str,
+    address: str,
+    archive_path: Path | None,
+    dask_scheduler: str | None,
+    round_count: int,
+    sync_steps: bool,
+    shape: tuple[int, ...] | None,
+    output: Path | None,
+) -> None:
+    """Run the systems alternately. The first round is reported, but left out of the medians."""
+    archive = GeneratedArchive(shape or TARGETS[target][0], 0)
+    inputs = archive.make_inputs(TARGETS[target][1])
+    print_line(f"{target}: shape {inputs.shape}, {inputs.tile_count:,} tiles of {inputs.tile_shape}")
+    with ExitStack() as stack:
+        client = stack.enter_context(ro.connect(address))
+        generated = None if archive_path else generate_archive(archive)
+
+        def open_archive() -> Any:
+            return ro.from_zarr(archive_path) if archive_path else generated
+
+        runners = {"reorder precise": partial(run_reorder, client, open_archive, archive, inputs, sync_steps)}
+        if dask_scheduler:
+            from benchmarks.peers.dask_peer import DaskPeer, distributed
+
+            peer = DaskPeer(stack.enter_context(distributed.Client(dask_scheduler, timeout=120)))
+            for variant in ("precise blockwise", "pipelined blockwise"):
+                runners[f"dask {variant}"] = partial(run_dask, peer, variant, archive_path, archive, inputs)
+        runs: dict[str, list[Run]] = {name: [] for name in runners}
+        for round_index in range(1 + round_count):
+            for name, run_once in runners.items():
+                runs[name].append(run := run_once())
+                counts = " ".join(f"{key}={value / 1e9:.2f}G" for key, value in run.items() if "bytes" in key)
+                steps = " ".join(f"{step}={seconds:.2f}" for step, seconds in run["step_seconds"].items())
+                print_line(f"  round {round_index} {name:<26}{run['seconds']:8.3f} s  {counts} {steps}")
+    seconds = comparison.summarize_runs({name: group[1:] for name, group in runs.items()})
+    comparison.print_throughput(seconds, inputs.logical_task_count)
+    groups = {"precise Dask": " precise", "pipelined Dask": " pipelined"}
+    speedups = comparison.compute_speedups(seconds, "reorder precise", groups)
+    write_report(f"machines {target}", {"seconds": seconds, "speedups": speedups, "runs": runs}, output)
+
+
+if __name__ == "__main__":
+    main()
