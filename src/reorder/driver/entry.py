@@ -69,6 +69,8 @@ class Entry(Struct, eq=False):
     """Write only files that nothing sees before a commit: run like side_effects, without that wait."""
     properties: TaskProperties = TaskProperties.NONE
     """As declared. The I/O thread adds what the executors detect, before the entry is complete."""
+    runs_to_end: bool = False
+    """Collect the exception of every tile in tile_faults. Such an entry is cancelled, never confirmed."""
     split: Callable[[int], tuple["Entry", "Entry"]] | None = None
     """For a batch: return new entries for the launches before a launch index, and for the others."""
     context: Any = None
@@ -97,6 +99,8 @@ class Entry(Struct, eq=False):
     """The entry fails with this as soon as it is the oldest."""
     descriptor: bytes = b""
     outputs: list[TaskOutput] = field(default_factory=list)
+    tile_faults: list[TaskFault] = field(default_factory=list)
+    """In the order of arrival."""
     dispatched_load: Load = Load()
     """What the entry contributes to the dispatched load of the window."""
     is_replay: bool = False

@@ -79,12 +79,19 @@ class LaunchSummary(Struct, frozen=True, array_like=True, gc=False):
     digest: int = 0
     properties: TaskProperties = TaskProperties.NONE
     tile_count: int = 0
+    block_count: int = 0
+    total_seconds: float = 0.0
+    slowest_block: tuple[float, int, int] = (0.0, 0, 0)
+    """(seconds, stage, first tile)."""
 
     def combine(self, other: "LaunchSummary") -> "LaunchSummary":
         return LaunchSummary(
             (self.digest + other.digest) % DIGEST_MODULUS,
             self.properties | other.properties if other.properties else self.properties,
             self.tile_count + other.tile_count,
+            self.block_count + other.block_count,
+            self.total_seconds + other.total_seconds,
+            max(self.slowest_block, other.slowest_block),
         )
 
 
@@ -108,6 +115,8 @@ class Dispatch(Command):
     is_predicted: bool
     return_time: float = 0.0
     """The driver's wall clock when the launching call returned, or 0 while that call blocks."""
+    runs_to_end: bool = False
+    """An exception stops only its own tile, and is reported in Report.tile_faults instead of as a fault."""
 
 
 class DefinePayloads(Command):
@@ -153,6 +162,8 @@ class Report(Message):
     """By sequence number, for the tasks that finished since the previous report."""
     statistics: dict[str, int] = field(default_factory=dict)
     """Increments since the previous report."""
+    tile_faults: list[TaskFault] = field(default_factory=list)
+    """Of launches that run to their end, since the previous report."""
 
 
 class Pull(Message):
@@ -167,6 +178,8 @@ class Pull(Message):
     accepts_lease: bool = False
     is_repair: bool = False
     """Answer at once, with Missing if the block is absent."""
+    is_background: bool = False
+    """The sender serves it only while no other part waits for the same peer."""
 
 
 class Fragment(Message):

@@ -102,6 +102,7 @@ class RetireTree:
         self.launches = Watermark()
         self.replicas = Watermark()
         self.outputs: list[TaskOutput] = []
+        self.tile_faults: list[TaskFault] = []
         self.summaries: dict[int, LaunchSummary] = {}
         self.statistics: Counter[str] = Counter()
         """Increments of the client's statistics. Like outputs and summaries, a report empties them."""
@@ -125,11 +126,16 @@ class RetireTree:
         elif type(command) is CancelReplication:
             self.replicas.squash_commands((0, 0, 0))
 
-    def record_summary(self, key: TaskKey, summary: TaskSummary, tile_count: int) -> None:
+    def record_summary(
+        self, key: TaskKey, summary: TaskSummary, tile_count: int, seconds: float = 0.0
+    ) -> None:
         """Count one finished block task. Call this exactly once for it, before its launch is finished."""
         # The odd factor tells equal outputs of different stages apart, and loses no bit of the digest.
         digest = summary.digest * (2 * key[1] + 1) % DIGEST_MODULUS
-        self._add_summary(key[0], LaunchSummary(digest, summary.properties, tile_count))
+        self._add_summary(
+            key[0],
+            LaunchSummary(digest, summary.properties, tile_count, 1, seconds, (seconds, key[1], key[2])),
+        )
 
     def _add_summary(self, sequence: int, summary: LaunchSummary) -> None:
         previous = self.summaries.get(sequence)
@@ -141,6 +147,7 @@ class RetireTree:
         if report.replica_fault is not None:
             self.replicas.record_fault(report.replica_fault)
         self.outputs += report.outputs
+        self.tile_faults += report.tile_faults
         for sequence, summary in report.summaries.items():
             self._add_summary(sequence, summary)
         if report.statistics:
@@ -161,6 +168,7 @@ class RetireTree:
             outputs = _remove_repeated_warnings(self.outputs) if self.outputs else []
             report = Report(self._epoch, launches.value, replicas.value, fault, replica_fault, outputs)
             report.summaries, report.statistics = self.summaries, dict(self.statistics)
+            report.tile_faults, self.tile_faults = self.tile_faults, []
             self._network.send(parent, report)
             self.outputs, self.summaries = [], {}
             self.statistics.clear()

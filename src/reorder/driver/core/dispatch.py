@@ -89,6 +89,7 @@ class Dispatcher:
                 entry.runs_alone,
                 entry.origin is None,
                 entry.return_time,
+                entry.runs_to_end,
             )
         )
         self.tree.launches.finish_command(entry.sequence)

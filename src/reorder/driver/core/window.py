@@ -108,7 +108,7 @@ class Window:
         """Let entry take over the oldest prediction if their descriptors and uploads are the same bytes."""
         prediction = self.running_predictions[0]
         versions, predicted_versions = entry.get_output_versions(), prediction.get_output_versions()
-        if len(versions) != len(predicted_versions) or entry.runs_alone:
+        if len(versions) != len(predicted_versions) or entry.runs_alone or entry.runs_to_end:
             return False
         if entry.encode_uploads() != prediction.encode_uploads():
             return False
@@ -228,6 +228,10 @@ class Window:
             if (entry := self._by_sequence.get(sequence)) is not None:
                 entry.summary = entry.summary.combine(summary)
         tree.summaries.clear()
+        for tile_fault in tree.tile_faults:
+            if (entry := self._by_sequence.get(tile_fault.key[0])) is not None:
+                entry.tile_faults.append(tile_fault)
+        tree.tile_faults.clear()
         if tree.statistics:
             self._statistics.update(tree.statistics)
             tree.statistics.clear()
@@ -278,7 +282,7 @@ class Window:
         for version in entry.get_output_versions():
             self._versions.free_version(version)
         entry.state, entry.sequence, entry.outputs = EntryState.QUEUED, SequenceNumber(0), []
-        entry.summary = LaunchSummary()
+        entry.summary, entry.tile_faults = LaunchSummary(), []
 
     def _drop_entries(self, entries: deque[Entry]) -> None:
         while entries:
