@@ -14,6 +14,7 @@ from tests.audit.model import UNKNOWN, Model
 from tests.audit.program import FILENAME, Statement
 
 DEFAULT_WINDOW = {"max_window_launches": 4096, "max_window_tasks": 1_048_576}
+UNPLANNED_ERRORS = ("KeyboardInterrupt", "SourceChangedError")
 
 
 class Tolerance(enum.IntEnum):
@@ -56,10 +57,12 @@ def collect_noise_samples(events):
     return samples
 
 
-def matches_state(state, values):
+def matches_state(state, values, is_store=False):
+    """Compare either the Zarr stores or everything else."""
     return all(
         any(digest == UNKNOWN or value.get("digest", digest) == digest for value in values.get(key, []))
         for key, digest in state.digests.items()
+        if str(key).startswith("to_zarr:") == is_store
     )
 
 
@@ -87,7 +90,9 @@ class Checker:
         self.expected_output = []  # Statements that print, in program order.
         self.output = []
         self.is_closing = False
-        self.interrupted_lineno = None
+        self.written_lineno = 0  # The last file writer that returned.
+        self.kept_lineno = None  # After an unplanned error, the last line that had returned.
+        self.rollback_lineno = math.inf  # The least line that a fault has named since then.
 
     def apply_statement(self, statement):
         if statement.output:
@@ -100,6 +105,7 @@ class Checker:
         self.window = DEFAULT_WINDOW | event["options"]
         self.report.counts["sessions"] += 1
         self.accumulate_statistics()
+        self.kept_lineno, self.rollback_lineno = None, math.inf
         # The previous driver may have run any statement up to the first one that flushes the history.
         while self.unreturned and not self.pending_failure and not self.unreturned[0].error:
             statement = self.unreturned.popleft()
@@ -124,16 +130,13 @@ class Checker:
             self.report.violations.append(f"stall: {location} took {stall:.1f} s")
         if statement.error and not self.pending_failure:
             self.pending_failure = statement
-        is_interrupted = error and error["type"] == "KeyboardInterrupt" and self.interrupt_count > 0
-        if is_interrupted or (error and error["is_cluster_error"]):
-            if is_interrupted:
-                self.report.counts["interrupted_statements"] += 1
-                self.interrupted_lineno = statement.lineno
-                self.model.mark_committed()  # An interrupt never squashes a launch that has returned.
-            else:
-                self.check_retry(event)
-            if not self.pending_failure:
+        if error and (error["is_cluster_error"] or error["type"] in UNPLANNED_ERRORS):
+            self.kept_lineno = self.model.states[-1].lineno
+            if self.pending_failure is statement:
+                self.pending_failure = None
+            elif not self.pending_failure:
                 self.apply_statement(statement)  # Its outcome is unknown until the snapshot.
+            self.check_retry(event)
             self.unreturned.clear()
         elif error:
             self.check_task_error(error, location)
@@ -145,9 +148,18 @@ class Checker:
                 raise ViolationError("P8", f"{location} did not raise the error of line {lineno}")
         else:
             self.check_value(self.apply_statement(statement), event["result"], location)
-            if statement.is_sync_point:
-                self.check_effects_happened()
-                self.model.mark_committed(is_durable=statement.kind == "durable_sync")
+            self.record_success(statement)
+
+    def record_success(self, statement):
+        if statement.is_sync_point:
+            self.check_effects_happened()
+            self.model.mark_observed(statement.lineno)
+        if statement.is_commit_point:
+            self.model.mark_committed(statement.lineno)
+        if statement.kind == "durable_sync":
+            self.model.mark_durable()
+        if statement.kind == "to_zarr":
+            self.written_lineno = statement.lineno
 
     def check_value(self, expected_digest, result, location):
         if expected_digest is None:
@@ -173,55 +185,97 @@ class Checker:
         ):
             raise ViolationError("P3", f"expected {expected} at line {failure.lineno}\n{error['traceback']}")
         self.report.counts["task_errors"] += 1
-        self.model.mark_committed()
+        self.model.mark_observed(self.model.states[-1].lineno)
 
     def check_retry(self, event):
+        """Check an error after which the workload records a snapshot."""
         error = event["error"]
-        if not error["is_cluster_error"]:
-            self.check_task_error(error, "the sync after a ClusterError")
-            return
-        self.report.counts[f"cluster_error.{error['type']}"] += 1
-        if self.tolerance == Tolerance.NONE:
-            raise ViolationError("P4", f"a single failure raised\n{error['traceback']}")
+        if error.get("filename") == FILENAME:
+            self.rollback_lineno = min(self.rollback_lineno, error["lineno"])
+            if self.pending_failure and error["type"] != self.pending_failure.error["type"]:
+                self.pending_failure = (
+                    self.pending_failure if error["lineno"] > self.pending_failure.lineno else None
+                )
+        statements = self.model.get_uncommitted_statements()
+        if error["type"] == "KeyboardInterrupt" and self.interrupt_count:
+            self.report.counts["interrupted_statements"] += 1
+        elif error["type"] == "SourceChangedError":
+            self.report.counts["changed_sources"] += 1
+            linenos = [statement.lineno for statement in statements if statement.reads_changing_file]
+            if error.get("lineno") not in linenos or error["lineno"] <= self.model.observed_lineno:
+                raise ViolationError(
+                    "P5/P9", f"no unobserved launch reads a changed file\n{error['traceback']}"
+                )
+        elif error["is_cluster_error"]:
+            self.report.counts[f"cluster_error.{error['type']}"] += 1
+            is_mismatch_possible = error["type"] == "NodeLostError" and any(
+                statement.is_unrepeatable for statement in statements
+            )
+            if self.tolerance == Tolerance.NONE and not is_mismatch_possible:
+                raise ViolationError("P4", f"a single failure raised\n{error['traceback']}")
+        else:
+            self.check_task_error(error, "the sync after an error")
 
     def check_effect(self, event):
         self.effect_linenos.add(event["lineno"])
 
     def check_effects_happened(self):
-        linenos = self.applied_effect_linenos & {state.lineno for state in self.model.states}
+        linenos = self.applied_effect_linenos & {state.lineno for state in self.model.states[1:]}
         if missing_linenos := linenos - self.effect_linenos:
-            raise ViolationError("effect", f"the lines {missing_linenos} committed without their effect")
+            raise ViolationError("effect", f"the lines {missing_linenos} were observed without their effect")
 
     def check_output(self, event):
         self.output.append(event["line"])
 
     def check_segment_output(self):
-        """Return the last line whose task output was released, and which therefore has committed."""
         groups = [list(lines) for _, lines in itertools.groupby(self.output, lambda line: line.split()[:2])]
-        committed_lineno = 0
+        complete_lineno = max(
+            self.model.observed_lineno, min(self.kept_lineno or 0, self.rollback_lineno - 1)
+        )
         for index, (lines, statement) in enumerate(itertools.zip_longest(groups, self.expected_output)):
             if statement is None:
                 raise ViolationError("output", f"unexpected lines {lines}")
             # The death of the driver can cut off the output of the statements that were not yet observed.
-            may_be_partial = index >= len(groups) - 1 and statement.lineno > self.model.states[0].lineno
+            may_be_partial = index >= len(groups) - 1 and statement.lineno > complete_lineno
             surplus, missing = (
                 Counter(lines) - Counter(statement.output),
                 set(statement.output) - {*(lines or [])},
             )
             if surplus or (missing and not may_be_partial):
                 raise ViolationError("output", f"expected {statement.output}, got {lines}")
-            # An interrupt can arrive between the commit of a launch and the assignment of its result.
-            if lines and statement.kind == "task_output" and statement.lineno != self.interrupted_lineno:
-                committed_lineno = statement.lineno
+            if lines and statement.kind == "task_output":
+                self.model.mark_observed(statement.lineno)
         self.report.counts["output_lines"] += len(self.output)
-        return committed_lineno
+
+    def get_possible_states(self):
+        """A new driver may find any state from the last commit on. After an error there is no such choice."""
+        states = self.model.states
+        if self.kept_lineno is None:
+            return states
+        if self.pending_failure:
+            raise ViolationError("P8", f"the error of line {self.pending_failure.lineno} was never raised")
+        if self.rollback_lineno > states[-1].lineno:
+            return [state for state in states if state.lineno >= self.kept_lineno]
+        if self.rollback_lineno <= states[0].lineno and not states[0].statement.has_two_writes:
+            raise ViolationError("P4", f"the committed line {self.rollback_lineno} was rolled back")
+        earlier = [state for state in states if state.lineno < self.rollback_lineno]
+        named = [state for state in states if state.lineno == self.rollback_lineno]
+        return earlier[-1:] + [state for state in named if state.statement.has_two_writes]
+
+    def check_stores(self, values):
+        """A store that has been written is not rolled back. The arrays may therefore be older than it."""
+        states = [state for state in self.model.states if state.lineno >= self.written_lineno]
+        states = [state for state in states if state.lineno < self.rollback_lineno] or states[:1]
+        if not any(matches_state(state, values, is_store=True) for state in states):
+            raise ViolationError("P2", f"the store is neither the old nor the new one: found {values}")
 
     def check_snapshot(self, event):
         values = {}
         for key, value in event["values"]:
             values.setdefault(key, []).append(value)
-        committed_lineno = self.check_segment_output()
-        states = [state for state in self.model.states if state.lineno >= committed_lineno]
+        self.check_segment_output()
+        self.check_stores(values)
+        states = self.get_possible_states()
         if self.is_closing:
             for state in states:
                 kept_keys = self.model.durable_keys | {key for key in state.digests if isinstance(key, str)}
@@ -230,11 +284,11 @@ class Checker:
         if state is None:
             found = {key: [value.get("digest", value) for value in values[key]] for key in values}
             raise ViolationError(
-                "P4",
+                "P4" if self.kept_lineno is None else "P2",
                 f"the arrays match no prefix from line {states[0].lineno} to {states[-1].lineno}: "
-                f"found {found}, last observed {states[0].digests}, last sent {states[-1].digests}",
+                f"found {found}, first {states[0].digests}, last {states[-1].digests}",
             )
-        lost_keys = {key for key in state.digests if all("lost" in value for value in values[key])}
+        lost_keys = {key for key in state.digests if all("lost" in value for value in values.get(key, [{}]))}
         self.report.counts.update(snapshots=bool(state.digests), lost_arrays=len(lost_keys))
         if self.tolerance == Tolerance.VOLATILE_LOSS:
             lost_keys &= self.model.durable_keys

@@ -1,14 +1,19 @@
 """Functions that generated statements call, in tasks, in the driver and in the NumPy model."""
 
 import builtins
+import functools
 import os
+import sys
 import time
 import warnings
 
 import numpy as np
 import xxhash
+import zarr
 
 NOISE_GRID = 4
+INVALID_VALUE = 0x5EED_0BAD_5EED
+FILE_ROUTES = ("read", "size", "listing", "memory_map", "memoized")
 
 
 def compute_digest(values):
@@ -59,6 +64,64 @@ def add_neighbors(values):
 
 def make_noise_tile(tile):
     return np.full_like(tile, np.random.default_rng().integers(2**62))
+
+
+def make_clock_tile(tile):
+    """Not deterministic, although two runs in quick succession usually agree."""
+    return np.full_like(tile, int(4 * time.time()))
+
+
+def write_source(path, seed, size):
+    """Create or replace a Zarr store without the runtime's knowledge."""
+    values = make_values(seed, size)
+    zarr.create_array(path, data=values, chunks=(size // 2, size // 2), compressors=None, overwrite=True)
+
+
+def write_parameter(directory, value):
+    """Make value the result of read_parameter by every route. It must not be lower than the previous one."""
+    os.makedirs(directory, exist_ok=True)
+    for index in range(value):
+        with open(f"{directory}/{index}", "wb") as file:
+            file.write(bytes([value]) * value)
+
+
+def read_parameter(directory, route):
+    path = f"{directory}/0"
+    if route == "size":
+        return os.stat(path).st_size
+    if route == "listing":
+        return len(os.listdir(directory))
+    if route == "memory_map":
+        return int(np.memmap(path, np.uint8, "r")[0])
+    if route == "memoized":
+        return vars(sys).setdefault("audit_cache", functools.cache(read_parameter))(directory, "read")
+    with open(path, "rb") as file:
+        return file.read()[0]
+
+
+def add_parameter(tile, directory, route, delay=0.0):
+    time.sleep(delay)
+    return tile + read_parameter(directory, route)
+
+
+def set_executor_state(tile, lineno, failing_tile, block_id=None):
+    """Only launches that are certain to be discarded call this."""
+    sys.audit_offset = lineno
+    if block_id == failing_tile:
+        raise KeyError(f"line {lineno} tile {block_id}")
+    return tile
+
+
+def add_executor_state(tile):
+    return tile + getattr(sys, "audit_offset", 0)
+
+
+def check_tile(tile, label, block_id=None):
+    print(f"output {label} task {block_id}")
+    if (tile == INVALID_VALUE).any():
+        time.sleep(0.05)
+        raise ValueError(f"line {label} tile {block_id}")
+    return mix_values(tile, label)
 
 
 def print_tile(tile, lineno, block_id=None):

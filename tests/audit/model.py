@@ -5,6 +5,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from tests.audit import functions
+from tests.audit.program import Statement
 
 UNKNOWN = "unknown"
 
@@ -15,18 +16,20 @@ class State:
 
     lineno: int
     digests: dict
+    statement: Statement | None = None
 
 
 class Model:
     def __init__(self, size, noise_samples, registers):
         self.size = size
         self.noise_samples = noise_samples
-        self.namespace = {**vars(functions), "get_observed_noise": self.get_observed_noise}
+        self.namespace = {**vars(functions), "get_observed_noise": self.get_observed_noise, "stores": {}}
         self.keys = {}
         self.digests = dict(registers)
         self.has_unknown_noise = False
         self.durable_keys = set()  # An update keeps an array durable.
-        self.states = [State(0, dict(self.digests))]  # From the last observed state onward.
+        self.states = [State(0, dict(self.digests))]  # From the last state that is known to be committed.
+        self.observed_lineno = 0  # Only a ClusterError or the driver's death may undo the lines up to it.
 
     def get_observed_noise(self, lineno):
         """A noise array that was never read was rolled back or lost, so later values cannot be derived."""
@@ -55,10 +58,21 @@ class Model:
             expected_digest = self.digests[statement.register]
         elif result:
             expected_digest = UNKNOWN if self.has_unknown_noise else result["digest"]
-        self.states.append(State(statement.lineno, dict(self.digests)))
+        self.states.append(State(statement.lineno, dict(self.digests), statement))
         return expected_digest
 
-    def mark_committed(self, is_durable=False):
-        del self.states[:-1]
-        if is_durable:
-            self.durable_keys = set(self.digests)
+    def get_uncommitted_statements(self):
+        return [state.statement for state in self.states[1:]]
+
+    def mark_committed(self, lineno):
+        self.states = [state for state in self.states if state.lineno >= lineno] or self.states[-1:]
+
+    def mark_observed(self, lineno):
+        """A value, an error, a file or printed output that follows line lineno has reached the program."""
+        self.observed_lineno = max(self.observed_lineno, lineno)
+        for statement in self.get_uncommitted_statements():
+            if statement.is_irreproducible and statement.lineno <= lineno:
+                self.mark_committed(statement.lineno)
+
+    def mark_durable(self):
+        self.durable_keys = set(self.digests)

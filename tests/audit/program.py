@@ -6,16 +6,32 @@ Registers are the values outside the variables: published arrays and Zarr stores
 """
 
 import random
+import re
 from dataclasses import dataclass, field
 
-from tests.audit.functions import NOISE_GRID
+from tests.audit.functions import FILE_ROUTES, NOISE_GRID
 
 FILENAME = "<audit>"
 MUTABLE_VARIABLES = ("a0", "a1", "b0", "b1")
 REBOUND_VARIABLES = ("b0", "b1")
 ERROR_TYPES = ("ValueError", "ZeroDivisionError", "KeyError", "OSError", "FloatingPointError")
 PROFILES = {
-    "mixed": {"mixed": 12, "loop": 3, "younger_first": 2, "commit": 2, "mass_failure": 0.3, "burst": 0.2},
+    "mixed": {
+        "mixed": 12,
+        "loop": 3,
+        "younger_first": 2,
+        "commit": 2,
+        "mass_failure": 0.3,
+        "burst": 0.2,
+        "retry": 1,
+        "observation": 1,
+        "hidden_noise": 0.5,
+        "changing_source": 0.5,
+    },
+    "observation": {"observation": 2, "hidden_noise": 1, "changing_source": 1},
+    "user_file": {"user_file": 1},
+    "retry": {"retry": 1},
+    "executor_state": {"executor_state": 1},
     "commit": {"commit": 1},
     "squash": {"younger_first": 1},
     "mass_failure": {"mass_failure": 1},
@@ -33,6 +49,11 @@ class Statement:
     target: str | None = None  # The variable or register that changes.
     is_binding: bool = False  # target is bound to a new array, whose label is lineno.
     is_sync_point: bool = False
+    is_commit_point: bool = False
+    is_irreproducible: bool = False  # It must commit before it is observed, and the runtime can tell.
+    is_unrepeatable: bool = False  # A rerun may differ or fail, and the runtime cannot tell in advance.
+    reads_changing_file: bool = False  # If it is deferred, it may raise SourceChangedError.
+    has_two_writes: bool = False  # Its first launch has the whole effect, and a second one repeats it.
     register: str | None = None  # The register that is read.
     error: dict | None = None  # Expected "type", and optionally "message" and "tile_index".
     output: list[str] = field(default_factory=list)
@@ -48,14 +69,21 @@ class Batch:
 
 
 class ProgramGenerator:
-    def __init__(self, seed, first_lineno, size, mode, profile, registers, effect_path):
+    def __init__(self, seed, first_lineno, size, mode, profile, registers, shared_directory, effect_path):
+        """shared_directory and effect_path are None unless tasks can reach the driver's files."""
         self.random = random.Random(f"{seed}/{first_lineno}")
         self.lineno = first_lineno
         self.size = size
         self.mode = mode
-        self.profile = PROFILES[profile]
+        self.profile = {
+            kind: weight
+            for kind, weight in PROFILES[profile].items()
+            if shared_directory or kind not in ("user_file", "changing_source")
+        }
         self.registers = registers
+        self.shared_directory = shared_directory
         self.effect_path = effect_path
+        self.pending_retry = None
         self.is_deferred = mode == "deferred"
         self.statements = []
 
@@ -92,22 +120,31 @@ class ProgramGenerator:
             regions.append(", ".join(f"{s}:{s + n}" for s, n in zip(starts, lengths, strict=True)))
         return regions
 
-    def add_upload(self, target=None):
+    def add_upload(self, target=None, chunks=None):
         values = f"make_values({self.random.getrandbits(30)}, {self.size})"
-        self.add_binding("upload", f"ro.asarray({values}, chunks={self.choose_chunks()})", values, target)
+        self.add_binding(
+            "upload", f"ro.asarray({values}, chunks={chunks or self.choose_chunks()})", values, target
+        )
 
-    def add_noise(self):
+    def add_noise(self, is_detectable=True):
         tile_size = self.size // NOISE_GRID
         zeros = f"ro.zeros({(self.size,) * 2}, dtype='int64', chunks={tile_size})"
-        source = f"ro.map_blocks(make_noise_tile, {zeros}, dtype='int64')"
-        self.add_binding("noise", source, f"get_observed_noise({self.lineno})", "noise")
+        function = "make_noise_tile" if is_detectable else "make_clock_tile"
+        source = f"ro.map_blocks({function}, {zeros}, dtype='int64')"
+        fields = {"is_irreproducible": is_detectable, "is_unrepeatable": not is_detectable}
+        self.add_binding("noise", source, f"get_observed_noise({self.lineno})", "noise", **fields)
 
-    def add_read(self, expression, kind="read"):
-        self.add_statement(kind, f"result = describe_array({expression})", is_sync_point=True)
+    def add_read(self, expression, kind="read", model_expression=None):
+        source, model = (
+            f"result = describe_array({text})" for text in (expression, model_expression or expression)
+        )
+        self.add_statement(kind, source, model, is_sync_point=True)
 
     def add_sync(self, is_durable=False):
         kind = "durable_sync" if is_durable else "sync"
-        self.add_statement(kind, f"client.sync(durable={is_durable})", "pass", is_sync_point=True)
+        self.add_statement(
+            kind, f"client.sync(durable={is_durable})", "pass", is_sync_point=True, is_commit_point=True
+        )
 
     def add_register_write(self, register):
         variable = self.choose_variable()
@@ -116,7 +153,10 @@ class ProgramGenerator:
             "publish": f"client.publish({name!r}, {variable})",
             "to_zarr": f"ro.to_zarr({variable}, {name!r}, overwrite=True)",
         }[kind]
-        self.add_statement(kind, source, f"result = {variable}", target=register, is_sync_point=True)
+        model = f"result = stores[{name!r}] = {variable}.copy()"
+        self.add_statement(
+            kind, source, model, target=register, is_sync_point=True, is_commit_point=kind == "publish"
+        )
 
     def add_register_read(self, register):
         kind, name = register.split(":", 1)
@@ -143,7 +183,7 @@ class ProgramGenerator:
                 ("reduction", target, f"{target} -= {x}.max(axis=1, keepdims=True)"),
             ]
         )
-        self.add_statement(kind, source, target=target)
+        self.add_statement(kind, source, target=target, has_two_writes=bool(re.search("] [-+]=", source)))
 
     def add_safe_binding(self):
         x, y = self.choose_variable(), self.choose_variable()
@@ -160,6 +200,88 @@ class ProgramGenerator:
                 ]
             )
         )
+
+    def add_file_expression(self):
+        """Later statements patch the result, and overwrite the store that it reads."""
+        path, x = self.registers[-1].removeprefix("to_zarr:"), self.choose_variable()
+        template = self.random.choice(["{} * 3 + 1", "{}.T - 5", "{}[::-1] * 2 + " + x])
+        self.add_binding(
+            "file_expression",
+            template.format(f"ro.from_zarr({path!r})"),
+            template.format(f"stores[{path!r}]"),
+        )
+
+    def add_user_file_read(self):
+        x, directory = self.choose_variable(), f"{self.shared_directory}/parameter-{self.lineno}"
+        route, value, is_changed = (
+            self.random.choice(FILE_ROUTES),
+            self.random.randint(1, 3),
+            self.random.random() < 0.6,
+        )
+        self.add_statement("file_write", f"write_parameter({directory!r}, {value})", "pass")
+        source = f"ro.map_blocks(add_parameter, {x}, {directory!r}, {route!r}, 0.005, dtype='int64')"
+        self.add_binding(
+            "user_file_read", source, f"{x} + {value}", is_irreproducible=True, reads_changing_file=is_changed
+        )
+        target = self.statements[-1].target
+        if is_changed:
+            self.add_statement("file_write", f"write_parameter({directory!r}, {value + 1})", "pass")
+        self.add_map_blocks(target, target, delay=0.05)
+        self.add_read(target)
+
+    def add_changing_source(self):
+        path, seed = f"{self.shared_directory}/source-{self.lineno}.zarr", self.random.getrandbits(30)
+        self.add_statement("file_write", f"write_source({path!r}, {seed}, {self.size})", "pass")
+        source = f"ro.map_blocks(mix_tile, ro.from_zarr({path!r}) * 3, 1, dtype='int64')"
+        model = f"mix_values(make_values({seed}, {self.size}) * 3, 1)"
+        self.add_binding("source_read", source, model, "b0", is_unrepeatable=True, reads_changing_file=True)
+        if self.random.random() < 0.7:
+            self.add_read("b0")
+        self.add_statement("file_write", f"write_source({path!r}, {seed + 1}, 2)", "pass")
+        self.add_observed_launches()
+
+    def add_observed_launches(self):
+        """Leave time for a fault between an observation and the commit that follows it."""
+        for _ in range(3):
+            self.add_map_blocks("b0", "b0", delay=0.05)
+            self.add_safe_write()
+            self.add_read("b0")
+
+    def add_repairable_failure(self):
+        """The next batch repairs b0 and repeats the launch, because a deferred error ends this one."""
+        half, label = self.size // 2, self.lineno
+        row, column = self.random.choices(range(self.size), k=2)
+        self.add_upload("b0", (half, half))
+        self.add_statement("partial_write", f"b0[{row}, {column}] = INVALID_VALUE", target="b0")
+        source, tile = f"ro.map_blocks(check_tile, b0, {label}, dtype='int64')", (row // half, column // half)
+        error = {"type": "ValueError", "message": f"line {label} tile {tile}", "tile_index": list(tile)}
+        self.add_binding("tile_failure", source, target="b1", error=error)
+        self.add_read("b0")
+        self.pending_retry = (source, label, self.random.choice([f"{row}, {column}", f"{row}"]))
+
+    def add_retry(self):
+        (source, label, index), self.pending_retry = self.pending_retry, None
+        self.add_statement("partial_write", f"b0[{index}] = {label}", target="b0")
+        output = [f"output {label} task {(row, column)}" for row in range(2) for column in range(2)]
+        self.add_binding("task_output", source, f"mix_values(b0, {label})", "b1", output=output)
+        self.add_read("b1")
+
+    def add_discarded_state(self):
+        """The inspection that follows the error reads the state of the executors."""
+        tile = divmod(self.random.randrange(16), 4)
+        template = (
+            f"ro.map_blocks(set_executor_state, a1.rechunk({self.size // 4}), {{}}, {{}}, dtype='int64')"
+        )
+        self.add_map_blocks("b0", "b0", delay=0.05)
+        if self.random.random() < 0.5:
+            self.add_binding(
+                "state_read", "ro.map_blocks(add_executor_state, b0, dtype='int64')", "b0 + 0", "b0"
+            )
+        error = {"type": "KeyError", "message": f"line {self.lineno} tile {tile}", "tile_index": list(tile)}
+        self.add_statement("tile_failure", template.format(self.lineno, tile), error=error)
+        if self.is_deferred:
+            self.add_statement("discarded_launch", template.format(self.lineno, None), "raise AssertionError")
+        self.add_read("b0")
 
     def add_map_blocks(self, x, target=None, delay=0.0):
         constant = self.random.getrandbits(40)
@@ -191,7 +313,7 @@ class ProgramGenerator:
         kind = self.random.choice(kinds)
         if kind == "effect":
             source = f"ro.map_blocks(append_line, {x}, {lineno}, {self.effect_path!r}, dtype='int64')"
-            self.add_binding(kind, source, f"{x} + 1")
+            self.add_binding(kind, source, f"{x} + 1", is_irreproducible=True)
             return
         if kind == "driver":
             line = f"output {lineno} driver"
@@ -250,10 +372,12 @@ class ProgramGenerator:
 
     def add_launches(self, count):
         adders = [self.add_safe_write, self.add_safe_binding, self.add_fallible, self.add_upload]
-        for add in self.random.choices(adders, [8, 4, 4, 1], k=count):
+        adders += [self.add_file_expression]
+        for add in self.random.choices(adders, [8, 4, 4, 1, bool(self.shared_directory)], k=count):
             add()
 
     def make_initial_batch(self):
+        self.pending_retry = None
         self.add_upload("constant")
         for variable in MUTABLE_VARIABLES:
             self.add_upload(variable)
@@ -267,6 +391,7 @@ class ProgramGenerator:
     def make_inspection_batch(self, is_complete=False):
         """Read the state after an error or at the end."""
         self.add_read("noise", "noise_read")
+        self.add_read("ro.map_blocks(add_executor_state, a0, dtype='int64')", model_expression="a0")
         for variable in self.random.sample(MUTABLE_VARIABLES, 4 if is_complete else 2):
             self.add_read(variable)
         if is_complete:
@@ -283,6 +408,8 @@ class ProgramGenerator:
         kind = self.random.choices(list(self.profile), list(self.profile.values()))[0]
         has_deferred_block = self.mode == "precise" and kind != "loop" and self.random.random() < 0.15
         self.is_deferred |= has_deferred_block
+        if self.pending_retry is not None:
+            self.add_retry()
         if self.random.random() < 0.4:
             # The model learns the noise from a read, so every noise array is read before it is dropped.
             self.add_read("noise", "noise_read")
@@ -302,9 +429,25 @@ class ProgramGenerator:
         elif kind == "burst":
             for _ in range(150):
                 self.add_safe_write()
+        elif kind == "retry":
+            self.add_repairable_failure()
+        elif kind == "executor_state":
+            self.add_discarded_state()
+        elif kind == "user_file":
+            self.add_user_file_read()
+        elif kind == "changing_source":
+            self.add_changing_source()
+        elif kind == "observation":
+            self.add_observed_launches()
+        elif kind == "hidden_noise":
+            self.add_read("noise", "noise_read")
+            self.add_noise(is_detectable=False)
+            self.add_read("noise", "noise_read")
+            self.add_statement("in_place", "b0 += noise", target="b0")
+            self.add_observed_launches()
         elif kind == "commit":
             self.add_launches(5)
-            self.add_observation()
+            self.random.choice([self.add_observation, self.add_sync])()
         else:
             self.add_launches(2)
             is_mass_failure = kind == "mass_failure"

@@ -35,11 +35,11 @@ def make_random_round(*method_names):
 
 
 def make_sweep_round(batch_kind, max_delay, victims=("node", "node", "leader", "driver", "executor")):
-    """Kill a process at a random time within max_delay of the start of a batch."""
+    """Kill a process within max_delay of the start of a batch, of any kind if batch_kind is None."""
 
     def run_round(injector):
         victim, leader_index = injector.random.choice(victims), injector.cluster.get_leader_index()
-        injector.driver.wait_for_batch(batch_kind)
+        injector.driver.wait_for_batch(*filter(None, [batch_kind]))
         injector.sleep_up_to(max_delay)
         if victim == "node":
             injector.crash_server(
@@ -178,6 +178,7 @@ def kill_at_random(injector):
         injector.sleep_up_to(0.5)
 
 
+RARE_COMMITS = {"commit_interval": 30}
 SMALL_WINDOW = {"max_window_launches": 8, "max_window_bytes": 32 * 2**20}
 SCHEDULES = {
     "no_faults": Schedule(lambda injector: injector.sleep_up_to(1)),
@@ -190,6 +191,13 @@ SCHEDULES = {
     "mass_failure": Schedule(make_sweep_round("mass_failure", 0.6, ["node"]), "mass_failure"),
     "commit_sweep": Schedule(make_sweep_round("commit", 0.15), "commit"),
     "squash_sweep": Schedule(make_sweep_round("younger_first", 0.3), "squash"),
+    "observation_sweep": Schedule(
+        make_sweep_round(None, 0.3, ["node", "node", "node", "driver"]), "observation", options=RARE_COMMITS
+    ),
+    "user_files": Schedule(make_sweep_round("user_file", 0.15, ["node"]), "user_file", options=RARE_COMMITS),
+    "executor_state": Schedule(make_random_round("signal_executor", "crash_node"), "executor_state"),
+    "retries": Schedule(make_sweep_round("retry", 0.3), "retry"),
+    "rare_commits": Schedule(inject_single_failure, options=RARE_COMMITS),
     "repair_sweep": Schedule(interrupt_repair),
     "predictions": Schedule(crash_during_runahead, "loop"),
     "small_window": Schedule(inject_single_failure, "burst", options=SMALL_WINDOW),

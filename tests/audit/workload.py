@@ -125,7 +125,8 @@ class Session:
                 error = self.execute_statement(statement, code, exit_stack)
                 if error is None:
                     continue
-                if is_cluster_failure(error) or isinstance(error, KeyboardInterrupt) or not find_fault(error):
+                is_unplanned = isinstance(error, KeyboardInterrupt | ro.SourceChangedError)
+                if is_unplanned or is_cluster_failure(error) or not find_fault(error):
                     try:
                         self.leave_deferred_block(exit_stack, error)
                     finally:
@@ -160,7 +161,7 @@ class Session:
         while True:
             try:
                 return functions.describe_array(get_array())
-            except (FileNotFoundError, KeyError, ro.DiscardedArrayError):
+            except (FileNotFoundError, KeyError, ro.DiscardedArrayError, ro.SourceChangedError):
                 return None
             except ro.ClusterError as error:
                 self.history.write_event("retry", error=describe_error(error))
@@ -285,6 +286,7 @@ def run_session():
         arguments.mode,
         arguments.profile,
         registers,
+        arguments.shared_directory,
         effect_path,
     )
     history.write_event("session", registers=registers, size=arguments.size, options=arguments.options)
