@@ -1,4 +1,5 @@
 import os
+import signal
 from pathlib import Path
 
 import hypothesis
@@ -18,6 +19,12 @@ hypothesis.settings.load_profile("untimed")
 def pytest_xdist_auto_num_workers():
     """The default ignores control groups and, before Python 3.13, CPU affinity."""
     return get_usable_core_count()
+
+
+@pytest.fixture(scope="session", autouse=True)
+def enable_interrupts():
+    """A shell starts a background job with SIGINT ignored, and Python then raises no KeyboardInterrupt."""
+    signal.signal(signal.SIGINT, signal.default_int_handler)
 
 
 @pytest.fixture(scope="session")

@@ -89,7 +89,7 @@ def report_wrong_type(events):
 def suppress_error(events):
     event = find_tile_error(events)
     del event["error"]
-    event["result"] = None
+    event["result"] = find_return(events, "noise_read")["result"]
 
 
 def report_extra_error(events):
@@ -126,12 +126,16 @@ def corrupt_recovered_array(events):
     next(value for value in find_recovered_values(events) if value[0] == 2)[1]["digest"] += "0"
 
 
-def recover_state_older_than_observed(events):
+def recover_state_older_than_synced(events):
     """Pretend that the dead driver also wrote a0 and synced."""
     index = events.index(find_events(events, "session")[1])
     statement = {"lineno": 999_999, "kind": "sync", "source": "", "model": "a0 += 1", "target": "a0"}
     events[index:index] = [
-        {"type": "send", "is_deferred": False, "statements": [{**statement, "is_sync_point": True}]},
+        {
+            "type": "send",
+            "is_deferred": False,
+            "statements": [{**statement, "is_sync_point": True, "is_commit_point": True}],
+        },
         {"type": "return", "lineno": 999_999, "time": 0, "start_time": 0, "result": None},
     ]
 
@@ -165,7 +169,7 @@ MUTATIONS = {
     forget_committed_array: "P4",
     lose_durable_array: "P4",
     corrupt_recovered_array: "P4",
-    recover_state_older_than_observed: ("P4", "P8"),
+    recover_state_older_than_synced: ("P4", "P8"),
     exceed_window: "P7",
     stall_statement: "stall",
     omit_end_of_session: "hang",

@@ -362,6 +362,10 @@ class CheckedProgram:
             loads += front_end_adapter.get_batched_loads(self._session)
             if is_exceeded(loads) and sum(load.launches for load in loads) > 1:
                 raise Violation(f"P7: the window holds {loads}")
+            # The core may still hold an interrupted launch, but then has none that followed it.
+            loads = driver_adapter.get_core_loads(core)
+            if is_exceeded(loads) and sum(load.launches for load in loads) > 1:
+                raise Violation(f"P7: the core holds {loads}")
         loads = driver_adapter.get_dispatched_loads(core)
         if is_exceeded(loads) and len(loads) > 1:
             raise Violation(f"P7: the nodes hold {loads}")
@@ -412,7 +416,7 @@ class CheckedProgram:
             and pending.expected.tile_index in (None, fault.tile_index)
             and pending.launches_before < fault.launch_index <= pending.launches_after
         )
-        if is_expected and self._session.launch_count != fault.launch_index - 1:
+        if fault is not None and self._session.launch_count != fault.launch_index - 1:
             raise Violation(f"P2: launch_count={self._session.launch_count} after {fault}")
         is_task_error = is_expected or error_type == "SourceChangedError"
         if error_type == "SourceChangedError":
