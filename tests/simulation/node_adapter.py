@@ -1,22 +1,23 @@
 """The simulator's only access to the internals of a node, apart from its I/O shell."""
 
 from reorder.node.scheduling import scheduler
-from reorder.node.transfer import fetch, replication, supply
+from reorder.node.transfer import fetch, repair, replication, serving
 from reorder.protocol import fragments
 
-REPAIR_RETRY_SECONDS = replication.REPAIR_RETRY_SECONDS
+REPAIR_RETRY_SECONDS = repair.REPAIR_RETRY_SECONDS
 
 
 def draw_constants(random):
     """Return (module, name, value) for each limit that arrays of a few hundred bytes must reach."""
     inline_bytes, control_bytes, fragment_bytes = random.choice([(8, 8, 40), (32, 64, 64), (32, 999, 999)])
     return [
-        (supply, "MAX_INLINE_BYTES", inline_bytes),
+        (serving, "MAX_INLINE_BYTES", inline_bytes),
         (fetch, "MAX_INLINE_BYTES", inline_bytes),
-        (supply, "MAX_CONTROL_BYTES", control_bytes),
+        (serving, "MAX_CONTROL_BYTES", control_bytes),
         (fragments, "FRAGMENT_BYTES", fragment_bytes),
         (scheduler, "ADMITTED_TASKS_PER_EXECUTOR", random.choice([1, 3, 64, 64])),
-        (replication, "MAX_REPAIR_TRANSFERS", random.choice([1, 64])),
+        (repair, "MAX_REPAIR_TRANSFERS", random.choice([1, 64])),
+        (replication, "MAX_BACKGROUND_BYTES", random.choice([1, 1 << 23])),
     ]
 
 
@@ -36,15 +37,17 @@ def request_epoch(node):
 
 def get_retained_state(node):
     """Return what must be empty or zero once no array exists, by name."""
-    epoch = node.machine._epoch
+    transfers, node_scheduler = node.machine._epoch.transfers, node.machine._scheduler
     return {
         "blocks": node.store.get_keys(),
         "pins": node.store.pin_count,
         "running tasks": list(node.executions),
-        "leases": list(epoch.supply._leases),
-        "waiters": list(epoch.supply._waiters),
-        "pulls": list(epoch.supply._pending_pulls),
-        "transfers": list(epoch.fetcher._transfers),
-        "launches": list(epoch.scheduler._launches),
-        "blocks to repair": epoch.repair.absent_count,
+        "pulls and leases": list(transfers._server._open_pulls),
+        "streams": list(transfers._server._queues),
+        "waiters": list(transfers._waiters._consumers),
+        "transfers": list(transfers._fetcher._transfers),
+        "copies": list(transfers._copier._copies),
+        "replications": list(transfers._replicator._commands),
+        "launches": list(node_scheduler._backlog.launches),
+        "blocks to repair": transfers.repair.pending_count,
     }

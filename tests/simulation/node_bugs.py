@@ -4,10 +4,9 @@ import copy
 from unittest.mock import patch
 
 from reorder.node import machine
-from reorder.node.scheduling import scheduler
-from reorder.node.transfer import replication, supply
+from reorder.node.transfer import engine, repair, replication, resolver, serving
 from reorder.protocol import messages
-from reorder.protocol.cluster import Catalog, Shard
+from reorder.protocol.cluster import Catalog
 from tests.simulation.block_stores import SimulatedMapper, SimulatedStore
 
 
@@ -22,12 +21,12 @@ def accept_old_epochs(machine_type):
 
 
 def commit_with_one_copy():
-    def replicate_on_primaries(context, *arguments):
+    def replicate_on_primaries(context, copier):
         primary_context = copy.copy(context)
         primary_context.held_shards = context.primary_shards
-        replication.CutReplication(primary_context, *arguments)
+        return replication.Replicator(primary_context, copier)
 
-    return patch.object(machine, "CutReplication", replicate_on_primaries)
+    return patch.object(engine, "Replicator", replicate_on_primaries)
 
 
 def omit_epoch_check_in_node():
@@ -39,7 +38,7 @@ def omit_epoch_check_of_lease():
 
 
 def ignore_release_of_lease():
-    return patch.object(supply.BlockSupply, "handle_release", lambda *arguments: None)
+    return patch.object(serving.BlockServer, "handle_release", lambda *arguments: None)
 
 
 def ignore_corruption_found_by_write():
@@ -48,27 +47,22 @@ def ignore_corruption_found_by_write():
 
 
 def repair_into_memory_only():
-    def repair_without_durable_versions(context, supply, copier, catalog, report_repaired):
-        return replication.Repair(
-            context, supply, copier, Catalog(versions=catalog.versions), report_repaired
-        )
+    def repair_without_durable_versions(*arguments):
+        return repair.Repair(*arguments[:-1], Catalog(versions=arguments[-1].versions))
 
-    return patch.object(machine, "Repair", repair_without_durable_versions)
+    return patch.object(engine, "Repair", repair_without_durable_versions)
 
 
 def read_copy_of_former_holder():
-    def admit_with_former_holders(node_scheduler, task):
-        context, shards = node_scheduler.context, node_scheduler.context.shards
-        context.shards = [Shard(shard.holders + shard.former_holders) for shard in shards]
-        admit_task(node_scheduler, task)
-        context.shards = shards
+    def is_stored_or_local(block_resolver, version, block):
+        return (version.id, block) in block_resolver._store or is_local(block_resolver, version, block)
 
-    admit_task = scheduler.Scheduler._admit_task
-    return patch.object(scheduler.Scheduler, "_admit_task", admit_with_former_holders)
+    is_local = resolver.BlockResolver._is_local
+    return patch.object(resolver.BlockResolver, "_is_local", is_stored_or_local)
 
 
 def never_retry_repair():
-    return patch.object(replication.Repair, "handle_tick", lambda repair, now: None)
+    return patch.object(repair.Repair, "handle_tick", lambda *arguments: None)
 
 
 PLANTED_BUGS = {

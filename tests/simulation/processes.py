@@ -1,13 +1,15 @@
 """Simulated I/O shells around the production state machines of a node and of the driver."""
 
 import signal
-from hashlib import blake2b
 from math import inf
+
+from msgspec.structs import replace
 
 from reorder.driver.core.machine import DriverCore
 from reorder.executor.messages import TaskStatus
 from reorder.executor.worker import TaskRunner
 from reorder.node.machine import NodeMachine
+from reorder.node.scheduling.actions import ExecutorExited, TaskFinished
 from reorder.node.server import BUSY_TICK_INTERVAL, IDLE_TICK_INTERVAL
 from reorder.protocol.cluster import get_software_versions
 from reorder.protocol.grid import get_chunk_counts, ravel_index
@@ -81,7 +83,7 @@ class _RecordingRunner(TaskRunner):
 
 
 class SimulatedNode(_Shell):
-    """Also the node.task.Executors of its machine. A task reads and writes its blocks when it ends."""
+    """Also the node.machine.Executors of its machine. A task reads and writes its blocks when it ends."""
 
     def __init__(self, cluster, member, disk):
         super().__init__(cluster, member.address)
@@ -112,14 +114,14 @@ class SimulatedNode(_Shell):
         self._is_advance_scheduled = False
         if self.machine.stop_notice is not None:
             raise Violation(f"node {self.member.node_id} was stopped: {self.machine.stop_notice}")
-        self.machine.advance()
+        self.machine.advance(self._scheduler.now)
         if self.executions and not self._is_busy_tick_scheduled:
             self._is_busy_tick_scheduled = True
             self.process.call_later(BUSY_TICK_INTERVAL, self.run_callback, self._handle_busy_tick)
 
     def _handle_busy_tick(self):
         self._is_busy_tick_scheduled = False
-        self.machine.issue.handle_tick(self._scheduler.now)
+        self.machine.handle_busy_tick(self._scheduler.now)
 
     def start_task(self, slot, request):
         if slot in self.executions:
@@ -145,9 +147,10 @@ class SimulatedNode(_Shell):
         if execution.is_killed or not self.process.is_alive:
             return
         request = execution.request
-        nonce = int.from_bytes(blake2b(request.stage, digest_size=7).digest())
+        nonce = self._random.getrandbits(56)
         state = TaskCapture.state = TaskState(nonce, not request.side_effects, self._cluster.returned_steps)
         result = self._runner.run_task(request)
+        result.summary = replace(result.summary, properties=result.summary.properties | state.properties)
         if result.status in (TaskStatus.SUCCESS, TaskStatus.EXCEPTION):
             for part in request.inputs:
                 self._cluster.storage.check_input(part.key, part.source)
@@ -163,14 +166,18 @@ class SimulatedNode(_Shell):
     def _report_result(self, slot, execution, result):
         if not execution.is_killed:
             del self.executions[slot]
-            self.run_callback(self.machine.issue.handle_result, slot, result)
+            self.run_callback(
+                self.machine.handle_executor_event, TaskFinished(slot, result, self._scheduler.now)
+            )
 
     def _report_exit(self, slot, execution, exit_code):
         if self.executions.get(slot) is execution:
             del self.executions[slot]
             for location in execution.request.outputs:
                 self.store.slots[location.offset][:] = POISON * location.nbytes
-            self.run_callback(self.machine.issue.handle_exit, slot, exit_code, execution.tile)
+            self.run_callback(
+                self.machine.handle_executor_event, ExecutorExited(slot, exit_code, execution.tile)
+            )
 
 
 class FrontEndLock:

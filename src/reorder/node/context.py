@@ -1,11 +1,12 @@
-"""What the parts of a node share during one epoch."""
+"""What the components of a node share during one epoch."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable, Iterator
 
-from reorder.protocol.cluster import Member, View
+from reorder.protocol.cluster import View
+from reorder.protocol.grid import is_empty_region
 from reorder.protocol.network import EpochNetwork, Network
 from reorder.protocol.tree import RetireTree
-from reorder.protocol.version import BlockKey
+from reorder.protocol.version import Version
 from reorder.storage.interface import Store
 
 
@@ -13,27 +14,28 @@ class EpochContext:
     def __init__(
         self, view: View, index: int, network: Network, store: Store, request_epoch: Callable[[], None]
     ) -> None:
+        self.view = view
         self.epoch = view.epoch
-        self.members = view.members
-        self.shards = view.shards
         self.index = index
+        self.member = view.members[index]
         self.network = EpochNetwork(network)
         self.store = store
         self.request_epoch = request_epoch
         """Ask the coordinators for a new epoch, which replays the uncommitted launches and repairs blocks."""
-        self.restored_keys: set[BlockKey] = set()
-        """Blocks found on disk at start-up whose checksums are not yet verified. Shared by all epochs."""
         self.is_current = True
-        """False once the epoch has ended. A callback that finds it so only releases what it holds."""
+        """False once the epoch has ended. An I/O completion then only releases what it holds."""
         self.tree = RetireTree(self.network, view.epoch, [member.address for member in view.members], index)
         self.held_shards = [number for number, shard in enumerate(view.shards) if index in shard.holders]
-        self.primary_shards = [
-            number for number in self.held_shards if view.shards[number].holders[0] == index
-        ]
+        self.primary_shards = [shard for shard in self.held_shards if view.get_primary_index(shard) == index]
 
-    @property
-    def member(self) -> Member:
-        return self.members[self.index]
+    def iterate_held_blocks(self, versions: Iterable[Version]) -> Iterator[tuple[Version, int]]:
+        """Yield each non-empty block of versions that belongs to a shard of this node."""
+        for version in versions:
+            for shard in self.held_shards:
+                for block in version.placement.get_blocks(shard):
+                    if not is_empty_region(version.get_block_region(block)):
+                        yield version, block
 
-    def get_primary(self, shard: int) -> int:
-        return self.shards[shard].holders[0]
+    def discard_corrupt_segment(self, path: str) -> None:
+        self.store.discard_segment(path)
+        self.request_epoch()

@@ -1,108 +1,75 @@
-"""The node's state machine: fences messages by epoch and routes them to the parts of the current epoch."""
+"""The node's state machine: fences messages by epoch, and routes events and actions between its layers."""
 
+import logging
 from functools import partial
+from typing import Protocol, assert_never
 
+from reorder.executor.messages import TaskRequest
 from reorder.node.context import EpochContext
-from reorder.node.scheduling.issue import IssueQueue
+from reorder.node.scheduling.actions import (
+    Action,
+    ExecutorExited,
+    KillTask,
+    StartTask,
+    StopTask,
+    TaskFinished,
+    Tick,
+)
 from reorder.node.scheduling.scheduler import Scheduler
-from reorder.node.scheduling.task import Executors
-from reorder.node.transfer.fetch import BlockFetcher
-from reorder.node.transfer.replication import BlockCopier, CutReplication, Repair
-from reorder.node.transfer.supply import BlockSupply
+from reorder.node.transfer.engine import ShardsRepaired, TransferEngine
 from reorder.protocol.cluster import Member, Notice, Rejected, ShardsReleased, Shutdown, View
 from reorder.protocol.link import CoordinatorLink, LinkMessage
-from reorder.protocol.messages import (
-    Command,
-    DefinePayloads,
-    Dispatch,
-    Fragment,
-    Free,
-    Lease,
-    Message,
-    Missing,
-    Pull,
-    Release,
-    Replicate,
-    Report,
-    Squash,
-    Upload,
-)
+from reorder.protocol.messages import Command, DefinePayloads, Dispatch, Message, Report, Squash, Upload
 from reorder.protocol.network import Network
 from reorder.storage.interface import Store
 
+logger = logging.getLogger(__name__)
 
-class _Epoch:
-    """Everything that a node builds for one epoch and abandons at its end."""
 
-    def __init__(self, context: EpochContext, view: View, issue: IssueQueue, link: CoordinatorLink) -> None:
+class Executors(Protocol):
+    """Performs the actions of the same names. Each started task ends in one call of handle_executor_event."""
+
+    def start_task(self, slot: int, request: TaskRequest) -> None: ...
+
+    def stop_task(self, slot: int) -> None: ...
+
+    def kill_task(self, slot: int) -> None: ...
+
+    def get_current_tile(self, slot: int) -> int: ...
+
+
+class _EpochState:
+    def __init__(self, context: EpochContext, transfers: TransferEngine) -> None:
         self.context = context
+        self.transfers = transfers
         self.parent: str | None = None
-        self.supply = BlockSupply(context)
-        self.fetcher = BlockFetcher(context)
-        self.copier = BlockCopier(context, self.supply, self.fetcher)
-        self.scheduler = Scheduler(context, self.supply, self.fetcher, issue)
-        report_repaired = partial(link.report_repaired, view.epoch)
-        self.repair = Repair(context, self.supply, self.copier, view.catalog, report_repaired)
-
-    def handle_message(self, peer: str, message: Message) -> None:
-        match message:
-            case Command():
-                self.parent = peer
-                self.context.tree.forward_command(message)
-                self._handle_command(message)
-            case Pull():
-                self.supply.handle_pull(peer, message)
-            case Fragment() | Lease() | Missing():
-                self.fetcher.handle_answer(message)
-            case Release():
-                self.supply.handle_release(peer, message)
-            case Report():
-                self.context.tree.handle_report(peer, message)
-            case Upload():
-                self.scheduler.handle_upload(message)
-
-    def _handle_command(self, command: Command) -> None:
-        context = self.context
-        match command:
-            case Dispatch() if command.targets is None or context.index in command.targets:
-                self.scheduler.handle_dispatch(command)
-            case Dispatch():
-                context.tree.launches.finish_command(command.sequence)
-            case Free():
-                for version_id in command.version_ids:
-                    context.store.discard_version(version_id)
-                    self.repair.forget_version(version_id)
-            case Replicate():
-                CutReplication(context, self.supply, self.copier, command)
-            case Squash():
-                self.scheduler.squash_tasks(command.key)
-            case DefinePayloads():
-                self.scheduler.define_payloads(command)
-
-    def close(self) -> None:
-        self.context.is_current = False
-        self.scheduler.close()
-        self.copier.close()
-        self.supply.close()
+        """The peer above this node in the retire tree, once it has sent a command."""
 
 
 class NodeMachine:
-    """After any batch of handle_* calls, including those of issue and store callbacks, call advance."""
+    """After any batch of handle_* calls and store callbacks, call advance."""
 
     def __init__(
         self, member: Member, coordinators: list[str], network: Network, store: Store, executors: Executors
     ) -> None:
         self.member = member
         self.link = CoordinatorLink(coordinators, member, network)
-        self.issue = IssueQueue(executors, member.executor_count)
         self.stop_notice: Rejected | Shutdown | None = None
         self.view: View | None = None
         self._network = network
         self._store = store
+        self._executors = executors
+        self._scheduler = Scheduler(member, store)
         self._restored_keys = set(store.get_keys())
-        self._epoch: _Epoch | None = None
+        self._epoch: _EpochState | None = None
         self._early_messages: list[tuple[str, Message]] = []
         """Messages from an epoch whose View has not yet arrived."""
+        self._is_progress_due = False
+
+    @property
+    def is_busy(self) -> bool:
+        """While this is true, call handle_busy_tick at short intervals."""
+        return bool(self._scheduler.issue.running)
 
     def handle_message(self, peer: str, message: Message | LinkMessage, now: float) -> None:
         if not isinstance(message, Message):
@@ -113,10 +80,25 @@ class NodeMachine:
                 message.data = memoryview(bytes(message.data))
             self._early_messages.append((peer, message))
         elif message.epoch == self.view.epoch and self._epoch is not None:
-            self._epoch.handle_message(peer, message)
+            self._route_message(self._epoch, peer, message)
+
+    def _route_message(self, epoch: _EpochState, peer: str, message: Message) -> None:
+        context = epoch.context
+        if isinstance(message, Command):
+            epoch.parent = peer
+            context.tree.forward_command(message)
+        match message:
+            case Dispatch() if message.targets is not None and context.index not in message.targets:
+                context.tree.launches.finish_command(message.sequence)
+            case Dispatch() | Squash() | DefinePayloads() | Upload():
+                self._perform_actions(self._scheduler.handle_event(message))
+            case Report():
+                context.tree.handle_report(peer, message)
+            case _:
+                epoch.transfers.handle_message(peer, message)
 
     def handle_link_failure(self, peer: str, now: float) -> None:
-        """A message may have been lost, which only a new epoch makes good."""
+        """A message may have been lost, and only a new epoch recovers from that."""
         if self.link.is_coordinator(peer):
             self.link.handle_link_failure(peer, now)
         elif self.view is not None and self._epoch is not None:
@@ -126,29 +108,57 @@ class NodeMachine:
             elif peer == self.view.driver:
                 self.link.report_suspect(self.view.epoch, None)
 
+    def handle_executor_event(self, event: TaskFinished | ExecutorExited) -> None:
+        self._perform_actions(self._scheduler.handle_event(event))
+
     def handle_tick(self, now: float) -> None:
         self.link.handle_tick(now)
-        self.issue.handle_tick(now)
+        self.handle_busy_tick(now)
+        self._is_progress_due = True
         if self._epoch is not None:
-            self._epoch.repair.handle_tick(now)
+            self._epoch.transfers.repair.handle_tick(now)
 
-    def advance(self) -> None:
+    def handle_busy_tick(self, now: float) -> None:
+        current_tiles = {
+            slot: self._executors.get_current_tile(slot) for slot in self._scheduler.issue.running
+        }
+        self._perform_actions(self._scheduler.handle_event(Tick(now, current_tiles)))
+
+    def advance(self, now: float) -> None:
         """Start the work that has become possible, and report what has changed."""
         if (epoch := self._epoch) is None:
             return
-        epoch.repair.start_transfers()
-        epoch.scheduler.advance()
-        self.issue.issue_tasks()
-        epoch.scheduler.advance()
+        while True:
+            for action in epoch.transfers.advance():
+                if isinstance(action, ShardsRepaired):
+                    self.link.report_repaired(epoch.context.epoch, action.shards)
+                else:
+                    self._perform_actions(self._scheduler.handle_event(action))
+            self._perform_actions(self._scheduler.advance(now))
+            if not epoch.transfers.events:
+                break
         if epoch.parent is not None:
-            epoch.context.tree.send_report(epoch.parent)
+            epoch.context.tree.send_report(epoch.parent, self._is_progress_due)
+        self._is_progress_due = False
 
     def get_metrics(self) -> dict[str, float]:
         return {
-            "running_tasks": self.issue.running_count,
-            "finished_block_tasks": self.issue.finished_count,
-            "blocks_to_repair": self._epoch.repair.absent_count if self._epoch else 0,
+            "running_tasks": len(self._scheduler.issue.running),
+            "finished_block_tasks": self._scheduler.finished_count,
+            "blocks_to_repair": self._epoch.transfers.repair.pending_count if self._epoch else 0,
         }
+
+    def _perform_actions(self, actions: list[Action]) -> None:
+        for action in actions:
+            match action:
+                case StartTask():
+                    self._executors.start_task(action.slot, action.request)
+                case StopTask():
+                    self._executors.stop_task(action.slot)
+                case KillTask():
+                    self._executors.kill_task(action.slot)
+                case _:
+                    assert_never(action)
 
     def _handle_notice(self, notice: Notice) -> None:
         if isinstance(notice, View):
@@ -161,23 +171,32 @@ class NodeMachine:
     def _install_view(self, view: View) -> None:
         self._store.set_epoch(view.epoch)
         if self._epoch is not None:
-            self._epoch.close()
+            self._epoch.context.is_current = False
+            self._perform_actions(self._scheduler.end_epoch())
+            self._epoch.transfers.close()
         self.view, self._epoch = view, None
         if self.member in view.members:
-            index = view.members.index(self.member)
-            for key in self._store.get_keys():
-                if key[0] not in view.catalog.versions:
-                    self._store.discard(key)
-            roles = [index in shard.holders or index in shard.former_holders for shard in view.shards]
-            self._discard_shards(view, {number for number, has_role in enumerate(roles) if not has_role})
-            request_epoch = partial(self.link.report_suspect, view.epoch, None)
-            context = EpochContext(view, index, self._network, self._store, request_epoch)
-            context.restored_keys = self._restored_keys
-            self._store.set_loss_handler(request_epoch)
-            self._epoch = _Epoch(context, view, self.issue, self.link)
+            self._begin_epoch(view, view.members.index(self.member))
         early_messages, self._early_messages = self._early_messages, []
         for peer, message in early_messages:
             self.handle_message(peer, message, 0.0)
+
+    def _begin_epoch(self, view: View, index: int) -> None:
+        for key in self._store.get_keys():
+            if key[0] not in view.catalog.versions:
+                self._store.discard(key)
+        roles = [index in shard.holders or index in shard.former_holders for shard in view.shards]
+        self._discard_shards(view, {number for number, has_role in enumerate(roles) if not has_role})
+        request_epoch = partial(self.link.report_suspect, view.epoch, None)
+        self._store.set_loss_handler(request_epoch)
+        context = EpochContext(view, index, self._network, self._store, request_epoch)
+        transfers = TransferEngine(context, self._restored_keys)
+        self._epoch = _EpochState(context, transfers)
+        self._scheduler.begin_epoch(context, transfers.resolver)
+        logger.info(
+            "Epoch %d begins with %d members and %d blocks to repair: %s",
+            *(view.epoch, len(view.members), transfers.repair.pending_count, view.reason),
+        )
 
     def _discard_shards(self, view: View, shards: set[int]) -> None:
         for key in self._store.get_keys():

@@ -14,6 +14,7 @@ from reorder.executor.messages import TaskResult
 from reorder.node.config import NodeConfig
 from reorder.node.machine import NodeMachine
 from reorder.node.pool import ExecutorPool
+from reorder.node.scheduling.actions import ExecutorExited, TaskFinished
 from reorder.protocol.cluster import Member, Rejected, get_software_versions
 from reorder.protocol.link import LinkMessage
 from reorder.protocol.messages import DataMessage
@@ -100,11 +101,11 @@ class NodeServer:
         self._machine.handle_link_failure(peer, time.monotonic())
 
     def _handle_result(self, slot: int, result: TaskResult) -> None:
-        self._machine.issue.handle_result(slot, result)
+        self._machine.handle_executor_event(TaskFinished(slot, result, time.monotonic()))
         self._schedule_advance()
 
     def _handle_exit(self, slot: int, exit_code: int, tile: int) -> None:
-        self._machine.issue.handle_exit(slot, exit_code, tile)
+        self._machine.handle_executor_event(ExecutorExited(slot, exit_code, tile))
         self._schedule_advance()
 
     def _post_callback(self, callback: Callable[[], None]) -> None:
@@ -127,7 +128,7 @@ class NodeServer:
 
     def _handle_busy_tick(self) -> None:
         self._is_busy_tick_scheduled = False
-        self._machine.issue.handle_tick(time.monotonic())
+        self._machine.handle_busy_tick(time.monotonic())
         self._schedule_advance()
 
     def _schedule_advance(self) -> None:
@@ -141,8 +142,8 @@ class NodeServer:
             self._stopped.set()
         if self._stopped.is_set():
             return
-        self._machine.advance()
-        if self._machine.issue.running_count and not self._is_busy_tick_scheduled:
+        self._machine.advance(time.monotonic())
+        if self._machine.is_busy and not self._is_busy_tick_scheduled:
             self._is_busy_tick_scheduled = True
             self._loop.call_later(BUSY_TICK_INTERVAL, self._handle_busy_tick)
 

@@ -1,0 +1,45 @@
+"""The events that the scheduler takes besides messages, and the actions that it returns."""
+
+from typing import NamedTuple
+
+from reorder.executor.messages import TaskRequest, TaskResult
+
+
+class TaskFinished(NamedTuple):
+    slot: int
+    result: TaskResult
+    now: float
+
+
+class ExecutorExited(NamedTuple):
+    """The executor of a running task has ended. A negative exit_code is a signal number."""
+
+    slot: int
+    exit_code: int
+    tile: int
+
+
+class Tick(NamedTuple):
+    now: float
+    current_tiles: dict[int, int]
+    """By busy slot: the tile that its task is computing, or -1 if it has not begun."""
+
+
+class StartTask(NamedTuple):
+    """Must be answered by exactly one TaskFinished or ExecutorExited."""
+
+    slot: int
+    request: TaskRequest
+
+
+class StopTask(NamedTuple):
+    """Ask the task to skip its remaining tiles."""
+
+    slot: int
+
+
+class KillTask(NamedTuple):
+    slot: int
+
+
+Action = StartTask | StopTask | KillTask

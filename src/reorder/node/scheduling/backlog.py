@@ -1,0 +1,85 @@
+"""The open launches of one epoch, and their expansion into block tasks in program order."""
+
+from collections import deque
+from collections.abc import Iterator
+
+from reorder.node.context import EpochContext
+from reorder.node.scheduling.task import BlockTask, NodeLaunch
+from reorder.protocol.messages import TaskKey
+
+
+class LaunchBacklog:
+    def __init__(self, context: EpochContext) -> None:
+        self._context = context
+        self.launches: dict[int, NodeLaunch] = {}
+        self._last_sequence = 0
+        self._queue: deque[tuple[NodeLaunch, Iterator[BlockTask]]] = deque()
+        self._next_task: BlockTask | None = None
+
+    def add_launch(self, launch: NodeLaunch) -> None:
+        if launch.sequence <= self._last_sequence:
+            raise RuntimeError(f"sequence={launch.sequence} does not follow {self._last_sequence}")
+        self.launches[launch.sequence] = launch
+        self._last_sequence = launch.sequence
+        self._queue.append((launch, self._enumerate_tasks(launch)))
+        self._share_backup_blocks(launch)
+
+    def is_closed(self, sequence: int) -> bool:
+        return sequence <= self._last_sequence and sequence not in self.launches
+
+    def get_next_task(self) -> BlockTask | None:
+        """Return the oldest task that has not been opened."""
+        while self._next_task is None and self._queue:
+            launch, tasks = self._queue[0]
+            self._next_task = next(tasks, None)
+            if self._next_task is None:
+                self._queue.popleft()
+                self._close_launch(launch)
+        return self._next_task
+
+    def open_task(self, task: BlockTask) -> None:
+        """Keep the launch of task open until close_task."""
+        task.launch.open_count += 1
+        if task is self._next_task:
+            self._next_task = None
+
+    def close_task(self, task: BlockTask) -> None:
+        self._close_launch(task.launch)
+
+    def limit_launches(self, key: TaskKey) -> None:
+        """Open no task that starts after key."""
+        if self._next_task is not None and self._next_task.key > key:
+            self._next_task = None
+        for launch in self.launches.values():
+            if launch.sequence >= key[0]:
+                launch.limit = min(launch.limit or key, key)
+        while self._queue and (self._queue[-1][0].sequence, 0, 0) > key:
+            self._close_launch(self._queue.pop()[0])
+
+    def _close_launch(self, launch: NodeLaunch) -> None:
+        launch.open_count -= 1
+        if not launch.open_count:
+            del self.launches[launch.sequence]
+            self._context.tree.launches.finish_command(launch.sequence)
+
+    def _enumerate_tasks(self, launch: NodeLaunch) -> Iterator[BlockTask]:
+        for stage_index, stage in enumerate(launch.descriptor.stages):
+            get_blocks = stage.loop.placement.get_blocks
+            blocks = [block for shard in self._context.primary_shards for block in get_blocks(shard)]
+            for block in sorted(blocks):
+                task = BlockTask(launch, stage_index, stage, block)
+                if launch.limit is not None and task.key > launch.limit:
+                    return
+                yield task
+
+    def _share_backup_blocks(self, launch: NodeLaunch) -> None:
+        """Give the untouched blocks of a partial write their new name here too, so no cut copies them."""
+        context = self._context
+        for stage in launch.descriptor.stages:
+            if stage.base is None:
+                continue
+            for shard in context.held_shards:
+                if context.view.get_primary_index(shard) != context.index:
+                    for block in stage.loop.placement.get_blocks(shard):
+                        if (stage.base.id, block) in context.store and stage.is_block_shared(block):
+                            context.store.alias((stage.outputs[0].version.id, block), (stage.base.id, block))

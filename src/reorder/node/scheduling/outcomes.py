@@ -1,0 +1,54 @@
+"""Interprets the ways in which an attempt of a task can end without a result."""
+
+import logging
+import signal
+
+from reorder.executor.messages import TaskResult, TaskStatus
+from reorder.node.scheduling.actions import ExecutorExited
+from reorder.node.scheduling.task import BlockTask
+from reorder.protocol.messages import FaultKind, Location, TaskFault
+
+MAX_ATTEMPTS = 3
+
+logger = logging.getLogger(__name__)
+
+
+def find_result_fault(task: BlockTask, result: TaskResult) -> TaskFault | None:
+    if result.status == TaskStatus.EXCEPTION:
+        return TaskFault((*task.key[:2], result.tile), FaultKind.EXCEPTION, result.detail)
+    if result.status == TaskStatus.PREMATURE_READ:
+        return TaskFault(task.key, FaultKind.PREMATURE_READ, b"")
+    return None
+
+
+def record_exit(task: BlockTask, event: ExecutorExited) -> TaskFault | None:
+    """Return the fault of a task whose executor has ended, or None if the task should run again."""
+    key, exit_code = (*task.key[:2], max(event.tile, task.key[2])), event.exit_code
+    if exit_code == -signal.SIGSYS and not task.launch.command.side_effects:
+        return TaskFault(key, FaultKind.EXTERNAL_EFFECT, b"")
+    if task.is_killed:
+        return None
+    task.crash_count += 1
+    cause = signal.strsignal(-exit_code) if exit_code < 0 else f"exit code {exit_code}"
+    logger.warning(
+        "The executor in slot %d crashed (%s) in attempt %d of %d: sequence=%d, stage=%d, tile=%d",
+        *(event.slot, cause, task.crash_count, MAX_ATTEMPTS, *key),
+    )
+    if task.crash_count < MAX_ATTEMPTS:
+        return None
+    detail = f"{cause}, {task.crash_count} attempts, node {task.launch.context.member.node_id}"
+    return TaskFault(key, FaultKind.EXECUTOR_CRASH, detail.encode())
+
+
+def report_unusable_input(task: BlockTask, result: TaskResult) -> None:
+    """Release task, and arrange for the new epoch that repairs its input and replays its launch."""
+    context = task.launch.context
+    path = result.detail.decode() if result.status == TaskStatus.CORRUPT_INPUT else None
+    leases = (t for t in task.transfers if isinstance(t.source, Location) and t.source.path == path)
+    lease = next(leases, None)
+    task.release_buffers()
+    task.launch.resolver.release_inputs(task, lease)
+    if path is None:
+        context.request_epoch()
+    elif lease is None:
+        context.discard_corrupt_segment(path)

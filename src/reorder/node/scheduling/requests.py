@@ -1,0 +1,41 @@
+"""Pins the inputs of a task and describes the task to an executor."""
+
+from reorder.executor.messages import InputPart, TaskRequest
+from reorder.node.scheduling.task import BlockTask
+
+
+def pin_inputs(task: BlockTask) -> list[InputPart] | None:
+    """Return the inputs, or None if a local block has disappeared, for which the task then waits again.
+
+    Such a block was corrupt, and a new epoch is due, or was freed under a prediction that cannot be adopted.
+    """
+    store = task.launch.context.store
+    inputs = []
+    for key, version in task.local_blocks.items():
+        if (buffer := store.acquire(key)) is None:
+            task.release_buffers()
+            task.launch.resolver.request_local_block(task, version, key[1])
+            return None
+        task.input_buffers.append(buffer)
+        inputs.append(InputPart(key, version.dtype_code, version.get_block_region(key[1]), buffer.location))
+    for transfer in task.transfers:
+        version = transfer.version
+        region = version.get_block_region(transfer.key[1]) if transfer.is_lease else transfer.region
+        inputs.append(InputPart(transfer.key, version.dtype_code, region, transfer.source or b""))
+    return inputs
+
+
+def build_request(task: BlockTask, inputs: list[InputPart]) -> TaskRequest:
+    launch, stage_index = task.launch, task.key[1]
+    return TaskRequest(
+        launch.context.epoch,
+        launch.get_stage_bytes(stage_index),
+        launch.descriptor.environments[stage_index],
+        task.block,
+        inputs,
+        [buffer.location for buffer in task.output_buffers],
+        launch.command.side_effects,
+        launch.command.is_predicted,
+        launch.payloads,
+        return_time=launch.command.return_time,
+    )

@@ -1,0 +1,151 @@
+"""Fetches, in the background, the committed blocks of this node's shards that it lacks.
+
+A shard counts as repaired, and its former holders discard their copies, only once its blocks of durable
+versions are on this node's disk, and those that it found there at start-up have passed their checksums.
+"""
+
+from collections import OrderedDict
+from functools import partial
+
+from reorder.node.context import EpochContext
+from reorder.node.transfer.copying import BlockCopier, BlockCopy
+from reorder.node.transfer.events import BlockFailure, CopyEnded
+from reorder.node.transfer.verification import SegmentVerifier
+from reorder.node.transfer.waiting import BlockWaiters
+from reorder.protocol.cluster import Catalog
+from reorder.protocol.messages import FaultKind
+from reorder.protocol.version import BlockKey, Version
+
+MAX_REPAIR_BYTES = 1 << 25
+MAX_REPAIR_TRANSFERS = 64
+REPAIR_RETRY_SECONDS = 5.0
+"""After a repair has found no space."""
+
+
+class Repair:
+    def __init__(
+        self,
+        context: EpochContext,
+        waiters: BlockWaiters,
+        copier: BlockCopier,
+        verifier: SegmentVerifier,
+        catalog: Catalog,
+    ) -> None:
+        self._context = context
+        self._waiters = waiters
+        self._copier = copier
+        self._verifier = verifier
+        self._queue: OrderedDict[BlockKey, Version] = OrderedDict()
+        self._active: dict[BlockKey, tuple[BlockCopy, list[int]]] = {}
+        """The copy in flight, and the indices of the members to try if it fails."""
+        self._active_bytes = 0
+        self._pending: dict[int, dict[int, int]] = {}
+        """version id -> block -> shard, for blocks that are queued, in flight, lost or unverified."""
+        self._pending_counts = dict.fromkeys(context.held_shards, 0)
+        self._durable_keys: dict[int, list[BlockKey]] = {}
+        """By shard, until they are on disk."""
+        self._delayed_blocks: dict[BlockKey, Version] = {}
+        self._delayed_shards: list[int] = []
+        self._retry_time = 0.0
+        self._complete_shards: list[int] = []
+        """Shards that have no pending block and have not been reported."""
+        for version, block in context.iterate_held_blocks(catalog.versions.values()):
+            key, shard = (version.id, block), version.placement.get_shard(block)
+            if version.id in catalog.durable_versions:
+                self._durable_keys.setdefault(shard, []).append(key)
+            if key not in context.store:
+                self._queue[key] = version
+            elif key in verifier.restored_keys:
+                verifier.add_block(key)
+            else:
+                continue
+            self._pending.setdefault(version.id, {})[block] = shard
+            self._pending_counts[shard] += 1
+        self._complete_shards = [shard for shard, count in self._pending_counts.items() if not count]
+        self.pending_count = sum(self._pending_counts.values())
+
+    def advance(self) -> list[int]:
+        """Start copies and writes, and return the shards that have been repaired since the last call."""
+        if self.pending_count:
+            while (
+                self._queue
+                and len(self._active) < MAX_REPAIR_TRANSFERS
+                and self._active_bytes < MAX_REPAIR_BYTES
+            ):
+                self.start_block(next(iter(self._queue)))
+            for key in self._verifier.advance():
+                self._finish_block(key)
+        if not self._complete_shards:
+            return []
+        shards, self._complete_shards = self._complete_shards, []
+        for shard in shards:
+            if shard in self._durable_keys:
+                self._context.store.persist(self._durable_keys[shard], partial(self._finish_persist, shard))
+        return [shard for shard in shards if shard not in self._durable_keys]
+
+    def handle_tick(self, now: float) -> None:
+        if self._delayed_blocks or self._delayed_shards:
+            if now < self._retry_time:
+                return
+            self._complete_shards += self._delayed_shards
+            for key, version in self._delayed_blocks.items():
+                if key[0] in self._pending:
+                    self._waiters.lost_keys.discard(key)
+                    self._queue[key] = version
+            self._delayed_blocks, self._delayed_shards = {}, []
+        self._retry_time = now + REPAIR_RETRY_SECONDS
+
+    def forget_versions(self, version_ids: set[int]) -> None:
+        for version_id in sorted(self._pending.keys() & version_ids):
+            for key in [(version_id, block) for block in self._pending[version_id]]:
+                self._queue.pop(key, None)
+                self._waiters.lost_keys.discard(key)
+                if key in self._active:
+                    self._copier.cancel_copy(self._remove_active(key)[0])
+                self._finish_block(key)
+            del self._pending[version_id]
+
+    def start_block(self, key: BlockKey) -> None:
+        """Start the copy of key at once, if it is queued."""
+        if (version := self._queue.pop(key, None)) is not None:
+            shard = self._context.view.get_block_shard(version, key[1])
+            members = (*shard.holders, *shard.former_holders)
+            self._try_sources(version, key[1], [index for index in members if index != self._context.index])
+
+    def handle_copy_end(self, event: CopyEnded) -> None:
+        if (key := (event.version.id, event.block)) in self._active:
+            self._try_sources(event.version, event.block, self._remove_active(key)[1], event.failure)
+
+    def _try_sources(
+        self, version: Version, block: int, sources: list[int], failure: BlockFailure | None = None
+    ) -> None:
+        key = (version.id, block)
+        if key in self._context.store:
+            self._finish_block(key)
+        elif failure is not None and failure.kind == FaultKind.STORAGE_FULL:
+            self._delayed_blocks[key] = version
+            self._waiters.announce_loss(key)
+        elif sources:
+            self._active[key] = (self._copier.start_copy(version, block, sources[0]), sources[1:])
+            self._active_bytes += version.get_region_nbytes(version.get_block_region(block))
+        else:
+            self._waiters.announce_loss(key)
+
+    def _remove_active(self, key: BlockKey) -> tuple[BlockCopy, list[int]]:
+        copy, sources = self._active.pop(key)
+        self._active_bytes -= copy.version.get_region_nbytes(copy.version.get_block_region(key[1]))
+        return copy, sources
+
+    def _finish_block(self, key: BlockKey) -> None:
+        if (shard := self._pending.get(key[0], {}).pop(key[1], None)) is not None:
+            self.pending_count -= 1
+            self._pending_counts[shard] -= 1
+            if not self._pending_counts[shard]:
+                self._complete_shards.append(shard)
+
+    def _finish_persist(self, shard: int, disk_error: str | None) -> None:
+        if disk_error is None:
+            del self._durable_keys[shard]
+            self._complete_shards.append(shard)
+        else:
+            self._delayed_shards.append(shard)

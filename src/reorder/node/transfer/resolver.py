@@ -1,0 +1,75 @@
+"""Decides where each input of a task comes from: this node's store, now or later, or another node."""
+
+from reorder.node.context import EpochContext
+from reorder.node.transfer.fetch import BlockFetcher, Transfer
+from reorder.node.transfer.waiting import BlockWaiters
+from reorder.protocol.grid import Region, is_empty_region
+from reorder.protocol.version import BlockKey, Version
+from reorder.storage.interface import Buffer
+
+
+class InputSet:
+    """The inputs of one task. One InputResolved is due for each unit of pending_count."""
+
+    __slots__ = ("local_blocks", "pending_count", "transfers")
+
+    def __init__(self) -> None:
+        self.local_blocks: dict[BlockKey, Version] = {}
+        self.transfers: list[Transfer] = []
+        self.pending_count = 0
+
+
+class BlockResolver:
+    def __init__(self, context: EpochContext, waiters: BlockWaiters, fetcher: BlockFetcher) -> None:
+        self._context = context
+        self._store = context.store
+        self._waiters = waiters
+        self._fetcher = fetcher
+
+    @property
+    def fetched_bytes(self) -> int:
+        """Bytes of all remote parts that have been requested and not yet released."""
+        return self._fetcher.reserved_bytes
+
+    def request_part(self, inputs: InputSet, version: Version, block: int, region: Region) -> None:
+        if self._is_local(version, block):
+            self.request_local_block(inputs, version, block)
+        else:
+            inputs.pending_count += 1
+            inputs.transfers.append(self._fetcher.fetch_part(inputs, version, block, region))
+
+    def _is_local(self, version: Version, block: int) -> bool:
+        """A former holder's copy does not count: it may be discarded before the task is issued."""
+        index, holders = self._context.index, self._context.view.get_block_shard(version, block).holders
+        return holders[0] == index or (index in holders and (version.id, block) in self._store)
+
+    def request_local_block(self, inputs: InputSet, version: Version, block: int) -> None:
+        key = (version.id, block)
+        inputs.local_blocks[key] = version
+        if key not in self._store and not is_empty_region(version.get_block_region(block)):
+            inputs.pending_count += 1
+            self._waiters.wait_for_block(inputs, key)
+
+    def share_inputs(self, inputs: InputSet, source: InputSet) -> None:
+        """Give inputs the parts of source, which have all arrived."""
+        inputs.local_blocks = dict(source.local_blocks)
+        inputs.transfers = list(source.transfers)
+        for transfer in inputs.transfers:
+            transfer.consumers[inputs] = None
+
+    def release_inputs(self, inputs: InputSet, corrupt_transfer: Transfer | None = None) -> None:
+        if inputs.pending_count:
+            for key in inputs.local_blocks:
+                self._waiters.cancel_wait(inputs, key)
+        while inputs.transfers:
+            transfer = inputs.transfers.pop()
+            self._fetcher.release_transfer(transfer, inputs, transfer is corrupt_transfer)
+
+    def add_block(self, key: BlockKey, buffer: Buffer) -> None:
+        """Name a filled buffer and resume its consumers."""
+        self._store.insert(key, buffer)
+        self._waiters.announce_block(key)
+
+    def add_alias(self, key: BlockKey, source_key: BlockKey) -> None:
+        self._store.alias(key, source_key)
+        self._waiters.announce_block(key)
