@@ -31,6 +31,9 @@ from tests.simulation.programs import (
 )
 from tests.simulation.source_files import SOURCE_PATHS, SourceFiles
 
+MAX_CUT_SECONDS = 2.0
+"""For one cut, and the one that precedes it, on a cluster without faults."""
+
 _PROGRAM_ERRORS = (TileError, ValueError, ro.ClusterError, ro.SourceChangedError, KeyboardInterrupt)
 
 
@@ -68,6 +71,7 @@ class CheckedProgram:
         self._size = random.randint(4, 7)
         self._steps = generate_steps(random, scenario.step_kinds)
         self._fault_probability = random.choice([0.4] if scenario.fault_names else [0, 0.1, 0.2, 0.4])
+        self._fault_probability *= scenario.has_faults
         self._interrupt_probability = random.choice([0, 0, 0.05, 0.3])
         self._model = Model()
         self._files = SourceFiles(self._size)
@@ -80,6 +84,8 @@ class CheckedProgram:
         """The model values at the last durable sync, by register key."""
         self._effect_launch_counts = {}
         """For each step that may have an external effect, the number of launches before it."""
+        self._retired_counts = []
+        """(time, launches retired) after each step of a run without faults."""
         self._is_healthy = False
         self.cluster.on_task = self._record_task
         self._trace(profile.name, self._settings)
@@ -214,6 +220,8 @@ class CheckedProgram:
             self._check_error(step, error, fault, launches_before)
             error.__traceback__ = None
         self._check_output(is_complete=False)
+        if not self._fault_probability:
+            self._check_commit_deadline()
 
     def _run_statement(self, step):
         session = self._session
@@ -369,6 +377,18 @@ class CheckedProgram:
         loads = driver_adapter.get_dispatched_loads(core)
         if is_exceeded(loads) and len(loads) > 1:
             raise Violation(f"P7: the nodes hold {loads}")
+
+    def _check_commit_deadline(self):
+        """A program that never pauses or syncs must not postpone the commit of its launches for good."""
+        statistics, now = (
+            driver_adapter.get_statistics(self._session.backend.core),
+            self.cluster.scheduler.now,
+        )
+        self._retired_counts.append((now, statistics["launches_retired"]))
+        deadline_seconds = driver_adapter.get_commit_deadline_seconds(self._settings) + MAX_CUT_SECONDS
+        for time, retired_count in self._retired_counts:
+            if now - time > deadline_seconds and statistics["launches_committed"] < retired_count:
+                raise Violation(f"launches that had retired at time={time} have not committed at time={now}")
 
     def _check_output(self, is_complete):
         """P2: each launch that took effect prints once, in program order, and no other launch prints.

@@ -13,6 +13,7 @@ class Scenario(NamedTuple):
     fault_names: tuple = ()
     settings: tuple = ()
     """(name, value) pairs of Settings."""
+    has_faults: bool = True
 
 
 MIXED_SCENARIOS = tuple(
@@ -28,6 +29,9 @@ SCENARIOS = {
         ("map", "chain", "accumulation", "noise", "failure", "read", "read", "settle"),
         ("restart_node", "restart_node", "kill_driver"),
         _RARE_COMMITS,
+    ),
+    "forced_cut": Scenario(
+        Profile.SINGLE, ("slow_map",), settings=(("commit_interval", 0.005),), has_faults=False
     ),
     "hidden_noise": Scenario(
         Profile.SINGLE, ("hidden_noise", "chain", "read", "read", "settle"), ("restart_node",), _RARE_COMMITS
