@@ -34,6 +34,7 @@ from .errors import CorruptSourceError as CorruptSourceError
 from .errors import DataLostError as DataLostError
 from .errors import DiscardedArrayError as DiscardedArrayError
 from .errors import ExecutorCrashError as ExecutorCrashError
+from .errors import LaunchCancelledError as LaunchCancelledError
 from .errors import NodeLostError as NodeLostError
 from .errors import RemoteTaskError as RemoteTaskError
 from .errors import SourceChangedError as SourceChangedError

@@ -3,18 +3,23 @@
 import atexit
 import importlib
 import os
-from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack
 from pathlib import Path
 from types import TracebackType
 from typing import TYPE_CHECKING, Any, Self
 
 from reorder.array.core.array import Array
+from reorder.array.core.views import ComponentView, ReshapeView, StridedView
 from reorder.deploy.local import LocalCluster
 from reorder.driver.backend import ThreadBackend
+from reorder.driver.frontend.arguments import PassedArray, list_passed_arrays
+from reorder.driver.frontend.deferred import DeferredBlock
 from reorder.driver.frontend.faults import Fault
-from reorder.driver.frontend.front_end import mode_override
+from reorder.driver.frontend.inventory import ArrayRecord, list_arrays
+from reorder.driver.frontend.process_exit import close_at_exit
 from reorder.driver.frontend.session import Session, activate_session, get_session
+from reorder.driver.frontend.views import decode_views
+from reorder.driver.launch import Register
 from reorder.driver.runahead.controller import RunaheadController
 from reorder.driver.settings import Mode, Settings
 from reorder.notebook.progress import ProgressBar
@@ -24,6 +29,37 @@ from reorder.transport.credentials import read_connection_file
 
 if TYPE_CHECKING:
     from matplotlib.figure import Figure
+
+_VIEW_TYPES: dict[int, Any] = {len(kind._fields): kind for kind in (StridedView, ReshapeView, ComponentView)}
+
+
+@list_passed_arrays.register(Array)
+def _describe_array(array: Array) -> list[PassedArray]:
+    if array.register.value is None:
+        return []
+    return [PassedArray(array.shape, array.get_expression(), array.register.key)]
+
+
+def _create_arrays(register: Register) -> list[Array]:
+    """Return the arrays through which the program last held register."""
+    base, arrays = Array.from_register(register), []
+    for chain in decode_views(register.get_value().views):
+        array = base
+        for fields in chain:
+            view = _VIEW_TYPES[len(fields)](*fields)
+            array = array.make_view(view, writeable=not _has_repeated_elements(view))
+        arrays.append(array)
+    return arrays
+
+
+def _has_repeated_elements(view: object) -> bool:
+    """Return whether view is a broadcast, a sliding window or a diagonal, which are read-only."""
+    if type(view) is not StridedView:
+        return False
+    rows = [row for length, row in zip(view.shape, view.steps, strict=True) if length > 1]
+    return any(sum(map(bool, row)) != 1 for row in rows) or any(
+        sum(map(bool, column)) > 1 for column in zip(*rows, strict=True)
+    )
 
 
 class Client:
@@ -39,14 +75,14 @@ class Client:
             self.address = os.fspath(address)
             backend = ThreadBackend(read_connection_file(Path(self.address)), settings)
             try:
-                self.session = Session(backend, Array.from_register)
+                self.session = Session(backend, _create_arrays)
             except BaseException:
                 backend.close()
                 raise
             if settings.runahead:
                 self.session.runahead = RunaheadController(self.session)
             if settings.progress_bar:
-                self.session.wait_observer = ProgressBar(self.session)
+                self.session.waiter.observer = ProgressBar(self.session)
             configure_tracebacks(settings.short_tracebacks)
             activate_session(self.session)
             resources.callback(self.session.close)
@@ -54,7 +90,7 @@ class Client:
             resources.callback(importlib.import_module("reorder.xarray").configure_xarray())
             self._resources = resources.pop_all()
         self._pid = os.getpid()
-        atexit.register(self.close)
+        atexit.register(self._close_at_exit)
 
     @property
     def mode(self) -> Mode:
@@ -90,6 +126,10 @@ class Client:
     def get_faults(self) -> list[Fault]:
         """Return the last 1,000 reported errors, oldest first, including any that a library suppressed."""
         return list(self.session.faults)
+
+    def list_arrays(self) -> list[ArrayRecord]:
+        """Return a record for each live array, largest first. This is not a sync point."""
+        return list_arrays(self.session.registers, self.session.faults)
 
     def plot_timeline(self, last: int = 60) -> "Figure":
         """Sync, and draw the last launches from dispatch to completion to commit or squash."""
@@ -132,9 +172,16 @@ class Client:
 
     def close(self) -> None:
         """Sync and disconnect. Only published arrays and those saved by sync(durable=True) stay."""
+        self._close(wait=True, keep_arrays=False)
+
+    def _close(self, wait: bool, keep_arrays: bool) -> None:
         if os.getpid() == self._pid:
-            atexit.unregister(self.close)
-            self._resources.close()
+            atexit.unregister(self._close_at_exit)
+            with self._resources:
+                self.session.close(wait, keep_arrays and self.cluster is None)
+
+    def _close_at_exit(self) -> None:
+        close_at_exit(self._close)
 
     def __enter__(self) -> Self:
         return self
@@ -145,7 +192,7 @@ class Client:
         error: BaseException | None,
         traceback: TracebackType | None,
     ) -> None:
-        self.close()
+        self._close(wait=not isinstance(error, KeyboardInterrupt), keep_arrays=False)
 
     def __repr__(self) -> str:
         state = "closed" if self.session.is_closed else f"nodes={self.get_stats()['node_count']}"
@@ -163,20 +210,9 @@ def connect(address: str | os.PathLike[str] | None = None, mode: Mode = "precise
     return Client(address, Settings(mode, **options))
 
 
-@contextmanager
-def deferred() -> Iterator[None]:
+def deferred() -> DeferredBlock:
     """Do not wait for fallible launches inside the block. Their errors arrive at the next sync point.
 
     Leaving the block is a sync point. If the body raises, an error of an earlier launch takes precedence.
     """
-    session = get_session()
-    token = mode_override.set("deferred")
-    try:
-        yield
-    except Exception:
-        session.sync()
-        raise
-    else:
-        session.sync()
-    finally:
-        mode_override.reset(token)
+    return DeferredBlock(lambda: get_session().sync)

@@ -26,7 +26,7 @@ class DiscardedArrayError(RuntimeError):
 
 
 class LaunchCancelledError(RuntimeError):
-    """Client.cancel squashed a launch. It appears only in a Fault, and is not raised."""
+    """Client.cancel squashed a launch. It is raised only in another thread that was waiting."""
 
 
 class RemoteTaskError(Exception):

@@ -285,7 +285,7 @@ def test_interrupt_that_coincides_with_a_fault_leaves_the_client_usable(client, 
         raise KeyboardInterrupt
 
     array = ro.ones(6, chunks=1)
-    monkeypatch.setattr("reorder.driver.frontend.front_end.build_error", raise_interrupt)
+    monkeypatch.setattr("reorder.driver.frontend.rollback.build_error", raise_interrupt)
     for _ in range(20):
         with pytest.raises(KeyboardInterrupt):
             ro.map_blocks(fail_on_tiles({0}), array, dtype=float)

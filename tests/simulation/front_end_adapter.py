@@ -3,7 +3,7 @@
 from types import SimpleNamespace
 
 import reorder as ro
-from reorder.driver.frontend import front_end, registers
+from reorder.driver.frontend import front_end, registers, submission
 from reorder.driver.frontend import session as session_module
 from reorder.primitives import stage
 from tests.simulation.processes import FrontEndLock
@@ -15,14 +15,13 @@ def draw_constants(random):
     """Return (module, name, value) for each limit that small programs must reach, and for the keys."""
     return [
         (stage, "MAX_INLINE_BYTES", random.choice([100, 4096])),
-        (front_end, "MAX_BATCH_STAGES", random.choice([3, 128, 128])),
+        (submission, "MAX_BATCH_STAGES", random.choice([3, 128, 128])),
         (front_end, "secrets", SimpleNamespace(randbits=random.getrandbits)),
     ]
 
 
 def open_session(backend):
-    session = session_module.Session(backend, ro.Array.from_register)
-    session.lock = FrontEndLock()
+    session = session_module.Session(backend, lambda item: [ro.Array.from_register(item)], FrontEndLock())
     session_module.activate_session(session)
     return session
 
@@ -42,7 +41,7 @@ def is_discarded(array):
 
 def get_batched_loads(session):
     """Return the Load of each launch that the front end has not yet passed to the core."""
-    return [item.load for item in session._batch]
+    return [item.load for item in session.queue.batch]
 
 
 def get_recoverable_arrays(session):

@@ -5,6 +5,7 @@ import copy
 from reorder.driver.entry import Prediction
 from reorder.driver.frontend import session as session_module
 from reorder.driver.frontend.registers import RegisterFile
+from reorder.driver.frontend.views import ViewTracker
 from reorder.primitives.stage import encode_inline, make_decoder
 from tests.simulation.processes import FrontEndLock
 from tests.simulation.programs import OPERATION_WEIGHTS, Statement
@@ -36,11 +37,14 @@ class _Fork:
 
 
 def _copy_program_state(session, variables):
-    session._log_drops()
-    child = copy.copy(session)
-    child.is_predicting, child.lock, child._batch = True, FrontEndLock(), list(session._batch)
-    child.runahead = _Fork(session)
-    child.registers = RegisterFile(child, {item.key: item.value for item in session.get_registers()})
+    session.queue.prepare_operation()
+    session.queue.log_drops()
+    child, queue = copy.copy(session), copy.copy(session.queue)
+    child.lock = queue.lock = FrontEndLock()
+    queue.is_predicting, queue.runahead, queue.batch = True, _Fork(session), list(queue.batch)
+    queue.views = ViewTracker()
+    queue.registers = RegisterFile(child, {item.key: item.value for item in session.get_registers()})
+    child.use_queue(queue)
     child_variables = {}
     for name, variable in variables.items():
         array = object.__new__(type(variable.array))
@@ -67,7 +71,7 @@ class SimulatedRunahead:
         """Run the next steps in a copy. run_ahead sends the result, if the first step waits."""
         random = self._random
         self._prepared = []
-        if self._session._ordinal < self._last_ordinal and random.random() < 0.9:
+        if self._session.queue.ordinal < self._last_ordinal and random.random() < 0.9:
             return
         child, variables = _copy_program_state(self._session, variables)
         wrong_index = random.choice([None, None, steps[0].index + random.randint(1, 4)])

@@ -2,11 +2,13 @@
 
 import importlib
 import os
+import re
 import sys
 import warnings
+from collections.abc import Iterable
 from functools import lru_cache, reduce
 from types import FrameType
-from typing import Any
+from typing import Any, NamedTuple
 
 import cloudpickle
 import numpy as np
@@ -17,11 +19,15 @@ from reorder.primitives.stage import Environment
 LIBRARY_MODULES = ("reorder", "numpy", "xarray", "pandas", "contextlib", "functools", "copy")
 _is_library_file: dict[str, bool] = {}
 
+_CONDITION_FLAGS = {"divide by zero": 1, "overflow": 2, "underflow": 4, "invalid value": 8}
+"""The arguments of an np.seterrcall handler, in the order of np.geterr."""
+_HANDLER_MODES = ("call", "log")
 
-def find_user_line() -> tuple[str, int]:
-    """Return the file and line of the innermost frame outside this package and the array libraries."""
-    frame: FrameType = sys._getframe(2)
-    while frame.f_back is not None:
+
+def find_user_call() -> tuple[FrameType, FrameType]:
+    """Return the innermost frame outside this package and the array libraries, and the frame it called."""
+    frame = callee = sys._getframe(1)
+    while (caller := frame.f_back) is not None:
         filename = frame.f_code.co_filename
         is_library = _is_library_file.get(filename)
         if is_library is None:
@@ -30,46 +36,75 @@ def find_user_line() -> tuple[str, int]:
             _is_library_file[filename] = is_library
         if not is_library:
             break
-        frame = frame.f_back
+        frame, callee = caller, frame
+    return frame, callee
+
+
+def find_user_line() -> tuple[str, int]:
+    frame = find_user_call()[0]
     return frame.f_code.co_filename, frame.f_lineno
+
+
+def escape_surrogates(text: str) -> str:
+    """Return text as valid Unicode. A filename that is not UTF-8 contains lone surrogates."""
+    return text if text.isascii() else text.encode(errors="backslashreplace").decode()
 
 
 def get_source_name(filename: str) -> str:
     """Return a name such as In[3] for the temporary file of a notebook cell, and otherwise filename."""
     shell = get_ipython_shell()
     label = shell.compile.format_code_name(filename) if shell is not None else None
-    return str(label[1]) if label else filename
+    return escape_surrogates(str(label[1]) if label else filename)
+
+
+def _matches_pattern(pattern: re.Pattern[str] | str | None, text: str) -> bool:
+    """Match as the warnings module does, whose default filters hold a plain string."""
+    return pattern is None or (pattern == text if isinstance(pattern, str) else bool(pattern.match(text)))
 
 
 class WarningState:
     """The warning filters at the time of a launch. They, not the later ones, apply to its warnings."""
 
-    def __init__(self, filters: list[Any]) -> None:
+    def __init__(self, filters: list[Any], location_filters: list[Any] | None = None) -> None:
+        """filters are resolved for the caller's location. location_filters are the originals."""
         self.filters = filters
-        raising = [category for action, _, category, _, _ in filters if action == "error"]
-        self.pickled_filters: bytes = cloudpickle.dumps(filters) if raising else b""
-        self.raises_on_arithmetic = any(
-            issubclass(RuntimeWarning, category) or issubclass(category, RuntimeWarning)
-            for category in raising
-        )
+        self.pickled_filters = _pickle_filters(filters)
+        """For built-in operations, whose warnings count as issued by the caller's line."""
+        self.pickled_location_filters = _pickle_filters(location_filters or filters)
+        """For user functions, whose warnings have their own module and line."""
+        self.raises_on_floating_point = self.can_raise(RuntimeWarning)
         self._shown: set[tuple[str, str, str, int]] = set()
+
+    def can_raise(self, category: type[Warning]) -> bool:
+        """Return whether some warning of category, or of a subclass, would be raised as an exception."""
+        for action, message, filter_category, _, _ in self.filters:
+            is_covered = issubclass(category, filter_category)
+            if action == "error" and (is_covered or issubclass(filter_category, category)):
+                return True
+            if is_covered and message is None:
+                break
+        return False
+
+    def get_action(self, category: type[Warning], text: str) -> str:
+        actions = (
+            action
+            for action, message, filter_category, _, _ in self.filters
+            if issubclass(category, filter_category) and _matches_pattern(message, text)
+        )
+        return next(actions, "default")
 
     def show_warning(self, category_name: str, text: str, filename: str, lineno: int) -> None:
         category = _resolve_category(category_name)
-        action = next(
-            (
-                action
-                for action, message, filter_category, module, _ in self.filters
-                if issubclass(category, filter_category)
-                and module is None
-                and (message is None or message.match(text))
-            ),
-            "default",
-        )
+        action = self.get_action(category, text)
         occurrence = (category_name, text, filename, lineno)
         if action == "always" or (action != "ignore" and occurrence not in self._shown):
             self._shown.add(occurrence)
             warnings.showwarning(category(text), category, filename, lineno)
+
+
+def _pickle_filters(filters: list[Any]) -> bytes:
+    """Return nothing unless a filter raises: all other actions are applied when the warning is shown."""
+    return cloudpickle.dumps(filters) if any(item[0] == "error" for item in filters) else b""
 
 
 def _resolve_category(name: str) -> type[Warning]:
@@ -83,29 +118,107 @@ def _resolve_category(name: str) -> type[Warning]:
     return category
 
 
-class EnvironmentCapture:
-    def __init__(self) -> None:
-        self._recent_states = [WarningState(list(warnings.filters))]
+class _FilterSet:
+    """One value of warnings.filters, and the WarningState that it gives to each caller."""
 
-    def capture_environment(self, needs_directory: bool) -> tuple[Environment, WarningState, bool]:
-        """Return the caller's state, and whether it turns a floating-point condition into an exception."""
-        for state in self._recent_states:
-            if state.filters == warnings.filters:
-                break
-        else:
-            state = WarningState(list(warnings.filters))
-            self._recent_states = [state, *self._recent_states[:7]]
-        try:
-            directory = os.getcwdb() if needs_directory else b""
-        except FileNotFoundError:
-            directory = b""
-        environment, raises = _make_environment(tuple(np.geterr().values()), state.pickled_filters, directory)
-        return environment, state, raises or state.raises_on_arithmetic
+    def __init__(self, filters: list[Any]) -> None:
+        self.filters = filters
+        self._linenos = {lineno for *_, lineno in filters}
+        self._states: dict[tuple[str, int, tuple[str, ...]], WarningState] = {}
+
+    def get_state(self, module: str, lineno: int, handled_conditions: tuple[str, ...]) -> WarningState:
+        key = (module, lineno if lineno in self._linenos else 0, handled_conditions)
+        if (state := self._states.get(key)) is None:
+            # Tasks report these conditions as warnings, which no filter may raise or drop.
+            handled = [
+                ("always", re.compile(f"{condition} encountered"), RuntimeWarning, None, 0)
+                for condition in handled_conditions
+            ]
+            resolved = [
+                (action, message, category, None, 0)
+                for action, message, category, filter_module, filter_lineno in self.filters
+                if filter_lineno in (0, lineno) and _matches_pattern(filter_module, module)
+            ]
+            state = self._states[key] = WarningState(handled + resolved, handled + self.filters)
+        return state
+
+
+class CallerState(NamedTuple):
+    """How the calling line treats floating-point conditions and warnings."""
+
+    error_modes: tuple[str, ...]
+    warning_state: WarningState
+    raises_on_floating_point: bool
+    has_error_handler: bool
+    """A mode is "call" or "log". The handler runs in this process, before the launch takes effect."""
+
+    def make_environment(self, is_user_function: bool, directory: bytes) -> Environment:
+        state = self.warning_state
+        filters = state.pickled_location_filters if is_user_function else state.pickled_filters
+        return _make_environment(self.error_modes, filters, directory)
+
+    def call_error_handler(self, texts: Iterable[str]) -> set[str]:
+        """Pass the handled conditions among the texts of RuntimeWarnings to np.geterrcall(). Return those."""
+        modes = dict(zip(_CONDITION_FLAGS, self.error_modes, strict=True))
+        handler: Any = np.geterrcall()
+        handled = set()
+        for text in dict.fromkeys(texts):
+            condition = text.partition(" encountered in ")[0]
+            if (mode := modes.get(condition)) not in _HANDLER_MODES:
+                continue
+            if handler is None:
+                raise NameError(f"np.errstate has mode={mode!r} for {condition}, but no handler is set")
+            if mode == "call":
+                handler(condition, _CONDITION_FLAGS[condition])
+            else:
+                handler.write(f"Warning: {text}\n")
+            handled.add(text)
+        return handled
+
+
+_recent_filter_sets: list[_FilterSet] = []
+
+
+def capture_caller_state() -> CallerState:
+    """Return the state of the user's current line."""
+    frame = find_user_call()[0]
+    for filter_set in _recent_filter_sets:
+        if filter_set.filters == warnings.filters:
+            break
+    else:
+        filter_set = _FilterSet(list(warnings.filters))
+        _recent_filter_sets[:] = [filter_set, *_recent_filter_sets[:7]]
+    modes: tuple[Any, ...] = tuple(np.geterr().values())
+    conditions = _get_handled_conditions(modes)
+    state = filter_set.get_state(str(frame.f_globals.get("__name__")), frame.f_lineno, conditions)
+    has_handler = bool(conditions)
+    return CallerState(
+        modes, state, has_handler or state.raises_on_floating_point or "raise" in modes, has_handler
+    )
+
+
+def raises_on_floating_point() -> bool:
+    """Return whether a floating-point condition in the user's current line would raise or call a handler."""
+    return capture_caller_state().raises_on_floating_point
+
+
+def is_warning_ignored(category: type[Warning], text: str) -> bool:
+    return capture_caller_state().warning_state.get_action(category, text) == "ignore"
+
+
+def get_working_directory() -> bytes:
+    try:
+        return os.getcwdb()
+    except FileNotFoundError:
+        return b""
 
 
 @lru_cache(maxsize=64)
-def _make_environment(
-    modes: tuple[str, ...], pickled_filters: bytes, directory: bytes
-) -> tuple[Environment, bool]:
-    divide, over, under, invalid = ("warn" if mode in ("call", "log") else mode for mode in modes)
-    return Environment((divide, over, under, invalid), pickled_filters, directory), "raise" in modes
+def _get_handled_conditions(modes: tuple[str, ...]) -> tuple[str, ...]:
+    return tuple(name for name, mode in zip(_CONDITION_FLAGS, modes, strict=True) if mode in _HANDLER_MODES)
+
+
+@lru_cache(maxsize=64)
+def _make_environment(modes: tuple[str, ...], pickled_filters: bytes, directory: bytes) -> Environment:
+    divide, over, under, invalid = ("warn" if mode in _HANDLER_MODES else mode for mode in modes)
+    return Environment((divide, over, under, invalid), pickled_filters, directory)

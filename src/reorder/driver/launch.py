@@ -1,8 +1,9 @@
 """The interface through which the array layer describes one launch."""
 
-from collections.abc import Sequence
-from types import TracebackType
+from collections.abc import Callable, Sequence
+from functools import partial
 from typing import Any, NamedTuple, Protocol, Self
+from weakref import ref
 
 import numpy as np
 from numpy.typing import NDArray
@@ -33,26 +34,33 @@ class Origin(NamedTuple):
 class Value:
     """What a register holds at one point in program order."""
 
-    __slots__ = ("expression", "origin", "tiles", "versions")
+    __slots__ = ("expression", "origin", "tiles", "versions", "views")
 
-    def __init__(self, expression: Expression, tiles: Grid, origin: Origin) -> None:
+    def __init__(self, expression: Expression, tiles: Grid, origin: Origin, views: bytes = b"") -> None:
         self.expression = expression
         self.tiles = tiles
         self.origin = origin
         """The launch that created the register."""
         self.versions = get_versions(expression)
+        self.views = views
+        """If the program holds only views of the register, their encoding. See frontend.views."""
 
 
 class Register:
     """The storage of an array, which all its views share. Dropping the last reference frees its versions."""
 
-    __slots__ = ("__weakref__", "discard_reason", "key", "session", "value")
+    __slots__ = ("__weakref__", "discard_reason", "key", "session", "value", "view_references")
 
     def __init__(self, session: "LaunchSink", key: str, value: Value | None) -> None:
         self.session = session
         self.key = key
         self.value = value
         self.discard_reason = "the launch that would have created it did not complete"
+        self.view_references: dict[int, Any] | None = None
+
+    def track_view(self, parent: Any, view: Any) -> None:
+        """Record that the array view was derived from the array parent. Both refer to this register."""
+        self.session.track_view(self, parent, view)
 
     def get_value(self) -> Value:
         """Return the current value. Its expression is valid while the register is alive and unassigned."""
@@ -76,9 +84,29 @@ class LaunchSink(Protocol):
 
     def allocate_serial(self) -> int: ...
 
-    def enter_launch(self, operation: str) -> Origin: ...
+    def track_view(self, register: Register, parent: Any, view: Any) -> None: ...
 
-    def exit_launch(self, launch: "Launch", is_complete: bool) -> None: ...
+    def enter_launch(self, operation: str, exit_reference: ref[Any]) -> Origin:
+        """Lock the session for as long as the referent of exit_reference exists."""
+
+    def exit_launch(
+        self, launch: "Launch", error_type: type[BaseException] | None, *details: Any
+    ) -> None: ...
+
+
+class LaunchProperties(NamedTuple):
+    """What is known about a launch before it runs. Executors can detect more while it runs."""
+
+    is_fallible: bool = False
+    """A task can raise. Each of the other properties implies this one."""
+    has_side_effects: bool = False
+    """Run unconfined, after all older launches have committed."""
+    stages_files: bool = False
+    """Run unconfined, and write only files that stay invisible until the caller has committed."""
+    reads_sources: bool = False
+    """A task reads a file-backed array."""
+    is_synchronous: bool = False
+    """Raise at the call even in deferred mode."""
 
 
 class Launch:
@@ -89,47 +117,46 @@ class Launch:
     """
 
     __slots__ = (
-        "fallible",
+        "_exit_reference",
         "operation",
         "origin",
+        "properties",
         "reported_operands",
         "session",
-        "side_effects",
         "stages",
         "uploads",
-        "wait",
         "writes",
     )
     origin: Origin
 
-    def __init__(
-        self, session: LaunchSink, operation: str, fallible: bool, side_effects: bool, wait: bool
-    ) -> None:
+    def __init__(self, session: LaunchSink, operation: str, properties: LaunchProperties) -> None:
         self.session = session
         self.operation = operation
-        self.fallible = fallible or side_effects or wait
-        """The session also treats a launch as fallible if it reads a Source, or if warnings raise."""
-        self.side_effects = side_effects
-        """Run unconfined, after all older launches have committed."""
-        self.wait = wait
-        """Raise at this call even in deferred mode."""
+        self.properties = properties
+        """As declared. The session adds what follows from the stages and from the caller's error state."""
         self.stages: list[Stage] = []
         self.reported_operands: dict[int, tuple[Operand, ...]] = {}
         """By index of a stage that reads partial results: the inputs that its fault should name."""
         self.writes: list[tuple[Register, Value]] = []
         self.uploads: dict[Version, NDArray[Any]] = {}
 
+    @property
+    def fallible(self) -> bool:
+        return self.properties.is_fallible
+
     def __enter__(self) -> Self:
-        self.origin = self.session.enter_launch(self.operation)
+        self.origin = self.session.enter_launch(self.operation, self._exit_reference)
         return self
 
-    def __exit__(
-        self,
-        error_type: type[BaseException] | None,
-        error: BaseException | None,
-        traceback: TracebackType | None,
-    ) -> None:
-        self.session.exit_launch(self, error_type is None)
+    @property
+    def __exit__(self) -> Callable[..., None]:
+        """A new object that only the `with` statement refers to, and whose finalization unlocks the session.
+
+        A method could not unlock reliably: KeyboardInterrupt can arrive before its first instruction.
+        """
+        exit_function = partial(self.session.exit_launch, self)
+        self._exit_reference = ref(exit_function)
+        return exit_function
 
     def plan_loop(self, tiles: Grid, operands: Sequence[Operand], per_tile: bool = False) -> Loop:
         """Group tiles into blocks. Operands need not be tiled like the loop: a task reads any region."""
@@ -204,4 +231,4 @@ class Launch:
     def assign(self, register: Register, expression: Expression) -> None:
         """Replace the value of register with an expression of the same shape and dtype."""
         old = register.get_value()
-        self.writes.append((register, Value(expression, old.tiles, old.origin)))
+        self.writes.append((register, Value(expression, old.tiles, old.origin, old.views)))

@@ -88,7 +88,7 @@ class ProgressBar:
             return f"{clock} waiting for nodes"
         pending = [entry for entry in self._entries if entry.state < EntryState.COMPLETE]
         if not pending or (origin := pending[0].origin) is None:
-            is_committing = self._session.has_uncommitted_launches()
+            is_committing = self._session.queue.has_uncommitted_launches()
             return f"{clock} {'committing' if is_committing else 'transferring data'}"
         total = sum(entry.load.tasks for entry in self._entries)
         description = f"task{'' if total == 1 else 's'} {clock} {origin.operation} at {origin.label}"

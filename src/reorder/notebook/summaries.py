@@ -52,10 +52,10 @@ def _render_strip(chunks: Chunks, length: int) -> Markup:
 
 
 def render_session(session: Session, address: str) -> str:
-    statistics, view = session.get_statistics(), session.core.view
+    statistics, view = session.get_statistics(), session.channel.view
     cluster: dict[str, object] = {"Mode": session.mode, "Address": address}
-    if session.is_closed or session.core.fatal_error is not None or view is None:
-        cluster["State"] = "closed" if session.is_closed else session.core.fatal_error
+    if session.is_closed or session.channel.fatal_error is not None or view is None:
+        cluster["State"] = "closed" if session.is_closed else session.channel.fatal_error
     else:
         cluster |= {
             "Nodes": f"{len(view.members):,}",

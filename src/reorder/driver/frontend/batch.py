@@ -1,29 +1,34 @@
 """Turns launches into reorder-buffer entries."""
 
+from collections.abc import Sequence
 from functools import partial
 from typing import Any
 
 from msgspec import Struct
 from numpy.typing import NDArray
 
-from reorder.driver.call_site import EnvironmentCapture
+from reorder.driver.call_site import CallerState, get_working_directory
 from reorder.driver.entry import Entry, Load, StageRecord
 from reorder.driver.frontend.fusion import fuse_stages
-from reorder.driver.launch import Launch, Origin, Value
-from reorder.primitives.expressions import Source, Stored
+from reorder.driver.launch import Launch, LaunchProperties, Origin, Value
+from reorder.primitives.expressions import Expression, Gather, Literal, Map, Source, Stored, Take
+from reorder.primitives.payload import MAX_INLINE_BYTES
 from reorder.protocol.version import Version
 
 MAX_CHAIN_LAUNCHES = 8
 
 
 class LogRecord(Struct, gc=False):
-    """One launch or drop. It names registers by key, so that it does not keep them alive."""
+    """One launch, drop or change of views. It names registers by key, so that it does not keep them alive."""
 
     origin: Origin | None
     stages: list[StageRecord]
     writes: dict[str, Value | None]
     uploads: dict[Version, NDArray[Any]]
     load: Load
+    properties: LaunchProperties = LaunchProperties()
+    large_payloads: Sequence[bytes] = ()
+    """The pickled functions, constants and indices above MAX_INLINE_BYTES, once per occurrence."""
 
     def count_bytes_per_copy(self, replica_count: int) -> int:
         """Return the storage that the launch needs, in which a temporary counts less: it has no backup."""
@@ -34,40 +39,78 @@ class LogRecord(Struct, gc=False):
         return self.load.nbytes - temporary_bytes + temporary_bytes // replica_count
 
 
-def make_drop_record(key: str) -> LogRecord:
-    return LogRecord(None, [], {key: None}, {}, Load())
+def make_write_record(key: str, value: Value | None) -> LogRecord:
+    """Return the record of a change that is not a launch. None drops the register."""
+    return LogRecord(None, [], {key: value}, {}, Load())
 
 
-def make_log_record(launch: Launch, capture: EnvironmentCapture) -> tuple[LogRecord, bool]:
-    """Return the record of launch, and whether it can fail."""
+def make_log_record(launch: Launch, caller: CallerState | None) -> LogRecord:
+    """Return the record of launch. caller is None if launch has no stages."""
     writes: dict[str, Value | None] = {register.key: value for register, value in launch.writes}
-    if not launch.stages:
-        return LogRecord(launch.origin, [], writes, {}, Load(1, 0, 0)), False
-    is_fallible = launch.fallible
+    # Object arrays are literals of any size, which a commit has to transmit.
+    payloads = [
+        value.expression.value.data for _, value in launch.writes if type(value.expression) is Literal
+    ]
+    if caller is None:
+        return LogRecord(launch.origin, [], writes, {}, Load(1, 0, 0), large_payloads=_select_large(payloads))
     stage_inputs = []
     task_count = nbytes = 0
+    reads_sources = False
     for stage in launch.stages:
         inputs = [] if stage.base is None else [stage.base]
-        nodes = [operand.expression for operand in stage.operands]
-        for node in nodes:
-            if type(node) is Stored:
-                inputs.append(node.version)
-            else:
-                is_fallible |= type(node) is Source
-                nodes += node.get_children()
+        reads_sources |= _scan_expressions([item.expression for item in stage.operands], inputs, payloads)
+        if stage.kernel is not None:
+            payloads.append(stage.kernel.data)
         stage_inputs.append(inputs)
         task_count += stage.loop.tile_count
         nbytes += stage.get_allocated_bytes()
-    # A safe launch opens no file, and asking for the directory would release the GIL in every launch.
-    environment, warning_state, raises = capture.capture_environment(needs_directory=is_fallible)
-    records = [
-        StageRecord(
-            stage, launch.origin, environment, warning_state, inputs, launch.reported_operands.get(index, ())
+    properties = launch.properties
+    if reads_sources or caller.raises_on_floating_point:
+        is_synchronous = properties.is_synchronous or caller.has_error_handler
+        properties = properties._replace(
+            is_fallible=True, reads_sources=reads_sources, is_synchronous=is_synchronous
         )
-        for index, (stage, inputs) in enumerate(zip(launch.stages, stage_inputs, strict=True))
-    ]
-    record = LogRecord(launch.origin, records, writes, launch.uploads, Load(1, task_count, nbytes))
-    return record, is_fallible or raises
+    # A safe launch opens no file, and asking for the directory would release the GIL in every launch.
+    directory = get_working_directory() if properties.is_fallible else b""
+    records = []
+    for index, stage in enumerate(launch.stages):
+        environment = caller.make_environment(stage.per_tile, directory)
+        operands = launch.reported_operands.get(index, ())
+        records.append(
+            StageRecord(
+                stage, launch.origin, environment, caller.warning_state, stage_inputs[index], operands
+            )
+        )
+    load = Load(1, task_count, nbytes)
+    return LogRecord(
+        launch.origin, records, writes, launch.uploads, load, properties, _select_large(payloads)
+    )
+
+
+def _scan_expressions(nodes: list[Expression], versions: list[Version], payloads: list[bytes]) -> bool:
+    """Append what nodes and their descendants refer to. Return whether that includes a Source."""
+    has_source = False
+    for node in nodes:
+        if type(node) is Stored:
+            versions.append(node.version)
+            continue
+        if type(node) is Map:
+            payloads.append(node.function.data)
+        elif type(node) is Literal:
+            payloads.append(node.value.data)
+        elif type(node) is Source:
+            payloads.append(node.source.data)
+            has_source = True
+        elif type(node) is Take:
+            payloads.append(node.indices)
+        elif type(node) is Gather:
+            payloads.append(node.points)
+        nodes += node.get_children()
+    return has_source
+
+
+def _select_large(payloads: list[bytes]) -> list[bytes]:
+    return [data for data in payloads if len(data) > MAX_INLINE_BYTES]
 
 
 def continues_chain(batch: list[LogRecord], record: LogRecord) -> bool:
@@ -88,6 +131,7 @@ def continues_chain(batch: list[LogRecord], record: LogRecord) -> bool:
 def build_entry(log_records: list[LogRecord]) -> Entry:
     entry = Entry([], {}, Load())
     launch_count = task_count = 0
+    payloads: list[bytes] = []
     for item in log_records:
         entry.origin = entry.origin or item.origin
         entry.records += item.stages
@@ -95,6 +139,9 @@ def build_entry(log_records: list[LogRecord]) -> Entry:
         entry.uploads.update(item.uploads)
         launch_count += item.load.launches
         task_count += item.load.tasks
+        payloads += item.large_payloads
+    if payloads:
+        entry.payload_bytes = sum({id(data): len(data) for data in payloads}.values())
     if launch_count > 1:
         entry.split = partial(_split_batch, log_records)
     if launch_count > 1 and len(entry.records) > 1:
@@ -107,7 +154,6 @@ def build_entry(log_records: list[LogRecord]) -> Entry:
 
 
 def _split_batch(log_records: list[LogRecord], launch_index: int) -> tuple[Entry, Entry]:
-    index = next(
-        i for i, item in enumerate(log_records) if item.origin and item.origin.launch_index == launch_index
-    )
+    launch_indices = [record.origin and record.origin.launch_index for record in log_records]
+    index = launch_indices.index(launch_index)
     return build_entry(log_records[:index]), build_entry(log_records[index:])

@@ -1,58 +1,82 @@
 """The speculative rename table: the registers that the user's arrays hold."""
 
 from collections import deque
-from weakref import KeyedRef
+from operator import setitem
+from weakref import ref
 
+from reorder.driver.frontend.atomic import Step
 from reorder.driver.launch import LaunchSink, Register, Value
 
 PUBLISHED_PREFIX = "published/"
 
 
+class _RegisterReference(ref[Register]):
+    __slots__ = ("key",)
+    key: str
+
+
 class RegisterFile:
+    """The plan methods change nothing. They return steps for atomic.apply_steps."""
+
     def __init__(self, session: LaunchSink, inherited: dict[str, Value]) -> None:
         """inherited is what earlier drivers left committed."""
         self._session = session
-        self._references: dict[str, KeyedRef[str, Register]] = {}
-        self.dropped: deque[KeyedRef[str, Register]] = deque()
+        self._references: dict[str, _RegisterReference] = {}
+        self.dropped: deque[_RegisterReference] = deque()
         """References of registers that have died. A finalizer only appends here, and runs no Python code."""
         self.published: dict[str, Register] = {}
         self.orphans: dict[str, Register] = {}
         """Arrays of earlier drivers that have not yet been recovered."""
         for key, value in inherited.items():
             owner = self.published if key.startswith(PUBLISHED_PREFIX) else self.orphans
-            owner[key] = self._create_register(key, value)
+            owner[key] = Register(session, key, value)
+            self._references[key] = self._make_reference(owner[key])
 
-    def _create_register(self, key: str, value: Value) -> Register:
-        register = Register(self._session, key, None)
-        self.write_register(register, value)
-        return register
+    def _make_reference(self, register: Register) -> _RegisterReference:
+        reference = _RegisterReference(register, self.dropped.append)
+        reference.key = register.key
+        return reference
 
-    def write_register(self, register: Register, value: Value) -> None:
+    def plan_write(self, register: Register, value: Value) -> list[Step]:
+        steps: list[Step] = [(setattr, register, "value", value)]
         reference = self._references.get(register.key)
         if reference is None or reference() is not register:
-            self._references[register.key] = KeyedRef(register, self.dropped.append, register.key)
-        register.value = value
+            steps.append((setitem, self._references, register.key, self._make_reference(register)))
+        return steps
 
-    def is_current(self, reference: KeyedRef[str, Register]) -> bool:
+    def plan_removal(self, key: str) -> Step:
+        return (self._references.pop, key, None)
+
+    def is_current(self, reference: _RegisterReference) -> bool:
         """Whether a dropped reference still stands for its key, which a rollback may have revived."""
         return self._references.get(reference.key) is reference
-
-    def forget_register(self, key: str) -> None:
-        del self._references[key]
 
     def get_registers(self) -> list[Register]:
         registers = (reference() for reference in list(self._references.values()))
         return [register for register in registers if register is not None and register.value is not None]
 
-    def roll_back(self, table: dict[str, Value], discard_reason: str) -> list[Register]:
-        """Give every register its value in table. Return new registers for the keys that had been dropped."""
-        live_keys = set()
+    def plan_rollback(
+        self, table: dict[str, Value], discard_reason: str
+    ) -> tuple[list[Step], dict[str, Register], list[Register]]:
+        """Plan to give every register its value in table.
+
+        Also return the registers of table by key, and those that are new because their key had been dropped.
+        """
+        steps: list[Step] = []
+        registers = {}
         for key, reference in list(self._references.items()):
-            if (register := reference()) is not None:
-                live_keys.add(key)
-                if key not in table and register.value is not None:
-                    register.discard_reason = discard_reason
-                register.value = table.get(key)
-        revived = [self._create_register(key, value) for key, value in table.items() if key not in live_keys]
-        self.published.update((item.key, item) for item in revived if item.key.startswith(PUBLISHED_PREFIX))
-        return [register for register in revived if register.key not in self.published]
+            if (register := reference()) is None:
+                continue
+            if (value := table.get(key)) is not None:
+                registers[key] = register
+            elif register.value is not None:
+                steps.append((setattr, register, "discard_reason", discard_reason))
+            if register.value is not value:
+                steps.append((setattr, register, "value", value))
+        restored = [Register(self._session, key, None) for key in table if key not in registers]
+        for register in restored:
+            registers[register.key] = register
+            steps += self.plan_write(register, table[register.key])
+            if register.key.startswith(PUBLISHED_PREFIX):
+                steps.append((setitem, self.published, register.key, register))
+        return steps, registers, [item for item in restored if not item.key.startswith(PUBLISHED_PREFIX)]

@@ -1,6 +1,8 @@
 """What the array layer and the client call: launches, reads, sync points and named arrays."""
 
+from _thread import RLock
 from collections.abc import Callable
+from contextlib import suppress
 from math import prod
 from typing import Any, TypeVar
 
@@ -8,14 +10,16 @@ import numpy as np
 from numpy.typing import NDArray
 
 from reorder.driver.backend import Backend
+from reorder.driver.call_site import escape_surrogates
+from reorder.driver.channel import WAIT_SLICE_SECONDS
 from reorder.driver.core.machine import DriverCore
 from reorder.driver.core.reads import ReadRequest
 from reorder.driver.core.requests import SyncLevel, SyncRequest
-from reorder.driver.frontend.batch import make_drop_record
-from reorder.driver.frontend.faults import Fault, get_fault, label_registers
-from reorder.driver.frontend.front_end import WAIT_SLICE_SECONDS, FrontEnd
+from reorder.driver.frontend.atomic import apply_steps, call_with_lock
+from reorder.driver.frontend.faults import ArrayFactory, Fault, FaultHistory, label_registers
+from reorder.driver.frontend.front_end import FrontEnd
 from reorder.driver.frontend.registers import PUBLISHED_PREFIX
-from reorder.driver.launch import Launch, Register, Value
+from reorder.driver.launch import Register, Value
 from reorder.errors import ClusterError, LaunchCancelledError
 from reorder.primitives.expressions import Expression, Reads, collect_reads, evaluate_region, get_versions
 from reorder.protocol.grid import Grid, Region, make_full_region, make_regular_chunks
@@ -37,6 +41,14 @@ STATISTIC_NAMES = (
     "effect_reissues",
     "read_reissues",
     "recoveries",
+    "cuts_committed",
+    "cuts_abandoned",
+    "digest_mismatches",
+    "bytes_replicated",
+    "bytes_transferred",
+    "bytes_read",
+    "tasks_reused",
+    "tasks_recomputed",
 )
 RUNAHEAD_OFF_STATISTICS = {
     "runahead_state": "off",
@@ -48,37 +60,68 @@ RUNAHEAD_OFF_STATISTICS = {
 
 
 class Session(FrontEnd):
-    def __init__(self, backend: Backend, wrap_register: Callable[[Register], Any]) -> None:
-        super().__init__(backend, wrap_register)
+    def __init__(self, backend: Backend, create_arrays: ArrayFactory, lock: RLock | None = None) -> None:
+        super().__init__(backend, FaultHistory(self), lock or RLock())
+        self.create_arrays = create_arrays
         self.max_gather_bytes = self.settings.max_gather_bytes
-        self._durable_keys = set(self.core.tables.durable_keys)
+        self._durable_keys = self.channel.get_durable_keys()
         self._bytes_gathered = 0
 
-    def begin_launch(
-        self, operation: str, *, fallible: bool = False, side_effects: bool = False, wait: bool = False
-    ) -> Launch:
-        """Return a context manager that describes one launch. See Launch for the flags."""
-        return Launch(self, operation, fallible, side_effects, wait)
+    def enter_sync_point(self, operation: str = "sync") -> None:
+        """The program needs a result that the fork cannot have, so no prediction goes further."""
+        self.begin_operation(operation)
+        self.queue.flush_batch()
+        self.queue.stop_runahead("sync point")
 
     def sync(self, durable: bool = False) -> None:
-        with self.lock:
-            self.check_open()
-            self.enter_sync_point()
-            self.commit_launches(durable)
-            if durable:
-                self._durable_keys = {register.key for register in self.get_registers()}
-
-    def cancel(self) -> Fault | None:
+        """Wait until every launch has committed."""
         self.check_open()
         with self.lock:
             self.enter_sync_point()
-            self.flush_batch()
+            self.waiter.wait_for_level(SyncLevel.DURABLE if durable else SyncLevel.COMMITTED)
+            if durable:
+                self._durable_keys = {register.key for register in self.get_registers()}
+
+    def wait_until_observable(self) -> None:
+        """Wait until the results of every launch may reach the program, or raise the first error."""
+        self.check_open()
+        with self.lock:
+            self.enter_sync_point()
+            self.waiter.wait_for_level(SyncLevel.OBSERVABLE)
+
+    def start_commit(self) -> None:
+        """Start to commit every launch so far, so that a later sync waits less."""
+        self.check_open()
+        with self.lock:
+            self.enter_sync_point()
+            self.channel.add_request(SyncRequest(SyncLevel.LAUNCHES_COMMITTED))
+
+    def cancel(self) -> Fault | None:
+        """Squash the oldest unfinished launch. Another thread may be waiting for it with the lock held."""
+        self.check_open()
+        previous = self.faults[-1] if self.faults else None
+
+        def cancel_launches() -> None:
+            if find_cancellation() is None:
+                self.enter_sync_point("cancel")
+                self.channel.cancel_launches()
+                with suppress(LaunchCancelledError):
+                    self.waiter.wait_for_level(SyncLevel.OBSERVABLE)
+
+        def find_cancellation() -> Fault | None:
+            fault = self.faults[-1] if self.faults else None
+            return (
+                fault
+                if fault and fault is not previous and fault.error_type == LaunchCancelledError.__name__
+                else None
+            )
+
+        while not call_with_lock(self.lock, WAIT_SLICE_SECONDS / 5, cancel_launches):
+            if find_cancellation() is not None:
+                break
+            # The waiting thread rolls back, and raises LaunchCancelledError.
             self.channel.cancel_launches()
-            try:
-                self.wait_for_request(SyncRequest(SyncLevel.OBSERVABLE))
-            except LaunchCancelledError as error:
-                return get_fault(error)
-            return None
+        return find_cancellation()
 
     def get_registers(self) -> list[Register]:
         return self.registers.get_registers()
@@ -101,14 +144,14 @@ class Session(FrontEnd):
             return self.read_region(register.get_value().expression, region)
 
     def read_region(self, expression: Expression, region: Region) -> NDArray[Any]:
+        self.check_open()
         with self.lock:
-            self.check_open()
-            self.enter_sync_point()
+            self.enter_sync_point("read")
             self.check_versions(get_versions(expression))
             reads: Reads = []
             collect_reads(expression, region, reads)
             request = ReadRequest(reads)
-            self.wait_for_request(request)
+            self.waiter.wait_for_request(request)
         values = evaluate_region(expression, region, request.reader)
         self._bytes_gathered += values.nbytes
         is_private = values.flags.owndata and values.flags.writeable and bool(reads)
@@ -116,6 +159,8 @@ class Session(FrontEnd):
 
     def publish(self, name: str, expression: Expression, tiles: Grid) -> None:
         """Commit a snapshot of expression under name."""
+        if escape_surrogates(name) != name:
+            raise ValueError(f"name={name!r} cannot be encoded as UTF-8")
         key = PUBLISHED_PREFIX + name
         with self.lock:
             register = self.registers.published.setdefault(key, Register(self, key, None))
@@ -128,9 +173,8 @@ class Session(FrontEnd):
             self.get_published_value(name)
             # The drop does not wait for the register to die, because a traceback may still refer to it.
             key = PUBLISHED_PREFIX + name
-            self._batch.append(make_drop_record(key))
-            self.registers.forget_register(key)
-            del self.registers.published[key]
+            self.begin_operation("unpublish")
+            apply_steps([*self.queue.plan_drop(key), (self.registers.published.pop, key)])
             self.sync()
 
     def get_published_names(self) -> list[str]:
@@ -150,59 +194,60 @@ class Session(FrontEnd):
     def recover_arrays(self) -> dict[str, Any]:
         with self.lock:
             self.check_open()
-            arrays = label_registers(list(self.registers.orphans.values()), self.wrap_register)
+            arrays = label_registers(list(self.registers.orphans.values()), self.create_arrays)
             self.registers.orphans.clear()
             return arrays
 
     def inspect_core(self, function: Callable[[DriverCore], Result]) -> Result:
         """Return function(core), called on the I/O thread so that the state cannot change meanwhile."""
-        with self.lock:
-            if self.is_closed:
-                return function(self.core)
-            results: list[Result] = []
-            self.backend.post_call(lambda: results.append(function(self.core)))
-            while not self.backend.wait_until(lambda: True, WAIT_SLICE_SECONDS):
-                pass
-            return results[0]
+        return function(self.backend.core) if self.is_closed else self.channel.inspect_core(function)
 
     def get_statistics(self) -> dict[str, Any]:
-        core = self.core
+        counts, view = self.channel.get_statistics(), self.channel.view
         return {
-            **{name: core.statistics[name] for name in STATISTIC_NAMES},
-            "bytes_replicated": core.statistics["bytes_replicated"],
-            "bytes_stored": core.tables.stored_bytes,
+            **{name: counts.get(name, 0) for name in STATISTIC_NAMES},
+            "bytes_stored": self.channel.stored_bytes,
             "bytes_gathered": self._bytes_gathered,
-            "cuts_committed": core.statistics["cuts_committed"],
-            "node_count": len(core.view.members) if core.view else 0,
+            "node_count": len(view.members) if view else 0,
             **(self.runahead.get_statistics() if self.runahead else RUNAHEAD_OFF_STATISTICS),
         }
 
-    def close(self) -> None:
-        """Sync, then free the arrays that are neither published, orphaned nor confirmed as durable."""
-        with self.lock:
-            if self.is_closed:
-                return
-            self.stop_runahead("client closed")
-            is_reachable = self.core.fatal_error is None and self.channel.seconds_without_quorum < 2.0
-            has_pending_launches = self.has_uncommitted_launches()
-            try:
-                if is_reachable or has_pending_launches:
-                    self.commit_launches(include_drops=False)
-            except (ClusterError, KeyboardInterrupt):
-                is_reachable = False
-                raise
-            finally:
-                self._release_arrays(is_reachable)
+    def close(self, wait: bool = True, keep_arrays: bool = False) -> None:
+        """Commit, then free the arrays that are neither published, orphaned nor confirmed as durable.
 
-    def _release_arrays(self, is_reachable: bool) -> None:
+        With wait=False, unfinished launches are cancelled first. With keep_arrays, no array is freed.
+        """
+        if self.is_closed:
+            return
+        is_reachable = self.channel.fatal_error is None and self.channel.seconds_without_quorum < 2.0
+        try:
+            if not wait and is_reachable:
+                self.cancel()
+            with self.lock:
+                if not self.is_closed and (is_reachable or (wait and self.queue.has_uncommitted_launches())):
+                    self.queue.prepare_operation()
+                    self.waiter.wait_for_level(
+                        SyncLevel.COMMITTED if keep_arrays else SyncLevel.LAUNCHES_COMMITTED
+                    )
+        except (ClusterError, KeyboardInterrupt):
+            is_reachable = False
+            raise
+        finally:
+            with self.lock:
+                if not self.is_closed:
+                    self._disconnect(frees_arrays=is_reachable and not keep_arrays)
+
+    def _disconnect(self, frees_arrays: bool) -> None:
         kept_keys = {*self._durable_keys, *self.registers.published, *self.registers.orphans}
         registers = self.get_registers()
         try:
-            if is_reachable:
-                self._batch += [make_drop_record(item.key) for item in registers if item.key not in kept_keys]
-                self.commit_launches()
+            self.queue.stop_runahead("client closed")
+            if frees_arrays:
+                keys = [item.key for item in registers if item.key not in kept_keys]
+                apply_steps([step for key in keys for step in self.queue.plan_drop(key)])
+                self.waiter.wait_for_level(SyncLevel.COMMITTED)
         finally:
-            self.is_closed = True
+            self.queue.is_closed = True
             for register in registers:
                 register.value, register.discard_reason = None, "its client is closed"
             if self in _open_sessions:
@@ -221,8 +266,8 @@ def activate_session(session: Session) -> None:
 def notify_shutdown(coordinators: list[str]) -> None:
     """Spare the sessions of a cluster that this process has stopped the wait for its coordinators."""
     for session in _open_sessions:
-        if session.core.coordinators == coordinators:
-            session.core.fatal_error = ClusterError("the cluster has been shut down")
+        if session.channel.coordinators == coordinators:
+            session.channel.stop(ClusterError("the cluster has been shut down"))
 
 
 def get_session() -> Session:

@@ -1,0 +1,111 @@
+"""Blocks a launch until the window has capacity for it, and refuses one that can never fit."""
+
+import gc
+
+from reorder.driver.core.requests import SyncLevel
+from reorder.driver.entry import Load
+from reorder.driver.frontend.atomic import apply_steps
+from reorder.driver.frontend.batch import LogRecord, continues_chain
+from reorder.driver.frontend.faults import FaultHistory, make_fault
+from reorder.driver.frontend.inventory import describe_largest_arrays
+from reorder.driver.frontend.submission import LaunchQueue
+from reorder.driver.frontend.waiting import Waiter
+from reorder.driver.launch import Origin
+from reorder.errors import ClusterMemoryError
+
+MAX_LAUNCH_PAYLOAD_BYTES = 896 << 20
+"""With MAX_WINDOW_PAYLOAD_BYTES from earlier launches of the same batch, this fits in one message."""
+MAX_WINDOW_PAYLOAD_BYTES = 64 << 20
+PAYLOAD_MEMORY_DIVISOR = 8
+"""Every node holds all payloads in the window, in at most this fraction of its memory_limit."""
+
+
+class Admission:
+    def __init__(self, queue: LaunchQueue, waiter: Waiter, history: FaultHistory) -> None:
+        self._queue = queue
+        self._waiter = waiter
+        self._history = history
+        self._payloads: dict[int, bytes] = {}
+        """By identity, the large payloads since the window was last empty. Launches often share one."""
+        self._payload_bytes = 0
+
+    def get_free_bytes(self) -> int:
+        """Return the capacity for one copy that neither live arrays nor unretired launches take."""
+        channel = self._queue.channel
+        used_bytes = channel.stored_bytes + self._queue.get_unretired_load().nbytes
+        return max(0, channel.limits.capacity_bytes - used_bytes)
+
+    def admit_launch(self, origin: Origin, record: LogRecord) -> None:
+        queue = self._queue
+        if record.large_payloads:
+            self._admit_payloads(origin, record)
+        if queue.is_predicting:
+            return
+        channel, limits = queue.channel, queue.channel.limits
+        load = queue.get_unretired_load().add(record.load)
+        if record.load.nbytes and not limits.can_store(channel.stored_bytes, load.nbytes):
+            self._reclaim_storage(origin, record)
+        elif not load.is_within(limits.window):
+            is_batch_alone = queue.submitted_load.launches == channel.retired_load.launches
+            fits_when_fused = Load(load.launches, load.tasks).is_within(limits.window)
+            if not (is_batch_alone and fits_when_fused and continues_chain(queue.batch, record)):
+                self._wait_for_window(record.load)
+
+    def _wait_for_window(self, load: Load | None) -> None:
+        """Wait until load fits in the window, or until the window is empty."""
+        queue, channel = self._queue, self._queue.channel
+        queue.flush_batch()
+
+        def has_capacity() -> bool:
+            in_flight = queue.get_unretired_load()
+            return not in_flight.launches or (
+                load is not None and in_flight.add(load).is_within(channel.limits.window)
+            )
+
+        if not has_capacity():
+            self._waiter.wait_until(has_capacity)
+
+    def _admit_payloads(self, origin: Origin, record: LogRecord) -> None:
+        queue = self._queue
+        payloads = {id(data): data for data in record.large_payloads}
+        nbytes = sum(map(len, payloads.values()))
+        if nbytes > MAX_LAUNCH_PAYLOAD_BYTES:
+            raise ValueError(
+                f"the function, constants and indices of {origin.operation} take {nbytes:,} bytes, above the "
+                f"limit of {MAX_LAUNCH_PAYLOAD_BYTES:,} per launch; convert large data with reorder.asarray "
+                "and pass it as an argument"
+            )
+        members = queue.channel.view.members if queue.channel.view else []
+        limit = min(
+            [MAX_WINDOW_PAYLOAD_BYTES, *(item.memory_bytes // PAYLOAD_MEMORY_DIVISOR for item in members)]
+        )
+        new_bytes = sum(len(data) for key, data in payloads.items() if key not in self._payloads)
+        is_empty = not queue.is_predicting and not queue.get_unretired_load().launches
+        if is_empty or self._payload_bytes + new_bytes > limit:
+            if queue.is_predicting:
+                queue.stop_runahead("large payloads")
+            self._wait_for_window(None)
+            self._payloads, self._payload_bytes, new_bytes = {}, 0, nbytes
+        self._payload_bytes += new_bytes
+        if nbytes <= limit:
+            self._payloads.update(payloads)
+
+    def _reclaim_storage(self, origin: Origin, record: LogRecord) -> None:
+        """Free what is no longer live. Raise ClusterMemoryError if the launch still does not fit."""
+        queue, channel = self._queue, self._queue.channel
+        nbytes = record.count_bytes_per_copy(channel.limits.replica_count)
+        self._waiter.wait_for_level(SyncLevel.COMMITTED)
+        if channel.limits.can_store(channel.stored_bytes, nbytes):
+            return
+        gc.collect()  # A traceback in a reference cycle keeps the temporaries of its frames alive.
+        self._waiter.wait_for_level(SyncLevel.COMMITTED)
+        if channel.limits.can_store(channel.stored_bytes, nbytes):
+            return
+        error = ClusterMemoryError(
+            f"{origin.operation} needs {nbytes:,} bytes, but live arrays take {channel.stored_bytes:,} "
+            f"of the {channel.limits.capacity_bytes:,} bytes that the nodes' memory_limit and disk_limit "
+            "allow for one copy. Nothing has changed: delete arrays or add nodes, and retry"
+            f"{describe_largest_arrays(queue.registers, self._history)}"
+        )
+        apply_steps(self._history.plan_append(make_fault(error, origin), queue.registers.get_registers(), []))
+        raise error

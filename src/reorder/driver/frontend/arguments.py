@@ -1,0 +1,133 @@
+"""Translates the region of a failing task into a region of the array that the user passed.
+
+Between the user's call and the stage, xarray and the array library transpose, reshape and overlay operands.
+None of them records that. Instead, a fallible launch keeps the expressions of the call's arguments, and a
+fault looks for the region of an argument that reads the same elements as the task.
+"""
+
+import inspect
+from collections.abc import Hashable, Iterable, Iterator, Sequence
+from functools import singledispatch
+from itertools import chain, islice, permutations
+from types import FrameType
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from reorder.primitives.expressions import Expression, Literal, Source, Stored
+from reorder.protocol.grid import Region, is_empty_region, merge_regions
+from reorder.protocol.version import Version
+
+MAX_CONTAINER_ITEMS = 64
+MAX_PERMUTED_AXES = 6
+
+
+class PassedArray(NamedTuple):
+    """An array among the arguments of a call. It does not keep the array alive."""
+
+    shape: tuple[int, ...]
+    expression: Expression | None = None
+    """None for a NumPy array."""
+    register_key: str | None = None
+    dimensions: tuple[Hashable, ...] | None = None
+
+
+@singledispatch
+def list_passed_arrays(value: object) -> Iterable[PassedArray]:
+    """Return the arrays that value consists of. The client and reorder.xarray register their types."""
+    return [PassedArray(value.shape)] if isinstance(value, np.ndarray) else ()
+
+
+def find_arrays(value: object, max_depth: int) -> Iterable[PassedArray]:
+    """Like list_passed_arrays, but also search the first items of built-in containers."""
+    if type(value) not in (tuple, list, dict):
+        return list_passed_arrays.dispatch(type(value))(value)
+    items: Any = value.values() if type(value) is dict else value
+    items = tuple(islice(items, MAX_CONTAINER_ITEMS if max_depth else 0))
+    return chain.from_iterable(find_arrays(item, max_depth - 1) for item in items)
+
+
+def capture_arguments(frame: FrameType) -> list[PassedArray]:
+    """Return the arrays among the parameters of the call that frame executes, in order."""
+    code, variables = frame.f_code, frame.f_locals
+    count = code.co_argcount + code.co_kwonlyargcount
+    count += (code.co_flags & (inspect.CO_VARARGS | inspect.CO_VARKEYWORDS)).bit_count()
+    return [item for name in code.co_varnames[:count] for item in find_arrays(variables.get(name), 3)]
+
+
+class RegionMatcher:
+    def __init__(self, temporaries: dict[Version, Expression]) -> None:
+        """temporaries are the versions that earlier stages of the launch stored, with their values."""
+        self._temporaries = temporaries
+
+    def find_region(
+        self, operands: Sequence[tuple[Expression, Region]], arguments: Sequence[PassedArray]
+    ) -> tuple[PassedArray, Region] | None:
+        """Return the argument behind the first operand that has one, and the operand's region of it."""
+        for expression, region in operands:
+            nodes = self._list_nodes(expression, region)
+            for argument in arguments:
+                if (match := self._match_elements(nodes, argument)) is not None:
+                    return argument, match
+            # The operand is a copy that an earlier launch of the same call made, or an upload.
+            for argument in arguments:
+                if argument.shape == expression.shape and argument.dimensions is None:
+                    return argument, region
+                if len(regions := set(_permute_region(expression.shape, region, argument.shape))) == 1:
+                    return argument, regions.pop()
+        return None
+
+    def _walk_regions(self, expression: Expression, region: Region) -> list[tuple[Expression, Region]]:
+        nodes = [] if is_empty_region(region) else [(expression, region)]
+        for node, part in nodes:
+            if type(node) is Stored and node.version in self._temporaries:
+                nodes.append((self._temporaries[node.version], part))
+            else:
+                nodes += node.get_child_regions(part)
+        return nodes
+
+    def _list_nodes(self, expression: Expression, region: Region) -> list[tuple[Expression, Region]]:
+        """Return the subexpressions, outermost first, with the bounding box of what region reads of each."""
+        nodes: dict[int, tuple[Expression, Region]] = {}
+        for node, part in self._walk_regions(expression, region):
+            nodes[id(node)] = (node, merge_regions(nodes[id(node)][1], part) if id(node) in nodes else part)
+        return list(nodes.values())
+
+    def _get_leaf_regions(self, expression: Expression, region: Region) -> set[tuple[object, Region]]:
+        leaves: set[tuple[object, Region]] = set()
+        for node, part in self._walk_regions(expression, region):
+            if type(node) is Stored:
+                leaves.add((node.version, part))
+            elif type(node) is Source:
+                leaves.add((node.source, part))
+            elif type(node) is Literal:
+                leaves.add((node.value, part))
+        return leaves
+
+    def _match_elements(self, nodes: list[tuple[Expression, Region]], argument: PassedArray) -> Region | None:
+        if argument.expression is None:
+            return None
+        for node, region in nodes:
+            if node is argument.expression:
+                return region
+        for node, region in nodes:
+            if candidates := list(_permute_region(node.shape, region, argument.shape)):
+                leaves = self._get_leaf_regions(node, region)
+                for candidate in candidates:
+                    if self._get_leaf_regions(argument.expression, candidate) <= leaves:
+                        return candidate
+        return None
+
+
+def _permute_region(
+    shape: tuple[int, ...], region: Region, target_shape: tuple[int, ...]
+) -> Iterator[Region]:
+    """Yield region under each transposition of shape to target_shape, ignoring axes of length 1."""
+    axes = [(length, span) for length, span in zip(shape, region, strict=True) if length != 1]
+    lengths = [length for length in target_shape if length != 1]
+    if sorted(lengths) != sorted(length for length, _ in axes):
+        return
+    for order in permutations(axes) if len(axes) <= MAX_PERMUTED_AXES else [tuple(axes)]:
+        if [length for length, _ in order] == lengths:
+            spans = (span for _, span in order)
+            yield tuple((0, 1) if length == 1 else next(spans) for length in target_shape)

@@ -1,0 +1,56 @@
+"""Deferred mode for one block of one thread."""
+
+from collections.abc import Callable
+from contextlib import ContextDecorator
+from contextvars import ContextVar
+from functools import partial
+from typing import Any, Self
+from weakref import ref
+
+_blocks: ContextVar[tuple["DeferredBlock", ...]] = ContextVar("reorder_deferred_blocks", default=())
+
+
+def is_in_deferred_block() -> bool:
+    return any(block.is_active for block in _blocks.get())
+
+
+class _ExitDescriptor:
+    """Gives each `with` statement its own exit function, whose finalization ends the block.
+
+    KeyboardInterrupt can arrive before the first instruction of a method, and must not leave the thread in
+    deferred mode.
+    """
+
+    def __get__(self, block: "DeferredBlock | None", owner: type["DeferredBlock"]) -> Callable[..., None]:
+        if block is None:
+            return owner.leave_block
+        exit_function = partial(owner.leave_block, block)
+        block.exit_reference = ref(exit_function)
+        return exit_function
+
+
+class DeferredBlock(ContextDecorator):
+    def __init__(self, find_sync_function: Callable[[], Callable[[], None]]) -> None:
+        """On entry, find_sync_function returns the sync point to call on exit."""
+        self._find_sync_function = find_sync_function
+        self._has_exited = False
+        self.exit_reference: Callable[[], object] = lambda: True
+
+    @property
+    def is_active(self) -> bool:
+        return not self._has_exited and self.exit_reference() is not None
+
+    def _recreate_cm(self) -> Self:
+        return type(self)(self._find_sync_function)
+
+    def __enter__(self) -> None:
+        self._sync, self._has_exited = self._find_sync_function(), False
+        _blocks.set((*(block for block in _blocks.get() if block.is_active), self))
+
+    def leave_block(self, error_type: type[BaseException] | None, *details: Any) -> None:
+        self._has_exited = True
+        _blocks.set(tuple(block for block in _blocks.get() if block.is_active))
+        if error_type is None or issubclass(error_type, Exception):
+            self._sync()
+
+    __exit__ = _ExitDescriptor()

@@ -1,0 +1,38 @@
+"""Returns the user's arrays to the state of a Failure, and reports it as an exception."""
+
+from reorder.driver.call_site import find_user_line
+from reorder.driver.entry import Failure
+from reorder.driver.frontend.atomic import apply_steps
+from reorder.driver.frontend.fault_errors import build_error
+from reorder.driver.frontend.faults import FaultHistory, describe_launch
+from reorder.driver.frontend.output import release_outputs
+from reorder.driver.frontend.submission import LaunchQueue
+from reorder.driver.launch import Origin
+from reorder.primitives.execution import DtypeMismatchError
+
+
+def roll_back(queue: LaunchQueue, history: FaultHistory, failure: Failure) -> BaseException:
+    """Return the exception to raise. If this is interrupted early, failure stays pending."""
+    queue.stop_runahead("fault")
+    entry = failure.entry
+    origin = entry.origin if entry else next((record.origin for record in queue.batch if record.origin), None)
+    next_origin = origin or Origin(queue.launch_count + 1, "sync", *find_user_line())
+    error, fault = build_error(failure, next_origin)
+    reason = (
+        f"it was rolled back by {fault.error_type} in {describe_launch(origin)}" if origin else fault.message
+    )
+    steps, registers, restored_registers = queue.registers.plan_rollback(failure.table, reason)
+    steps += queue.plan_rollback(failure, next_origin.launch_index - 1)
+    # The array layer retries a wrong prediction of dtypes, unless its launch has already returned.
+    if not isinstance(error, DtypeMismatchError) or (entry and entry.is_deferred):
+        steps += history.plan_append(fault, registers.values(), restored_registers)
+    queue.views.mark_changed(registers.values())
+    try:
+        apply_steps(steps)
+        queue.channel.wake()
+        queue.backend.wait_until(lambda: True, queue.channel.settings.recovery_timeout)
+        release_outputs(queue.channel.released_outputs)
+    except KeyboardInterrupt as interrupt:
+        # The arrays may have been rolled back, and then no later sync point reports why.
+        raise interrupt from error
+    return error

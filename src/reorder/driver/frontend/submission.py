@@ -1,0 +1,219 @@
+"""Puts launches in program order: batches the safe ones, and passes entries to the I/O thread.
+
+The caller holds the session's lock, except in the timers, which take it. Each change is one call of
+apply_steps. The only state that spans calls is an unconfirmed entry, which any later caller may withdraw.
+"""
+
+import time
+from _thread import RLock
+from collections.abc import Callable
+from typing import Any, Protocol
+
+from reorder.driver.backend import Backend
+from reorder.driver.channel import Channel, Command
+from reorder.driver.entry import Entry, Failure, Load
+from reorder.driver.frontend.atomic import Step, apply_steps, plan_assignments
+from reorder.driver.frontend.batch import LogRecord, build_entry, make_write_record
+from reorder.driver.frontend.registers import RegisterFile
+from reorder.driver.frontend.views import ViewTracker
+from reorder.driver.launch import Launch
+
+MAX_BATCH_STAGES = 128
+BATCH_IDLE_SECONDS = 0.001
+MAX_BATCH_SECONDS = 0.05
+MAX_PREDICTED_BATCH_SECONDS = 0.25
+
+
+class Runahead(Protocol):
+    """Continues the program in a fork while the real driver waits."""
+
+    is_child: bool
+
+    def run_ahead(self, entry: Entry, is_done: Callable[[], bool]) -> None:
+        """Called in the real driver before it waits for entry. If it forks, it also returns in the child."""
+
+    def send_prediction(self, entry: Entry) -> None:
+        """Called in the child for each entry that has stages."""
+
+    def stop(self, reason: str) -> None:
+        """End the child and discard its predictions. Does not return in the child."""
+
+    def get_statistics(self) -> dict[str, Any]: ...
+
+
+class LaunchQueue:
+    def __init__(self, backend: Backend, channel: Channel, lock: RLock, registers: RegisterFile) -> None:
+        self.backend = backend
+        self.channel = channel
+        self.lock = lock
+        self.registers = registers
+        self.views = ViewTracker()
+        self.runahead: Runahead | None = None
+        self.is_predicting = False
+        """True in the runahead fork."""
+        self.is_closed = False
+        self.launch_count = 0
+        self.ordinal = 0
+        self.batch: list[LogRecord] = []
+        self.submitted_load = Load()
+        self.load = Load()
+        """submitted_load plus the load of batch."""
+        self._withdrawal_steps: list[Step] = []
+        self._batch_stage_count = 0
+        self._batch_start = self._batch_end = 0.0
+        self._is_batch_timer_armed = False
+
+    def _plan_command(self, command: Command) -> Step:
+        return (self.channel.commands.append, command)
+
+    def stop_runahead(self, reason: str) -> None:
+        if self.runahead is not None:
+            self.runahead.stop(reason)
+
+    def has_uncommitted_launches(self) -> bool:
+        return any(record.origin for record in self.batch) or self.channel.has_uncommitted_launches
+
+    def get_unretired_load(self) -> Load:
+        return self.load.subtract(self.channel.retired_load)
+
+    def plan_drop(self, key: str) -> list[Step]:
+        return [(self.batch.append, make_write_record(key, None)), self.registers.plan_removal(key)]
+
+    def log_drops(self) -> None:
+        dropped = self.registers.dropped
+        while dropped:
+            if self.registers.is_current(dropped[0]):
+                apply_steps(self.plan_drop(dropped[0].key))
+            dropped.popleft()
+
+    def prepare_operation(self) -> None:
+        """Catch up with what happened since the last operation. No launch may be in progress."""
+        if self._withdrawal_steps:
+            self.withdraw_entry()
+        if self.views.has_changes:
+            for register, value in self.views.iterate_changes():
+                record = make_write_record(register.key, value)
+                apply_steps([(self.batch.append, record), *self.registers.plan_write(register, value)])
+
+    def _plan_launch(self, launch: Launch) -> list[Step]:
+        steps: list[Step] = [(setattr, self, "launch_count", launch.origin.launch_index)]
+        for register, value in launch.writes:
+            steps += self.registers.plan_write(register, value)
+        return steps
+
+    def add_safe_launch(self, launch: Launch, record: LogRecord) -> None:
+        steps = self._plan_launch(launch)
+        steps += (self.batch.append, record), (setattr, self, "load", self.load.add(record.load))
+        apply_steps(steps)
+        self._batch_stage_count += len(record.stages)
+        if self._batch_stage_count >= MAX_BATCH_STAGES or not self.channel.settings.commit_interval:
+            self.flush_batch()
+        elif not self.is_predicting:
+            self._batch_end = self.backend.get_time()
+            if not self._is_batch_timer_armed:
+                self._is_batch_timer_armed, self._batch_start = True, self._batch_end
+                self.backend.post_timer(BATCH_IDLE_SECONDS, self._handle_batch_timer)
+
+    def flush_batch(self) -> None:
+        self.log_drops()
+        if self.batch:
+            self._submit_entry(build_entry(self.batch), [])
+
+    def submit_returned_launch(self, launch: Launch, entry: Entry) -> None:
+        """Submit a fallible launch whose call does not wait. The batch must be empty."""
+        entry.return_time = time.time()
+        self._submit_entry(entry, self._plan_launch(launch))
+
+    def submit_unconfirmed_entry(self, entry: Entry) -> None:
+        """Submit an entry that cannot retire before confirm_launch. The batch must be empty."""
+        entry.is_confirmed = False
+        withdrawal_steps = plan_assignments(
+            self,
+            submitted_load=self.submitted_load,
+            load=self.submitted_load,
+            _withdrawal_steps=[],
+        )
+        withdrawal_steps.append(self._plan_command(self.channel.make_cancellation(entry)))
+        self._submit_entry(entry, [(setattr, self, "_withdrawal_steps", withdrawal_steps)])
+
+    def confirm_launch(self, launch: Launch, entry: Entry) -> None:
+        steps = self._plan_launch(launch)
+        steps += (setattr, entry, "is_confirmed", True), (setattr, self, "_withdrawal_steps", [])
+        apply_steps(steps)
+
+    def withdraw_entry(self) -> bool:
+        """Squash the unconfirmed entry. Return whether there was one."""
+        steps = self._withdrawal_steps
+        apply_steps(steps)
+        self.channel.wake()
+        return bool(steps)
+
+    def _submit_entry(self, entry: Entry, steps: list[Step]) -> None:
+        entry.ordinal = self.ordinal + bool(entry.records)
+        entry.end_load = self.submitted_load.add(entry.load)
+        steps += plan_assignments(
+            self,
+            batch=[],
+            _batch_stage_count=0,
+            ordinal=entry.ordinal,
+            submitted_load=entry.end_load,
+            load=entry.end_load,
+        )
+        if not self.is_predicting:
+            apply_steps([*steps, self._plan_command(self.channel.make_submission(entry))])
+            self.channel.wake()
+            return
+        apply_steps(steps)
+        if entry.records and self.runahead is not None:
+            self.runahead.send_prediction(entry)
+
+    def plan_rollback(self, failure: Failure, launch_count: int) -> list[Step]:
+        """Plan to forget everything after the state of failure, and to let the I/O thread continue."""
+        steps = plan_assignments(
+            self,
+            batch=[],
+            _batch_stage_count=0,
+            launch_count=launch_count,
+            submitted_load=self.channel.retired_load,
+            load=self.channel.retired_load,
+            _withdrawal_steps=[],
+        )
+        return [*steps, self._plan_command(self.channel.make_acknowledgement(failure))]
+
+    # The remaining methods run on the I/O thread.
+
+    def _handle_batch_timer(self) -> None:
+        """Send the batch once the program has stopped adding to it."""
+        now = self.backend.get_time()
+        # A batch that is cut short would not match its prediction.
+        if self.channel.has_predictions:
+            deadline = self._batch_start + MAX_PREDICTED_BATCH_SECONDS
+        else:
+            deadline = min(self._batch_end + BATCH_IDLE_SECONDS, self._batch_start + MAX_BATCH_SECONDS)
+        if now >= deadline or not self.batch:
+            self._is_batch_timer_armed = False
+            if self._try_flush() or not self.batch:
+                return
+            self._is_batch_timer_armed = True
+        self.backend.post_timer(BATCH_IDLE_SECONDS, self._handle_batch_timer)
+
+    def poll_changes(self) -> None:
+        """Periodically send drops, and whatever an interrupted call left behind."""
+        self.backend.post_timer(MAX_BATCH_SECONDS, self.poll_changes)
+        if self.backend.get_time() > self._batch_start + 2 * MAX_PREDICTED_BATCH_SECONDS:
+            self._is_batch_timer_armed = False  # An interrupt came before the timer was posted.
+        if not self._is_batch_timer_armed and (
+            self.registers.dropped or self.batch or self._withdrawal_steps or self.views.has_changes
+        ):
+            self._try_flush()
+
+    def _try_flush(self) -> bool:
+        if not self.lock.acquire(blocking=False):
+            return False
+        try:
+            if not self.is_closed:
+                self.prepare_operation()
+                self.flush_batch()
+        finally:
+            self.lock.release()
+        return True

@@ -1,0 +1,107 @@
+"""Records through which views the program holds a register, so that recovery returns those and not the base.
+
+Creating a view is not a launch. An array is a root if every array that it was derived from has died. While
+the array that created the register lives, it is the only root, and nothing is recorded.
+"""
+
+from collections import deque
+from collections.abc import Iterable, Iterator
+from typing import Any
+from weakref import getweakrefs, ref
+
+from msgspec import msgpack
+
+from reorder.driver.launch import Register, Value
+
+MAX_RECORDED_VIEWS = 256
+"""A register with more distinct roots is recovered as its base, which bounds the cost of a launch."""
+
+ViewChain = tuple[tuple[Any, ...], ...]
+"""The fields of each step in Array.views."""
+
+
+class _ArrayReference(ref[Any]):
+    __slots__ = ("chain", "parent", "register")
+    chain: ViewChain
+    parent: "_ArrayReference | None"
+    register: ref[Register]
+
+    def find_live_ancestor(self) -> "_ArrayReference | None":
+        while self.parent is not None and self.parent() is None:
+            self.parent = self.parent.parent
+        return self.parent
+
+
+class ViewTracker:
+    def __init__(self) -> None:
+        self.dead_arrays: deque[_ArrayReference] = deque()
+        self._changed: dict[str, ref[Register]] = {}
+
+    @property
+    def has_changes(self) -> bool:
+        return bool(self.dead_arrays or self._changed)
+
+    def track_view(self, register: Register, parent: Any, view: Any) -> None:
+        """Any thread may call this without the session's lock."""
+        for reference in getweakrefs(parent):
+            if type(reference) is _ArrayReference:
+                reference.find_live_ancestor()
+                break
+        else:
+            reference = self._add_reference(register, parent, None)
+        self._add_reference(register, view, reference)
+
+    def _add_reference(
+        self, register: Register, array: Any, parent: _ArrayReference | None
+    ) -> _ArrayReference:
+        chain, register_reference = array.views, ref(register)
+        reference = _ArrayReference(array, self.dead_arrays.append)
+        reference.chain, reference.parent, reference.register = chain, parent, register_reference
+        if register.view_references is None:
+            register.view_references = {}
+        register.view_references[id(reference)] = reference
+        return reference
+
+    def mark_changed(self, registers: Iterable[Register]) -> None:
+        self._changed.update((item.key, ref(item)) for item in registers if item.view_references)
+
+    def iterate_changes(self) -> Iterator[tuple[Register, Value]]:
+        """Yield each register whose roots differ from the recorded ones, with its new value.
+
+        A change stays pending until the caller asks for the next.
+        """
+        while self.dead_arrays:
+            reference = self.dead_arrays[0]
+            if (register := reference.register()) is not None and register.view_references:
+                register.view_references.pop(id(reference), None)
+                if reference.find_live_ancestor() is None:
+                    self._changed[register.key] = reference.register
+            self.dead_arrays.popleft()
+        for key, register_reference in list(self._changed.items()):
+            if (register := register_reference()) is not None and (value := register.value) is not None:
+                views = _encode_roots(list((register.view_references or {}).values()))
+                if views is not None and views != value.views:
+                    yield register, Value(value.expression, value.tiles, value.origin, views)
+            del self._changed[key]
+
+
+def _encode_roots(references: list[_ArrayReference]) -> bytes | None:
+    """Return None if no array is left, so that the last record stands."""
+    chains: dict[ViewChain, None] = {}
+    for reference in references:
+        if reference() is not None and reference.find_live_ancestor() is None:
+            chains[reference.chain] = None
+            if len(chains) > MAX_RECORDED_VIEWS:
+                return b""
+    if not chains:
+        return None
+    return b"" if list(chains) == [()] else msgpack.encode(list(chains), enc_hook=int)
+
+
+def decode_views(views: bytes) -> list[ViewChain]:
+    """Return the chains of Value.views. The empty chain is the base."""
+    return list(_convert_lists(msgpack.decode(views))) if views else [()]
+
+
+def _convert_lists(value: Any) -> Any:
+    return tuple(map(_convert_lists, value)) if type(value) is list else value

@@ -1,0 +1,92 @@
+"""The waits of the user's thread. Each is a sync point: it raises a pending error instead of returning."""
+
+import copy
+from collections.abc import Callable
+from typing import Protocol
+
+from reorder.driver.channel import WAIT_SLICE_SECONDS
+from reorder.driver.core.requests import SyncLevel, SyncRequest
+from reorder.driver.entry import Entry, EntryState
+from reorder.driver.frontend.faults import FaultHistory
+from reorder.driver.frontend.output import release_outputs
+from reorder.driver.frontend.rollback import roll_back
+from reorder.driver.frontend.submission import LaunchQueue
+from reorder.errors import ClusterError
+from reorder.primitives.exceptions import break_reference_cycles
+
+
+class WaitObserver(Protocol):
+    def update(self, waited_seconds: float) -> None:
+        """Called several times a second during a long wait."""
+
+    def finish(self) -> None: ...
+
+
+class Waiter:
+    """The caller holds the session's lock."""
+
+    def __init__(self, queue: LaunchQueue, history: FaultHistory) -> None:
+        self._queue = queue
+        self._history = history
+        self.observer: WaitObserver | None = None
+
+    def wait_until(self, predicate: Callable[[], bool]) -> None:
+        """Block until predicate holds after all commands so far. The I/O thread evaluates it."""
+        channel, backend = self._queue.channel, self._queue.backend
+        timeout = channel.settings.recovery_timeout
+        start = backend.get_time()
+
+        def can_wake() -> bool:
+            return predicate() or channel.failure is not None or channel.fatal_error is not None
+
+        if channel.commands:
+            channel.wake()
+        try:
+            while not backend.wait_until(can_wake, WAIT_SLICE_SECONDS):
+                waited_seconds = backend.get_time() - start
+                if min(channel.seconds_without_quorum, waited_seconds) > max(timeout, 2.0):
+                    raise ClusterError(
+                        f"no coordinator majority answered for recovery_timeout={timeout} s. This call had "
+                        "no effect; launches that have returned will commit when the coordinators are back"
+                    )
+                if self.observer is not None:
+                    self.observer.update(waited_seconds)
+        finally:
+            if self.observer is not None:
+                self.observer.finish()
+        if channel.fatal_error is not None:
+            raise ClusterError(*channel.fatal_error.args) from channel.fatal_error.__cause__
+        if channel.failure is not None:
+            raise break_reference_cycles(roll_back(self._queue, self._history, channel.failure))
+
+    def wait_for_completion(self, entry: Entry) -> None:
+        """Wait for the unconfirmed entry. In a runahead fork that starts meanwhile, return at once."""
+        queue = self._queue
+
+        def is_complete() -> bool:
+            return entry.state >= EntryState.COMPLETE
+
+        if queue.runahead is not None:
+            queue.runahead.run_ahead(entry, lambda: is_complete() or queue.channel.failure is not None)
+        if not queue.is_predicting and (not is_complete() or queue.channel.failure is not None):
+            self.wait_until(is_complete)
+
+    def wait_for_request(self, request: SyncRequest) -> None:
+        """Wait until every launch so far meets request, or raise the error of the earliest that failed."""
+        queue, channel = self._queue, self._queue.channel
+        queue.flush_batch()
+        if queue.is_predicting:
+            queue.stop_runahead("sync point")
+        try:
+            channel.add_request(request)
+            self.wait_until(lambda: request.is_done)
+        except BaseException:
+            channel.cancel_request(request)
+            raise
+        release_outputs(channel.released_outputs)
+        if request.error is not None:
+            # Raising the original would form a reference cycle that keeps the caller's arrays alive.
+            raise copy.copy(request.error)
+
+    def wait_for_level(self, level: SyncLevel) -> None:
+        self.wait_for_request(SyncRequest(level))
