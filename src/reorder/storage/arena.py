@@ -86,7 +86,7 @@ class OverflowArena(Arena):
     def __init__(self, directory: Path, disk_bytes: int, workers: WorkerPool) -> None:
         with tempfile.TemporaryFile(dir=directory) as file:
             descriptor = os.dup(file.fileno())
-        # Surplus address space absorbs fragmentation and the ranges that still await punch_hole.
+        # The surplus absorbs fragmentation and the ranges that still await punch_hole.
         capacity = min(round_up(2 * disk_bytes + (1 << 30), PAGE_BYTES), MAXIMUM_OVERFLOW_BYTES)
         super().__init__(descriptor, capacity, is_file_backed=True)
         self.used_bytes = 0
@@ -109,7 +109,3 @@ class OverflowArena(Arena):
         self._workers.submit(
             partial(punch_hole, self.descriptor, offset, size), lambda _: self.allocator.free(offset, size)
         )
-
-    def drop_pages(self, offset: int, size: int) -> None:
-        """Remove a range from the resident set of the node."""
-        self._workers.submit(partial(self.mapping.drop_file_pages, offset, size), lambda _: None)

@@ -3,11 +3,12 @@
 An arena begins with a header, followed by one state byte per chunk of HUGE_PAGE_BYTES, and then the buffers.
 """
 
-import mmap
 import os
+import resource
 import stat
 import struct
 import time
+import weakref
 
 from reorder.protocol.messages import Location
 from reorder.storage.interface import ArenaUnavailableError
@@ -41,14 +42,32 @@ def get_chunks(offset: int, nbytes: int) -> range:
 
 
 class ArenaMapping(Mapping):
-    __slots__ = ("_chunk_states", "_fields", "is_file_backed", "token")
+    """A memory arena is mapped whole. A file-backed arena is many times larger, so only its header is, and
+    each view is a mapping of its own, which leaves the address space and the resident set with the view.
+    """
+
+    __slots__ = (
+        "__weakref__",
+        "_chunk_states",
+        "_descriptor",
+        "_fields",
+        "_file_bytes",
+        "is_file_backed",
+        "token",
+    )
 
     def __init__(self, descriptor: int, *, writable: bool) -> None:
-        super().__init__(descriptor, os.fstat(descriptor).st_size, writable=writable)
+        self.is_file_backed = bool(_HEADER.unpack(os.pread(descriptor, _HEADER.size, 0))[_FILE_BACKED_FIELD])
+        self._file_bytes = os.fstat(descriptor).st_size
+        super().__init__(
+            descriptor, PAGE_BYTES if self.is_file_backed else self._file_bytes, writable=writable
+        )
+        if self.is_file_backed:
+            self._descriptor = os.dup(descriptor)
+            weakref.finalize(self, os.close, self._descriptor)
         self._fields = self.view[: _HEADER.size].cast("q")
         self._chunk_states = self.view[_HEADER.size :]
         self.token = self._fields[_TOKEN_FIELD]
-        self.is_file_backed = bool(self._fields[_FILE_BACKED_FIELD])
 
     def get_epoch(self) -> int:
         return self._fields[_EPOCH_FIELD]
@@ -57,10 +76,12 @@ class ArenaMapping(Mapping):
         self._fields[_EPOCH_FIELD] = epoch
 
     def get_view(self, location: Location) -> memoryview:
-        view = self.view[location.offset : location.offset + location.nbytes]
-        if len(view) != location.nbytes:
-            raise ArenaUnavailableError(f"{location} exceeds the arena of {len(self.view)} bytes")
-        return view
+        offset, nbytes = location.offset, location.nbytes
+        if offset + nbytes > self._file_bytes:
+            raise ArenaUnavailableError(f"{location} exceeds the arena of {self._file_bytes} bytes")
+        if not self.is_file_backed or not nbytes:
+            return self.view[offset : offset + nbytes]
+        return Mapping(self._descriptor, nbytes, writable=not self.view.readonly, offset=offset).view
 
     def prepare_write(self, offset: int, nbytes: int) -> None:
         """Request huge pages for a range, unless some process already has. See journal/arena-page-faults.md.
@@ -76,11 +97,6 @@ class ArenaMapping(Mapping):
         if _PREPARING in states:
             self._wait_for_chunk(chunks[0])
             self._wait_for_chunk(chunks[-1])
-
-    def drop_file_pages(self, offset: int, nbytes: int) -> None:
-        """Remove a range of a file-backed arena from the resident set. The page cache keeps the data."""
-        if self.is_file_backed:
-            self.advise(mmap.MADV_DONTNEED, offset, nbytes)
 
     def reset_chunk(self, chunk: int) -> None:
         """Record that the pages of chunk were returned to the system."""
@@ -109,6 +125,10 @@ class PeerArenas:
     def __init__(self, *, is_inheritable: bool) -> None:
         self._is_inheritable = is_inheritable
         self._arenas: dict[int, ArenaMapping] = {}
+        limit = resource.getrlimit(resource.RLIMIT_AS)[0]
+        self._max_address_bytes = (
+            MAXIMUM_PEER_ADDRESS_BYTES if limit == resource.RLIM_INFINITY else limit // 4
+        )
 
     def map_arena(self, location: Location) -> ArenaMapping:
         arena = self._arenas.get(location.token)
@@ -120,7 +140,7 @@ class PeerArenas:
             if not self._is_inheritable:
                 arena.exclude_from_fork()
             address_bytes = sum(len(cached.view) for cached in self._arenas.values())
-            while len(self._arenas) >= MAXIMUM_PEER_COUNT or address_bytes > MAXIMUM_PEER_ADDRESS_BYTES:
+            while len(self._arenas) >= MAXIMUM_PEER_COUNT or address_bytes > self._max_address_bytes:
                 address_bytes -= len(self._arenas.pop(next(iter(self._arenas))).view)
             self._arenas[location.token] = arena
         return arena

@@ -1,9 +1,10 @@
 """Copies blocks that other nodes of the same host have leased. See journal/same-host-copy.md."""
 
-import ctypes
 from collections.abc import Callable
 from functools import partial
 from itertools import pairwise
+
+import numpy as np
 
 from reorder.protocol.messages import Location
 from reorder.storage.arena_mapping import ArenaMapping, PeerArenas
@@ -26,14 +27,15 @@ class Copier:
         self,
         source: Location,
         epoch: int,
-        target: ArenaMapping,
-        offset: int,
+        arena: ArenaMapping,
+        target: Location,
         callback: Callable[[bool], None],
     ) -> None:
-        """Copy source to offset in target. callback runs after this method returns."""
-        stop = offset + source.nbytes
+        """Copy source to target, which is in arena. callback runs after this method returns."""
+        offset, stop = target.offset, target.offset + target.nbytes
+        target_view = arena.get_view(target)
         if source.is_segment:
-            function = partial(_copy_segment, source, target, offset)
+            function = partial(_copy_segment, source, arena, target_view, offset)
             self._workers.submit_read(function, lambda is_valid: callback(bool(is_valid)))
             return
         try:
@@ -42,8 +44,8 @@ class Copier:
         except ArenaUnavailableError:
             self._workers.schedule(partial(callback, False))
             return
-        if not view or (len(view) <= INLINE_BYTES and not peer.is_file_backed and not target.is_file_backed):
-            target.view[offset:stop] = view
+        if not view or (len(view) <= INLINE_BYTES and not peer.is_file_backed and not arena.is_file_backed):
+            target_view[:] = view
             self._workers.schedule(partial(callback, peer.get_epoch() == epoch))
             return
         boundaries = [offset, stop]
@@ -58,30 +60,22 @@ class Copier:
                 callback(peer.get_epoch() == epoch)
 
         for start, end in pairwise(boundaries):
-            source_start = source.offset + start - offset
+            part = slice(start - offset, end - offset)
             self._workers.submit(
-                partial(_copy_range, peer, source_start, target, start, end - start), finish_part
+                partial(_copy_range, view[part], arena, target_view[part], start), finish_part
             )
 
     def forget_peers(self) -> None:
         self._peers.clear()
 
 
-def _copy_range(
-    source: ArenaMapping, source_offset: int, target: ArenaMapping, offset: int, nbytes: int
-) -> None:
-    target.prepare_write(offset, nbytes)
-    ctypes.memmove(target.address + offset, source.address + source_offset, nbytes)
-    source.drop_file_pages(source_offset, nbytes)
-    target.drop_file_pages(offset, nbytes)
+def _copy_range(source: memoryview, arena: ArenaMapping, target: memoryview, offset: int) -> None:
+    arena.prepare_write(offset, len(target))
+    np.copyto(np.frombuffer(target, np.uint8), np.frombuffer(source, np.uint8))  # Releases the GIL.
 
 
-def _copy_segment(source: Location, target: ArenaMapping, offset: int) -> bool:
-    view = target.view[offset : offset + source.nbytes]
-    target.prepare_write(offset, source.nbytes)
-    try:
-        with open(source.path, "rb") as file:
-            file.seek(source.offset)
-            return file.readinto(view) == source.nbytes and compute_checksum(view) == source.token
-    finally:
-        target.drop_file_pages(offset, source.nbytes)
+def _copy_segment(source: Location, arena: ArenaMapping, target: memoryview, offset: int) -> bool:
+    arena.prepare_write(offset, len(target))
+    with open(source.path, "rb") as file:
+        file.seek(source.offset)
+        return file.readinto(target) == source.nbytes and compute_checksum(target) == source.token

@@ -22,7 +22,6 @@ class LocationMapper:
         self._verified_segments: dict[tuple[int, ...], None] = {}
         self._task_peers: dict[int, ArenaMapping] = {}
         self._task_segments: dict[str, memoryview] = {}
-        self._task_file_ranges: list[tuple[ArenaMapping, Location]] = []
 
     def map_input(self, location: Location) -> memoryview:
         """Return the bytes at location, read-only by page protection."""
@@ -31,8 +30,6 @@ class LocationMapper:
         arena = self._inputs.get(location.token)
         if arena is None:
             arena = self._task_peers[location.token] = self._peers.map_arena(location)
-        if arena.is_file_backed:
-            self._task_file_ranges.append((arena, location))
         return arena.get_view(location)
 
     def map_output(self, location: Location) -> memoryview:
@@ -41,8 +38,6 @@ class LocationMapper:
         if arena is None or location.is_segment:
             raise ArenaUnavailableError(f"output {location} is not in an arena of this node")
         view = arena.get_view(location)
-        if arena.is_file_backed:
-            self._task_file_ranges.append((arena, location))
         arena.prepare_write(location.offset, location.nbytes)
         return view
 
@@ -55,12 +50,9 @@ class LocationMapper:
                 )
 
     def finish_task(self) -> None:
-        """Remove the file-backed pages of the task from the resident set. The page cache keeps the data."""
+        """Unmap the segments of the task. The page cache keeps the data."""
         self._task_peers.clear()
         self._task_segments.clear()
-        while self._task_file_ranges:
-            arena, location = self._task_file_ranges.pop()
-            arena.drop_file_pages(location.offset, location.nbytes)
 
     def forget_peers(self) -> None:
         """Unmap the arenas of other nodes, so that the memory of a terminated node is released."""

@@ -43,11 +43,13 @@ class _Pages(ctypes.Array[ctypes.c_ubyte]):
 
 
 class Mapping:
-    """The first nbytes of a file. Slices of view keep the pages mapped."""
+    """nbytes of a file, from an offset that is a multiple of PAGE_BYTES. Slices of view keep the pages mapped."""
 
     __slots__ = ("address", "view")
 
-    def __init__(self, descriptor: int, nbytes: int, *, writable: bool, populate: bool = False) -> None:
+    def __init__(
+        self, descriptor: int, nbytes: int, *, writable: bool, populate: bool = False, offset: int = 0
+    ) -> None:
         # The kernel maps a huge page with one entry only if the address is aligned like the file offset.
         reserved_bytes = nbytes + HUGE_PAGE_BYTES
         reserved_address = _map_pages(None, reserved_bytes, 0, mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS, -1)
@@ -56,7 +58,7 @@ class Mapping:
         pages.address, pages.nbytes, pages.pid = reserved_address, reserved_bytes, os.getpid()
         protection = mmap.PROT_READ | (mmap.PROT_WRITE if writable else 0)
         flags = mmap.MAP_SHARED | _MAP_FIXED | (mmap.MAP_POPULATE if populate else 0)
-        _map_pages(self.address, nbytes, protection, flags, descriptor)
+        _map_pages(self.address, nbytes, protection, flags, descriptor, offset)
         view = memoryview(pages).cast("B")[:nbytes]
         self.view = view if writable else view.toreadonly()
 
@@ -69,8 +71,10 @@ class Mapping:
         self.advise(mmap.MADV_DONTFORK, 0, len(self.view))
 
 
-def _map_pages(address: int | None, nbytes: int, protection: int, flags: int, descriptor: int) -> int:
-    result: int = _libc.mmap(address, nbytes, protection, flags, descriptor, 0)
+def _map_pages(
+    address: int | None, nbytes: int, protection: int, flags: int, descriptor: int, offset: int = 0
+) -> int:
+    result: int = _libc.mmap(address, nbytes, protection, flags, descriptor, offset)
     if result == _MAP_FAILED:
         code = ctypes.get_errno()
         raise OSError(code, f"mmap of {nbytes} bytes failed: {os.strerror(code)}")

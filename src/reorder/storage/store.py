@@ -90,8 +90,6 @@ class BlockStore:
         block.pin_count -= 1
         if not block.pin_count:
             self._table.update_block(block)
-            if block.arena is self._overflow:
-                self._overflow.drop_pages(block.location.offset, block.size)
 
     def discard(self, key: BlockKey) -> None:
         block = self._table.get_block(key)
@@ -144,9 +142,7 @@ class BlockStore:
             self.release(block)
             callback(is_valid)
 
-        self._copier.start_copy(
-            location, epoch, block.get_arena().mapping, block.location.offset, finish_copy
-        )
+        self._copier.start_copy(location, epoch, block.get_arena().mapping, block.location, finish_copy)
         # The caller may release its own pin while a thread still writes to the buffer.
         block.pin_count += 1
 
