@@ -99,7 +99,7 @@ class SimulatedNode(_Shell):
         )
         self.machine = NodeMachine(member, cluster.coordinators.addresses, self.process, self.store, self)
         self.executions = {}
-        self._progress = memoryview(bytearray(16)).cast("q")
+        self._progress = memoryview(bytearray(32)).cast("q")
         mapper = SimulatedMapper(cluster.storage, self.store)
         self._runner = _RecordingRunner(mapper, TaskCapture(), self._progress)
         self._mean_task_time = cluster.mean_task_time * self._random.choice([1, 1, 1, 8])
