@@ -43,7 +43,7 @@ class _Pages(ctypes.Array[ctypes.c_ubyte]):
 
 
 class Mapping:
-    """nbytes of a file, from an offset that is a multiple of PAGE_BYTES. Slices of view keep the pages mapped."""
+    """nbytes of a file, from a page-aligned offset. Slices of view keep the pages mapped."""
 
     __slots__ = ("address", "view")
 
