@@ -78,7 +78,7 @@ def test_rechunk_moves_nothing_if_the_blocks_fit(client):
 
 
 def test_all_to_all_rechunk_through_an_intermediate_layout(monkeypatch):
-    monkeypatch.setattr("reorder.array.manipulation.rechunk.MAX_FAN_IN", 2)
+    monkeypatch.setattr("reorder.array.core.redistribution.MAX_FAN_IN", 2)
     expected, array = make_pair((25, 23), (1, 23))
     assert_same(array.rechunk((25, 1)), expected)
 

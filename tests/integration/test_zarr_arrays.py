@@ -101,7 +101,7 @@ def test_truncated_chunk_is_named_by_the_launch_that_reads_it(tmp_path, name):
     array = ro.from_zarr(tmp_path / "a")
     np.testing.assert_array_equal((array[:4] + 1).compute(), VALUES[:4] + 1)
     with pytest.raises(CorruptSourceError, match="a/c/1/1/0"):
-        array + 1
+        (array + 1).sum()
 
 
 def test_checksum_detects_a_flipped_bit(tmp_path):
@@ -127,7 +127,7 @@ def test_changed_source_raises(tmp_path, change):
     if change == "replace_store":
         os.rename(tmp_path / "b", tmp_path / "a")
     with pytest.raises(SourceChangedError, match="after it was opened"):
-        array + 1
+        (array + 1).sum()
     ro.to_zarr(VALUES, tmp_path / "a", overwrite=True)
 
 

@@ -8,8 +8,8 @@ from typing import NamedTuple
 
 from reorder.primitives.expressions import (
     Concatenate,
+    Elementwise,
     Expression,
-    Map,
     Overlay,
     Reshape,
     Source,
@@ -44,7 +44,7 @@ def find_layout(expression: Expression) -> Layout | None:
         return Layout(expression.version.blocks, expression.version.placement)
     if type(expression) is Overlay:
         return find_layout(expression.operands[0])
-    if type(expression) is Map:
+    if isinstance(expression, Elementwise):
         best = None
         for child in expression.operands:
             layout = find_layout(child) if child.shape == expression.shape else None
@@ -149,7 +149,7 @@ def _find_shard(expression: Expression, index: Sequence[int]) -> int | None:
 
 
 def count_leaf_elements(expression: Expression) -> int:
-    """Return how many stored or file elements expression reads. Of a Map, only the largest operand counts."""
+    """Return how many stored or file elements expression reads. Of a function, the largest operand counts."""
     return (
         0 if 0 in expression.shape else _count_region_elements(expression, make_full_region(expression.shape))
     )
@@ -159,7 +159,7 @@ def _count_region_elements(expression: Expression, region: Region) -> int:
     if type(expression) is Stored or type(expression) is Source:
         return prod(get_region_shape(region))
     counts = [_count_region_elements(*part) for part in expression.get_child_regions(region)]
-    return max(counts) if type(expression) is Map else sum(counts)
+    return max(counts) if isinstance(expression, Elementwise) else sum(counts)
 
 
 def is_piecewise(expression: Expression) -> bool:
@@ -180,7 +180,7 @@ def is_sparse(expression: Expression) -> bool:
     """Return whether expression skips elements, so that its tasks read more than its size."""
     if type(expression) is Strided:
         return _has_long_step(expression.steps)
-    return type(expression) is Map and any(map(is_sparse, expression.operands))
+    return isinstance(expression, Elementwise) and any(map(is_sparse, expression.operands))
 
 
 @lru_cache(maxsize=1024)

@@ -7,6 +7,9 @@ from itertools import pairwise
 from math import prod
 from typing import NamedTuple
 
+import numpy as np
+
+from reorder.primitives.expressions import has_source
 from reorder.primitives.layout import Layout, count_leaf_elements, find_first_shard, find_layout, is_sparse
 from reorder.primitives.stage import Axes, Loop, Operand
 from reorder.protocol.grid import (
@@ -16,6 +19,7 @@ from reorder.protocol.grid import (
     get_bounds,
     get_chunk_counts,
     get_grid_shape,
+    group_chunks,
     make_regular_chunks,
 )
 from reorder.protocol.version import Placement
@@ -35,7 +39,7 @@ class ClusterShape(NamedTuple):
 def plan_loop(
     tiles: Grid, operands: Sequence[Operand], per_tile: bool, cluster: ClusterShape, seed: int
 ) -> Loop:
-    """Return the loop over tiles. A per_tile loop has unknown cost, so it uses every executor that it can.
+    """Return the loop over tiles. A user function or a file has unknown cost, and uses every executor.
 
     seed places small arrays that have no stored operand.
     """
@@ -50,7 +54,8 @@ def plan_loop(
             operand_count = max(operand_count, count_leaf_elements(operand.expression))
         if operand_count > element_count:
             element_count = operand_count
-    loop, is_movable = _plan_blocks(tiles, element_count, aligned, per_tile, cluster)
+    is_costly = per_tile or any(has_source(operand.expression) for operand in operands)
+    loop, is_movable = _plan_blocks(tiles, element_count, aligned, is_costly, cluster)
     if not is_movable:
         return loop
     shard = find_first_shard([operand.expression for operand in operands])
@@ -63,12 +68,12 @@ def _plan_blocks(
     tiles: Grid,
     element_count: int,
     aligned: tuple[Layout, Axes] | None,
-    per_tile: bool,
+    is_costly: bool,
     cluster: ClusterShape,
 ) -> tuple[Loop, bool]:
     """Return the loop, and whether it has so few blocks that it should start at its operands' shard."""
     element_count = max(element_count, prod(get_grid_shape(tiles)))
-    blocks = _group_tiles(get_chunk_counts(tiles), _choose_block_count(element_count, per_tile, cluster))
+    blocks = _group_tiles(get_chunk_counts(tiles), _choose_block_count(element_count, is_costly, cluster))
     block_count = prod(get_chunk_counts(blocks))
     if aligned is not None:
         layout, axes = aligned
@@ -86,9 +91,9 @@ def plan_tile_loop(tiles: Grid, shard_count: int, offset: int = 0) -> Loop:
     return Loop(tiles, tuple(((1, count),) for count in counts), Placement(prod(counts), shard_count, offset))
 
 
-def _choose_block_count(element_count: int, per_tile: bool, cluster: ClusterShape) -> int:
+def _choose_block_count(element_count: int, is_costly: bool, cluster: ClusterShape) -> int:
     wave_count = max(1, -(-element_count // (cluster.executor_count * cluster.max_block_elements)))
-    if per_tile or wave_count > 1:
+    if is_costly or wave_count > 1:
         return wave_count * cluster.executor_count
     min_elements = min(cluster.min_block_elements, cluster.max_block_elements)
     return max(1, min(cluster.executor_count, element_count // min_elements))
@@ -109,7 +114,8 @@ def _search_box(tile_counts: tuple[int, ...], max_block_count: int) -> tuple[int
     count, *rest = tile_counts
     if prod(rest) == 1:
         return (-(-count // max_block_count), *rest)
-    sizes = sorted({-(-count // split) for split in range(1, min(count, max_block_count) + 1)})
+    splits = np.arange(1, min(count, max_block_count) + 1)
+    sizes = np.unique(-(-count // splits)).tolist()
     return min(
         ((size, *_search_box(tuple(rest), max_block_count // -(-count // size))) for size in sizes), key=prod
     )
@@ -150,11 +156,11 @@ def get_output_blocks(loop: Loop, axes: Axes, shape: tuple[int, ...]) -> Grid:
         if axis_map is None:
             grid.append(((length, 1),))
             continue
-        bounds = get_bounds(axis_map.chunks or loop.tiles[axis_map.loop_axis])
-        tile_bounds = get_bounds(loop.blocks[axis_map.loop_axis])
-        if bounds[-1] != length or len(bounds) - 1 != tile_bounds[-1]:
+        chunks, groups = axis_map.chunks or loop.tiles[axis_map.loop_axis], loop.blocks[axis_map.loop_axis]
+        bounds = get_bounds(chunks)
+        if bounds[-1] != length or len(bounds) - 1 != get_bounds(groups)[-1]:
             raise ValueError(f"output axis {axis_map} does not partition length={length} like the loop")
-        grid.append(encode_chunks(bounds[stop] - bounds[start] for start, stop in pairwise(tile_bounds)))
+        grid.append(group_chunks(chunks, groups))
     return tuple(grid)
 
 

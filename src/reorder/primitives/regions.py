@@ -9,7 +9,15 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from reorder.protocol.grid import Grid, Region, get_bounds, get_chunk_counts, get_region_shape, replace_range
+from reorder.protocol.grid import (
+    Chunks,
+    Grid,
+    Region,
+    get_bounds,
+    get_chunk_counts,
+    get_region_shape,
+    replace_range,
+)
 
 MAX_INDEX_RUNS = 128
 
@@ -106,6 +114,13 @@ def _group_indices(index_bytes: bytes, max_run_count: int) -> list[IndexRun]:
     (breaks,) = np.nonzero(gaps > 1)
     if len(breaks) >= max_run_count:
         breaks = np.sort(breaks[np.argsort(-gaps[breaks], kind="stable")[: max_run_count - 1]])
+    return _make_runs(indices, order, breaks)
+
+
+def _make_runs(
+    indices: NDArray[np.int64], order: NDArray[np.intp], breaks: NDArray[np.intp]
+) -> list[IndexRun]:
+    """order sorts indices, and a run ends at each position of order in breaks."""
     runs = []
     for members in np.split(order, breaks + 1):
         start, positions = int(indices[members[0]]), np.sort(members)
@@ -118,6 +133,15 @@ def group_indices(index_bytes: bytes, max_run_count: int = MAX_INDEX_RUNS) -> li
     """Cover int64 indices with at most max_run_count ranges, leaving out the widest gaps."""
     is_cached = len(index_bytes) <= 1 << 14
     return (_group_indices if is_cached else _group_indices.__wrapped__)(index_bytes, max_run_count)
+
+
+@lru_cache(maxsize=16)
+def group_indices_by_cell(index_bytes: bytes, cells: Chunks) -> list[IndexRun]:
+    """Cover int64 indices with one range per cell."""
+    indices = np.frombuffer(index_bytes, np.int64)
+    order = np.argsort(indices, kind="stable")
+    cell_indices = np.searchsorted(get_bounds(cells), indices[order], "right")
+    return _make_runs(indices, order, np.flatnonzero(np.diff(cell_indices)))
 
 
 def split_sparse_region(region: Region, get_source: Callable[[Region], Region], limit: int) -> list[Region]:

@@ -1,11 +1,12 @@
 """Run-length encoded partitions of an axis, and rectangular regions."""
 
 from bisect import bisect_left, bisect_right
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator, Sequence
 from functools import lru_cache
 from itertools import accumulate, chain, groupby, repeat
 from typing import Any
 
+import numpy as np
 from numpy.typing import NDArray
 
 Chunks = tuple[tuple[int, int], ...]
@@ -17,13 +18,15 @@ Grid = tuple[Chunks, ...]
 Region = tuple[tuple[int, int], ...]
 """Half-open (start, stop) range per axis."""
 
+MAX_EXPLICIT_BOUNDS = 512
+"""The bounds of more chunks are computed on demand, which limits what a cache entry retains."""
+
 
 def encode_chunks(sizes: Iterable[int]) -> Chunks:
     """Return the run-length encoding of explicit chunk sizes."""
     return tuple((int(size), len(list(run))) for size, run in groupby(sizes))
 
 
-@lru_cache(maxsize=1024)
 def decode_chunks(chunks: Chunks) -> tuple[int, ...]:
     """Return the explicit chunk sizes."""
     return tuple(chain.from_iterable(repeat(size, count) for size, count in chunks))
@@ -37,10 +40,55 @@ def make_regular_chunks(length: int, size: int) -> Chunks:
     return ((size, count), (remainder, 1)) if remainder else ((size, count),)
 
 
-@lru_cache(maxsize=4096)
-def get_bounds(chunks: Chunks) -> tuple[int, ...]:
+class _RunBounds(Sequence[int]):
+    """The bounds of many chunks, in memory that is proportional to the number of runs."""
+
+    def __init__(self, chunks: Chunks) -> None:
+        sizes, counts = np.fromiter(chain.from_iterable(chunks), np.int64).reshape(-1, 2).T
+        self._sizes = np.append(sizes, 0).data
+        self._first_indices = np.cumsum(np.append(0, counts)).data
+        self._starts = np.cumsum(np.append(0, sizes * counts)).data
+
+    def __len__(self) -> int:
+        return self._first_indices[-1] + 1
+
+    def __getitem__(self, index: Any) -> Any:
+        index = range(self._first_indices[-1] + 1)[index]
+        if type(index) is range:
+            return tuple(map(self.__getitem__, index))
+        run = bisect_right(self._first_indices, index) - 1
+        return self._starts[run] + (index - self._first_indices[run]) * self._sizes[run]
+
+    def __array__(self, dtype: Any = None, copy: bool | None = None) -> NDArray[Any]:
+        return np.cumsum(np.append(0, np.repeat(self._sizes[:-1], np.diff(self._first_indices))), dtype=dtype)
+
+    def __iter__(self) -> Iterator[int]:
+        return iter(self.__array__().data)
+
+    def __eq__(self, other: object) -> bool:
+        return isinstance(other, Sequence) and tuple(self) == tuple(other)
+
+
+@lru_cache(maxsize=512)
+def get_bounds(chunks: Chunks) -> Sequence[int]:
     """Return the start of each chunk, followed by the length of the axis."""
+    if sum([count for _, count in chunks]) > MAX_EXPLICIT_BOUNDS:
+        return _RunBounds(chunks)
     return tuple(accumulate(decode_chunks(chunks), initial=0))
+
+
+def group_chunks(chunks: Chunks, groups: Chunks) -> Chunks:
+    """Return the partition whose chunk k joins as many consecutive chunks as the size of group k."""
+    bounds, run_ends = get_bounds(chunks), list(accumulate([count for _, count in chunks]))
+    runs: list[tuple[int, int]] = []
+    index = 0
+    for group_size, group_count in groups:
+        while group_count:
+            count = min(group_count, max(1, (run_ends[bisect_right(run_ends, index)] - index) // group_size))
+            size = bounds[index + group_size] - bounds[index]
+            runs.append((size, count + runs.pop()[1] if runs and runs[-1][0] == size else count))
+            index, group_count = index + count * group_size, group_count - count
+    return tuple(runs)
 
 
 @lru_cache(maxsize=4096)
@@ -82,7 +130,7 @@ def get_cell_region(grid: Grid, index: int) -> Region:
     )
 
 
-@lru_cache(maxsize=4096)
+@lru_cache(maxsize=1024)
 def split_region(grid: Grid, region: Region) -> tuple[tuple[int, Region], ...]:
     """Return (linear index, intersection) for each grid cell that has elements in region."""
     cells: list[tuple[int, Region]] = [(0, ())]
@@ -112,6 +160,10 @@ def get_region_shape(region: Region) -> tuple[int, ...]:
 
 def is_empty_region(region: Region) -> bool:
     return any(start >= stop for start, stop in region)
+
+
+def contains_region(outer: Region, inner: Region) -> bool:
+    return all(a[0] <= b[0] and b[1] <= a[1] for a, b in zip(outer, inner, strict=True))
 
 
 def intersect_regions(first: Region, second: Region) -> Region:

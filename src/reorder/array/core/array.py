@@ -11,6 +11,9 @@ from numpy.typing import DTypeLike, NDArray
 
 from reorder.array.core.chunking import count_tiles, get_max_chunk
 from reorder.array.core.dispatch import IMPLEMENTATIONS
+from reorder.array.core.reading import check_gather_size as check_gather_size
+from reorder.array.core.reading import evaluate_on_driver as evaluate_on_driver
+from reorder.array.core.reading import gather_expression
 from reorder.array.core.views import (
     ComponentView,
     Shape,
@@ -22,9 +25,8 @@ from reorder.array.core.views import (
 )
 from reorder.driver.frontend.session import Session
 from reorder.driver.launch import Register
-from reorder.primitives.execution import PartReader
-from reorder.primitives.expressions import Expression, Literal, evaluate_region, iterate_leaves
-from reorder.protocol.grid import Grid, decode_chunks, get_chunk_counts, get_grid_shape, make_full_region
+from reorder.primitives.expressions import Expression, Literal, iterate_leaves
+from reorder.protocol.grid import Grid, decode_chunks, get_chunk_counts, get_grid_shape
 
 _NUMPY_UFUNC_OVERRIDE = np.ndarray.__array_ufunc__
 _POWER_SHORTCUTS: dict[tuple[type, float], tuple[np.ufunc, str]] = {
@@ -57,6 +59,7 @@ class Array(NDArrayOperatorsMixin):
         "_register_tiles",
         "_tiles",
         "dtype",
+        "is_opened_variable",
         "register",
         "shape",
         "views",
@@ -71,6 +74,8 @@ class Array(NDArrayOperatorsMixin):
         self.views: tuple[View, ...] = ()
         """The steps from the register's value to this array."""
         self.writeable = True
+        self.is_opened_variable = False
+        """xarray opened it and nothing has written to it, so its selections and transposes are copies."""
         self._register_tiles = tiles
         self._tiles: Grid | None = tiles
 
@@ -92,8 +97,10 @@ class Array(NDArrayOperatorsMixin):
         result = type(self)(self.register, view.shape, dtype, self._register_tiles)
         result.views = append_view(self.views, view, self.register_shape)
         result.writeable = writeable and self.writeable
+        result.is_opened_variable = self.is_opened_variable
         if result.views:
             result._tiles = None
+        self.register.track_view(self, result)
         return result
 
     @property
@@ -173,7 +180,7 @@ class Array(NDArrayOperatorsMixin):
 
     def compute(self) -> NDArray[Any]:
         """Gather the array into a new NumPy array. This is a sync point."""
-        return gather_expression(self.session, self.get_expression())
+        return gather_expression(self.session, self.get_expression(), self.tiles)
 
     def __array__(self, dtype: DTypeLike | None = None, copy: bool | None = None) -> NDArray[Any]:
         """Gather. Without copy=True the result is read-only, because a write to it would be lost."""
@@ -361,30 +368,6 @@ class Array(NDArrayOperatorsMixin):
     trace = _forward(np.trace)
     var = _forward(np.var)
     view = _forward("Array.view")
-
-
-def check_gather_size(session: Session, shape: Shape, dtype: np.dtype[Any]) -> None:
-    nbytes = prod(shape) * dtype.itemsize
-    if nbytes > session.max_gather_bytes:
-        raise MemoryError(
-            f"holding shape={shape}, dtype={dtype} in the driver takes {nbytes} bytes, above "
-            f"max_gather_bytes={session.max_gather_bytes}; select or reduce first, or raise "
-            "client.max_gather_bytes"
-        )
-
-
-def gather_expression(session: Session, expression: Expression) -> NDArray[Any]:
-    """Return the value of expression as a new NumPy array, subject to the gather limit."""
-    check_gather_size(session, expression.shape, expression.dtype)
-    if expression.dtype.hasobject:
-        session.sync()
-        return np.array(evaluate_on_driver(expression))
-    return session.read(expression)
-
-
-def evaluate_on_driver(expression: Expression) -> NDArray[Any]:
-    """Evaluate an expression that refers to no version. The result must not be written."""
-    return evaluate_region(expression, make_full_region(expression.shape), PartReader({}))
 
 
 def is_literal(expression: Expression) -> bool:

@@ -7,7 +7,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from reorder.array.core.array import Array, check_gather_size
+from reorder.array.core.array import Array
 from reorder.array.core.chunking import count_tiles, make_single_tile, subdivide_tiles
 from reorder.array.core.lowering import (
     Input,
@@ -15,17 +15,19 @@ from reorder.array.core.lowering import (
     convert_input,
     create_array,
     find_session,
-    has_source,
     load_input,
     make_literal,
 )
+from reorder.array.core.materialization import MaterializationPolicy
+from reorder.array.core.reading import check_gather_size
+from reorder.array.core.redistribution import get_policy, store_file_chunks
 from reorder.driver.frontend.session import Session
 from reorder.driver.launch import Launch, OutputSpec
 from reorder.primitives.execution import PROGRESS_BYTES, PartReader, run_block
-from reorder.primitives.expressions import Stored
+from reorder.primitives.expressions import Stored, has_source
 from reorder.primitives.payload import Payload
 from reorder.primitives.stage import AxisMap, Loop, Operand, Output, Stage
-from reorder.protocol.grid import Chunks, Grid, get_bounds, get_chunk_counts, get_grid_shape
+from reorder.protocol.grid import Chunks, Grid, get_chunk_counts, get_grid_shape, group_chunks
 from reorder.protocol.version import Placement, Version, encode_dtype
 
 Labels = Sequence[Hashable]
@@ -113,24 +115,27 @@ def get_output_tiles(loop_tiles: Grid, output: OutputSpec) -> Grid:
 
 
 def plan_file_reads(
-    launch: Launch, tiles: Grid, values: Sequence[Tiled], operands: Sequence[Operand], per_tile: bool
+    launch: Launch, tiles: Grid, operands: Sequence[Operand], per_tile: bool = False
 ) -> tuple[Loop, list[Operand]]:
-    """Plan the loop, after storing each file-backed operand whose chunks several blocks would decode."""
-    loop = launch.plan_loop(tiles, operands, per_tile)
+    """Plan the loop, after buffering each file-backed operand whose chunks several blocks would decode."""
+    loop, policy = launch.plan_loop(tiles, operands, per_tile), get_policy(launch)
     planned = list(operands)
-    for index, (value, operand) in enumerate(zip(values, operands, strict=False)):
-        if operand.expression is not value.expression or not has_source(value.expression):
-            continue
-        reads_per_chunk = 1.0
-        for chunks, axis in zip(value.tiles, operand.axes, strict=True):
-            if axis is not None:
-                bounds = get_bounds(axis.chunks or tiles[axis.loop_axis])
-                cuts = {bounds[tile] for tile in get_bounds(loop.blocks[axis.loop_axis])}
-                reads_per_chunk *= (len(cuts.union(get_bounds(chunks))) - 1) / (len(get_bounds(chunks)) - 1)
-        # One large tile is usually a contiguous variable, of which any part can be read on its own.
-        if reads_per_chunk > 2 and count_tiles(value.tiles) > 1:
-            planned[index] = Operand(launch.evaluate(*value), operand.axes)
+    for index, operand in enumerate(operands):
+        if is_operand_amplified(policy, loop, operand) and policy.can_buffer(operand.expression):
+            planned[index] = Operand(store_file_chunks(launch, operand.expression, tiles), operand.axes)
     return loop, planned
+
+
+def is_operand_amplified(policy: MaterializationPolicy, loop: Loop, operand: Operand) -> bool:
+    if not has_source(operand.expression):
+        return False
+    blocks = [
+        ((length, 1),)
+        if axis is None
+        else group_chunks(axis.chunks or loop.tiles[axis.loop_axis], loop.blocks[axis.loop_axis])
+        for axis, length in zip(operand.axes, operand.expression.shape, strict=True)
+    ]
+    return policy.is_amplified(operand.expression, tuple(blocks))
 
 
 def add_blockwise(
@@ -153,7 +158,7 @@ def add_blockwise(
     output labels that are new or change length, and tiles overrides the loop's tiles.
     """
     tiles, operands, specs, output_tiles = _plan_blockwise(inputs, outputs, whole, sizes, tiles)
-    loop, operands = plan_file_reads(launch, tiles, [value for value, _ in inputs], operands, per_tile)
+    loop, operands = plan_file_reads(launch, tiles, operands, per_tile)
     results: list[Stored] = launch.add_stage(
         loop,
         kernel,

@@ -14,9 +14,9 @@ from reorder.array.core.lowering import (
     convert_input,
     copy_expression,
     create_array,
-    evaluate_array,
     find_session,
     load_input,
+    make_array,
     pack_kernel,
     upload_array,
 )
@@ -35,6 +35,13 @@ def normalize_shape(shape: Any) -> Shape:
     if any(length < 0 for length in lengths):
         raise ValueError(f"negative dimensions are not allowed: shape={lengths}")
     return lengths
+
+
+def apply_order(array: Array, order: str | None) -> Array:
+    """Return the new array with the element order of order, which decides what reshape and ravel return."""
+    if order is not None and order.upper() not in "CFAK":
+        raise ValueError(f"order must be one of 'C', 'F', 'A' or 'K', not {order!r}")
+    return copy_array(array.T).T if order in ("F", "f") and array.ndim > 1 else array
 
 
 def asarray(values: Any, dtype: Any = None, *, chunks: Any = None, copy: bool | None = None) -> Array:
@@ -61,7 +68,14 @@ def asarray(values: Any, dtype: Any = None, *, chunks: Any = None, copy: bool | 
 def copy_array(a: Array, order: str = "K", subok: bool = False) -> Array:
     """Return a copy, which shares the blocks of a until either is written."""
     with a.session.begin_launch("copy") as launch:
-        return copy_expression(launch, a.get_expression(), a.tiles)
+        result = copy_expression(launch, a.get_expression(), a.tiles)
+    result.is_opened_variable = a.is_opened_variable
+    return apply_order(result, order)
+
+
+def detach_selection(view: Array) -> Array:
+    """Return view, or a copy if it selects from a variable that xarray opened, as in xarray and in Dask."""
+    return copy_array(view) if view.is_opened_variable and view.writeable else view
 
 
 @implements("Array.persist")
@@ -69,9 +83,7 @@ def persist(array: Array) -> Array:
     """Return a copy whose values are stored on the nodes: files are read and lazy results are evaluated."""
     with array.session.begin_launch("persist") as launch:
         expression = array.get_expression()
-        return (create_array if type(expression) is Stored else evaluate_array)(
-            launch, expression, array.tiles
-        )
+        return make_array(launch, expression, array.tiles, type(expression) is not Stored)
 
 
 def _fill_array(session: Session, operation: str, shape: Shape, value: Any, tiles: Grid) -> Array:
@@ -88,27 +100,26 @@ def _convert_fill_value(fill_value: Any, dtype: Any) -> Any:
     return np.full(value.shape, fill_value, dtype)
 
 
-def full(shape: Any, fill_value: Any, dtype: Any = None, *, chunks: Any = None) -> Array:
+def full(shape: Any, fill_value: Any, dtype: Any = None, order: str = "C", *, chunks: Any = None) -> Array:
     """Return a constant array. It takes no memory until it is written."""
     shape, value = normalize_shape(shape), _convert_fill_value(fill_value, dtype)
-    return _fill_array(
-        find_session([value]), "full", shape, value, normalize_chunks(chunks, shape, value.dtype)
-    )
+    tiles = normalize_chunks(chunks, shape, value.dtype)
+    return apply_order(_fill_array(find_session([value]), "full", shape, value, tiles), order)
 
 
-def zeros(shape: Any, dtype: Any = float, *, chunks: Any = None) -> Array:
+def zeros(shape: Any, dtype: Any = float, order: str = "C", *, chunks: Any = None) -> Array:
     """Return an array of zeros. It takes no memory until it is written."""
-    return full(shape, np.zeros((), dtype), chunks=chunks)
+    return full(shape, np.zeros((), dtype), None, order, chunks=chunks)
 
 
-def ones(shape: Any, dtype: Any = float, *, chunks: Any = None) -> Array:
+def ones(shape: Any, dtype: Any = float, order: str = "C", *, chunks: Any = None) -> Array:
     """Return an array of ones. It takes no memory until it is written."""
-    return full(shape, np.ones((), dtype), chunks=chunks)
+    return full(shape, np.ones((), dtype), None, order, chunks=chunks)
 
 
-def empty(shape: Any, dtype: Any = float, *, chunks: Any = None) -> Array:
+def empty(shape: Any, dtype: Any = float, order: str = "C", *, chunks: Any = None) -> Array:
     """Return an array of unspecified values. It takes no memory until it is written."""
-    return zeros(shape, dtype, chunks=chunks)
+    return zeros(shape, dtype, order, chunks=chunks)
 
 
 @implements(np.full_like)
@@ -124,6 +135,7 @@ def full_like(
     chunks: Any = None,
 ) -> Array:
     """Return a constant array with the shape, dtype and chunks of a."""
+    np.empty(0, device=device)  # NumPy checks the argument.
     a = convert_input(a)
     shape = a.shape if shape is None else normalize_shape(shape)
     value = _convert_fill_value(fill_value, a.dtype if dtype is None else dtype)
@@ -131,7 +143,7 @@ def full_like(
     tiles = (
         previous if chunks is None and previous else normalize_chunks(chunks, shape, value.dtype, previous)
     )
-    return _fill_array(find_session([a, value]), "full_like", shape, value, tiles)
+    return apply_order(_fill_array(find_session([a, value]), "full_like", shape, value, tiles), order)
 
 
 @implements(np.zeros_like, np.empty_like)

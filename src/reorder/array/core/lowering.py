@@ -2,25 +2,30 @@
 
 from collections.abc import Callable, Iterable, Sequence
 from functools import lru_cache, partial
-from math import prod
 from typing import Any, NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from reorder.array.core.array import Array, check_gather_size, evaluate_on_driver
+from reorder.array.core.array import Array
 from reorder.array.core.chunking import make_single_tile, normalize_chunks
+from reorder.array.core.formulas import can_defer_functions, defer_functions
+from reorder.array.core.reading import check_gather_size, evaluate_on_driver
+from reorder.array.core.redistribution import get_policy, store_tiles
 from reorder.driver.frontend.session import Session, get_session
 from reorder.driver.launch import Launch
-from reorder.primitives.expressions import Expression, Literal, Source, Stored, get_versions, iterate_leaves
+from reorder.primitives.expressions import Expression, Literal, Source, Stored
+from reorder.primitives.expressions import has_source as has_source
 from reorder.primitives.payload import Payload, pack_importable, pack_object
+from reorder.primitives.tiling import count_tiles, fit_tiles
 from reorder.protocol.grid import Grid
 from reorder.protocol.version import encode_dtype
 
 MAX_LITERAL_BYTES = 256 << 10
 """A larger NumPy operand is uploaded in blocks instead of being sent whole to every node."""
 
-MAX_LAZY_DEPTH = 8
+CONTIGUOUS_CHUNK_ELEMENTS = 1 << 16
 
 Input = Array | NDArray[Any]
 
@@ -99,6 +104,10 @@ def load_input(launch: Launch, value: Input, tiles: Grid | None = None) -> Tiled
 
 def create_array(launch: Launch, expression: Expression, tiles: Grid) -> Array:
     """Return an Array that holds expression, unevaluated. It is usable once the launch has returned."""
+    if type(expression) is Source and expression.chunks is None:
+        # One large tile is usually a contiguous variable, of which any row can be read on its own.
+        chunks = tiles if count_tiles(tiles) > 1 else fit_tiles(expression.shape, CONTIGUOUS_CHUNK_ELEMENTS)
+        expression = replace(expression, chunks=chunks)
     return Array(launch.create_register(expression, tiles), expression.shape, expression.dtype, tiles)
 
 
@@ -112,29 +121,26 @@ def store_expression(launch: Launch, expression: Expression, tiles: Grid, **part
     if expression.dtype.hasobject:
         check_gather_size(launch.session, expression.shape, expression.dtype)  # type: ignore[arg-type]
         return make_literal(evaluate_on_driver(expression))
-    return launch.evaluate(expression, tiles, **partial_write)
+    if type(partial_write.get("base")) is Stored:
+        return launch.evaluate(expression, tiles, **partial_write)
+    return store_tiles(launch, expression, tiles)
+
+
+def make_array(launch: Launch, expression: Expression, tiles: Grid, is_stored: bool) -> Array:
+    return (evaluate_array if is_stored else create_array)(launch, expression, tiles)
 
 
 def copy_expression(launch: Launch, expression: Expression, tiles: Grid) -> Array:
-    """Return an Array that holds expression, which only moves elements, and is evaluated only if that pays.
-
-    It is evaluated if it is deeply nested, or would keep much larger versions alive.
-    """
-    if type(expression) is Stored:
-        return create_array(launch, expression, tiles)
-    pinned_bytes = sum(version.nbytes for version in set(get_versions(expression)))
-    if pinned_bytes > 2 * prod(expression.shape) * expression.dtype.itemsize or is_deep(expression):
-        return evaluate_array(launch, expression, tiles)
-    return create_array(launch, expression, tiles)
+    """Return an Array that holds expression, which only moves elements. It is evaluated if that pays."""
+    return make_array(launch, expression, tiles, get_policy(launch).should_store_copy(expression))
 
 
-def is_deep(expression: Expression, max_depth: int = MAX_LAZY_DEPTH) -> bool:
-    children = expression.get_children()
-    return bool(children) and (max_depth == 0 or any(is_deep(child, max_depth - 1) for child in children))
-
-
-def has_source(expression: Expression) -> bool:
-    return any(type(leaf) is Source for leaf in iterate_leaves(expression))
+def defer_expression(launch: Launch, expression: Expression) -> Expression | None:
+    """Return the form of expression that later launches may evaluate, or None if this one has to."""
+    if launch.fallible or not can_defer_functions(expression):
+        return None
+    deferred = defer_functions(expression, launch.origin)
+    return None if get_policy(launch).is_oversized(deferred) else deferred
 
 
 def upload_array(session: Session, operation: str, values: NDArray[Any], tiles: Grid | None = None) -> Array:

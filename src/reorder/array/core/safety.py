@@ -1,4 +1,4 @@
-"""The allow-list of operations that cannot raise on data. Everything else is a fallible launch."""
+"""Properties of operations: which cannot raise on data, which cannot warn, and which are exactly rounded."""
 
 from collections.abc import Iterable
 from typing import Any
@@ -18,6 +18,26 @@ _NUMERIC_UFUNCS = frozenset(
     """.split()  # noqa: SIM905
 )
 _TIME_UFUNCS = frozenset([np.isnat, np.isnan, np.isfinite, np.isinf])
+_SILENT_FUNCTIONS = (
+    *(np.where, np.isnan, np.isnat, np.isinf, np.isfinite, np.invert, np.real, np.imag),
+    *(np.logical_not, np.logical_and, np.logical_or, np.bitwise_and, np.bitwise_or),
+)
+_EXACT_FUNCTIONS = (
+    *(np.add, np.subtract, np.multiply, np.divide, np.sqrt, np.square, np.negative, np.absolute, np.asarray),
+    *(np.equal, np.not_equal, np.less, np.less_equal, np.greater, np.greater_equal),
+)
+
+
+def is_silent(function: Any) -> bool:
+    """Return whether function reports no floating-point condition."""
+    return function in _SILENT_FUNCTIONS
+
+
+def is_exactly_rounded(function: Any, dtypes: Iterable[np.dtype[Any]]) -> bool:
+    """Return whether all of NumPy's loops for function give the same bits."""
+    return is_silent(function) or (
+        function in _EXACT_FUNCTIONS and all(dtype.kind != "c" for dtype in dtypes)
+    )
 
 
 def are_numeric(dtypes: Iterable[np.dtype[Any]]) -> bool:

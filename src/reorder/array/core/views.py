@@ -1,18 +1,38 @@
 """The algebra of views. A view is a chain of steps from a register's value, and holds no data."""
 
 from bisect import bisect_left, bisect_right
-from functools import lru_cache
+from collections.abc import Callable
+from functools import lru_cache, partial
 from math import prod
 from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.lib.stride_tricks import as_strided
 
-from reorder.array.core.chunking import make_single_tile, reshape_tiles, slice_chunks
-from reorder.primitives.expressions import Concatenate, Expression, Map, Reshape, Strided, Take
+from reorder.primitives.expressions import (
+    Concatenate,
+    Expression,
+    Formula,
+    Gather,
+    Map,
+    Reshape,
+    Strided,
+    Take,
+    get_read_grid,
+    has_source,
+)
 from reorder.primitives.payload import pack_importable
 from reorder.primitives.regions import get_view_source
-from reorder.protocol.grid import Grid, encode_chunks, get_bounds, get_grid_shape, make_full_region
+from reorder.primitives.tiling import get_strided_tiles, make_single_tile, reshape_tiles
+from reorder.protocol.grid import (
+    Grid,
+    Region,
+    encode_chunks,
+    get_bounds,
+    get_grid_shape,
+    get_region_shape,
+    make_full_region,
+)
 from reorder.protocol.version import encode_dtype
 
 Shape = tuple[int, ...]
@@ -98,6 +118,10 @@ def apply_view(expression: Expression, view: View) -> Expression:
         if isinstance(expression, Strided):
             view = compose_views(expression, view)
             expression = expression.base
+        if is_identity(view, expression.shape):
+            return expression
+        if type(expression) is Formula and _is_selection(view):
+            return select_operands(expression, view.shape, partial(_select_broadcast, view))
         if type(expression) is Concatenate and 0 not in view.shape:
             expression, view = _prune_operands(expression, view)
         return expression if is_identity(view, expression.shape) else Strided(expression, *view)
@@ -107,6 +131,34 @@ def apply_view(expression: Expression, view: View) -> Expression:
     if type(expression) is Reshape:
         expression = expression.base
     return expression if expression.shape == view.shape else Reshape(expression, view.shape)
+
+
+def _is_selection(view: StridedView) -> bool:
+    """Return whether view has elements and repeats none. It needs axes, or operands would become scalars."""
+    rows = [row for length, row in zip(view.shape, view.steps, strict=True) if length > 1]
+    is_injective = all(map(any, rows)) and all(
+        sum(map(bool, column)) <= 1 for column in zip(*rows, strict=True)
+    )
+    return bool(view.shape) and 0 not in view.shape and is_injective
+
+
+def select_operands(formula: Formula, shape: Shape, select: Callable[[Expression], Expression]) -> Formula:
+    """Push a selection down to the operands, so that only the selected elements are computed."""
+    operands = [
+        select(broadcast_expression(operand, formula.shape)) if operand.shape else operand
+        for operand in formula.operands
+    ]
+    return Formula(shape, formula.dtype_code, tuple(operands), formula.instructions)
+
+
+def _select_broadcast(view: StridedView, operand: Expression) -> Expression:
+    """Apply view, and leave the axes along which operand is constant to broadcasting."""
+    if type(operand) is Strided:
+        steps = compose_views(operand, view).steps
+        view = view._replace(
+            shape=tuple([length if any(row) else 1 for length, row in zip(view.shape, steps, strict=True)])
+        )
+    return apply_view(operand, view)
 
 
 def _prune_operands(joined: Concatenate, view: StridedView) -> tuple[Expression, StridedView]:
@@ -127,34 +179,10 @@ def get_component_dtype(dtype: np.dtype[Any]) -> np.dtype[Any]:
     return np.empty(0, dtype).real.dtype
 
 
-@lru_cache(maxsize=1024)
-def _get_source_axes(steps: Steps) -> tuple[int, ...]:
-    """Return the first base axis that each axis advances, or -1."""
-    return tuple(next((axis for axis, step in enumerate(row) if step), -1) for row in steps)
-
-
 def get_view_tiles(tiles: Grid, view: View) -> Grid:
-    """Return the tiles of a view. Of several axes that advance one base axis, the longest is tiled."""
-    if type(view) is ComponentView:
-        return tiles
-    if type(view) is not StridedView:
-        return reshape_tiles(tiles, get_grid_shape(tiles), view.shape)
-    shape, offsets, steps = view
-    if 0 in shape:
-        return make_single_tile(shape)
-    sources = _get_source_axes(steps)
-    grid = []
-    for axis, source in enumerate(sources):
-        length = shape[axis]
-        if source < 0 or (
-            sources.count(source) > 1
-            and axis
-            != max((other for other in range(len(shape)) if sources[other] == source), key=shape.__getitem__)
-        ):
-            grid.append(((length, 1),))
-        else:
-            grid.append(slice_chunks(tiles[source], offsets[source], steps[axis][source], length))  # type: ignore[arg-type]
-    return tuple(grid)
+    if type(view) is StridedView:
+        return get_strided_tiles(tiles, *view)
+    return tiles if type(view) is ComponentView else reshape_tiles(tiles, get_grid_shape(tiles), view.shape)
 
 
 @lru_cache(maxsize=1024)
@@ -192,6 +220,16 @@ def make_slice_view(shape: Shape, axis: int, start: int, count: int, step: int =
     )
 
 
+def make_region_view(region: Region) -> StridedView:
+    return StridedView(
+        get_region_shape(region), tuple([start for start, _ in region]), get_unit_steps(len(region))
+    )
+
+
+def select_region_expression(expression: Expression, region: Region) -> Expression:
+    return apply_view(expression, make_region_view(region))
+
+
 def transpose_expression(expression: Expression, order: tuple[int, ...]) -> Expression:
     return apply_view(expression, make_transpose_view(expression.shape, order))
 
@@ -199,7 +237,30 @@ def transpose_expression(expression: Expression, order: tuple[int, ...]) -> Expr
 def take_expression(expression: Expression, axis: int, indices: np.ndarray[Any, Any]) -> Expression:
     """indices must be non-negative and within bounds. They are flattened."""
     shape = (*expression.shape[:axis], indices.size, *expression.shape[axis + 1 :])
-    return Take(expression, shape, axis, indices.astype(np.int64, copy=False).tobytes())
+    indices = indices.astype(np.int64, copy=False)
+    if 0 in shape or not has_source(expression):
+        return Take(expression, shape, axis, indices.tobytes())
+    if type(expression) is Formula and indices.size < expression.shape[axis]:
+        return select_operands(expression, shape, partial(take_expression, axis=axis, indices=indices))
+    start, stop = int(indices.min()), int(indices.max()) + 1
+    expression = apply_view(expression, make_slice_view(expression.shape, axis, start, stop - start))
+    return Take(expression, shape, axis, (indices - start).tobytes(), get_read_grid(expression)[axis])
+
+
+def gather_expression_points(
+    expression: Expression, axes: tuple[int, ...], points: np.ndarray[Any, Any]
+) -> Expression:
+    """Select points, one row per axis, without a stage. They replace axes[0], and the other axes go."""
+    kept = [length for axis, length in enumerate(expression.shape) if axis not in axes]
+    shape = (*kept[: axes[0]], points.shape[1], *kept[axes[0] :])
+    cells = make_single_tile([expression.shape[axis] for axis in axes])
+    if 0 not in shape and has_source(expression):
+        if type(expression) is Formula and prod(shape) < prod(expression.shape):
+            return select_operands(
+                expression, shape, partial(gather_expression_points, axes=axes, points=points)
+            )
+        cells = tuple(map(get_read_grid(expression).__getitem__, axes))
+    return Gather(expression, shape, axes, points.tobytes(), cells)
 
 
 def broadcast_expression(expression: Expression, shape: Shape) -> Expression:

@@ -1,19 +1,25 @@
 """Replaces the value of an array, and thereby part of the register that it is a view of."""
 
-from typing import Any
+from collections.abc import Sequence
+from itertools import chain
+from math import prod
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from reorder.array.core.array import Array
+from reorder.array.core.formulas import defer_functions
 from reorder.array.core.lowering import (
     Input,
     convert_input,
+    defer_expression,
     find_session,
     load_input,
     pack_cached,
     store_expression,
 )
+from reorder.array.core.redistribution import get_policy
 from reorder.array.core.safety import is_safe_cast
 from reorder.array.core.views import (
     ComponentView,
@@ -25,9 +31,17 @@ from reorder.array.core.views import (
     reshape_expression,
 )
 from reorder.driver.launch import Launch
-from reorder.primitives.expressions import Expression, Map, Overlay, Stored
-from reorder.protocol.grid import Region
+from reorder.primitives.expressions import Expression, Map, Overlay, Stored, get_versions, has_source
+from reorder.protocol.grid import Grid, Region
 from reorder.protocol.version import encode_dtype
+
+
+class Patch(NamedTuple):
+    """Element i of value replaces the element at starts + i * steps."""
+
+    value: Expression
+    starts: tuple[int, ...]
+    steps: tuple[int, ...]
 
 
 def check_writeable(target: Any) -> None:
@@ -77,15 +91,80 @@ def write_expression(launch: Launch, target: Array, value: Expression, region: R
     """
     if not target.size:
         return
-    current = target.register.get_value()
-    bases = [current.expression]
+    current, policy = target.register.get_value().expression, get_policy(launch)
+    is_partial, is_file_backed = target.size < prod(target.register_shape), has_source(current)
+    if is_partial and is_file_backed:
+        _defer_assignment(launch, target, prepare_patch(launch, value, target.tiles))
+    elif (
+        not is_partial
+        and (is_file_backed or (has_source(value) and not get_versions(current)))
+        and (deferred := defer_expression(launch, value))
+        and not policy.should_store_copy(deferred)
+    ):
+        _defer_assignment(launch, target, deferred)
+    else:
+        _store_assignment(launch, target, *_assign_view(target, value, region))
+
+
+def write_patches(launch: Launch, target: Array, patches: Sequence[Patch]) -> None:
+    """Assign patches, which come from prepare_patch, to the file-backed target."""
+    _defer_assignment(launch, target, _add_patches(target.get_expression(), patches))
+
+
+def _defer_assignment(launch: Launch, target: Array, value: Expression) -> None:
+    result = defer_functions(_assign_view(target, value, None)[0], launch.origin)
+    if get_policy(launch).is_oversized(result):
+        _store_assignment(launch, target, result, None)
+    else:
+        target.is_opened_variable = False
+        launch.assign(target.register, result)
+
+
+def _store_assignment(launch: Launch, target: Array, result: Expression, region: Region | None) -> None:
+    target.is_opened_variable, current = False, target.register.get_value()
+    if target.views or type(result) is not Stored:
+        result = store_expression(
+            launch, result, current.tiles, written_region=region, base=current.expression
+        )
+    launch.assign(target.register, result)
+
+
+def prepare_patch(launch: Launch, patch: Expression, tiles: Grid) -> Expression:
+    """Return the form in which a file-backed array keeps patch. Whatever can fail in it runs in launch."""
+    deferred = defer_expression(launch, patch)
+    if deferred is not None and not get_policy(launch).should_store_patch(deferred):
+        return deferred
+    return patch if type(patch) is Stored else store_expression(launch, patch, tiles)
+
+
+def _add_patches(base: Expression, patches: Sequence[Patch]) -> Overlay:
+    """Return base with patches assigned. A patch replaces an earlier one of the same elements."""
+    if type(base) is Overlay:
+        ndim, (original, *values) = len(base.shape), base.operands
+        spans = (slice(index * ndim, (index + 1) * ndim) for index in range(len(values)))
+        earlier = [
+            Patch(value, base.starts[span], base.steps[span])
+            for value, span in zip(values, spans, strict=True)
+        ]
+        base, patches = original, [*earlier, *patches]
+    last_writes = {(patch.value.shape, patch.starts, patch.steps): patch for patch in patches}
+    operands, starts, steps = zip(
+        *[patch for patch in patches if last_writes[patch.value.shape, patch.starts, patch.steps] is patch],
+        strict=True,
+    )
+    return Overlay(
+        base.shape, encode_dtype(base.dtype), (base, *operands), tuple(chain(*starts)), tuple(chain(*steps))
+    )
+
+
+def _assign_view(target: Array, value: Expression, region: Region | None) -> tuple[Expression, Region | None]:
+    """Return the value of the register after target is assigned, and a region with the changes if known."""
+    bases = [target.register.get_value().expression]
     for view in target.views[:-1]:
         bases.append(apply_view(bases[-1], view))
     for view, base in zip(target.views[::-1], bases[::-1], strict=False):
         value, region = _invert_view(view, base, value)
-    if target.views or type(value) is not Stored:
-        value = store_expression(launch, value, current.tiles, written_region=region, base=current.expression)
-    launch.assign(target.register, value)
+    return value, region
 
 
 def _invert_view(view: View, base: Expression, value: Expression) -> tuple[Expression, Region | None]:
@@ -116,7 +195,7 @@ def _invert_view(view: View, base: Expression, value: Expression) -> tuple[Expre
         (start, start + stride * (count - 1) + 1)
         for start, stride, count in zip(starts, strides, counts, strict=True)
     )
-    return Overlay(base.shape, encode_dtype(base.dtype), (base, value), tuple(starts), tuple(strides)), region
+    return _add_patches(base, [Patch(value, tuple(starts), tuple(strides))]), region
 
 
 def _replace_component(is_imaginary: bool, values: NDArray[Any], component: NDArray[Any]) -> NDArray[Any]:

@@ -2,7 +2,6 @@
 
 import warnings
 from collections.abc import Callable, Sequence
-from math import prod
 from typing import Any
 
 import numpy as np
@@ -10,26 +9,26 @@ from numpy.typing import NDArray
 
 from reorder.array.core.array import Array
 from reorder.array.core.chunking import count_tiles, make_single_tile
-from reorder.array.core.creation import zeros_like
+from reorder.array.core.creation import apply_order, zeros_like
 from reorder.array.core.dispatch import implements
 from reorder.array.core.lowering import (
     Input,
     call_on_driver,
     convert_input,
     create_array,
+    defer_expression,
     evaluate_array,
     find_session,
-    is_deep,
     load_input,
     pack_cached,
     pack_kernel,
 )
+from reorder.array.core.redistribution import choose_read_tiles, get_policy, plan_blocks, store_tiles
 from reorder.array.core.safety import are_numeric, is_safe_cast
 from reorder.array.core.views import ComponentView, Shape, broadcast_shapes
 from reorder.array.core.writing import cast_expression, check_writeable, write_expression
 from reorder.driver.launch import Launch
-from reorder.primitives.expressions import Expression, Literal, Map, Stored
-from reorder.primitives.layout import count_leaf_elements
+from reorder.primitives.expressions import Expression, Literal, Map, Stored, get_read_grid, has_source
 from reorder.primitives.payload import Payload, pack_importable
 from reorder.protocol.grid import Grid
 from reorder.protocol.version import encode_dtype
@@ -38,14 +37,6 @@ WEAK_SCALAR_TYPES = (int, float, complex)
 """Python scalars, which take the precision of the other operands."""
 
 _WEAK_DTYPE_CODES = {scalar_type: np.dtype(scalar_type).str for scalar_type in WEAK_SCALAR_TYPES}
-
-MIN_LAZY_ELEMENTS = 1 << 16
-"""A smaller result over an expanding view is evaluated at once."""
-_SILENT_FUNCTIONS = (
-    *(np.where, np.isnan, np.isnat, np.isinf, np.isfinite, np.invert),
-    *(np.logical_not, np.logical_and, np.logical_or, np.bitwise_and, np.bitwise_or),
-)
-"""They report no floating-point condition, so they may stay lazy whatever the error state."""
 
 
 def convert_operand(value: Any) -> Any:
@@ -70,7 +61,7 @@ def make_probe(operand: Any) -> Any:
 
 
 def choose_tiles(operands: Sequence[Any], shape: Shape) -> Grid:
-    """Tile each axis like the largest Array that spans it, preferring one that is stored as it is."""
+    """Tile each axis like the largest Array that spans it, preferring a file and then a stored one."""
     arrays = [value for value in operands if isinstance(value, Array)]
     if len(arrays) > 1 and (
         arrays[0].shape != shape or any(array.tiles != arrays[0].tiles for array in arrays[1:])
@@ -78,6 +69,7 @@ def choose_tiles(operands: Sequence[Any], shape: Shape) -> Grid:
         arrays.sort(
             key=lambda array: (
                 array.size,
+                has_source(array.get_expression()),
                 type(array.get_expression()) is Stored,
                 count_tiles(array.tiles) > 1,
             ),
@@ -132,40 +124,41 @@ def apply_elementwise(
     with session.begin_launch(operation, fallible=fallible) as launch:
         shape, tiles = (shape, choose_tiles(values, shape)) if out is None else (out.shape, out.tiles)
         children = tuple([load_operand(launch, value, shape, tiles) for value in values])
-        expression = Map(shape, encode_dtype(dtype), children, function)
+        expression = Map(
+            shape, encode_dtype(dtype), _buffer_misaligned(launch, children, shape, tiles), function
+        )
         if out is not None:
             write_expression(launch, out, cast_expression(expression, out.dtype))
             return out
-        if not fallible and _should_stay_lazy(expression):
-            # Later launches evaluate it, and their error state must not apply.
-            expression.error_state = ("ignore", "ignore", "ignore", "ignore")
-            return create_array(launch, expression, tiles)
+        if get_policy(launch).can_defer_function(expression) and (
+            formula := defer_expression(launch, expression)
+        ):
+            return create_array(launch, formula, tiles)
         return evaluate_array(launch, expression, tiles)
+
+
+def _buffer_misaligned(
+    launch: Launch, operands: tuple[Expression, ...], shape: Shape, tiles: Grid
+) -> tuple[Expression, ...]:
+    """Store each file operand whose chunks cut across those of the first, like a rechunk."""
+    files = [operand for operand in operands if operand.shape == shape and has_source(operand)]
+    if len(files) < 2:
+        return operands
+    policy, grid = get_policy(launch), get_read_grid(files[0])
+    misaligned = [
+        operand
+        for operand in files[1:]
+        if get_read_grid(operand) != grid
+        and policy.can_keep(operand)
+        and policy.is_amplified(operand, plan_blocks(launch, operand, choose_read_tiles(files[0], tiles))[1])
+    ]
+    return tuple(
+        [store_tiles(launch, operand, tiles) if operand in misaligned else operand for operand in operands]
+    )
 
 
 def _call_and_cast(function: Callable[..., Any], dtype: np.dtype[Any], *values: Any) -> NDArray[Any]:
     return np.asarray(function(*values), dtype)
-
-
-def _should_stay_lazy(expression: Map) -> bool:
-    """Return whether expression maps a sliding window or broadcast that is much larger than its data."""
-    size = prod(expression.shape)
-    if size < MIN_LAZY_ELEMENTS:
-        return False
-    spanning = [child for child in expression.operands if child.shape == expression.shape]
-    if not spanning or any(type(child) is Stored for child in spanning):
-        return False
-    if not 0 < 2 * max(map(count_leaf_elements, spanning)) <= size or is_deep(expression):
-        return False
-    if any(type(child) is Stored and 2 * prod(child.shape) > size for child in expression.operands):
-        return False
-    if expression.function.load() in _SILENT_FUNCTIONS:
-        return True
-    modes = np.geterr().values()
-    return all(mode in ("warn", "ignore") for mode in modes) and not any(
-        action == "error" and issubclass(RuntimeWarning, category)
-        for action, _, category, _, _ in warnings.filters
-    )
 
 
 def check_output(out: Array, shape: Shape) -> None:
@@ -278,7 +271,7 @@ def cast_array(
 ) -> Array:
     requested = np.dtype(dtype)
     if requested == array.dtype:
-        return array.copy() if copy else array
+        return array.copy(order) if copy else array
     if array.dtype.hasobject or (array.dtype.kind in "SU" and requested in (np.dtype("M8"), np.dtype("m8"))):
         # The length or the unit of the result depends on the values.
         return call_on_driver(np.ndarray.astype, array, dtype, casting=casting)  # type: ignore[no-any-return]
@@ -286,7 +279,13 @@ def cast_array(
     fallible = not is_safe_cast(array.dtype, dtype) or casting == "same_value"
     function = pack_cached(_cast_values, dtype, casting)
     source = array.real if array.dtype.kind == "c" and dtype.kind in "iuf" and not fallible else array
-    return apply_elementwise("astype", function, [source], dtype, fallible=fallible)
+    if source is not array:
+        warnings.warn(
+            "Casting complex values to real discards the imaginary part",
+            np.exceptions.ComplexWarning,
+            stacklevel=3,
+        )
+    return apply_order(apply_elementwise("astype", function, [source], dtype, fallible=fallible), order)
 
 
 def _cast_values(dtype: np.dtype[Any], casting: Any, values: NDArray[Any]) -> NDArray[Any]:
@@ -295,6 +294,7 @@ def _cast_values(dtype: np.dtype[Any], casting: Any, values: NDArray[Any]) -> ND
 
 @implements(np.astype)
 def astype(x: Array, dtype: Any, /, *, copy: bool = True, device: Any = None) -> Array:
+    np.empty(0, device=device)  # NumPy checks the argument.
     return cast_array(x, dtype, copy=copy)
 
 

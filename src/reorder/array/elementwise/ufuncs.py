@@ -90,6 +90,12 @@ def apply_ufunc(
     for target in out:
         if target is not None:
             check_writeable(target)
+    if ufunc.ntypes == 1 and set(ufunc.types[0]) == set("O->") and where is True:
+        # A ufunc of np.frompyfunc cannot be pickled, and returns Python objects.
+        results = call_on_driver(ufunc, *values, **options)
+        if ufunc.nout == 1:
+            return store_output(results, out or None, "unsafe", broadcasts=True)
+        return tuple(map(store_output, results, out or (None,) * ufunc.nout))
     if options:
         options = {name: value for name, value in options.items() if name not in ("order", "subok")}
     types: list[Any] = [type(value) if type(value) in WEAK_SCALAR_TYPES else value.dtype for value in values]

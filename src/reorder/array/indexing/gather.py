@@ -14,27 +14,27 @@ from reorder.array.core.chunking import (
     count_tiles,
     fit_tiles,
     get_tile_elements,
-    make_single_tile,
     merge_runs,
 )
 from reorder.array.core.lowering import (
     Input,
-    copy_expression,
     create_array,
-    evaluate_array,
     find_session,
     load_input,
+    make_array,
     pack_cached,
 )
+from reorder.array.core.redistribution import get_policy
 from reorder.array.core.views import (
     Shape,
     broadcast_shapes,
+    gather_expression_points,
     reshape_expression,
     take_expression,
     transpose_expression,
 )
 from reorder.driver.launch import Launch, OutputSpec
-from reorder.primitives.expressions import Expression, Gather, get_versions
+from reorder.primitives.expressions import Expression, Gather, get_versions, has_source
 from reorder.primitives.layout import find_layout
 from reorder.primitives.planning import get_output_blocks, plan_tile_loop
 from reorder.primitives.regions import Key
@@ -129,7 +129,11 @@ def _should_index_in_tasks(array: Array, indices: Mapping[int, Input]) -> bool:
     distributed = [index for index in indices.values() if isinstance(index, Array)]
     if any(index.nbytes > array.session.max_gather_bytes for index in distributed):
         return True
-    return bool(distributed) and not is_split(array, list(indices))
+    return (
+        bool(distributed)
+        and not is_split(array, list(indices))
+        and (is_small(array) or not has_source(array.get_expression()))
+    )
 
 
 def _gather_in_tasks(
@@ -234,22 +238,27 @@ def _gather_host_indices(array: Array, indices: HostIndices, point_shape: Shape,
         if spans is None:
             points = np.stack([np.broadcast_to(index, point_shape).ravel() for index in indices.values()])
             expression = _select_points(launch, array, list(indices), points)
-            is_lazy = False
         else:
             expression = array.get_expression()
-            is_lazy = not array.dtype.hasobject and (
-                prod(shape) >= 2 * array.size or not get_versions(expression)
-            )
             for axis, index in indices.items():
                 expression = take_expression(expression, axis, index)
         expression = transpose_expression(reshape_expression(expression, shape), order)
-        return (copy_expression if is_lazy else evaluate_array)(launch, expression, tiles)
+        is_stored = get_policy(launch).should_store_selection(expression, array.get_expression())
+        return make_array(
+            launch, expression, tiles, is_stored or (spans is None and not has_source(expression))
+        )
 
 
 def _is_scattered(array: Array, indices: HostIndices) -> bool:
     """Return whether a single index jumps between blocks so often that ranges would be mostly unused."""
     (axis, index), *others = indices.items()
-    if others or not 8 <= index.size <= 2 * array.shape[axis] or not get_versions(array.get_expression()):
+    expression = array.get_expression()
+    if (
+        others
+        or not 8 <= index.size <= 2 * array.shape[axis]
+        or not get_versions(expression)
+        or has_source(expression)
+    ):
         return False
     index = index.ravel()
     return 2 * int(np.count_nonzero(index[1:] - index[:-1] != 1)) > index.size and is_split(array, [axis])
@@ -271,9 +280,8 @@ def _select_points(
         return (*rest[:point_axis], replacement, *rest[point_axis:])
 
     shape = replace_axes(array.shape, point_count)
-    if 0 in shape or array.dtype.hasobject or not is_split(array, axes):
-        cells = make_single_tile([array.shape[axis] for axis in axes])
-        return Gather(source, shape, tuple(axes), points.tobytes(), cells)
+    if 0 in shape or array.dtype.hasobject or has_source(source) or not is_split(array, axes):
+        return gather_expression_points(source, tuple(axes), points)
     layout = find_layout(source)
     grid: Grid = layout.blocks if layout else array.tiles
     cells = tuple(grid[axis] for axis in axes)

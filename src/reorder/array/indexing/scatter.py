@@ -9,15 +9,32 @@ from numpy.typing import NDArray
 
 from reorder.array.core.array import Array
 from reorder.array.core.lowering import Input, load_input, pack_cached
-from reorder.array.core.views import reshape_expression, take_expression, transpose_expression
-from reorder.array.core.writing import begin_write, load_value, write_expression
+from reorder.array.core.views import (
+    apply_view,
+    make_region_view,
+    make_slice_view,
+    reshape_expression,
+    take_expression,
+    transpose_expression,
+)
+from reorder.array.core.writing import (
+    Patch,
+    begin_write,
+    load_value,
+    prepare_patch,
+    write_expression,
+    write_patches,
+)
 from reorder.array.indexing.gather import add_bounds_check, broadcast_index_shapes, is_split, normalize_index
-from reorder.driver.launch import OutputSpec
+from reorder.driver.launch import Launch, OutputSpec
 from reorder.primitives.execution import TaskContext
-from reorder.primitives.expressions import Concatenate, Expression
+from reorder.primitives.expressions import Concatenate, Expression, has_source
 from reorder.primitives.stage import AxisMap, Operand, make_identity_axes
-from reorder.protocol.grid import encode_chunks, make_full_region, replace_range
+from reorder.protocol.grid import encode_chunks, get_grid_shape, make_full_region, replace_range
 from reorder.protocol.version import encode_dtype
+
+MAX_POINT_PATCHES = 1024
+"""Up to this many points of a file-backed array are assigned without storing their neighbors."""
 
 
 def scatter_points(
@@ -44,6 +61,15 @@ def scatter_points(
         if not target.size:
             return
         base = target.get_expression()
+        if has_source(base) and not distributed:
+            points = [np.broadcast_to(np.asarray(index), point_shape).ravel() for index in checked.values()]
+            if len(points[0]) <= MAX_POINT_PATCHES:
+                _patch_points(launch, target, dict(zip(checked, points, strict=True)), result_axis, source)
+                return
+            # Only the bounding box of the points is stored.
+            target = target.make_view(make_region_view(region))
+            checked = {axis: index - region[axis][0] for axis, index in checked.items()}
+            base, region = target.get_expression(), make_full_region(target.shape)
         (axis, index), *others = checked.items()
         is_bulk = value.size == prod(shape) and target.shape[axis] <= max(4 * index.size, 1 << 16)
         if (
@@ -77,6 +103,30 @@ def scatter_points(
             base=base,
         )
         write_expression(launch, target, stored)
+
+
+def _patch_points(
+    launch: Launch,
+    target: Array,
+    points: Mapping[int, NDArray[np.int64]],
+    result_axis: int,
+    source: Expression,
+) -> None:
+    """Assign source, whose point axes start at result_axis, with one patch for each point."""
+    kept = [axis for axis in range(target.ndim) if axis not in points]
+    kept_tiles, count = [target.tiles[axis] for axis in kept], len(next(iter(points.values())))
+    tiles = (*kept_tiles[:result_axis], ((count, 1),), *kept_tiles[result_axis:])
+    source = prepare_patch(launch, reshape_expression(source, get_grid_shape(tiles)), tiles)
+    order = tuple(
+        -1 if axis in points else kept.index(axis) + (kept.index(axis) >= result_axis)
+        for axis in range(target.ndim)
+    )
+    patches = []
+    for index in range(count):
+        patch = apply_view(source, make_slice_view(source.shape, result_axis, index, 1))
+        starts = tuple(int(points[axis][index]) if axis in points else 0 for axis in range(target.ndim))
+        patches.append(Patch(transpose_expression(patch, order), starts, (1,) * target.ndim))
+    write_patches(launch, target, patches)
 
 
 def _merge_along_axis(

@@ -65,6 +65,8 @@ def _unravel_axis(shape: tuple[int, ...], order: Any, axis: int, indices: Any) -
 @implements(np.unravel_index)
 def unravel_index(indices: Array, shape: Any, order: str = "C") -> tuple[Array, ...]:
     lengths = tuple(np.atleast_1d(shape).tolist())
+    if not lengths:
+        return np.unravel_index(indices.compute(), ())  # type: ignore[return-value]
     np.unravel_index(np.empty(0, indices.dtype), lengths, order)  # type: ignore[call-overload]
     kernels = (pack_cached(_unravel_axis, lengths, order, axis) for axis in range(len(lengths)))
     return tuple(

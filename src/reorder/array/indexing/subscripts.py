@@ -6,7 +6,7 @@ import numpy as np
 from numpy.lib.array_utils import normalize_axis_index
 
 from reorder.array.core.array import Array
-from reorder.array.core.creation import asarray, copy_array
+from reorder.array.core.creation import asarray, copy_array, detach_selection
 from reorder.array.core.dispatch import implements
 from reorder.array.core.lowering import Input, convert_input, make_literal
 from reorder.array.core.writing import (
@@ -54,7 +54,7 @@ def get_item(array: Array, key: Any) -> Array:
     parsed = parse_key(key, array.shape)
     view = array.make_view(parsed.view)
     if not parsed.indices:
-        return copy_array(view) if parsed.is_scalar else view
+        return copy_array(view) if parsed.is_scalar else detach_selection(view)
     if (found := _find_only_mask(view, parsed)) and _is_large_mask(view, found[1]):
         return select_masked(view, *found)
     return gather_points(view, *_expand_masks(parsed))
@@ -67,6 +67,7 @@ def set_item(array: Array, key: Any, value: Any) -> None:
         _assign_on_driver(array, key, value)
         return
     parsed = parse_key(key, array.shape)
+    array.is_opened_variable = False
     view = array.make_view(parsed.view)
     source = convert_value(value, array.dtype)
     if not parsed.indices:

@@ -6,7 +6,6 @@ from math import prod
 from typing import Any
 
 import numpy as np
-from numpy.typing import NDArray
 
 from reorder.array.core.array import Array
 from reorder.array.core.blockwise import Labels, get_label_sizes, make_operands
@@ -25,65 +24,18 @@ from reorder.array.core.partial_sums import add_block_sum
 from reorder.array.core.safety import are_numeric
 from reorder.array.core.views import transpose_expression
 from reorder.array.core.writing import cast_expression
+from reorder.array.linalg.einsum_kernel import Subscripts, evaluate_einsum
 from reorder.driver.launch import Launch
 from reorder.primitives.planning import get_output_blocks
 from reorder.primitives.stage import Loop, make_identity_axes
 from reorder.protocol.grid import get_chunk_counts, get_grid_shape, make_regular_chunks
 from reorder.protocol.version import Placement
 
-Subscripts = tuple[int, ...]
-"""One label per axis, in the range that np.einsum accepts in its sublist form."""
-
 MAX_STREAMING_INTENSITY = 32
 """Up to this many multiplications per element of the largest operand, moving it costs more than the work."""
 
 MIN_TASK_MULTIPLICATIONS = 1 << 23
-MIN_BLAS_MULTIPLICATIONS = 1 << 15
 NEGLIGIBLE_ELEMENTS = 1 << 14
-
-
-def _should_use_blas(
-    blocks: Sequence[NDArray[Any]], subscripts: Sequence[Subscripts], output: Subscripts, dtype: np.dtype[Any]
-) -> bool:
-    """Return whether np.einsum is faster with optimize=True, which copies operands into matrices."""
-    sizes = get_label_sizes(list(zip(blocks, subscripts, strict=True)))
-    if len(blocks) == 1 or prod(sizes.values()) < MIN_BLAS_MULTIPLICATIONS:
-        return False
-    if len(blocks) > 2:
-        return True
-    left, right, kept = set(subscripts[0]), set(subscripts[1]), set(output)
-    rows, columns, depth, batch = (
-        prod(sizes[label] for label in labels)
-        for labels in (kept - right, kept - left, (left & right) - kept, left & right & kept)
-    )
-    if dtype.char not in "fdFD" or depth == 1 or rows * columns * depth < 64:
-        return False
-    return min(rows, columns) > 1 or (batch == 1 and blocks[0].dtype == blocks[1].dtype == dtype)
-
-
-def _evaluate_einsum(
-    subscripts: Sequence[Subscripts], output: Subscripts, dtype: np.dtype[Any], *blocks: NDArray[Any]
-) -> NDArray[Any]:
-    optimize = _should_use_blas(blocks, subscripts, output, dtype)
-    result = _call_einsum(subscripts, output, dtype, blocks, optimize)
-    if not optimize and len(blocks) > 1 and dtype.kind in "fc" and np.isinf(result).any():
-        # Only the optimized form calls ufuncs, which report an overflow.
-        _call_einsum(subscripts, output, dtype, blocks, optimize=True)
-    return result
-
-
-def _call_einsum(
-    subscripts: Sequence[Subscripts],
-    output: Subscripts,
-    dtype: np.dtype[Any],
-    blocks: Sequence[NDArray[Any]],
-    optimize: bool,
-) -> NDArray[Any]:
-    if optimize:
-        blocks = [block.astype(dtype, copy=False) for block in blocks]
-    arguments = [item for pair in zip(blocks, subscripts, strict=True) for item in pair]
-    options: dict[str, Any] = {"optimize": True} if optimize else {"dtype": dtype, "casting": "unsafe"}
-    return np.asarray(np.einsum(*arguments, output, **options))
 
 
 def _count_elements(labels: Labels, sizes: Mapping[Hashable, int]) -> int:
@@ -122,7 +74,7 @@ def _plan_balanced_loop(
     sizes = get_label_sizes(inputs)
     labels = (*output, *(label for _, labels in inputs for label in labels))
     labels = tuple(dict.fromkeys(labels))
-    min_task_count = min(cluster.shard_count, prod(sizes.values()) // MIN_TASK_MULTIPLICATIONS)
+    min_task_count = min(cluster.executor_count, prod(sizes.values()) // MIN_TASK_MULTIPLICATIONS)
 
     def count_task_elements(block_sizes: Mapping[Hashable, int]) -> int:
         """A partial result is written, read again and summed."""
@@ -155,7 +107,7 @@ def _add_contraction(
     result = add_block_sum(
         launch,
         loop,
-        partial(_evaluate_einsum, tuple(labels for _, labels in inputs), stored_labels, dtype),
+        partial(evaluate_einsum, tuple(labels for _, labels in inputs), stored_labels, dtype),
         make_operands(inputs, loop_labels),
         [axis for axis, label in enumerate(loop_labels) if label not in output],
         tuple(sizes[label] for label in trailing),
@@ -190,7 +142,7 @@ def contract_arrays(
     if 0 in sizes.values():
         return zeros([sizes[label] for label in output_labels], dtype)
     if dtype.hasobject:
-        return call_on_driver(_evaluate_einsum, subscripts, output, dtype, *values)  # type: ignore[no-any-return]
+        return call_on_driver(evaluate_einsum, subscripts, output, dtype, *values)  # type: ignore[no-any-return]
     fallible = not are_numeric(value.dtype for value in values)
     with find_session(values).begin_launch(operation, fallible=fallible) as launch:
         loaded = [

@@ -47,7 +47,7 @@ def decompose_tall_matrix(matrix: Array, function: Callable[..., Any]) -> list[A
     probes = probe if has_vectors else (probe,)
     dtype = compute_triangle(np.empty((0, 1, 1), matrix.dtype)).dtype
     cluster = session.cluster_shape
-    group_rows = min(cluster.max_block_elements // column_count, row_count // cluster.shard_count)
+    group_rows = min(cluster.max_block_elements // column_count, row_count // cluster.executor_count)
     group_rows = max(group_rows, MIN_GROUP_ASPECT_RATIO * column_count)
     group_count, remainder = divmod(row_count, group_rows)
     tiles = (merge_runs([(group_rows, group_count - 1), (group_rows + remainder, 1)]),)

@@ -17,15 +17,13 @@ from reorder.array.core.lowering import (
     Input,
     call_on_driver,
     convert_input,
-    create_array,
-    evaluate_array,
     find_session,
-    has_source,
-    is_deep,
     load_input,
+    make_array,
     make_literal,
     pack_kernel,
 )
+from reorder.array.core.redistribution import get_policy
 from reorder.array.core.safety import is_safe_cast
 from reorder.array.core.views import (
     apply_view,
@@ -51,15 +49,23 @@ def join_expressions(
     parts = [part for part in parts if part.shape[axis]] or parts[:1]
     if len(parts) == 1 and parts[0].dtype == dtype:
         return parts[0]
+    # Appending in a loop must not nest.
+    parts = [
+        piece
+        for part in parts
+        for piece in (
+            part.operands
+            if type(part) is Concatenate and (part.axis, part.dtype) == (axis, dtype)
+            else [part]
+        )
+    ]
     lengths = [part.shape[axis] for part in parts]
     shape = (*parts[0].shape[:axis], sum(lengths), *parts[0].shape[axis + 1 :])
     return Concatenate(shape, encode_dtype(dtype), tuple(parts), axis, encode_chunks(lengths))
 
 
 def _create_joined(launch: Launch, expression: Expression, tiles: Grid, fallible: bool = False) -> Array:
-    """Files stay unread. Anything else is evaluated, so that the pieces can be freed."""
-    is_lazy = not fallible and has_source(expression) and not is_deep(expression)
-    return (create_array if is_lazy else evaluate_array)(launch, expression, tiles)
+    return make_array(launch, expression, tiles, fallible or get_policy(launch).should_store_join(expression))
 
 
 def _slice_expression(expression: Expression, axis: int, start: int, count: int) -> Expression:
@@ -104,6 +110,7 @@ def concatenate(
         tiles[axis] = merge_runs(chain.from_iterable(part.tiles[axis] for part in parts))
         expression = join_expressions([part.expression for part in parts], axis, result_dtype)
         result = _create_joined(launch, expression, tuple(tiles), fallible)
+    result.is_opened_variable = all(isinstance(value, Array) and value.is_opened_variable for value in values)
     return store_output(result, out, casting)
 
 

@@ -10,7 +10,7 @@ from numpy.lib.stride_tricks import sliding_window_view
 
 from reorder.array.core.array import Array
 from reorder.array.core.chunking import reshape_tiles
-from reorder.array.core.creation import asarray, normalize_shape
+from reorder.array.core.creation import asarray, detach_selection, normalize_shape
 from reorder.array.core.dispatch import implements
 from reorder.array.core.lowering import copy_expression
 from reorder.array.core.views import (
@@ -43,7 +43,7 @@ def transpose(a: Array, axes: Any = None) -> Array:
     order = range(a.ndim)[::-1] if axes is None else normalize_axis_tuple(axes, a.ndim)
     if len(order) != a.ndim:
         raise ValueError(f"axes={axes} don't match an array of ndim={a.ndim}")
-    return permute_axes(a, order)
+    return detach_selection(permute_axes(a, order))
 
 
 @implements(np.swapaxes)

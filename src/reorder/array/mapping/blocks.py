@@ -24,6 +24,7 @@ from reorder.primitives.stage import Axes, AxisMap, Operand, map_tile_ranges
 from reorder.protocol.grid import (
     Chunks,
     Grid,
+    decode_chunks,
     encode_chunks,
     get_bounds,
     get_chunk_counts,
@@ -181,6 +182,20 @@ def _plan_output(
     return get_grid_shape(tuple(grid)), axes
 
 
+def _trim_axis(tiles: Grid, axis: AxisMap | None, halo: _Halo) -> AxisMap | None:
+    """Remove the halo from the sizes that chunks= gives, unless they are those of the input."""
+    if axis is None or axis.chunks is None or not (halo.before or halo.after):
+        return axis
+    sizes, bounds = np.array(decode_chunks(axis.chunks)), np.array(get_bounds(tiles[axis.loop_axis]))
+    if halo.boundary is None:
+        sizes -= np.minimum(halo.before, bounds[:-1]) + np.minimum(halo.after, bounds[-1] - bounds[1:])
+    else:
+        sizes -= halo.before + halo.after
+    if sizes.min() < 0:
+        raise ValueError(f"chunks={decode_chunks(axis.chunks)} must include the halo of depth={halo[:2]}")
+    return AxisMap(axis.loop_axis, encode_chunks(sizes.tolist()))
+
+
 def _make_operand(
     value: Tiled, axes: Sequence[AxisMap | None], halos: Sequence[_Halo], tiles: Grid
 ) -> Operand:
@@ -189,6 +204,12 @@ def _make_operand(
         if not before and not after:
             continue
         if boundary is not None:
+            if (
+                not isinstance(boundary, str)
+                and value.dtype.kind in "biu"
+                and value.dtype.type(boundary) != boundary
+            ):
+                raise ValueError(f"boundary={boundary!r} cannot be represented in dtype={value.dtype}")
             mode = _PAD_MODES[boundary] if isinstance(boundary, str) else "constant"
             expression = pad_expression(expression, axis, (before, after), mode, (boundary, boundary))
         if (axis_map := maps[axis]) is not None:
@@ -248,6 +269,11 @@ def _map_tiles(
     if halos is not None and trim:
         widest = max(halos, key=len)
         trimmed = [_Halo() if axis is None else widest[axis.loop_axis] for axis in output_axes]
+        output_axes = tuple(map(partial(_trim_axis, tiles), output_axes, trimmed))
+        shape = tuple(
+            get_bounds(axis.chunks)[-1] if axis and axis.chunks else length
+            for axis, length in zip(output_axes, shape, strict=True)
+        )
     is_padded = halos is not None and any(halo.boundary is not None for halo in halos[0])
 
     def make_operands(values: Sequence[Tiled]) -> list[Operand]:

@@ -127,6 +127,12 @@ def apply_gufunc(
     kernel = partial(func, **kwargs) if kwargs else func
     if vectorize:
         kernel = partial(_call_vectorized, kernel, signature, dtypes)
+    elif objects := [
+        index
+        for index, (argument, (value, _)) in enumerate(zip(args, inputs, strict=True))
+        if value.dtype.hasobject and not value.ndim and not isinstance(argument, Array | np.ndarray)
+    ]:
+        kernel = partial(_call_with_objects, kernel, objects)
     tiles = choose_loop_tiles(inputs, loop_labels)
     call = UserCall(
         "apply_gufunc",
@@ -156,6 +162,11 @@ def _resolve_dtypes(output_dtypes: Any, meta: Any, output_count: int) -> list[np
             f"output_dtypes={output_dtypes} must have one entry for each of the {output_count} outputs"
         )
     return list(map(np.dtype, dtypes))
+
+
+def _call_with_objects(function: Callable[..., Any], indices: Sequence[int], *tiles: Any) -> Any:
+    """Pass the arguments at indices, such as None, as they were given, and not as 0-dimensional arrays."""
+    return function(*[tile[()] if index in indices else tile for index, tile in enumerate(tiles)])
 
 
 def _call_vectorized(function: Callable[..., Any], signature: str, dtypes: Any, *tiles: Any) -> Any:

@@ -122,7 +122,9 @@ def _launch_stage(
         "takes_context": call.takes_context,
         "exact_dtypes": exact_dtypes,
     }
-    if any(dtype.hasobject for dtype in (*dtypes, *(value.dtype for value in call.inputs))):
+    # Python objects can travel to the nodes as literals, but cannot be stored there.
+    holds_objects = [value.dtype.hasobject for value in call.inputs if isinstance(value, Array)]
+    if any(dtype.hasobject for dtype in dtypes) or (holds_objects and all(holds_objects)):
         operands = call.make_operands(list(map(gather_literal, call.inputs)))
         arrays = run_stage_on_driver(session, call.tiles, kernel, operands, outputs, **options)
         with session.begin_launch(call.operation) as launch:
@@ -134,6 +136,6 @@ def _launch_stage(
         call.operation, fallible=True, side_effects=call.side_effects, wait=wait
     ) as launch:
         values = [load_input(launch, value) for value in call.inputs]
-        loop, operands = plan_file_reads(launch, call.tiles, values, call.make_operands(values), True)
+        loop, operands = plan_file_reads(launch, call.tiles, call.make_operands(values), True)
         results = launch.add_stage(loop, kernel, operands, outputs, **options)
         return [create_array(launch, *item) for item in zip(results, output_tiles, strict=True)]

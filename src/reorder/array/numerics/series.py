@@ -10,9 +10,11 @@ from numpy.typing import NDArray
 from reorder.array.core.array import Array
 from reorder.array.core.blockwise import apply_blockwise
 from reorder.array.core.core_axes import apply_to_axes
-from reorder.array.core.lowering import pack_kernel
+from reorder.array.core.lowering import pack_cached, pack_kernel
+from reorder.array.elementwise.functions import apply_elementwise
 from reorder.array.reductions.group_kernels import iterate_series, iterate_strips
 from reorder.primitives.execution import TaskContext
+from reorder.primitives.expressions import has_source
 
 STRIP_ELEMENTS = 1 << 16
 
@@ -37,14 +39,17 @@ def interpolate_linearly(array: Array, axis: int, known: NDArray[Any], targets: 
     weights = (targets - known[lower]) / (known[lower + 1] - known[lower])
     weights[(targets < known[0]) | (targets > known[-1])] = np.nan
     weights = weights.reshape(-1, *[1] * (array.ndim - 1 - axis))
-    if array.numblocks[axis] > 1:
-        return _blend_neighbors(array.persist(), axis, lower, weights)  # type: ignore[no-any-return]
+    if array.numblocks[axis] > 1 or has_source(array.get_expression()):
+        operands = [np.take(array, lower, axis), np.take(array, lower + 1, axis), weights]
+        return apply_elementwise(
+            "interp", pack_cached(_blend_neighbors), operands, array.dtype, fallible=False
+        )
     labels = range(array.ndim)
     return apply_blockwise(
         "interp",
         pack_kernel(_interpolate_block, axis, lower, weights),
         [(array, labels)],
-        [(labels, np.result_type(array.dtype, weights.dtype))],
+        [(labels, array.dtype)],
         fallible=False,
         whole=[axis],
         sizes={axis: len(targets)},
@@ -52,16 +57,21 @@ def interpolate_linearly(array: Array, axis: int, known: NDArray[Any], targets: 
     )[0]
 
 
-def _blend_neighbors(values: Any, axis: int, lower: NDArray[Any], weights: NDArray[Any]) -> Any:
-    low = np.take(values, lower, axis)
-    return (np.take(values, lower + 1, axis) - low) * weights + low
+def _blend_neighbors(low: NDArray[Any], high: NDArray[Any], weights: NDArray[Any]) -> Any:
+    """The form with a slope is exact for equal neighbors, but loses an infinite one."""
+    with np.errstate(invalid="ignore"):
+        result = np.subtract(high, low, dtype=np.result_type(low, weights)) * weights + low
+        if np.isinf(low).any():
+            result = np.where(np.isinf(low), low * (1 - weights) + high * weights, result)
+    return result
 
 
 def _interpolate_block(
     axis: int, lower: NDArray[Any], weights: NDArray[Any], context: TaskContext, values: NDArray[Any]
 ) -> None:
     for key in iterate_series(values.shape, [axis], STRIP_ELEMENTS):
-        context.outputs[0][key] = _blend_neighbors(values[key], axis, lower, weights)
+        neighbors = np.take(values[key], lower, axis), np.take(values[key], lower + 1, axis)
+        context.outputs[0][key] = _blend_neighbors(*neighbors, weights)
 
 
 def fit_series(

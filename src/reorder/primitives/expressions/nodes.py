@@ -1,11 +1,7 @@
-"""Immutable descriptions of array values. Any region of one can be located and evaluated on its own.
-
-Nodes call collect_reads to find the blocks that a task needs; executors call evaluate. Neither is called with
-an empty region: use the module-level functions, which handle that case.
-"""
+"""The node types of an expression. No method is called with an empty region."""
 
 from bisect import bisect_left, bisect_right
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from functools import lru_cache
 from math import prod
 from typing import Any, Self
@@ -16,6 +12,12 @@ from msgspec.structs import replace
 from numpy.lib.stride_tricks import as_strided
 from numpy.typing import NDArray
 
+from reorder.primitives.expressions.instructions import (
+    STRIP_ELEMENTS,
+    ErrorState,
+    Instruction,
+    run_instructions,
+)
 from reorder.primitives.payload import Payload
 from reorder.primitives.regions import (
     IndexRun,
@@ -25,6 +27,7 @@ from reorder.primitives.regions import (
     get_strided_overlap,
     get_view_source,
     group_indices,
+    group_indices_by_cell,
     group_points,
     slice_array,
     split_reshape_region,
@@ -47,11 +50,6 @@ from reorder.protocol.version import Version, decode_dtype
 Reader = Callable[[Version, Region], NDArray[Any]]
 """Returns a read-only array with one region of a version."""
 
-Reads = list[tuple[Version, Region]]
-
-ErrorState = tuple[Any, Any, Any, Any]
-"""NumPy's modes for divide, over, under and invalid."""
-
 
 class _Node(Struct, tag=True, array_like=True, eq=False, gc=False):
     def get_children(self) -> tuple["Expression", ...]:
@@ -63,6 +61,13 @@ class _Node(Struct, tag=True, array_like=True, eq=False, gc=False):
     def get_child_regions(self, region: Region) -> list[tuple["Expression", Region]]:
         """Return the regions of the children that evaluating region reads."""
         return []
+
+    def evaluate(self, region: Region, reader: Reader) -> NDArray[Any]:
+        """Return the values of region. They may alias a block and must not be written."""
+        raise NotImplementedError
+
+    def evaluate_into(self, region: Region, reader: Reader, out: NDArray[Any]) -> None:
+        out[...] = self.evaluate(region, reader)
 
 
 class Stored(_Node):
@@ -81,6 +86,12 @@ class Stored(_Node):
     def evaluate(self, region: Region, reader: Reader) -> NDArray[Any]:
         return reader(self.version, region)
 
+    def evaluate_into(self, region: Region, reader: Reader, out: NDArray[Any]) -> None:
+        if read_into := getattr(reader, "read_into", None):
+            read_into(self.version, region, out)
+        else:
+            out[...] = reader(self.version, region)
+
 
 class _Typed(_Node):
     shape: tuple[int, ...]
@@ -92,7 +103,7 @@ class _Typed(_Node):
 
 
 class Literal(_Typed):
-    """A small NumPy array or a scalar. Map passes a Python scalar as it is, which keeps weak promotion."""
+    """A small NumPy array or a scalar. A function receives a Python scalar as it is, for weak promotion."""
 
     value: Payload
 
@@ -104,19 +115,31 @@ class Source(_Typed):
     """External data. source is indexed with a tuple of slices, in the task that uses the region."""
 
     source: Payload
+    chunks: Grid | None = None
+    """The units in which the data is decoded. None is a single chunk."""
 
-    def evaluate(self, region: Region, reader: Reader | None = None) -> NDArray[Any]:
+    def read_region(self, region: Region) -> NDArray[Any]:
         values = np.asarray(self.source.load()[get_region_slices(region)], self.dtype)
         if values.shape != get_region_shape(region):
             raise ValueError(f"source returned shape={values.shape} for region={region}")
         return values
 
-    def evaluate_into(self, region: Region, out: NDArray[Any]) -> None:
-        """Like evaluate, without a copy if source has a method read_into(region, out)."""
-        if read_into := getattr(self.source.load(), "read_into", None):
+    def _get_shared_values(self, region: Region, reader: Reader) -> NDArray[Any] | None:
+        get_values = getattr(reader, "get_shared_values", None)
+        return get_values(self, region) if get_values else None
+
+    def evaluate(self, region: Region, reader: Reader) -> NDArray[Any]:
+        values = self._get_shared_values(region, reader)
+        return self.read_region(region) if values is None else values
+
+    def evaluate_into(self, region: Region, reader: Reader, out: NDArray[Any]) -> None:
+        """This saves a copy if source has a method read_into(region, out)."""
+        if (values := self._get_shared_values(region, reader)) is not None:
+            out[...] = values
+        elif read_into := getattr(self.source.load(), "read_into", None):
             read_into(region, out)
         else:
-            out[...] = self.evaluate(region)
+            out[...] = self.read_region(region)
 
 
 class _Unary(_Node):
@@ -198,10 +221,14 @@ class Take(_Unary):
     axis: int
     indices: bytes
     """Non-negative int64 values."""
+    cells: Chunks | None = None
+    """The file chunks of base along axis. One range is read from each."""
 
     def _group_indices(self, region: Region) -> list[IndexRun]:
         start, stop = region[self.axis]
         indices = self.indices[8 * start : 8 * stop]
+        if self.cells is not None:
+            return group_indices_by_cell(indices, self.cells)
         if type(self.base) is Stored:
             # A task receives the bounding box of what it reads from a block, so one range costs nothing more.
             (hull,) = runs = group_indices(indices, 1)
@@ -297,31 +324,43 @@ class Concatenate(_Variadic):
                 regions.append((self.operands[index], part))
         return regions
 
-    def evaluate(self, region: Region, reader: Reader, out: NDArray[Any] | None = None) -> NDArray[Any]:
-        parts = self.get_child_regions(region)
-        if out is None and len(parts) == 1:
-            return parts[0][0].evaluate(parts[0][1], reader).astype(self.dtype, copy=False)
-        result = np.empty(get_region_shape(region), self.dtype) if out is None else out
+    def evaluate(self, region: Region, reader: Reader) -> NDArray[Any]:
+        (child, part), *others = self.get_child_regions(region)
+        if not others:
+            return child.evaluate(part, reader).astype(self.dtype, copy=False)
+        self.evaluate_into(region, reader, out := np.empty(get_region_shape(region), self.dtype))
+        return out
+
+    def evaluate_into(self, region: Region, reader: Reader, out: NDArray[Any]) -> None:
         prefix, stop = (slice(None),) * self.axis, 0
-        for child, part in parts:
+        for child, part in self.get_child_regions(region):
             start, stop = stop, stop + part[self.axis][1] - part[self.axis][0]
-            target = result[(*prefix, slice(start, stop))]
+            target = out[(*prefix, slice(start, stop))]
             if child.dtype == self.dtype:
-                evaluate_into(child, part, reader, target)
+                child.evaluate_into(part, reader, target)
             else:
                 target[...] = child.evaluate(part, reader)
-        return result
 
 
-class Map(_Variadic):
-    """An elementwise function of operands, which broadcast against shape. The result is cast to dtype."""
+class Elementwise(_Variadic):
+    """A function of operands, which broadcast against shape. The result is cast to dtype."""
+
+    def get_child_regions(self, region: Region) -> list[tuple["Expression", Region]]:
+        return [(child, get_broadcast_region(child.shape, self.shape, region)) for child in self.operands]
+
+    def _evaluate_operands(self, region: Region, reader: Reader) -> list[Any]:
+        return [
+            child.value.load() if type(child) is Literal and not child.shape else child.evaluate(part, reader)
+            for child, part in self.get_child_regions(region)
+        ]
+
+
+class Map(Elementwise):
+    """One elementwise function, whose errors and warnings belong to the launch that evaluates it."""
 
     function: Payload
     error_state: ErrorState | None = None
     """Set when the expression is fused into a stage that has another error state."""
-
-    def get_child_regions(self, region: Region) -> list[tuple["Expression", Region]]:
-        return [(child, get_broadcast_region(child.shape, self.shape, region)) for child in self.operands]
 
     def evaluate(self, region: Region, reader: Reader, out: NDArray[Any] | None = None) -> NDArray[Any]:
         if self.error_state is None:
@@ -330,12 +369,16 @@ class Map(_Variadic):
         with np.errstate(divide=divide, over=over, under=under, invalid=invalid):
             return self._apply_function(region, reader, out)
 
+    def evaluate_into(self, region: Region, reader: Reader, out: NDArray[Any]) -> None:
+        has_strips = out.size > 2 * STRIP_ELEMENTS and _has_temporaries(self)
+        for strip, slices in _split_strips(region) if has_strips else [(region, ())]:
+            target = slice_array(out, slices)
+            result = self.evaluate(strip, reader, target)
+            if result is not target:
+                target[...] = result
+
     def _apply_function(self, region: Region, reader: Reader, out: NDArray[Any] | None) -> NDArray[Any]:
-        function = self.function.load()
-        arguments = [
-            child.value.load() if type(child) is Literal and not child.shape else child.evaluate(part, reader)
-            for child, part in self.get_child_regions(region)
-        ]
+        function, arguments = self.function.load(), self._evaluate_operands(region, reader)
         if out is not None and isinstance(function, np.ufunc):
             function(*arguments, out=out, casting="unsafe")
             return out
@@ -344,104 +387,73 @@ class Map(_Variadic):
         return result if result.shape == shape else np.broadcast_to(result, shape)
 
 
+class Formula(Elementwise):
+    """A program of elementwise functions that stays unevaluated. Its value is that of the last instruction.
+
+    Unlike nested Maps, it holds each operand and each common subexpression once.
+    """
+
+    instructions: tuple[Instruction, ...]
+
+    def evaluate(self, region: Region, reader: Reader) -> NDArray[Any]:
+        operands = self._evaluate_operands(region, reader)
+        run_instructions(self.instructions, operands, out := np.empty(get_region_shape(region), self.dtype))
+        return out
+
+    def evaluate_into(self, region: Region, reader: Reader, out: NDArray[Any]) -> None:
+        run_instructions(self.instructions, self._evaluate_operands(region, reader), out)
+
+
 class Overlay(_Variadic):
-    """operands[0], with the elements at starts + i * steps replaced by operands[1][i]. Steps are positive."""
+    """operands[0] with the other operands, its patches, assigned in order.
+
+    Element i of a patch replaces the element at starts + i * steps. Steps are positive.
+    """
 
     starts: tuple[int, ...]
+    """One per axis for each patch, and so are steps."""
     steps: tuple[int, ...]
 
+    def _find_parts(self, region: Region) -> list[tuple["Expression", Region, tuple[slice, ...]]]:
+        """Return (operand, its region, slices of region), from the last operand that covers region on."""
+        ndim, shape, parts = len(region), get_region_shape(region), []
+        for index in range(len(self.operands) - 1, 0, -1):
+            patch, span = self.operands[index], slice((index - 1) * ndim, index * ndim)
+            part, slices = get_strided_overlap(self.starts[span], self.steps[span], patch.shape, region)
+            if not is_empty_region(part):
+                parts.append((patch, part, slices))
+                if get_region_shape(part) == shape:
+                    return parts[::-1]
+        return [(self.operands[0], region, ()), *parts[::-1]]
+
     def get_child_regions(self, region: Region) -> list[tuple["Expression", Region]]:
-        base, value = self.operands
-        value_region, _ = get_strided_overlap(self.starts, self.steps, value.shape, region)
-        if is_empty_region(value_region):
-            return [(base, region)]
-        if get_region_shape(value_region) == get_region_shape(region):
-            return [(value, value_region)]
-        return [(base, region), (value, value_region)]
+        return [part[:2] for part in self._find_parts(region)]
 
-    def evaluate(self, region: Region, reader: Reader, out: NDArray[Any] | None = None) -> NDArray[Any]:
-        parts = [child.evaluate(part, reader) for child, part in self.get_child_regions(region)]
-        if len(parts) == 1:
-            return parts[0].astype(self.dtype, copy=False)
-        result = np.empty(parts[0].shape, self.dtype) if out is None else out
-        result[...] = parts[0]
-        result[get_strided_overlap(self.starts, self.steps, self.operands[1].shape, region)[1]] = parts[1]
-        return result
+    def evaluate(self, region: Region, reader: Reader) -> NDArray[Any]:
+        (child, part, _), *patches = self._find_parts(region)
+        if not patches:
+            return child.evaluate(part, reader)
+        self.evaluate_into(region, reader, out := np.empty(get_region_shape(region), self.dtype))
+        return out
+
+    def evaluate_into(self, region: Region, reader: Reader, out: NDArray[Any]) -> None:
+        for child, part, slices in self._find_parts(region):
+            child.evaluate_into(part, reader, slice_array(out, slices))
 
 
-Expression = Stored | Literal | Source | Strided | Reshape | Take | Gather | Concatenate | Map | Overlay
+Expression = (
+    Stored | Literal | Source | Strided | Reshape | Take | Gather | Concatenate | Map | Formula | Overlay
+)
 
 
-def iterate_leaves(expression: Expression) -> Iterator[Expression]:
-    """Yield every Stored, Literal and Source, once per occurrence."""
-    stack = [expression]
-    while stack:
-        node = stack.pop()
-        if children := node.get_children():
-            stack.extend(children)
-        else:
-            yield node
-
-
-def get_versions(expression: Expression) -> list[Version]:
-    """Return the versions that expression refers to, once per occurrence."""
-    if type(expression) is Stored:
-        return [expression.version]
-    return [leaf.version for leaf in iterate_leaves(expression) if type(leaf) is Stored]
-
-
-def collect_reads(expression: Expression, region: Region, reads: Reads) -> None:
-    """Append the regions of versions that evaluate_region reads."""
-    if is_empty_region(region):
-        return
-    stack = [(expression, region)]
-    while stack:
-        node, part = stack.pop()
-        if type(node) is Stored:
-            reads.append((node.version, part))
-        else:
-            stack.extend(node.get_child_regions(part))
-
-
-def evaluate_region(expression: Expression, region: Region, reader: Reader) -> NDArray[Any]:
-    """Return the values of one region. The result may alias a block and must not be written."""
-    if is_empty_region(region):
-        return np.empty(get_region_shape(region), expression.dtype)
-    return expression.evaluate(region, reader)
-
-
-STRIP_ELEMENTS = 1 << 16
-"""Temporaries of this size stay in the L2 cache."""
-
-
-def evaluate_into(expression: Expression, region: Region, reader: Reader, out: NDArray[Any]) -> None:
-    """Write the values of one region to out, without a full-size temporary where possible."""
-    if not out.size:
-        return
-    if not isinstance(expression, Map | Concatenate | Overlay):
-        read_into = getattr(reader, "read_into", None)
-        if read_into and type(expression) is Stored:
-            read_into(expression.version, region, out)
-        elif type(expression) is Source:
-            expression.evaluate_into(region, out)
-        else:
-            out[...] = expression.evaluate(region, reader)
-        return
-    strips = _split_strips(region) if out.size > 2 * STRIP_ELEMENTS and _has_temporaries(expression) else None
-    for strip, slices in strips or [(region, ())]:
-        target = slice_array(out, slices)
-        result = expression.evaluate(strip, reader, target)
-        if result is not target:
-            target[...] = result
-
-
-def _has_temporaries(expression: Expression) -> bool:
+def _has_temporaries(expression: Map) -> bool:
     """Return whether expression is a chain of elementwise functions that benefits from strips."""
-    return (
-        type(expression) is Map
-        and any(type(child) in (Map, Take) for child in expression.operands)
-        and not any(type(leaf) is Source for leaf in iterate_leaves(expression))
-    )
+    nodes = list(expression.operands)
+    for node in nodes:
+        if type(node) is Source:
+            return False
+        nodes += node.get_children()
+    return any(type(child) in (Map, Take) for child in expression.operands)
 
 
 @lru_cache(maxsize=256)

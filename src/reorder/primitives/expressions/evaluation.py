@@ -1,0 +1,141 @@
+"""Evaluates regions of expressions. Files are read in bounded pieces, and a shared chunk once per piece."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+from math import prod
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from reorder.primitives.expressions.file_reads import (
+    MAX_PIECE_ELEMENTS,
+    collect_source_reads,
+    count_decoded_elements,
+    split_file_region,
+)
+from reorder.primitives.expressions.nodes import Expression, Reader, Source
+from reorder.primitives.expressions.traversal import has_source
+from reorder.primitives.regions import slice_array
+from reorder.protocol.grid import (
+    Region,
+    contains_region,
+    get_region_shape,
+    get_relative_slices,
+    is_empty_region,
+    merge_regions,
+)
+from reorder.protocol.version import Version
+
+MAX_MERGE_CANDIDATES = 8
+"""A read is compared with this many earlier reads of its source, which keeps planning linear."""
+
+
+@dataclass
+class _SharedRead:
+    region: Region
+    element_count: int
+    """The sum over the reads that region covers."""
+    use_count: int = 1
+    values: NDArray[Any] | None = None
+
+
+class _SharingReader:
+    """A Reader that serves the reads of a source which decode the same chunks from one read."""
+
+    def __init__(self, reader: Reader, reads: Sequence[tuple[Source, Region]]) -> None:
+        self._reader = reader
+        self._shared: dict[tuple[bytes, Region], _SharedRead] = {}
+        by_source: dict[bytes, list[_SharedRead]] = {}
+        for source, region in reads:
+            key, candidates = (source.source.data, region), by_source.setdefault(source.source.data, [])
+            if key in self._shared:
+                self._shared[key].use_count += 1
+                continue
+            size = prod(get_region_shape(region))
+            for shared in candidates[-MAX_MERGE_CANDIDATES:]:
+                if _should_merge(source, shared, region):
+                    shared.region = merge_regions(shared.region, region)
+                    shared.element_count += size
+                    shared.use_count += 1
+                    break
+            else:
+                candidates.append(shared := _SharedRead(region, size))
+            self._shared[key] = shared
+
+    def __call__(self, version: Version, region: Region) -> NDArray[Any]:
+        return self._reader(version, region)
+
+    def get_shared_values(self, source: Source, region: Region) -> NDArray[Any] | None:
+        """Return the values of region, or None if no other read needs its chunks."""
+        shared = self._shared.get((source.source.data, region))
+        if shared is None or (shared.values is None and shared.use_count <= 1):
+            return None
+        values = source.read_region(shared.region) if shared.values is None else shared.values
+        values.flags.writeable = False
+        shared.use_count -= 1
+        shared.values = values if shared.use_count else None
+        return slice_array(values, get_relative_slices(region, shared.region))
+
+
+def _should_merge(source: Source, shared: _SharedRead, region: Region) -> bool:
+    if contains_region(shared.region, region):
+        return True
+    merged = merge_regions(shared.region, region)
+    useful_count = shared.element_count + prod(get_region_shape(region))
+    return prod(get_region_shape(merged)) <= max(MAX_PIECE_ELEMENTS, 2 * useful_count) and (
+        count_decoded_elements(source, merged)
+        < count_decoded_elements(source, shared.region) + count_decoded_elements(source, region)
+    )
+
+
+def _share_reads(reader: Reader, items: Sequence[tuple[Expression, Region]]) -> Reader:
+    reads = [read for item in items for read in collect_source_reads(*item)]
+    return _SharingReader(reader, reads) if len(reads) > 1 else reader
+
+
+def _split_region(expression: Expression, region: Region) -> list[Region]:
+    return [region] if type(expression) is Source else split_file_region(expression, region)
+
+
+def _evaluate_pieces(
+    expression: Expression, region: Region, pieces: list[Region], reader: Reader, out: NDArray[Any]
+) -> NDArray[Any]:
+    for piece in pieces:
+        target = slice_array(out, get_relative_slices(piece, region))
+        expression.evaluate_into(piece, _share_reads(reader, [(expression, piece)]), target)
+    return out
+
+
+def evaluate_regions(items: Sequence[tuple[Expression, Region]], reader: Reader) -> list[NDArray[Any]]:
+    """Return the values of a region of each expression. They may alias a block and must not be written."""
+    results: dict[int, NDArray[Any]] = {}
+    for index, (expression, region) in enumerate(items):
+        if is_empty_region(region):
+            results[index] = np.empty(get_region_shape(region), expression.dtype)
+        elif not has_source(expression):
+            results[index] = expression.evaluate(region, reader)
+        elif len(pieces := _split_region(expression, region)) > 1:
+            out = np.empty(get_region_shape(region), expression.dtype)
+            results[index] = _evaluate_pieces(expression, region, pieces, reader, out)
+    if len(results) < len(items):
+        reader = _share_reads(reader, [item for index, item in enumerate(items) if index not in results])
+    return [
+        results[index] if index in results else expression.evaluate(region, reader)
+        for index, (expression, region) in enumerate(items)
+    ]
+
+
+def evaluate_region(expression: Expression, region: Region, reader: Reader) -> NDArray[Any]:
+    """Return the values of one region. The result may alias a block and must not be written."""
+    return evaluate_regions([(expression, region)], reader)[0]
+
+
+def evaluate_into(expression: Expression, region: Region, reader: Reader, out: NDArray[Any]) -> None:
+    """Write the values of one region to out, without a full-size temporary where possible."""
+    if not out.size:
+        return
+    if has_source(expression):
+        _evaluate_pieces(expression, region, _split_region(expression, region), reader, out)
+    else:
+        expression.evaluate_into(region, reader, out)

@@ -1,0 +1,162 @@
+"""Relates the regions of an expression to the chunks of the files that it reads."""
+
+from bisect import bisect_left, bisect_right
+from itertools import chain
+from math import prod
+
+import numpy as np
+
+from reorder.primitives.expressions.nodes import (
+    Concatenate,
+    Elementwise,
+    Expression,
+    Gather,
+    Overlay,
+    Reshape,
+    Source,
+    Strided,
+    Take,
+)
+from reorder.primitives.expressions.traversal import has_source, iterate_leaf_regions
+from reorder.primitives.tiling import (
+    get_max_chunk,
+    get_strided_tiles,
+    get_tile_elements,
+    make_single_tile,
+    merge_runs,
+    reshape_tiles,
+)
+from reorder.protocol.grid import (
+    Chunks,
+    Grid,
+    Region,
+    get_bounds,
+    get_region_shape,
+    make_regular_chunks,
+    replace_range,
+)
+
+MAX_PIECE_ELEMENTS = 1 << 22
+"""A region that reads more than this from files is evaluated in pieces, if it spans several chunks."""
+
+UNSORTED_CELL_CHUNKS = 8
+"""Indices that revisit chunks have no aligned partition. Their cells are as large as this many chunks."""
+
+
+def collect_source_reads(expression: Expression, region: Region) -> list[tuple[Source, Region]]:
+    """Return the regions of sources that evaluating region reads."""
+    return [(leaf, part) for leaf, part in iterate_leaf_regions(expression, region) if type(leaf) is Source]
+
+
+def get_source_chunks(source: Source) -> Grid:
+    return source.chunks or make_single_tile(source.shape)
+
+
+def get_read_grid(expression: Expression) -> Grid:
+    """Return the chunks of the largest file operand, in the coordinates of expression.
+
+    Regions that consist of whole cells decode each chunk about once. An axis that no file spans has cells of
+    length 1.
+    """
+    shape = expression.shape
+    if 0 in shape:
+        return make_single_tile(shape)
+    if type(expression) is Source:
+        return get_source_chunks(expression)
+    children = [child for child in expression.get_children() if has_source(child)]
+    units = tuple([((1, length),) for length in shape])
+    if not children or (type(expression) is Overlay and children[0] is not expression.operands[0]):
+        return units
+    if type(expression) is Concatenate:
+        grids, axis = list(map(get_read_grid, expression.operands)), expression.axis
+        grid = grids[expression.operands.index(max(children, key=lambda child: child.shape[axis]))]
+        return (
+            *grid[:axis],
+            merge_runs(chain.from_iterable(item[axis] for item in grids)),
+            *grid[axis + 1 :],
+        )
+    child = max(children, key=lambda child: prod(child.shape))
+    grid = get_read_grid(child)
+    if isinstance(expression, Elementwise):
+        extra = len(shape) - len(child.shape)
+        return units[:extra] + tuple(
+            [
+                unit if size == 1 else chunks
+                for unit, size, chunks in zip(units[extra:], child.shape, grid, strict=True)
+            ]
+        )
+    if type(expression) is Strided:
+        grid = get_strided_tiles(grid, shape, expression.offsets, expression.steps)
+        return tuple(
+            [
+                chunks if any(row) else unit
+                for unit, row, chunks in zip(units, expression.steps, grid, strict=True)
+            ]
+        )
+    if type(expression) is Reshape:
+        return reshape_tiles(grid, child.shape, shape)
+    if type(expression) is Take:
+        axis = expression.axis
+        return (*grid[:axis], _take_chunks(grid[axis], expression.indices), *grid[axis + 1 :])
+    if type(expression) is Gather:
+        first, cell_size = expression.axes[0], get_tile_elements(grid[axis] for axis in expression.axes)
+        kept = [chunks for axis, chunks in enumerate(grid) if axis not in expression.axes]
+        return (*kept[:first], make_regular_chunks(shape[first], cell_size), *kept[first:])
+    return grid
+
+
+def _take_chunks(chunks: Chunks, index_bytes: bytes) -> Chunks:
+    cells = np.searchsorted(get_bounds(chunks), np.frombuffer(index_bytes, np.int64), "right")
+    starts = np.flatnonzero(np.diff(cells, prepend=0))
+    if len(starts) > 2 * len(np.unique(cells[starts])):
+        return make_regular_chunks(len(cells), UNSORTED_CELL_CHUNKS * get_max_chunk(chunks))
+    return merge_runs((size, 1) for size in np.diff(starts, append=len(cells)).tolist())
+
+
+def get_read_amplification(expression: Expression, blocks: Grid) -> float:
+    """Return how many of blocks, which partition expression, decode a file chunk on average."""
+    amplification = 1.0
+    for chunks, block_chunks in zip(get_read_grid(expression), blocks, strict=True):
+        bounds = get_bounds(chunks)
+        cuts = {cut for cut in get_bounds(block_chunks) if bounds[bisect_left(bounds, cut)] != cut}
+        amplification *= 1 + len(cuts) / (len(bounds) - 1)
+    return amplification
+
+
+def count_decoded_elements(source: Source, region: Region) -> int:
+    """Return the size of the chunks that region intersects."""
+    count = 1
+    for chunks, (start, stop) in zip(get_source_chunks(source), region, strict=True):
+        bounds = get_bounds(chunks)
+        count *= bounds[bisect_left(bounds, stop)] - bounds[bisect_right(bounds, start) - 1]
+    return count
+
+
+def split_file_region(expression: Expression, region: Region) -> list[Region]:
+    """Split region between file chunks, until each piece reads little and skips the chunks that it can."""
+    axis_bounds = list(map(get_bounds, get_read_grid(expression)))
+    pieces, stack = [], [region]
+
+    def count_decoded(piece: Region) -> int:
+        return sum([count_decoded_elements(*read) for read in collect_source_reads(expression, piece)])
+
+    while stack:
+        piece = stack.pop()
+        candidates = []
+        for axis, (bounds, (start, stop)) in enumerate(zip(axis_bounds, piece, strict=True)):
+            first, last = bisect_right(bounds, start), bisect_left(bounds, stop)
+            if first < last:
+                cut = bounds[(first + last) // 2]
+                candidates.append(
+                    [replace_range(piece, axis, cut, stop), replace_range(piece, axis, start, cut)]
+                )
+        if candidates:
+            reads = collect_source_reads(expression, piece)
+            if sum([prod(get_region_shape(part)) for _, part in reads]) <= MAX_PIECE_ELEMENTS:
+                decoded = sum([count_decoded_elements(*read) for read in reads])
+                candidates = [halves for halves in candidates if sum(map(count_decoded, halves)) < decoded]
+        if candidates:
+            stack += candidates[0]
+        else:
+            pieces.append(piece)
+    return pieces

@@ -1,0 +1,116 @@
+"""Runs the straight-line program of a Formula in cache-sized strips.
+
+A formula is evaluated again by every consumer, on regions of any shape and operands of any strides, and must
+give the same bits each time. NumPy selects among loops of different rounding by stride and by length, so a
+function that is not exactly rounded always receives contiguous arrays of at least two elements.
+"""
+
+import warnings
+from collections.abc import Iterator, Sequence
+from itertools import product
+from typing import Any
+
+import numpy as np
+from msgspec import Struct
+from numpy.typing import NDArray
+
+from reorder.primitives.payload import Payload
+from reorder.protocol.version import decode_dtype
+
+ErrorState = tuple[Any, Any, Any, Any]
+"""NumPy's modes for divide, over, under and invalid."""
+
+CONDITION_NAMES = ("divide by zero", "overflow", "underflow", "invalid value")
+"""How NumPy's messages begin, in the order of ErrorState."""
+
+STRIP_ELEMENTS = 1 << 16
+"""Temporaries of this size stay in the L2 cache."""
+
+
+class Instruction(Struct, frozen=True, array_like=True, gc=False):
+    """One elementwise function call, whose result is cast to dtype."""
+
+    function: Payload
+    arguments: tuple[int, ...]
+    """An index i >= 0 is the result of instruction i, and i < 0 is operand ~i."""
+    dtype_code: str
+    is_exact: bool
+    """Every loop of function gives the same bits."""
+    warning_mask: int
+    """Bit k is set if condition k of CONDITION_NAMES is reported."""
+    filename: str
+    lineno: int
+
+
+class _LocatedWarning(RuntimeWarning):
+    is_located = True
+    """Tells an executor to report the location that comes with the warning, instead of the launch's."""
+
+
+class _ConditionLog:
+    """Receives NumPy's messages in the error mode "log"."""
+
+    instruction: Instruction
+
+    def __init__(self) -> None:
+        self.reports: dict[tuple[str, str, int], None] = {}
+
+    def write(self, message: str) -> None:
+        text, instruction = message.removeprefix("Warning: ").strip(), self.instruction
+        for bit, name in enumerate(CONDITION_NAMES):
+            if instruction.warning_mask >> bit & 1 and text.startswith(name):
+                self.reports[text, instruction.filename, instruction.lineno] = None
+
+
+def run_instructions(instructions: Sequence[Instruction], operands: Sequence[Any], out: NDArray[Any]) -> None:
+    """Write the last result to out. operands are Python scalars, or arrays that broadcast against out."""
+    functions = [instruction.function.load() for instruction in instructions]
+    last_uses = {argument: index for index, item in enumerate(instructions) for argument in item.arguments}
+    operands = [np.broadcast_to(value, out.shape) if np.ndim(value) else value for value in operands]
+    log = _ConditionLog()
+    with np.errstate(all="log", call=log):
+        for key in _iterate_strips(out.shape):
+            target = out[key]
+            values = {~index: value[key] if np.ndim(value) else value for index, value in enumerate(operands)}
+            for index, (instruction, function) in enumerate(zip(instructions, functions, strict=True)):
+                log.instruction = instruction
+                arguments = [values[argument] for argument in instruction.arguments]
+                for argument in instruction.arguments:
+                    if last_uses[argument] == index:
+                        values.pop(argument, None)
+                if index == len(instructions) - 1 and instruction.is_exact and type(function) is np.ufunc:
+                    function(*arguments, out=target, casting="unsafe")
+                    break
+                result = (
+                    function(*arguments) if instruction.is_exact else _call_contiguous(function, arguments)
+                )
+                values[index] = np.asarray(result).astype(decode_dtype(instruction.dtype_code), copy=False)
+            else:
+                target[...] = values[len(instructions) - 1]
+    # The filters of the line that built an instruction have been applied. The consumer's must not raise.
+    for text, filename, lineno in log.reports:
+        warnings.showwarning(_LocatedWarning(text), RuntimeWarning, filename, lineno)
+
+
+def _call_contiguous(function: Any, arguments: list[Any]) -> Any:
+    shape = max(map(np.shape, arguments), key=len)
+    if not shape:
+        return function(*arguments)
+    vectors = [np.ravel(value) if np.ndim(value) else value for value in arguments]
+    if max(shape) > 1:
+        return function(*vectors).reshape(shape)
+    return function(*[value.repeat(2) if np.ndim(value) else value for value in vectors])[:1].reshape(shape)
+
+
+def _iterate_strips(shape: tuple[int, ...]) -> Iterator[tuple[Any, ...]]:
+    """Yield the keys of C-contiguous strips of at most STRIP_ELEMENTS."""
+    axis, row_size = len(shape), 1
+    while axis and row_size * shape[axis - 1] <= STRIP_ELEMENTS:
+        axis -= 1
+        row_size *= shape[axis]
+    if not axis:
+        yield (...,)
+        return
+    step = STRIP_ELEMENTS // row_size
+    for *prefix, start in product(*map(range, shape[: axis - 1]), range(0, shape[axis - 1], step)):
+        yield (*prefix, slice(start, start + step))

@@ -1,0 +1,116 @@
+"""Queries and rewrites of the tree of an expression."""
+
+from collections.abc import Callable, Hashable, Iterator
+from typing import Any, NamedTuple
+
+from msgspec import Struct
+from msgspec.structs import astuple
+
+from reorder.primitives.expressions.nodes import (
+    Expression,
+    Formula,
+    Gather,
+    Literal,
+    Map,
+    Overlay,
+    Source,
+    Stored,
+)
+from reorder.primitives.payload import MAX_INLINE_BYTES, Payload
+from reorder.protocol.grid import Region, is_empty_region
+from reorder.protocol.version import Version
+
+Reads = list[tuple[Version, Region]]
+
+
+def iterate_nodes(expression: Expression) -> Iterator[Expression]:
+    """Yield every node, once per occurrence."""
+    stack = [expression]
+    while stack:
+        yield (node := stack.pop())
+        stack.extend(node.get_children())
+
+
+def iterate_leaves(expression: Expression) -> Iterator[Expression]:
+    """Yield every Stored, Literal and Source, once per occurrence."""
+    return (node for node in iterate_nodes(expression) if not node.get_children())
+
+
+def get_versions(expression: Expression) -> list[Version]:
+    """Return the versions that expression refers to, once per occurrence."""
+    if type(expression) is Stored:
+        return [expression.version]
+    return [node.version for node in iterate_nodes(expression) if type(node) is Stored]
+
+
+def has_source(expression: Expression) -> bool:
+    """Return whether expression is file-backed."""
+    return type(expression) is Source or any(map(has_source, expression.get_children()))
+
+
+def is_derived(expression: Expression) -> bool:
+    """Return whether expression computes or patches values of a file, and does not only select them."""
+    return any(
+        type(node) in (Formula, Map, Overlay, Gather) and has_source(node)
+        for node in iterate_nodes(expression)
+    )
+
+
+def iterate_leaf_regions(expression: Expression, region: Region) -> Iterator[tuple[Expression, Region]]:
+    """Yield the regions of versions and sources that evaluating region reads."""
+    stack = [] if is_empty_region(region) else [(expression, region)]
+    while stack:
+        node, part = stack.pop()
+        if type(node) is Stored or type(node) is Source:
+            yield node, part
+        else:
+            stack.extend(node.get_child_regions(part))
+
+
+def collect_reads(expression: Expression, region: Region, reads: Reads) -> None:
+    """Append the regions of versions that evaluate_region reads."""
+    for leaf, part in iterate_leaf_regions(expression, region):
+        if type(leaf) is Stored:
+            reads.append((leaf.version, part))
+
+
+def replace_sources(expression: Expression, get_replacement: Callable[[Source], Expression]) -> Expression:
+    """Replace each Source by an expression of the same shape and dtype. Unchanged subtrees are shared."""
+    if type(expression) is Source:
+        return get_replacement(expression)
+    old = expression.get_children()
+    new = tuple([replace_sources(child, get_replacement) for child in old])
+    return expression if new == old else expression.replace_children(new)
+
+
+class ExpressionSize(NamedTuple):
+    term_count: int
+    """Nodes and instructions, once per occurrence, as they are encoded. A large literal counts as several."""
+    depth: int
+    source_count: int
+    """Distinct sources."""
+
+
+def measure_expression(expression: Expression) -> ExpressionSize:
+    term_count, depth, sources = 0, -1, set()
+    level = [expression]
+    while level:
+        term_count += len(level) + sum([len(node.instructions) for node in level if type(node) is Formula])
+        term_count += sum(
+            [len(node.value.data) // MAX_INLINE_BYTES for node in level if type(node) is Literal]
+        )
+        sources.update([node.source.data for node in level if type(node) is Source])
+        level, depth = [child for node in level for child in node.get_children()], depth + 1
+    return ExpressionSize(term_count, depth, len(sources))
+
+
+def get_structure_key(value: Any) -> Hashable:
+    """Return a key that is equal for expressions, or instructions, that were built in the same way."""
+    if type(value) is Payload:
+        return value.data
+    if isinstance(value, Struct) and type(value) is not Version:
+        return (type(value), *map(get_structure_key, astuple(value)))
+    if type(value) is tuple and value and isinstance(value[0], Struct):
+        return tuple(map(get_structure_key, value))
+    key: Hashable = value
+    return key
