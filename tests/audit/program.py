@@ -259,6 +259,11 @@ class ProgramGenerator:
         self.add_read("b0")
         self.pending_retry = (source, label, self.random.choice([f"{row}, {column}", f"{row}"]))
 
+    def record_rollback(self, lineno):
+        """An older deferred error has discarded the array that the pending retry would repair."""
+        if self.pending_retry is not None and lineno < self.pending_retry[1]:
+            self.pending_retry = None
+
     def add_retry(self):
         (source, label, index), self.pending_retry = self.pending_retry, None
         self.add_statement("partial_write", f"b0[{index}] = {label}", target="b0")

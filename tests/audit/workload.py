@@ -149,6 +149,7 @@ class Session:
 
     def restore_variables(self, fault):
         """Rebind the variables whose binding was squashed to their arrays at the rollback point."""
+        self.generator.record_rollback(fault.lineno)
         squashed_variables = {variable for lineno, variable in self.bindings if lineno >= fault.lineno}
         self.bindings = [binding for binding in self.bindings if binding[0] < fault.lineno]
         linenos = {variable: lineno for lineno, variable in self.bindings}

@@ -6,6 +6,8 @@ from math import inf
 
 from reorder.protocol.messages import TaskProperties
 
+__reorder_installed__ = True  # Pickle by reference, because the simulator shares TaskCapture.state.
+
 INVALID_VALUE = 0x5EED_0BAD_5EED
 
 
