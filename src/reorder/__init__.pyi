@@ -25,9 +25,9 @@ from .array.mapping.gufunc import apply_gufunc as apply_gufunc
 from .client import Client as Client
 from .client import connect as connect
 from .client import deferred as deferred
+from .client import get_fault as get_fault
 from .deploy.local import LocalCluster as LocalCluster
 from .driver.frontend.faults import Fault as Fault
-from .driver.frontend.faults import get_fault as get_fault
 from .errors import ClusterError as ClusterError
 from .errors import ClusterMemoryError as ClusterMemoryError
 from .errors import CorruptSourceError as CorruptSourceError

@@ -2,16 +2,22 @@
 
 import atexit
 import importlib
+import logging
 import os
 from contextlib import ExitStack
 from pathlib import Path
 from types import TracebackType
 from typing import TYPE_CHECKING, Any, Self
 
-from reorder.array.core.array import Array
+import numpy as np
+
+from reorder.array.core.array import Array, evaluate_on_driver
+from reorder.array.core.chunking import make_single_tile
+from reorder.array.core.lowering import make_literal
 from reorder.array.core.views import ComponentView, ReshapeView, StridedView
 from reorder.deploy.local import LocalCluster
 from reorder.driver.backend import ThreadBackend
+from reorder.driver.frontend import faults, publication
 from reorder.driver.frontend.arguments import PassedArray, list_passed_arrays
 from reorder.driver.frontend.deferred import DeferredBlock
 from reorder.driver.frontend.faults import Fault
@@ -22,6 +28,7 @@ from reorder.driver.frontend.views import decode_views
 from reorder.driver.launch import Register
 from reorder.driver.runahead.controller import RunaheadController
 from reorder.driver.settings import Mode, Settings
+from reorder.notebook.cleanup import install_cell_cleanup
 from reorder.notebook.progress import ProgressBar
 from reorder.notebook.summaries import render_session
 from reorder.notebook.tracebacks import configure_tracebacks
@@ -30,6 +37,9 @@ from reorder.transport.credentials import read_connection_file
 if TYPE_CHECKING:
     from matplotlib.figure import Figure
 
+_CHANGEABLE_SETTINGS = ("mode", "max_gather_bytes", "progress_bar", "short_tracebacks")
+_logger = logging.getLogger(__name__)
+_open_clients: list["Client"] = []
 _VIEW_TYPES: dict[int, Any] = {len(kind._fields): kind for kind in (StridedView, ReshapeView, ComponentView)}
 
 
@@ -72,25 +82,56 @@ class Client:
             if address is None:
                 self.cluster = resources.enter_context(LocalCluster())
                 address = self.cluster.address
-            self.address = os.fspath(address)
-            backend = ThreadBackend(read_connection_file(Path(self.address)), settings)
+            self.address = os.path.expanduser(address)
+            self._connection = read_connection_file(Path(self.address))
+            backend = ThreadBackend(self._connection, settings)
             try:
                 self.session = Session(backend, _create_arrays)
             except BaseException:
                 backend.close()
                 raise
-            if settings.runahead:
-                self.session.runahead = RunaheadController(self.session)
-            if settings.progress_bar:
-                self.session.waiter.observer = ProgressBar(self.session)
-            configure_tracebacks(settings.short_tracebacks)
             activate_session(self.session)
             resources.callback(self.session.close)
+            if settings.runahead:
+                self.session.runahead = RunaheadController(self.session)
+            self._apply_settings(settings)
+            resources.callback(install_cell_cleanup(self.session))
             # Imported here because nodes and executors import this module, and do not need xarray.
+            importlib.import_module("reorder.xarray.arguments")
             resources.callback(importlib.import_module("reorder.xarray").configure_xarray())
+            _open_clients.append(self)
+            resources.callback(_open_clients.remove, self)
             self._resources = resources.pop_all()
         self._pid = os.getpid()
+        self._is_reused = False
+        self._owning_blocks: list[bool] = []
+        """For each open `with` block, whether leaving it closes the client."""
         atexit.register(self._close_at_exit)
+        if orphan_count := len(self.session.registers.orphans):
+            _logger.warning(
+                "An earlier client left %d array%s on this cluster. client.recover_arrays() returns them, "
+                "and frees those that you do not keep.",
+                orphan_count,
+                "" if orphan_count == 1 else "s",
+            )
+
+    def _apply_settings(self, settings: Settings) -> None:
+        self.session.default_mode = settings.mode
+        self.session.max_gather_bytes = settings.max_gather_bytes
+        self.session.waiter.observer = ProgressBar(self.session) if settings.progress_bar else None
+        configure_tracebacks(settings.short_tracebacks)
+
+    def _reuse(self, settings: Settings) -> Self:
+        for name, value in vars(self.session.settings).items():
+            if name not in _CHANGEABLE_SETTINGS and getattr(settings, name) != value:
+                raise ValueError(
+                    f"this process is already connected to the cluster with {name}={value!r}, which cannot "
+                    f"change to {getattr(settings, name)!r}; pass the same value, or close that client first"
+                )
+        self._apply_settings(settings)
+        activate_session(self.session)
+        self._is_reused = True
+        return self
 
     @property
     def mode(self) -> Mode:
@@ -142,20 +183,29 @@ class Client:
         figure: Figure = importlib.import_module("reorder.notebook.timeline").plot_events(events, last)
         return figure
 
-    def publish(self, name: str, array: Array) -> None:
-        """Commit a copy-on-write snapshot of array, which stays on the cluster after this client closes."""
-        if not isinstance(name, str) or not isinstance(array, Array):
-            raise TypeError(
-                f"publish takes a str and an Array, not {type(name).__name__} and {type(array).__name__}"
-            )
-        self.session.publish(name, array.get_expression(), array.tiles)
+    def publish(self, name: str, array: Any) -> None:
+        """Commit a copy-on-write snapshot, which stays on the cluster after this client closes.
 
-    def get_published(self, name: str) -> Array:
-        """Return a copy-on-write copy of the array published as name."""
-        with self.session.begin_launch("get_published") as launch:
-            value = self.session.get_published_value(name)
-            register = launch.create_register(value.expression, value.tiles)
-        return Array.from_register(register)
+        array is an Array, or a DataArray, Dataset or DataTree of xarray.
+        """
+        if not isinstance(name, str):
+            raise TypeError(f"name must be a str, not {type(name).__name__}")
+        if isinstance(array, Array):
+            self.session.publish(name, [(array.get_expression(), array.tiles)])
+            return
+        pickled, arrays = importlib.import_module("reorder.xarray.publishing").split_object(array)
+        header = make_literal(np.frombuffer(pickled, np.uint8))
+        values = [(item.get_expression(), item.tiles) for item in arrays]
+        self.session.publish(name, [(header, make_single_tile(header.shape)), *values], is_object=True)
+
+    def get_published(self, name: str) -> Any:
+        """Return a copy-on-write copy of what was published as name."""
+        registers, is_object = publication.copy_values(self.session, name)
+        first, *arrays = map(Array.from_register, registers)
+        if not is_object:
+            return first
+        pickled = evaluate_on_driver(first.get_expression()).tobytes()
+        return importlib.import_module("reorder.xarray.publishing").join_object(pickled, arrays)
 
     def get_published_names(self) -> list[str]:
         return self.session.get_published_names()
@@ -184,6 +234,8 @@ class Client:
         close_at_exit(self._close)
 
     def __enter__(self) -> Self:
+        self._owning_blocks.append(not self._is_reused)
+        self._is_reused = False
         return self
 
     def __exit__(
@@ -192,7 +244,11 @@ class Client:
         error: BaseException | None,
         traceback: TracebackType | None,
     ) -> None:
-        self._close(wait=not isinstance(error, KeyboardInterrupt), keep_arrays=False)
+        is_interrupted = isinstance(error, KeyboardInterrupt)
+        if not self._owning_blocks or self._owning_blocks.pop():
+            self._close(wait=not is_interrupted, keep_arrays=False)
+        elif not is_interrupted and not self.session.is_closed:
+            self.sync()
 
     def __repr__(self) -> str:
         state = "closed" if self.session.is_closed else f"nodes={self.get_stats()['node_count']}"
@@ -205,9 +261,27 @@ class Client:
 def connect(address: str | os.PathLike[str] | None = None, mode: Mode = "precise", **options: Any) -> Client:
     """Connect to the cluster whose connection file is at address, or start a local cluster if there is none.
 
-    options are the fields of reorder.driver.settings.Settings.
+    options are the fields of reorder.driver.settings.Settings. If this process is already connected to that
+    cluster, return the same client, with its arrays.
     """
-    return Client(address, Settings(mode, **options))
+    settings = Settings(mode, **options)
+    connection = None if address is None else read_connection_file(Path(address).expanduser())
+    for client in reversed(_open_clients):
+        is_same_cluster = (
+            client.cluster is not None if connection is None else client._connection == connection
+        )
+        if is_same_cluster and client._pid == os.getpid() and client.session.is_usable:
+            return client._reuse(settings)
+    return Client(address, settings)
+
+
+def get_fault(error: BaseException | None = None) -> Fault:
+    """Return the Fault of error or of the error that it was raised from. The default is the latest fault."""
+    if error is not None:
+        return faults.get_fault(error)
+    if not (history := get_session().faults):
+        raise ValueError("the client has reported no fault")
+    return history[-1]
 
 
 def deferred() -> DeferredBlock:

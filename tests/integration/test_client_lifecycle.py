@@ -1,5 +1,6 @@
 """Cancelling, closing and exiting, what a later client recovers, and input that no message can carry."""
 
+import functools
 import gc
 import os
 import subprocess
@@ -11,6 +12,7 @@ import weakref
 
 import numpy as np
 import pytest
+import xarray as xr
 
 import reorder as ro
 from reorder.driver.frontend import admission
@@ -170,3 +172,66 @@ def test_list_arrays_names_the_holders_of_storage(client):
     with pytest.raises(ro.ClusterMemoryError, match=rf"8,000 bytes from .*:{lineno} \(corner\)"):
         ro.random.default_rng(0).random((1 << 22, 1 << 22), chunks=1 << 14)
     assert corner.tolist() + results["small"].tolist() == [1] * 12
+
+
+def test_connecting_again_returns_the_open_client(client, monkeypatch):
+    array = ro.arange(3)
+    directory, filename = os.path.split(client.address)
+    monkeypatch.setenv("HOME", directory)
+    with ro.connect(f"~/{filename}", mode="deferred", min_block_elements=1) as second:
+        assert second is client
+    assert (client.mode, array.tolist()) == ("deferred", [0, 1, 2])
+    with pytest.raises(ValueError, match="min_block_elements=1, which cannot change to 2"):
+        ro.connect(client.address, min_block_elements=2)
+
+
+def test_second_plain_connect_starts_no_cluster(monkeypatch):
+    monkeypatch.setattr(
+        "reorder.client.LocalCluster", functools.partial(ro.LocalCluster, nodes=1, executors_per_node=1)
+    )
+    with ro.connect() as client:
+        assert ro.connect() is client
+    assert client.session.is_closed
+
+
+def test_new_client_is_told_about_recoverable_arrays(shared_cluster, caplog):
+    with ro.connect(shared_cluster.address) as client:
+        saved = ro.arange(3)
+        client.sync(durable=True)
+    assert not caplog.text
+    with ro.connect(shared_cluster.address) as client:
+        (saved,) = client.recover_arrays().values()
+        del saved
+    assert "left 1 array on this cluster. client.recover_arrays()" in caplog.text
+
+
+def test_xarray_objects_are_published_with_their_metadata(shared_cluster, tmp_path):
+    expected = xr.Dataset(
+        {"t": (("time", "x"), np.arange(8.0).reshape(4, 2), {"units": "K"}), "mask": ("x", [True, False])},
+        {
+            "time": xr.date_range("2000", periods=4, calendar="noleap", use_cftime=True),
+            "area": ("x", [1.0, 2.0]),
+        },
+        {"title": "sample"},
+    )
+    expected.to_netcdf(tmp_path / "sample.nc")
+    with ro.connect(shared_cluster.address) as client, xr.open_dataset(tmp_path / "sample.nc") as opened:
+        data = opened.assign(t=expected.t.chunk(time=2))
+        client.publish("dataset", data)
+        client.publish("tree", xr.DataTree.from_dict({"child": data}))
+        client.publish("replaced", expected.chunk())
+        client.publish("replaced", data.t)
+        data.t[0] = -1
+    (tmp_path / "sample.nc").unlink()
+    with ro.connect(shared_cluster.address) as client:
+        assert client.get_published_names() == ["dataset", "replaced", "tree"]
+        dataset, field, tree = map(client.get_published, client.get_published_names())
+        for name in client.get_published_names():
+            client.unpublish(name)
+        assert not client.session.registers.published
+        assert isinstance(dataset.t.data, ro.Array)
+        xr.testing.assert_identical(dataset.compute(), expected)
+        xr.testing.assert_identical(field.compute(), expected.t)
+        xr.testing.assert_identical(tree["child"].to_dataset().compute(), expected)
+        with pytest.raises(TypeError, match="not list"):
+            client.publish("list", [])

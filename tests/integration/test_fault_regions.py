@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+import xarray as xr
 
 import reorder as ro
 
@@ -61,3 +62,44 @@ def test_in_place_operation_names_a_region_of_the_view(client, select):
 def test_core_axis_keeps_its_position(client, cube, reduce):
     array = ro.asarray(cube, chunks=(6, 2, 2))
     assert catch_fault(lambda: reduce(array)).tile_slices == (slice(0, 6), slice(2, 4), slice(4, 6))
+
+
+@pytest.mark.parametrize("source", ["memory", "zarr"])
+@pytest.mark.parametrize("wrap", [lambda data: data, lambda data: data.to_dataset()])
+def test_indexers_name_the_dimensions(client, cube, tmp_path, source, wrap):
+    field = xr.DataArray(cube, dims=("time", "lat", "lon"), name="t").chunk(time=-1, lat=2, lon=2)
+    if source == "zarr":
+        field.to_zarr(tmp_path / "field.zarr", consolidated=False)
+        field = xr.open_zarr(tmp_path / "field.zarr", consolidated=False).t
+    options = {"input_core_dims": [["time"]], "dask": "parallelized", "output_dtypes": [float]}
+    with pytest.raises(ValueError, match=r"\[time=0:6, lat=2:4, lon=4:6\]") as caught:
+        xr.apply_ufunc(reduce_series, wrap(field), **options)
+    fault = ro.get_fault(caught.value)
+    assert fault.indexers == {"time": slice(0, 6), "lat": slice(2, 4), "lon": slice(4, 6)}
+    assert fault.tile_slices == tuple(fault.indexers.values())
+    field[fault.indexers] = 1.0
+    assert xr.apply_ufunc(reduce_series, wrap(field), **options).equals(wrap(field.isel(time=0)))
+
+
+def test_indexers_skip_an_argument_in_memory(client, cube):
+    field = xr.DataArray(cube, dims=("time", "lat", "lon")).chunk(time=3, lat=2, lon=2)
+    weights = xr.DataArray(np.ones((6, 6)), dims=("lon", "lat"))
+    fault = catch_fault(
+        lambda: xr.apply_ufunc(
+            lambda *tiles: reject_nan(np.multiply(*tiles)),
+            weights,
+            field,
+            dask="parallelized",
+            output_dtypes=[float],
+        )
+    )
+    assert fault.indexers == {"time": slice(0, 3), "lat": slice(2, 4), "lon": slice(4, 6)}
+
+
+def test_map_blocks_and_arithmetic_of_xarray_have_indexers(client, cube):
+    field = xr.DataArray(cube, dims=("time", "lat", "lon")).chunk(time=3, lat=2, lon=2).transpose("lon", ...)
+    expected = {"lon": slice(4, 6), "time": slice(0, 3), "lat": slice(2, 4)}
+    assert catch_fault(lambda: xr.map_blocks(reject_nan, field, template=field)).indexers == expected
+    divisor = field.notnull() * 1.0
+    with np.errstate(divide="raise"):
+        assert catch_fault(lambda: np.log(divisor), FloatingPointError).indexers == expected

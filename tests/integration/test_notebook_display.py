@@ -114,7 +114,7 @@ def test_script_traceback_has_only_the_users_frames(shared_cluster, tmp_path):
     result = subprocess.run(make_command(tmp_path, shared_cluster, body), capture_output=True, text=True)
     lines = result.stderr.splitlines()
     assert result.returncode == 1
-    assert lines[0].startswith("Raised in tile (3,) = [30:40]")
+    assert lines[0].startswith("Raised in tile (3,) = [dim_0=30:40]")
     assert "job.py:14: xr.apply_ufunc" in lines[0]
     names = [line.rpartition(" in ")[2] for line in lines if line.startswith("  File")]
     assert names[:3] == ["<module>", "check_tile", "inv"]

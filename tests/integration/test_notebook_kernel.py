@@ -177,3 +177,31 @@ def test_recovered_arrays_are_labeled_by_cell(connect_kernel, shared_cluster):
     created = connect_kernel().run_valid_cell("x = ro.arange(5.0)\nclient.sync(durable=True)\nclient.close()")
     with ro.connect(shared_cluster.address) as client:
         assert f"In[{created.execution_count}]:1" in client.recover_arrays()
+
+
+def test_failed_cells_do_not_accumulate_temporaries(connect_kernel):
+    kernel = connect_kernel()
+    kernel.run_valid_cell("import gc; gc.disable()")
+    for _ in range(3):
+        assert (
+            "bad tile"
+            in kernel.run_cell("ro.map_blocks(check_tile, ro.arange(3e6) + 30, dtype=float)").traceback
+        )
+    stored = kernel.run_valid_cell("gc.enable(); client.sync(); print(client.get_stats()['bytes_stored'])")
+    assert int(stored.text) == 24_000_000
+
+
+def test_restart_keeps_the_arrays_and_does_not_wait_for_launches(shared_cluster):
+    manager, connection = start_new_kernel()
+    try:
+        Kernel(manager, connection).run_valid_cell(
+            f"{SETUP_CELL}\nclient = ro.connect({shared_cluster.address!r}, mode='deferred')\n"
+            "x = ro.arange(4.0, chunks=2) + 1\n"
+            "client.sync()\n"
+            "y = ro.map_blocks(sleep_tile, x, seconds=600, dtype=float)"
+        )
+    finally:
+        connection.stop_channels()
+        manager.shutdown_kernel(restart=True)
+    with ro.connect(shared_cluster.address) as client:
+        assert [array.tolist() for array in client.recover_arrays().values()] == [[1, 2, 3, 4]]

@@ -3,7 +3,7 @@
 from types import SimpleNamespace
 
 import reorder as ro
-from reorder.driver.frontend import front_end, registers, submission
+from reorder.driver.frontend import front_end, publication, registers, submission
 from reorder.driver.frontend import session as session_module
 from reorder.primitives import stage
 from tests.simulation.processes import FrontEndLock
@@ -51,11 +51,9 @@ def get_recoverable_arrays(session):
 
 
 def publish_array(session, name, array):
-    session.publish(name, array.get_expression(), array.tiles)
+    session.publish(name, [(array.get_expression(), array.tiles)])
 
 
 def get_published_array(session, name):
-    with session.begin_launch("get_published") as launch:
-        value = session.get_published_value(name)
-        register = launch.create_register(value.expression, value.tiles)
+    (register,), _ = publication.copy_values(session, name)
     return ro.Array.from_register(register)

@@ -1,6 +1,7 @@
-"""A progress bar for long waits. It counts the tasks of whole launches, which is all that nodes report."""
+"""A progress bar for long waits. Nodes report the tasks of a block when the whole block has finished."""
 
 import sys
+from functools import partial
 from html import escape
 from typing import Any
 
@@ -45,12 +46,11 @@ class _NotebookLine:
 
 
 def _get_window_entries(core: DriverCore) -> list[Entry]:
-    window = core.window
-    return [entry for entry in (*window.complete, *window.running, *window.queued) if entry.origin]
+    return [entry for entry in core.window.get_entries() if entry.origin]
 
 
 class ProgressBar:
-    """Implements front_end.WaitObserver. The runahead fork never waits, so it never draws."""
+    """Implements waiting.WaitObserver. The runahead fork never waits, so it never draws."""
 
     def __init__(self, session: Session) -> None:
         self._session = session
@@ -65,7 +65,7 @@ class ProgressBar:
             if (line := self._open_line()) is None:
                 return
             self._line, self._entries = line, self._session.inspect_core(_get_window_entries)
-        self._line.show_text(self._format_progress(waited_seconds))
+        self._line.show_text(self._session.inspect_core(partial(self._format_progress, waited_seconds)))
 
     def finish(self) -> None:
         line, self._line, self._entries = self._line, None, []
@@ -80,20 +80,18 @@ class ProgressBar:
             return self._notebook_line
         return _TerminalLine() if sys.stderr is not None and sys.stderr.isatty() else None
 
-    def _format_progress(self, waited_seconds: float) -> str:
+    def _format_progress(self, waited_seconds: float, core: DriverCore) -> str:
         clock = f"[{tqdm.format_interval(waited_seconds)}]"
         if self._session.channel.seconds_without_quorum > DELAY_SECONDS:
             return f"{clock} waiting for the coordinators"
-        if not self._session.core.window.dispatcher.can_replicate:
+        if not core.window.dispatcher.can_replicate:
             return f"{clock} waiting for nodes"
         pending = [entry for entry in self._entries if entry.state < EntryState.COMPLETE]
         if not pending or (origin := pending[0].origin) is None:
-            is_committing = self._session.queue.has_uncommitted_launches()
-            return f"{clock} {'committing' if is_committing else 'transferring data'}"
+            return f"{clock} {'transferring data' if core.committer.is_idle else 'committing'}"
         total = sum(entry.load.tasks for entry in self._entries)
-        description = f"task{'' if total == 1 else 's'} {clock} {origin.operation} at {origin.label}"
-        if len(self._entries) == 1:
-            return f"{total:,} {description}"
-        completed = total - sum(entry.load.tasks for entry in pending)
-        bar = tqdm.format_meter(completed, max(total, 1), waited_seconds, bar_format=_BAR_FORMAT)
-        return f"{bar}{completed:,}/{total:,} {description}"
+        finished = total - sum(max(0, entry.load.tasks - entry.summary.tile_count) for entry in pending)
+        failed = sum(len(entry.tile_faults) for entry in pending) or int(core.window.fault is not None)
+        bar = tqdm.format_meter(finished, max(total, 1), waited_seconds, bar_format=_BAR_FORMAT)
+        counts = f"{finished:,}/{total:,} tasks" + (f", {failed:,} failed" if failed else "")
+        return f"{bar}{counts} {clock} {origin.operation} at {origin.label}"

@@ -11,6 +11,7 @@ from weakref import ref
 from numpy.typing import NDArray
 
 from reorder.driver.frontend.atomic import Step, plan_assignments
+from reorder.driver.frontend.failed_launch import FailedLaunch
 from reorder.driver.frontend.registers import PUBLISHED_PREFIX
 from reorder.driver.launch import Origin, Register
 from reorder.primitives.expressions import Expression
@@ -49,7 +50,7 @@ class Fault:
     remote_traceback: str = ""
     indexers: dict[Hashable, slice] | None = None
     """tile_slices by dimension name, if the argument is an xarray object."""
-    _input_regions: list[tuple[Expression, Region]] = field(default_factory=list, repr=False)
+    _task: tuple[FailedLaunch, int] | None = field(default=None, repr=False)
     _session: FaultSession | None = field(default=None, repr=False)
     _inputs: tuple[NDArray[Any], ...] | None = field(default=None, repr=False)
     _registers: list[ref[Register]] = field(default_factory=list, repr=False)
@@ -58,12 +59,10 @@ class Fault:
     @property
     def inputs(self) -> tuple[NDArray[Any], ...]:
         """The failing task's inputs as NumPy arrays. Read them before you overwrite their arrays."""
-        if self._inputs is None:
-            session = self._session
-            self._inputs = (
-                tuple(session.read_region(*item) for item in self._input_regions) if session else ()
-            )
-        return self._inputs
+        if self._inputs is None and self._task is not None and self._session is not None:
+            launch, tile = self._task
+            self._inputs = tuple(self._session.read_region(*item) for item in launch.get_input_regions(tile))
+        return self._inputs or ()
 
     @property
     def arrays(self) -> dict[str, Any]:

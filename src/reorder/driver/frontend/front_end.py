@@ -43,6 +43,7 @@ class FrontEnd:
         self.core = backend.core
         self.channel = Channel(backend)
         self.settings = self.channel.settings
+        self.default_mode = self.settings.mode
         self.faults = history
         self.lock = lock
         self._pid = os.getpid()
@@ -80,7 +81,7 @@ class FrontEnd:
 
     @property
     def mode(self) -> Mode:
-        return "deferred" if is_in_deferred_block() else self.settings.mode
+        return "deferred" if is_in_deferred_block() else self.default_mode
 
     @property
     def launch_count(self) -> int:
@@ -89,6 +90,10 @@ class FrontEnd:
     @property
     def is_closed(self) -> bool:
         return self.queue.is_closed
+
+    @property
+    def is_usable(self) -> bool:
+        return not self.queue.is_closed and self.channel.fatal_error is None
 
     @property
     def runahead(self) -> Runahead | None:

@@ -11,7 +11,7 @@ from reorder.confinement.interpreter import get_ipython_shell
 from reorder.driver.call_site import find_user_call, get_source_name
 from reorder.driver.frontend.arguments import find_arrays
 from reorder.driver.frontend.faults import FaultHistory
-from reorder.driver.frontend.registers import PUBLISHED_PREFIX, RegisterFile
+from reorder.driver.frontend.registers import PART_SEPARATOR, PUBLISHED_PREFIX, RegisterFile
 
 MAX_SEARCHED_ITEMS = 10_000
 """Per list, tuple or dict."""
@@ -44,7 +44,7 @@ def list_arrays(registers: RegisterFile, history: FaultHistory) -> list[ArrayRec
     retainers = {
         **dict.fromkeys(history.get_pinned_keys(), "the latest fault"),
         **dict.fromkeys(registers.orphans, "an earlier client"),
-        **{key: f"published as {key.removeprefix(PUBLISHED_PREFIX)!r}" for key in registers.published},
+        **{key: f"published as {_get_published_name(key)!r}" for key in registers.published},
     }
     records = []
     for register in registers.get_registers():
@@ -72,6 +72,10 @@ def describe_largest_arrays(registers: RegisterFile, history: FaultHistory) -> s
             location = f"{record.filename}:{record.lineno}"
             lines.append(f"\n  {record.bytes_stored:,} bytes from {location}" + (holders and f" ({holders})"))
     return f". The largest in client.list_arrays() are:{''.join(lines)}" if lines else ""
+
+
+def _get_published_name(key: str) -> str:
+    return key.removeprefix(PUBLISHED_PREFIX).partition(PART_SEPARATOR)[0]
 
 
 def _iterate_variables() -> Iterator[tuple[str, Any]]:

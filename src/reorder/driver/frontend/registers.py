@@ -8,6 +8,8 @@ from reorder.driver.frontend.atomic import Step
 from reorder.driver.launch import LaunchSink, Register, Value
 
 PUBLISHED_PREFIX = "published/"
+PART_SEPARATOR = "\0"
+"""Precedes the index of an array of a published object in its key."""
 
 
 class _RegisterReference(ref[Register]):

@@ -1,7 +1,7 @@
 """What the array layer and the client call: launches, reads, sync points and named arrays."""
 
 from _thread import RLock
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from math import prod
 from typing import Any, TypeVar
@@ -10,16 +10,15 @@ import numpy as np
 from numpy.typing import NDArray
 
 from reorder.driver.backend import Backend
-from reorder.driver.call_site import escape_surrogates
 from reorder.driver.channel import WAIT_SLICE_SECONDS
 from reorder.driver.core.machine import DriverCore
 from reorder.driver.core.reads import ReadRequest
 from reorder.driver.core.requests import SyncLevel, SyncRequest
+from reorder.driver.frontend import publication
 from reorder.driver.frontend.atomic import apply_steps, call_with_lock
 from reorder.driver.frontend.faults import ArrayFactory, Fault, FaultHistory, label_registers
 from reorder.driver.frontend.front_end import FrontEnd
-from reorder.driver.frontend.registers import PUBLISHED_PREFIX
-from reorder.driver.launch import Register, Value
+from reorder.driver.launch import Register
 from reorder.errors import ClusterError, LaunchCancelledError
 from reorder.primitives.expressions import Expression, Reads, collect_reads, evaluate_region, get_versions
 from reorder.protocol.grid import Grid, Region, make_full_region, make_regular_chunks
@@ -157,39 +156,19 @@ class Session(FrontEnd):
         is_private = values.flags.owndata and values.flags.writeable and bool(reads)
         return values if is_private else np.array(values, order="C")
 
-    def publish(self, name: str, expression: Expression, tiles: Grid) -> None:
-        """Commit a snapshot of expression under name."""
-        if escape_surrogates(name) != name:
-            raise ValueError(f"name={name!r} cannot be encoded as UTF-8")
-        key = PUBLISHED_PREFIX + name
+    def publish(self, name: str, values: Sequence[tuple[Expression, Grid]], is_object: bool = False) -> None:
+        """Commit a snapshot under name: one array, or the pickle of an object followed by its arrays."""
         with self.lock:
-            register = self.registers.published.setdefault(key, Register(self, key, None))
-            with self.begin_launch("publish") as launch:
-                launch.writes.append((register, Value(expression, tiles, launch.origin)))
+            publication.write_values(self, name, values, is_object)
             self.sync()
 
     def unpublish(self, name: str) -> None:
         with self.lock:
-            self.get_published_value(name)
-            # The drop does not wait for the register to die, because a traceback may still refer to it.
-            key = PUBLISHED_PREFIX + name
-            self.begin_operation("unpublish")
-            apply_steps([*self.queue.plan_drop(key), (self.registers.published.pop, key)])
+            publication.remove_name(self, name)
             self.sync()
 
     def get_published_names(self) -> list[str]:
-        published = self.registers.published
-        return sorted(
-            key.removeprefix(PUBLISHED_PREFIX) for key, item in published.items() if item.value is not None
-        )
-
-    def get_published_value(self, name: str) -> Value:
-        register = self.registers.published.get(PUBLISHED_PREFIX + name)
-        if register is None or register.value is None:
-            raise KeyError(
-                f"no array is published as name={name!r}; published names: {self.get_published_names()}"
-            )
-        return register.value
+        return publication.get_names(self)
 
     def recover_arrays(self) -> dict[str, Any]:
         with self.lock:
@@ -260,7 +239,7 @@ _open_sessions: list[Session] = []
 
 def activate_session(session: Session) -> None:
     """Make session the one that new arrays belong to, until it closes."""
-    _open_sessions.append(session)
+    _open_sessions[:] = [*(other for other in _open_sessions if other is not session), session]
 
 
 def notify_shutdown(coordinators: list[str]) -> None:

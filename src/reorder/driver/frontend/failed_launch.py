@@ -1,0 +1,89 @@
+"""What a Fault keeps of its launch: enough to locate any task, to read its inputs and to run it again."""
+
+from typing import Any
+
+from msgspec.structs import replace
+from numpy.typing import NDArray
+
+from reorder.driver.entry import Entry
+from reorder.driver.frontend.arguments import PassedArray, RegionMatcher
+from reorder.errors import DiscardedArrayError
+from reorder.primitives.expressions import Expression, Literal, Stored
+from reorder.primitives.payload import pack_importable
+from reorder.primitives.stage import Operand, Stage, make_identity_axes, map_tile_ranges
+from reorder.protocol.grid import Region, get_chunk_counts, get_grid_shape, unravel_index
+from reorder.protocol.version import Version
+
+
+class FailedLaunch:
+    """The stages of one launch, up to the one that failed."""
+
+    def __init__(self, entry: Entry, stage_index: int) -> None:
+        self.records = entry.records[: stage_index + 1]
+        self.stage = self.records[-1].stage
+        self.uploads: dict[Version, NDArray[Any]] = entry.uploads
+        self.arguments: list[PassedArray] = entry.context or []
+        self.has_effects = entry.runs_alone
+        self._operands = self.records[-1].reported_operands or self.stage.operands
+        self._temporaries = {
+            stage.outputs[0].version: stage.operands[0].expression
+            for stage in (record.stage for record in self.records[:-1])
+            if stage.kernel is None and stage.operands
+        }
+
+    def get_tile_index(self, tile: int) -> tuple[int, ...]:
+        return unravel_index(tile, get_chunk_counts(self.stage.loop.tiles))
+
+    def _get_tile_ranges(self, tile: int) -> Region:
+        return tuple((index, index + 1) for index in self.get_tile_index(tile))
+
+    def locate_tile(self, tile: int) -> tuple[PassedArray | None, Region | None]:
+        """Return the argument that tile reads first, and its region without the halo, or None."""
+        loop, tile_ranges = self.stage.loop, self._get_tile_ranges(tile)
+        if not self._operands:
+            axes = make_identity_axes(len(loop.tiles))
+            return None, map_tile_ranges(loop.tiles, tile_ranges, axes, get_grid_shape(loop.tiles))
+        regions = [
+            (item.expression, _remove_halo(item).get_region(loop, tile_ranges)) for item in self._operands
+        ]
+        if not self.arguments:
+            return None, regions[0][1]
+        return RegionMatcher(self._temporaries).find_region(regions, self.arguments) or (None, None)
+
+    def get_input_regions(self, tile: int) -> list[tuple[Expression, Region]]:
+        tile_ranges = self._get_tile_ranges(tile)
+        return [
+            (self._inline_temporaries(item.expression), item.get_region(self.stage.loop, tile_ranges))
+            for item in self._operands
+        ]
+
+    def get_standalone_stage(self) -> Stage:
+        """Return the failed stage with operands that do not depend on the earlier stages."""
+        operands = (
+            Operand(self._inline_temporaries(item.expression), item.axes) for item in self.stage.operands
+        )
+        return replace(self.stage, operands=tuple(operands))
+
+    def _inline_temporaries(self, expression: Expression) -> Expression:
+        """The outputs of the earlier stages were squashed with the launch."""
+        if type(expression) is not Stored:
+            return expression.replace_children(
+                tuple(map(self._inline_temporaries, expression.get_children()))
+            )
+        version = expression.version
+        if version in self.uploads:
+            return Literal(version.shape, version.dtype_code, pack_importable(self.uploads[version]))
+        if version in self._temporaries:
+            return self._inline_temporaries(self._temporaries[version])
+        if any(output.version is version for record in self.records for output in record.stage.outputs):
+            raise DiscardedArrayError(
+                f"the task read an intermediate result of {self.records[-1].origin.operation}, which was "
+                "discarded with the launch"
+            )
+        return expression
+
+
+def _remove_halo(operand: Operand) -> Operand:
+    return Operand(
+        operand.expression, tuple(axis and replace(axis, before=0, after=0) for axis in operand.axes)
+    )

@@ -1,0 +1,76 @@
+"""Named snapshots that outlast their client. The caller commits the changes.
+
+An array is one register. Any other object is a register with its pickle, and one more for each of its arrays.
+"""
+
+from collections.abc import Sequence
+
+from reorder.driver.call_site import escape_surrogates
+from reorder.driver.frontend.atomic import apply_steps
+from reorder.driver.frontend.front_end import FrontEnd
+from reorder.driver.frontend.registers import PART_SEPARATOR, PUBLISHED_PREFIX
+from reorder.driver.launch import Register, Value
+from reorder.primitives.expressions import Expression
+from reorder.protocol.grid import Grid
+
+_OBJECT_OPERATION = "publish_object"
+"""The origin of a published value tells whether it is an array or a pickle."""
+
+
+def get_names(session: FrontEnd) -> list[str]:
+    return sorted(
+        key.removeprefix(PUBLISHED_PREFIX)
+        for key, register in list(session.registers.published.items())
+        if register.value is not None and PART_SEPARATOR not in key
+    )
+
+
+def write_values(
+    session: FrontEnd, name: str, values: Sequence[tuple[Expression, Grid]], is_object: bool
+) -> None:
+    if escape_surrogates(name) != name or PART_SEPARATOR in name:
+        raise ValueError(f"name={name!r} must be encodable as UTF-8, and contain no null character")
+    with session.begin_launch(_OBJECT_OPERATION if is_object else "publish") as launch:
+        for index, (expression, tiles) in enumerate(values):
+            key = _make_key(name, index)
+            register = session.registers.published.setdefault(key, Register(session, key, None))
+            launch.writes.append((register, Value(expression, tiles, launch.origin)))
+    _drop_values(session, name, len(values))
+
+
+def copy_values(session: FrontEnd, name: str) -> tuple[list[Register], bool]:
+    """Return new registers with the values published as name, and whether the first is a pickle."""
+    with session.begin_launch("get_published") as launch:
+        values = _get_values(session, name)
+        registers = [launch.create_register(value.expression, value.tiles) for value in values]
+    return registers, values[0].origin.operation == _OBJECT_OPERATION
+
+
+def remove_name(session: FrontEnd, name: str) -> None:
+    session.begin_operation("unpublish")
+    _get_values(session, name)
+    _drop_values(session, name, 0)
+
+
+def _get_values(session: FrontEnd, name: str) -> list[Value]:
+    published, values = session.registers.published, list[Value]()
+    while (register := published.get(_make_key(name, len(values)))) and register.value is not None:
+        values.append(register.value)
+    if not values or PART_SEPARATOR in name:
+        raise KeyError(f"no array is published as name={name!r}; published names: {get_names(session)}")
+    # The parts of an earlier object remain if its replacement was interrupted.
+    return [value for value in values if value.origin == values[0].origin]
+
+
+def _drop_values(session: FrontEnd, name: str, first_index: int) -> None:
+    """The drop does not wait for a register to die, because a traceback may still refer to it."""
+    published, steps = session.registers.published, []
+    index = first_index
+    while (key := _make_key(name, index)) in published:
+        steps += [*session.queue.plan_drop(key), (published.pop, key)]
+        index += 1
+    apply_steps(steps)
+
+
+def _make_key(name: str, index: int) -> str:
+    return f"{PUBLISHED_PREFIX}{name}{PART_SEPARATOR}{index}" if index else PUBLISHED_PREFIX + name

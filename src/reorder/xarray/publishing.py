@@ -1,0 +1,51 @@
+"""Splits an xarray object into its distributed arrays and a pickle of everything else, and joins them."""
+
+import io
+import pickle
+from collections.abc import Sequence
+from typing import Any
+
+import cloudpickle
+import xarray as xr
+
+from reorder.array.core.array import Array
+from reorder.xarray.objects import get_variables, is_distributed
+
+
+class _ArrayPickler(cloudpickle.Pickler):  # type: ignore[misc]
+    arrays: list[Array]
+
+    def persistent_id(self, value: object) -> int | None:
+        if not isinstance(value, Array):
+            return None
+        self.arrays.append(value)
+        return len(self.arrays) - 1
+
+
+class _ArrayUnpickler(pickle.Unpickler):
+    arrays: Sequence[Array]
+
+    def persistent_load(self, index: int) -> Array:
+        return self.arrays[index]
+
+
+def split_object(data: object) -> tuple[bytes, list[Array]]:
+    """Variables that are not distributed are loaded, so that the pickle depends on no file."""
+    if not isinstance(data, xr.DataArray | xr.Dataset | xr.DataTree):
+        raise TypeError(f"publish takes an Array, DataArray, Dataset or DataTree, not {type(data).__name__}")
+    data = data.copy(deep=False)
+    for item in [node.dataset for node in data.subtree] if isinstance(data, xr.DataTree) else [data]:
+        for variable in get_variables(item).values():
+            if not is_distributed(variable):
+                variable.load()
+    buffer = io.BytesIO()
+    pickler = _ArrayPickler(buffer)
+    pickler.arrays = []
+    pickler.dump(data)
+    return buffer.getvalue(), pickler.arrays
+
+
+def join_object(pickled: bytes, arrays: Sequence[Array]) -> Any:
+    unpickler = _ArrayUnpickler(io.BytesIO(pickled))
+    unpickler.arrays = arrays
+    return unpickler.load()
