@@ -15,6 +15,7 @@ class SimulatedDisk:
         """The durable bytes."""
         self.has_valid_stamp = False
         self.process = None
+        self.error = None
         self._scheduler = scheduler
         self._pending_writes = deque()
 
@@ -47,6 +48,9 @@ class SimulatedDisk:
         self.process.call_later(delay, self._finish_sync, len(self._pending_writes))
 
     def _finish_sync(self, write_count):
+        if self.error is not None:
+            self.process.call_later(0.5, self._finish_sync, write_count)
+            return
         callbacks = [self._complete_write() for _ in range(write_count)]
         if self._pending_writes:
             self._start_sync()

@@ -21,6 +21,7 @@ class _Connection:
     def __init__(self, first, second):
         self.ends = (first, second)
         self.is_open = True
+        self.disconnected_ends = []
         self.queues = {first: deque(), second: deque()}
         """(arrival time, data) by sender. None as data closes the connection."""
 
@@ -37,6 +38,7 @@ class SimulatedNetwork:
         self.processes = {}
         """The newest process of each name, alive or not."""
         self._blocked_directions = set()
+        self._firewalled_names = set()
         self._connections = {}
 
     def partition(self, sources, destinations, is_one_way=False):
@@ -47,7 +49,12 @@ class SimulatedNetwork:
                 if not is_one_way:
                     self._blocked_directions.add((destination, source))
 
+    def block_inbound_connections(self, name):
+        """Stall every connection that was or will be dialled to name, until heal. Its own dials work."""
+        self._firewalled_names.add(name)
+
     def heal(self):
+        self._firewalled_names.clear()
         self._blocked_directions.clear()
 
     def break_link(self, first_name, second_name):
@@ -91,7 +98,8 @@ class SimulatedNetwork:
         receiver = connection.get_other_end(sender)
         arrival_time, data = queue[0]
         is_host_down = receiver.is_silent and self.processes[receiver.name] is receiver
-        if is_host_down or (sender.name, receiver.name) in self._blocked_directions:
+        is_firewalled = connection.ends[1].name in self._firewalled_names
+        if is_host_down or is_firewalled or (sender.name, receiver.name) in self._blocked_directions:
             if scheduler.now - arrival_time > LINK_TIMEOUT:
                 self._break_connection(connection)
             else:
@@ -108,11 +116,15 @@ class SimulatedNetwork:
             )
         receiver.run_callback(receiver.receive_message, sender.name, connection, data)
 
-    def _break_connection(self, connection):
-        connection.is_open = False
-        key = frozenset(process.name for process in connection.ends)
+    def forget_connection(self, connection):
+        """Make the next message between its ends dial again."""
+        key = frozenset(process.name for process in connection.ends if process)
         if self._connections.get(key) is connection:
             del self._connections[key]
+
+    def _break_connection(self, connection):
+        connection.is_open = False
+        self.forget_connection(connection)
         for process in connection.ends:
             other_end = connection.get_other_end(process)
             is_blocked = (other_end.name, process.name) in self._blocked_directions
@@ -150,6 +162,13 @@ class SimulatedProcess:
             for peer in self.links:
                 self._network.transmit(self, peer, None)
         self.is_alive, self.is_silent = False, is_silent
+
+    def disconnect(self, peer):
+        """Close the link without a failure at this end."""
+        if peer in self.links:
+            self._network.transmit(self, peer, None)
+            self.links[peer].disconnected_ends.append(self)
+            self._network.forget_connection(self.links.pop(peer))
 
     def pause(self):
         self.is_paused = True
@@ -190,7 +209,7 @@ class SimulatedProcess:
 
     def receive_message(self, peer, connection, data):
         if self.links.get(peer) is not connection:
-            if not connection.is_open:
+            if not connection.is_open or self in connection.disconnected_ends:
                 return
             if peer in self.links:
                 previous_connection = self.links[peer]

@@ -5,8 +5,8 @@ import pytest
 from reorder.consensus import replica as consensus
 from reorder.consensus import replication
 from reorder.consensus.log import Log
-from reorder.coordinator.leader import Leader
 from reorder.coordinator.record import CommitCut, Record
+from reorder.coordinator.repair import RepairTracker
 from reorder.protocol.cluster import Binding, Cut
 from tests.simulation.coordinator_faults import HistoryError, run_seed
 from tests.simulation.link_clients import LinkCluster
@@ -57,7 +57,7 @@ def plant_missing_epoch_check(monkeypatch):
 
 
 def plant_release_before_repair(monkeypatch):
-    monkeypatch.setattr(Leader, "_is_repaired", lambda leader, number: True)
+    monkeypatch.setattr(RepairTracker, "is_repaired", lambda tracker, number: True)
 
 
 @pytest.mark.parametrize(

@@ -1,5 +1,8 @@
 """Membership, driver and repair policy, in simulated time."""
 
+import os
+import socket
+
 import pytest
 
 from reorder.protocol.cluster import Binding, Cut, CutCommitted, ShardsReleased, get_software_versions
@@ -97,7 +100,8 @@ def test_joins_are_debounced(cluster):
         cluster.start_node(index)
         cluster.scheduler.run_for(0.03)
     cluster.scheduler.run_until(cluster.is_settled)
-    assert (cluster.get_record().epoch, len(cluster.get_record().shards)) == (3, 24)
+    record = cluster.get_record()
+    assert (record.epoch, len(record.shards)) == (3, 24 * record.shards_per_executor)
 
 
 @pytest.mark.parametrize("fault", ["kill", "power_loss", "pause", "partition", "pause_all", "slow_disks"])
@@ -162,6 +166,7 @@ def test_second_driver_is_rejected(cluster):
     second = cluster.start_driver()
     cluster.scheduler.run_for(3)
     assert "one client at a time" in second.rejection
+    assert f"process {os.getpid()} on {socket.gethostname()}" in second.rejection
     assert cluster.get_record().epoch == 2
 
 

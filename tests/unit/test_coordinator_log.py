@@ -1,11 +1,15 @@
 import asyncio
+import errno
+import os
 import shutil
 from contextlib import closing
+from types import SimpleNamespace
 
 import pytest
 
+from reorder.consensus import disk as disk_module
 from reorder.consensus.disk import FileDisk
-from reorder.consensus.log import Entry, Log, Snapshot
+from reorder.consensus.log import Log, LogEntry, Snapshot
 
 
 class MemoryDisk:
@@ -33,7 +37,7 @@ def write_sample_log():
     log.set_vote(3, 7)
     sizes = []
     for index in range(2, 6):
-        log.write_entries(index, [Entry(3, bytes([index]))])
+        log.write_entries(index, [LogEntry(3, bytes([index]))])
         sizes.append(len(disk.content))
     return disk.content, sizes
 
@@ -51,7 +55,7 @@ def test_torn_tail_is_removed():
         log = open_log(disk)
         assert log.last_index == 1 + sum(end <= size for end in sizes)
         assert log.is_current == (size in sizes)
-        log.write_entries(log.last_index + 1, [Entry(4, b"next")])
+        log.write_entries(log.last_index + 1, [LogEntry(4, b"next")])
         assert open_log(MemoryDisk(disk.content)).get_entries(2) == log.get_entries(2)
 
 
@@ -67,14 +71,14 @@ def test_any_corrupt_byte_makes_the_log_an_untrusted_prefix():
 
 
 def test_unknown_format_version_is_refused():
-    with pytest.raises(ValueError, match="format version 9, expected 1"):
+    with pytest.raises(ValueError, match="format version 9, expected 1 to 2"):
         open_log(MemoryDisk(b"REORDLOG\x09\0\0\0"))
 
 
 def test_sync_of_overwritten_entries_does_not_count():
     disk = MemoryDisk(write_sample_log()[0])
     log = open_log(disk)
-    log.write_entries(4, [Entry(4), Entry(4)])
+    log.write_entries(4, [LogEntry(4), LogEntry(4)])
     durable_indices = []
     for callback in disk.callbacks:
         callback()
@@ -105,3 +109,34 @@ def test_directory_is_locked(tmp_path):
             FileDisk(tmp_path)
 
     asyncio.run(open_twice())
+
+
+@pytest.mark.parametrize("function_name", ["write", "fdatasync"])
+def test_failed_write_is_acknowledged_only_after_a_retry(tmp_path, monkeypatch, function_name):
+    monkeypatch.setattr(disk_module, "RETRY_INTERVAL", 0.01)
+    write, failures = os.write, []
+
+    def raise_no_space(descriptor, data=b"??"):
+        write(descriptor, data[:1])
+        failures.append(descriptor)
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    async def write_during_failure():
+        acknowledgements = asyncio.Queue()
+        with closing(FileDisk(tmp_path)) as disk:
+            disk.write(b"first", True, True, lambda: acknowledgements.put_nowait(1))
+            await acknowledgements.get()
+            with monkeypatch.context() as patch:
+                patch.setattr(
+                    disk_module, "os", SimpleNamespace(**vars(os) | {function_name: raise_no_space})
+                )
+                disk.write(b" second", False, True, lambda: acknowledgements.put_nowait(2))
+                while len(failures) < 3:
+                    await asyncio.sleep(0.001)
+                disk.write(b" third", False, True, lambda: acknowledgements.put_nowait(3))
+                assert "No space left" in disk.error
+                assert acknowledgements.empty()
+            assert [await acknowledgements.get() for _ in range(2)] == [2, 3]
+            assert (disk.error, disk.read()) == (None, (b"first second third", True))
+
+    asyncio.run(write_during_failure())

@@ -2,15 +2,20 @@
 
 import asyncio
 import fcntl
+import logging
 import os
 import threading
 from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
 from queue import SimpleQueue
 from typing import NamedTuple
 
 from reorder.linux import read_boot_id
 
+logger = logging.getLogger(__name__)
+
+RETRY_INTERVAL = 0.5
 _STAMP_BYTES = 160
 
 
@@ -27,11 +32,15 @@ class FileDisk:
     The stamp has the kernel's boot id and the inode number and change time of the log and its directory.
     Copying, overwriting or moving them sets a new change time, which no program can set back, and a machine
     that is rolled back has a new boot id. The stamp is never synced, as it is void after a reboot anyway.
+
+    A failed write is retried until it succeeds, and nothing is acknowledged meanwhile. What followed the last
+    successful sync is then unknown, so each retry writes a new file.
     """
 
     def __init__(self, directory: Path, trust_disk: bool = False) -> None:
         directory.mkdir(mode=0o700, parents=True, exist_ok=True)
         self._log_path = directory / "record.log"
+        self.error: str | None = None
         self._trust_disk = trust_disk
         self._boot_id = read_boot_id()
         self._stamp_descriptor = os.open(directory / "record.stamp", os.O_RDWR | os.O_CREAT, 0o600)
@@ -42,6 +51,8 @@ class FileDisk:
             raise RuntimeError(f"data_directory={directory} is in use by another coordinator") from None
         self._directory_descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
         self._log_descriptor = os.open(self._log_path, os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o600)
+        self._synced_bytes = os.fstat(self._log_descriptor).st_size
+        self._is_closing = threading.Event()
         self._loop = asyncio.get_running_loop()
         self._queue: SimpleQueue[_Write | None] = SimpleQueue()
         self._thread = threading.Thread(target=self._run_writer, name="log-writer", daemon=True)
@@ -55,7 +66,8 @@ class FileDisk:
         self._queue.put(_Write(data, replace, is_voting, on_durable))
 
     def close(self) -> None:
-        """Finish the queued writes."""
+        """Finish the queued writes, unless they fail."""
+        self._is_closing.set()
         self._queue.put(None)
         self._thread.join()
         for descriptor in (self._log_descriptor, self._directory_descriptor, self._stamp_descriptor):
@@ -74,50 +86,68 @@ class FileDisk:
         return " ".join(map(str, fields)).encode().ljust(_STAMP_BYTES)
 
     def _run_writer(self) -> None:
-        is_closing = False
-        while not is_closing:
-            items = [self._queue.get()]
+        writes: list[_Write] = []
+        is_last_batch = False
+        while not is_last_batch:
+            items = [] if writes else [self._queue.get()]
             while not self._queue.empty():
                 items.append(self._queue.get())
-            writes = [item for item in items if item is not None]
-            is_closing = len(writes) < len(items)
+            writes += [item for item in items if item is not None]
+            is_last_batch = None in items
+            if not writes:
+                continue
             try:
-                if writes:
-                    self._write_batch(writes)
+                self._write_batch(writes)
             except OSError as error:
-                # After a failed sync the content is unknown, so the process must not acknowledge anything.
-                context = {"message": f"cannot write {self._log_path}: {error}", "exception": error}
-                self._loop.call_soon_threadsafe(self._loop.call_exception_handler, context)
-                return
+                if self.error is None:
+                    logger.error("Cannot write %s, and does not vote until it can: %s", self._log_path, error)
+                self.error = f"cannot write {self._log_path}: {error}"
+                self._is_closing.wait(RETRY_INTERVAL)
+                continue
+            if self.error is not None:
+                logger.info("Wrote %s again", self._log_path)
+            self.error = None
             self._loop.call_soon_threadsafe(_report_durable, writes)
+            writes = []
 
     def _write_batch(self, writes: list[_Write]) -> None:
         first = max((index for index, write in enumerate(writes) if write.replace), default=0)
         data = b"".join([write.data for write in writes[first:]])
-        if writes[first].replace:
+        is_replacement = writes[first].replace or self.error is not None
+        if is_replacement:
+            if not writes[first].replace:
+                data = self._log_path.read_bytes()[: self._synced_bytes] + data
             self._replace_log(data)
         else:
-            self._append_data(data)
+            _write_data(self._log_descriptor, data)
         stamp = self._make_stamp() if writes[-1].is_voting else bytes(_STAMP_BYTES)
         os.pwrite(self._stamp_descriptor, stamp, 0)
-        if writes[first].replace:
+        if is_replacement:
             os.fsync(self._directory_descriptor)
         else:
             os.fdatasync(self._log_descriptor)
+        self._synced_bytes = len(data) + (0 if is_replacement else self._synced_bytes)
 
     def _replace_log(self, data: bytes) -> None:
         temporary_path = self._log_path.with_suffix(".new")
-        old_descriptor = self._log_descriptor
-        self._log_descriptor = os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600)
-        os.close(old_descriptor)
-        self._append_data(data)
-        os.fdatasync(self._log_descriptor)
-        os.replace(temporary_path, self._log_path)
+        descriptor = os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600)
+        try:
+            _write_data(descriptor, data)
+            os.fdatasync(descriptor)
+            os.replace(temporary_path, self._log_path)
+            descriptor, self._log_descriptor = self._log_descriptor, descriptor
+        except OSError:
+            with suppress(OSError):
+                temporary_path.unlink()
+            raise
+        finally:
+            os.close(descriptor)
 
-    def _append_data(self, data: bytes) -> None:
-        remainder = memoryview(data)
-        while remainder:
-            remainder = remainder[os.write(self._log_descriptor, remainder) :]
+
+def _write_data(descriptor: int, data: bytes) -> None:
+    remainder = memoryview(data)
+    while remainder:
+        remainder = remainder[os.write(descriptor, remainder) :]
 
 
 def _report_durable(writes: list[_Write]) -> None:

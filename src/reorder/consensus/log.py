@@ -14,7 +14,8 @@ from msgspec import Struct, msgpack
 
 logger = logging.getLogger(__name__)
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
+"""Version 2 adds fields to the commands and the state. Their defaults give version 1 its meaning."""
 MIN_COMPACTION_BYTES = 1 << 20
 
 _MAGIC = b"REORDLOG"
@@ -29,6 +30,9 @@ Configuration = tuple[tuple[str, ...], ...]
 class Disk(Protocol):
     """One file. Writes become durable in the order of the calls."""
 
+    error: str | None
+    """Why writes fail at present. They stay pending until they succeed."""
+
     def read(self) -> tuple[bytes, bool]:
         """Return the content, and whether it is known to be the last that a voting replica wrote."""
 
@@ -36,7 +40,7 @@ class Disk(Protocol):
         """Append data, or replace the content atomically, without blocking. on_durable runs later."""
 
 
-class Entry(Struct, frozen=True, array_like=True):
+class LogEntry(Struct, frozen=True, array_like=True):
     term: int
     command: bytes = b""
     configuration: Configuration = ()
@@ -61,7 +65,7 @@ class _Entries(Struct, tag=2, array_like=True):
     """Replaces every entry from first_index on."""
 
     first_index: int
-    entries: list[Entry]
+    entries: list[LogEntry]
 
 
 _Record = Snapshot | _Vote | _Entries
@@ -74,11 +78,11 @@ def _encode_record(record: _Record) -> bytes:
 
 def _decode_records(data: bytes) -> tuple[list[_Record], bool]:
     """Return the records before the first damaged byte, and whether the file is intact."""
-    if not data.startswith(_FILE_HEADER):
-        if data.startswith(_MAGIC) and len(data) >= len(_FILE_HEADER):
-            version = int.from_bytes(data[len(_MAGIC) : len(_FILE_HEADER)], "little")
-            raise ValueError(f"the coordinator log has format version {version}, expected {FORMAT_VERSION}")
+    if not data.startswith(_MAGIC) or len(data) < len(_FILE_HEADER):
         return [], not data
+    version = int.from_bytes(data[len(_MAGIC) : len(_FILE_HEADER)], "little")
+    if not 1 <= version <= FORMAT_VERSION:
+        raise ValueError(f"the coordinator log has format version {version}, expected 1 to {FORMAT_VERSION}")
     decoder = msgpack.Decoder(_Record)
     records: list[_Record] = []
     offset = len(_FILE_HEADER)
@@ -103,7 +107,7 @@ class Log:
         self.voted_for = 0
         """Incarnation of the candidate, or 0. Not its address, because a candidate can forget a campaign."""
         self.snapshot = Snapshot()
-        self._entries: list[Entry] = []
+        self._entries: list[LogEntry] = []
         self._appended_bytes = 0
         self._pending_indices: deque[int] = deque()
         self._pending_callbacks: deque[list[Callable[[], None]]] = deque()
@@ -143,10 +147,10 @@ class Log:
     def get_addresses(self) -> tuple[str, ...]:
         return tuple(dict.fromkeys(address for replicas in self.configuration for address in replicas))
 
-    def get_entry(self, index: int) -> Entry:
+    def get_entry(self, index: int) -> LogEntry:
         return self._entries[index - self.snapshot.index - 1]
 
-    def get_entries(self, first_index: int) -> list[Entry]:
+    def get_entries(self, first_index: int) -> list[LogEntry]:
         return self._entries[first_index - self.snapshot.index - 1 :]
 
     def get_term(self, index: int) -> int | None:
@@ -167,7 +171,7 @@ class Log:
         self.is_current = True
         self._write(b"")
 
-    def write_entries(self, first_index: int, entries: list[Entry]) -> None:
+    def write_entries(self, first_index: int, entries: list[LogEntry]) -> None:
         """Replace every entry from first_index on."""
         if first_index <= self.last_index:
             self._limit_durable_index(first_index - 1)

@@ -1,6 +1,6 @@
 """Messages between the replicas of the log."""
 
-from reorder.consensus.log import Entry, Snapshot
+from reorder.consensus.log import LogEntry, Snapshot
 from reorder.protocol.coordination import ControlMessage
 
 
@@ -26,7 +26,7 @@ class AppendRequest(ControlMessage):
     """Changes whenever the leader goes back in the log, so that it can ignore repeated rejections."""
     previous_index: int
     previous_term: int
-    entries: list[Entry]
+    entries: list[LogEntry]
     snapshot: Snapshot | None
     commit_index: int
     admitted_incarnation: int

@@ -18,7 +18,7 @@ from math import inf
 from random import Random
 from typing import Protocol
 
-from reorder.consensus.log import Disk, Entry, Log, Snapshot
+from reorder.consensus.log import Disk, Log, LogEntry, Snapshot
 from reorder.consensus.messages import (
     AppendReply,
     AppendRequest,
@@ -65,7 +65,9 @@ class Replica:
         self._random = random
         self._incarnation = random.randrange(1, 1 << 63)
         self.log = Log(disk, self._handle_durable_progress)
+        self._disk = disk
         self.is_voting = False
+        self.election_timeout = ELECTION_TIMEOUT
         self.leader: str | None = None
         self._now = 0.0
         self._leader_contact_time = -inf
@@ -98,19 +100,22 @@ class Replica:
         return self.log.configuration[0]
 
     def propose_command(self, command: bytes) -> None:
-        self._append_entry(Entry(self.log.term, command))
+        self._append_entry(LogEntry(self.log.term, command))
 
     def propose_addresses(self, addresses: tuple[str, ...]) -> None:
         if self.get_stable_addresses() is None:
             raise RuntimeError(f"configuration={self.log.configuration} is still changing")
-        self._append_entry(Entry(self.log.term, b"", (*self.log.configuration, addresses)))
+        self._append_entry(LogEntry(self.log.term, b"", (*self.log.configuration, addresses)))
 
     def handle_tick(self, now: float) -> None:
         """now counts from 0 at the start of the replica."""
         self._now = now
         if not self.is_voting and self.log.is_current and now >= RECOVERY_TIMEOUT:
             self._start_voting()
-        if self._replicator is not None:
+        if self._disk.error is not None:
+            self._step_down()
+            self._postpone_election()
+        elif self._replicator is not None:
             self._replicator.send_heartbeats(now)
             if not self._replicator.has_responsive_quorum(now):
                 self._step_down()
@@ -129,6 +134,8 @@ class Replica:
 
     def handle_message(self, peer: str, message: ConsensusMessage, now: float) -> None:
         self._now = now
+        if self._disk.error is not None:
+            return  # A replica that cannot store anything must not count toward a responsive quorum.
         if message.term > self.log.term and not (isinstance(message, VoteRequest) and message.is_pre_vote):
             self._step_down()
             self._set_term(message.term, 0)
@@ -152,7 +159,7 @@ class Replica:
 
     def _postpone_election(self) -> None:
         self._term_times = [time for time in self._term_times if self._now - time < BACKOFF_WINDOW]
-        timeout = ELECTION_TIMEOUT * 1.5 ** min(max(0, len(self._term_times) - 1), 6)
+        timeout = self.election_timeout * 1.5 ** min(max(0, len(self._term_times) - 1), 6)
         self._election_deadline = self._now + timeout * self._random.uniform(1, 1.5)
 
     def _step_down(self) -> None:
@@ -189,7 +196,7 @@ class Replica:
         is_granted = request.last_position >= last_position
         if request.is_pre_vote:
             has_live_leader = self.is_leader or (
-                self.leader is not None and self._now - self._leader_contact_time < ELECTION_TIMEOUT / 2
+                self.leader is not None and self._now - self._leader_contact_time < self.election_timeout / 2
             )
             is_granted = is_granted and request.term > self.log.term and not has_live_leader
             # Of two simultaneous pre-candidates only one continues, which avoids a split vote.
@@ -239,7 +246,7 @@ class Replica:
             self._replicator = Replicator(
                 self.address, self.log, self._network, self._make_snapshot, self._now
             )
-            self._append_entry(Entry(self.log.term))
+            self._append_entry(LogEntry(self.log.term))
 
     # Follower
 
@@ -312,7 +319,7 @@ class Replica:
             raise RuntimeError(f"replica {self.address} is not the leader of term {self.log.term}")
         return self._replicator
 
-    def _append_entry(self, entry: Entry) -> None:
+    def _append_entry(self, entry: LogEntry) -> None:
         self._get_replicator().append_entry(entry, self._now)
 
     def _advance_commit_index(self) -> None:
@@ -324,6 +331,6 @@ class Replica:
         if self.log.configuration_index > self.log.commit_index:
             return
         if len(configuration) > 1:
-            self._append_entry(Entry(self.log.term, b"", configuration[1:]))
+            self._append_entry(LogEntry(self.log.term, b"", configuration[1:]))
         elif self.address not in configuration[0]:
             self._step_down()

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Collection
 
-from reorder.consensus.log import Configuration, Entry, Log, Snapshot
+from reorder.consensus.log import Configuration, Log, LogEntry, Snapshot
 from reorder.consensus.messages import AppendReply, AppendRequest
 from reorder.protocol.coordination import ReplicaStatus
 from reorder.protocol.network import Network
@@ -58,7 +58,7 @@ class Replicator:
             for address in self._log.get_addresses()
         ]
 
-    def append_entry(self, entry: Entry, now: float) -> None:
+    def append_entry(self, entry: LogEntry, now: float) -> None:
         self._log.write_entries(self._log.last_index + 1, [entry])
         if entry.configuration:
             self._update_followers(now)
@@ -101,7 +101,7 @@ class Replicator:
             follower.next_index = min(reply.index, log.last_index) + 1
         if not reply.is_voting and not follower.admission_index:
             follower.admission_index = log.last_index + 1
-            self.append_entry(Entry(log.term), now)
+            self.append_entry(LogEntry(log.term), now)
         elif follower.next_index <= log.last_index:
             self._send_append_request(peer, follower, now)
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import secrets
+import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
@@ -11,6 +12,7 @@ from reorder.protocol.coordination import (
     AdminReply,
     AdminRequest,
     ClusterStatus,
+    DrainRequest,
     NotLeader,
     ReplaceRequest,
     RequestDone,
@@ -32,7 +34,7 @@ def get_status(connection: ConnectionInfo, timeout: float = 10.0) -> ClusterStat
 def wait_for_members(connection: ConnectionInfo, member_count: int, timeout: float = 60.0) -> ClusterStatus:
     """Return the status once the current epoch has at least member_count members."""
 
-    def get_obstacle(status: ClusterStatus) -> str | None:
+    def describe_unmet_condition(status: ClusterStatus) -> str | None:
         if len(status.members) >= member_count and not status.is_forming:
             return None
         return (
@@ -40,12 +42,37 @@ def wait_for_members(connection: ConnectionInfo, member_count: int, timeout: flo
             f"members and {len(status.joining_nodes)} nodes are waiting to join"
         )
 
-    return _wait_for_status(connection, timeout, get_obstacle)
+    return _wait_for_status(connection, timeout, describe_unmet_condition)
 
 
 def request_shutdown(connection: ConnectionInfo, timeout: float = 10.0) -> None:
     """Tell the replicas and nodes to exit. It needs one reachable replica, and returns before they exit."""
-    _send_request(connection, ShutdownRequest(), timeout, lambda reply: None)
+    _send_command(connection, ShutdownRequest(), timeout)
+
+
+def drain_nodes(connection: ConnectionInfo, node_ids: list[str], timeout: float) -> None:
+    """Move the data of node_ids to the other members, and return once they have left the cluster."""
+    members = {entry.member.node_id: entry.member for entry in get_status(connection, timeout).members}
+    if unknown_ids := [node_id for node_id in node_ids if node_id not in members]:
+        raise ClusterError(f"node_ids={unknown_ids} are not members; `reorder status` lists the members")
+    deadline = time.monotonic() + timeout
+    while True:
+        status = get_status(connection, timeout)
+        entries = [
+            entry
+            for entry in status.members
+            if entry.member.node_id in node_ids and entry.member == members[entry.member.node_id]
+        ]
+        if not entries:
+            return
+        if time.monotonic() > deadline:
+            raise ClusterError(
+                f"node_ids={[entry.member.node_id for entry in entries]} are still draining after "
+                f"timeout={timeout} seconds: {status.repairing_shard_count} shards lack a copy"
+            )
+        if waiting_ids := [entry.member.node_id for entry in entries if not entry.is_draining]:
+            _send_command(connection, DrainRequest(waiting_ids), timeout)
+        time.sleep(RETRY_INTERVAL + len(members) / 1000)
 
 
 def replace_coordinator(
@@ -56,26 +83,32 @@ def replace_coordinator(
     Connected nodes and drivers learn the new address. A replica that keeps its address only needs a restart.
     """
     parse_address(new_address)
-    reply = _send_request(connection, ReplaceRequest(old_address, new_address), timeout, lambda reply: None)
-    if isinstance(reply, RequestDone) and reply.error is not None:
-        raise ClusterError(reply.error)
+    _send_command(connection, ReplaceRequest(old_address, new_address), timeout)
 
-    def get_obstacle(status: ClusterStatus) -> str | None:
+    def describe_unmet_condition(status: ClusterStatus) -> str | None:
         if any(replica.address == new_address and replica.is_voting for replica in status.replicas):
             return None
         return f"the replica at new_address={new_address} has not caught up"
 
-    return _wait_for_status(connection, timeout, get_obstacle)
+    return _wait_for_status(connection, timeout, describe_unmet_condition)
+
+
+def _send_command(connection: ConnectionInfo, request: AdminRequest, timeout: float) -> None:
+    reply = _send_request(connection, request, timeout, lambda reply: None)
+    if isinstance(reply, RequestDone) and reply.error is not None:
+        raise ClusterError(reply.error)
 
 
 def _wait_for_status(
-    connection: ConnectionInfo, timeout: float, get_obstacle: Callable[[ClusterStatus], str | None]
+    connection: ConnectionInfo,
+    timeout: float,
+    describe_unmet_condition: Callable[[ClusterStatus], str | None],
 ) -> ClusterStatus:
     reply = _send_request(
         connection,
         StatusRequest(),
         timeout,
-        lambda reply: get_obstacle(reply) if isinstance(reply, ClusterStatus) else None,
+        lambda reply: describe_unmet_condition(reply) if isinstance(reply, ClusterStatus) else None,
     )
     if not isinstance(reply, ClusterStatus):
         raise ClusterError(f"expected ClusterStatus from the leader, got {reply}")
@@ -86,14 +119,14 @@ def _send_request(
     connection: ConnectionInfo,
     request: AdminRequest,
     timeout: float,
-    get_obstacle: Callable[[AdminReply], str | None],
+    describe_unmet_condition: Callable[[AdminReply], str | None],
 ) -> AdminReply:
-    """Repeat request to every replica until get_obstacle returns None for a leader's reply."""
+    """Repeat request to every replica until describe_unmet_condition returns None for a leader's reply."""
     # A separate thread, because the caller's may already run an event loop, as in a notebook.
     executor = ThreadPoolExecutor(1)
     try:
         return executor.submit(
-            asyncio.run, _poll_replicas(connection, request, timeout, get_obstacle)
+            asyncio.run, _poll_replicas(connection, request, timeout, describe_unmet_condition)
         ).result()
     finally:
         executor.shutdown(wait=False)
@@ -103,27 +136,29 @@ async def _poll_replicas(
     connection: ConnectionInfo,
     request: AdminRequest,
     timeout: float,
-    get_obstacle: Callable[[AdminReply], str | None],
+    describe_unmet_condition: Callable[[AdminReply], str | None],
 ) -> AdminReply:
     loop = asyncio.get_running_loop()
     result: asyncio.Future[AdminReply] = loop.create_future()
     addresses = set(connection.coordinators)
     awaited_addresses: set[str] = set()
-    obstacle = f"none of coordinators={connection.coordinators} is reachable"
+    failure_reason = f"none of coordinators={connection.coordinators} is reachable"
     has_leader_replied = False
+    disk_errors: dict[str, str | None] = {}
 
     def handle_reply(peer: str, reply: AdminReply) -> None:
-        nonlocal obstacle, has_leader_replied
+        nonlocal failure_reason, has_leader_replied
         awaited_addresses.discard(peer)
         if isinstance(reply, NotLeader):
             addresses.update(reply.coordinators)
+            disk_errors[peer] = reply.disk_error
             if not has_leader_replied:
-                obstacle = (
+                failure_reason = (
                     f"coordinators={connection.coordinators} have no leader, which needs a majority that has "
                     "caught up, or else every replica"
-                )
-        elif (reason := get_obstacle(reply)) is not None:
-            obstacle, has_leader_replied = reason, True
+                ) + "".join(f"; {address} {error}" for address, error in disk_errors.items() if error)
+        elif (reason := describe_unmet_condition(reply)) is not None:
+            failure_reason, has_leader_replied = reason, True
         elif not result.done():
             result.set_result(reply)
 
@@ -138,4 +173,4 @@ async def _poll_replicas(
                 endpoint.send(address, request)
             with suppress(TimeoutError):
                 return await asyncio.wait_for(asyncio.shield(result), RETRY_INTERVAL)
-    raise ClusterError(f"{type(request).__name__} failed within timeout={timeout} seconds: {obstacle}")
+    raise ClusterError(f"{type(request).__name__} failed within timeout={timeout} seconds: {failure_reason}")

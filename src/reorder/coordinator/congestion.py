@@ -9,7 +9,7 @@ import heapq
 from reorder.protocol.coordination import HEARTBEAT_INTERVAL
 
 LATE_GAP = 2.5 * HEARTBEAT_INTERVAL
-MEMORY = 20.0
+GAP_HISTORY_SECONDS = 20.0
 MIN_LATE_NODE_COUNT = 4
 GAP_FACTOR = 3
 MAX_TIMEOUT_FACTOR = 5
@@ -33,7 +33,7 @@ class CongestionEstimator:
 
     def update_timeout(self, now: float) -> None:
         self._late_gaps = {
-            address: late for address, late in self._late_gaps.items() if now - late[1] < MEMORY
+            address: late for address, late in self._late_gaps.items() if now - late[1] < GAP_HISTORY_SECONDS
         }
         gaps = heapq.nlargest(MIN_LATE_NODE_COUNT, [gap for gap, _ in self._late_gaps.values()])
         gap = gaps[-1] if len(gaps) == MIN_LATE_NODE_COUNT else 0.0

@@ -8,14 +8,15 @@ from msgspec import msgpack
 
 from reorder.consensus.log import Disk
 from reorder.consensus.messages import ConsensusMessage
-from reorder.consensus.replica import Replica
+from reorder.consensus.replica import ELECTION_TIMEOUT, Replica
 from reorder.coordinator.config import ClusterSettings
 from reorder.coordinator.leader import Leader
-from reorder.coordinator.record import Command, Record
+from reorder.coordinator.record import Record, RecordCommand
 from reorder.protocol.cluster import Shutdown
 from reorder.protocol.coordination import (
     AdminRequest,
     ClientRequest,
+    DrainRequest,
     FindLeader,
     NotLeader,
     ReplaceRequest,
@@ -31,14 +32,17 @@ TICK_INTERVAL = 0.02
 MAX_CLOCK_STEP = 0.2
 """A longer gap between events is a pause of this process, and counts as only this long for every timeout."""
 
+MEMBERS_PER_ELECTION_TIMEOUT = 500
+"""The leader's work for an epoch grows with the members, and delays its heartbeats."""
+
 SHUTDOWN_DELAY = 0.25
-SEARCH_MEMORY = 2.0
+SEARCH_HISTORY_SECONDS = 2.0
 """A new leader contacts the clients that asked it for the leader within this time."""
 
 CoordinatorMessage = ConsensusMessage | ClientRequest | AdminRequest | Shutdown
 """What the endpoint of a coordinator decodes."""
 
-_command_decoder = msgpack.Decoder(Command)
+_command_decoder = msgpack.Decoder(RecordCommand)
 
 
 class Coordinator:
@@ -54,6 +58,7 @@ class Coordinator:
     ) -> None:
         self._settings = settings
         self._network = network
+        self._disk = disk
         self._get_cpu_time = get_cpu_time
         self._last_event_time = inf
         self._running_time = 0.0
@@ -72,6 +77,10 @@ class Coordinator:
     def handle_tick(self, now: float) -> None:
         now = self._advance_clock(now)
         if self._stop_time == inf:
+            member_count = max(len(self.record.members), self._settings.expected_node_count)
+            self.replica.election_timeout = ELECTION_TIMEOUT * (
+                1 + member_count / MEMBERS_PER_ELECTION_TIMEOUT
+            )
             self.replica.handle_tick(now)
             if self.leader is not None:
                 self.leader.handle_tick(now)
@@ -98,9 +107,11 @@ class Coordinator:
         elif self.leader is None:
             if isinstance(message, FindLeader):
                 self._searching_clients[peer] = now
-            self._network.send(peer, NotLeader(self.replica.log.get_addresses()))
+            self._network.send(peer, NotLeader(self.replica.log.get_addresses(), self._disk.error))
         elif isinstance(message, StatusRequest):
             self._network.send(peer, self.leader.get_status(now, self._get_cpu_time()))
+        elif isinstance(message, DrainRequest):
+            self._network.send(peer, self.leader.request_drain(message.node_ids))
         elif isinstance(message, ReplaceRequest):
             self._network.send(peer, self._replace_replica(self.leader, message))
         else:
@@ -123,7 +134,7 @@ class Coordinator:
     def start_leadership(self) -> None:
         self.leader = Leader(self.record, self._settings, self.replica, self._network, self._running_time)
         for peer, search_time in self._searching_clients.items():
-            if self._running_time - search_time < SEARCH_MEMORY:
+            if self._running_time - search_time < SEARCH_HISTORY_SECONDS:
                 self.leader.handle_request(peer, FindLeader(), self._running_time)
 
     def stop_leadership(self) -> None:

@@ -4,13 +4,13 @@ from collections.abc import Mapping
 
 from reorder.coordinator.config import ClusterSettings
 from reorder.coordinator.record import Record
-from reorder.coordinator.session import SUSPECT_TIMEOUT, Session, find_software_mismatch
+from reorder.coordinator.session import CONFLICT_TIMEOUT, SUSPECT_TIMEOUT, PeerSession, find_software_mismatch
 from reorder.protocol.coordination import DriverHeartbeat
 
 
 class DriverSlot:
     def __init__(
-        self, record: Record, settings: ClusterSettings, sessions: Mapping[str, Session], now: float
+        self, record: Record, settings: ClusterSettings, sessions: Mapping[str, PeerSession], now: float
     ) -> None:
         self._record = record
         self._settings = settings
@@ -18,7 +18,7 @@ class DriverSlot:
         self.planned_driver = record.driver
         """Differs from the record's driver while an epoch is being recorded."""
         self.waiting_drivers: dict[str, None] = {}
-        self._heard_time = now
+        self._heartbeat_time = now
         self._loss_cause: str | None = None
 
     @property
@@ -30,7 +30,15 @@ class DriverSlot:
         return self._loss_cause is not None
 
     def get_responsive_driver(self, now: float) -> str | None:
-        return self._record.driver if now - self._heard_time <= SUSPECT_TIMEOUT else None
+        return self._record.driver if now - self._heartbeat_time <= SUSPECT_TIMEOUT else None
+
+    def get_driver_process(self) -> str | None:
+        session = self._sessions.get(self._record.driver or "")
+        return (
+            session.heartbeat.identity.process
+            if session and type(session.heartbeat) is DriverHeartbeat
+            else None
+        )
 
     def mark_lost(self, peer: str | None, cause: str) -> None:
         if peer is not None and peer == self.planned_driver:
@@ -39,13 +47,13 @@ class DriverSlot:
     def handle_epoch(self, now: float) -> None:
         if self._record.driver in self.waiting_drivers:
             del self.waiting_drivers[self._record.driver]
-            self._heard_time = now
+            self._heartbeat_time = now
 
     def handle_heartbeat(self, peer: str, heartbeat: DriverHeartbeat, now: float) -> str | None:
         """Return the reason if the driver is rejected."""
         record = self._record
         if peer == record.driver:
-            self._heard_time = now
+            self._heartbeat_time = now
             return None
         if heartbeat.epoch > record.epoch:
             return None  # This leader has been deposed.
@@ -56,16 +64,19 @@ class DriverSlot:
             if mismatch := find_software_mismatch(heartbeat.identity.software, software):
                 return f"this client runs {mismatch[0]}, but {owner} runs {mismatch[1]}"
         incumbent = self._sessions.get(record.driver or "")
-        if incumbent is not None and incumbent.has_outlived(self._sessions[peer]):
-            return f"the cluster serves one client at a time; close the attached driver {record.driver} first"
+        if incumbent and incumbent.has_responded_after(self._sessions[peer].start_time + CONFLICT_TIMEOUT):
+            return (
+                "the cluster serves one client at a time; first close the attached driver "
+                f"{record.driver} in {self.get_driver_process()}"
+            )
         self.waiting_drivers[peer] = None
         return None
 
     def check_timeout(self, now: float) -> None:
-        driver, silence = self._record.driver, now - self._heard_time
-        if silence > self._settings.driver_timeout:
+        driver, heartbeat_age = self._record.driver, now - self._heartbeat_time
+        if heartbeat_age > self._settings.driver_timeout:
             self.mark_lost(driver, f"silent for driver_timeout={self._settings.driver_timeout} s")
-        elif self.waiting_drivers and driver not in self._sessions and silence > SUSPECT_TIMEOUT:
+        elif self.waiting_drivers and driver not in self._sessions and heartbeat_age > SUSPECT_TIMEOUT:
             self.mark_lost(driver, "not connected to the new leader")
 
     def plan_driver(self) -> list[str]:

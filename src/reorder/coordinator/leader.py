@@ -1,4 +1,4 @@
-"""The leader's service to nodes and the driver: views, commits and the release of repaired shards."""
+"""The leader's service to nodes and the driver: routes their requests, and proposes commands."""
 
 import logging
 
@@ -6,21 +6,26 @@ from msgspec import msgpack
 
 from reorder.consensus.replica import Replica
 from reorder.coordinator.config import ClusterSettings
+from reorder.coordinator.handover import Handover
 from reorder.coordinator.membership import Membership
-from reorder.coordinator.record import Command, CommitCut, Record, ReleaseShards, StartEpoch
-from reorder.protocol.cluster import CutCommitted, Rejected, ShardsReleased
+from reorder.coordinator.record import CommitCut, Record, RecordCommand, ReleaseShards, StartEpoch
+from reorder.coordinator.repair import RepairTracker
+from reorder.coordinator.session import PeerSession
+from reorder.coordinator.view_delivery import ViewSender
+from reorder.protocol.cluster import CutCommitted, Rejected, ShardsReleased, Shutdown
 from reorder.protocol.coordination import (
     ClientRequest,
     ClusterStatus,
     CommitRequest,
     DetachRequest,
-    EncodedView,
     FindLeader,
     Heartbeat,
     LeaderContact,
     MemberStatus,
     NodeHeartbeat,
-    encode_view,
+    PeerReached,
+    RequestDone,
+    StartDrain,
 )
 from reorder.protocol.network import Network
 
@@ -39,33 +44,33 @@ class Leader:
         self._now = now
         self._is_epoch_pending = False
         self._pending_cut: tuple[int, int] | None = None
-        self._node_view: EncodedView | None = None
-        self._unconfirmed_epochs: dict[str, int] = {}
-        """The one view in flight to each peer. A slow peer skips epochs instead of falling further behind."""
-        self._repaired_shards: dict[str, set[int]] = {}
-        """By node id, in the current epoch."""
-        self._releasable_shards: list[int] = []
-        self._membership = Membership(record, settings, self._send_probe, now)
+        self._sessions: dict[str, PeerSession] = {}
+        self._views = ViewSender(record, network)
+        self._repair = RepairTracker(record)
+        self._handover = Handover(record, self._sessions, self._repair)
+        self._handover.handle_epoch(now)
+        self._membership = Membership(
+            record, settings, self._sessions, self._handover, network, self._send_probe, now
+        )
 
     def get_clients(self) -> list[str]:
         addresses = [member.address for member in self._record.members.values()]
-        return list(dict.fromkeys([*addresses, *self._membership.sessions]))
+        return list(dict.fromkeys([*addresses, *self._sessions]))
 
     def announce_coordinators(self) -> None:
-        for peer in self._membership.sessions:
+        for peer in self._sessions:
             self._send_contact(peer)
 
     def handle_tick(self, now: float) -> None:
         self._now = now
         self._membership.check_timeouts(now)
         self._propose_epoch()
-        if self._releasable_shards:
-            self._propose(ReleaseShards(self._record.epoch, self._releasable_shards))
-            self._releasable_shards = []
+        if shards := self._repair.take_releasable_shards():
+            self._propose(ReleaseShards(self._record.epoch, shards))
 
     def handle_link_failure(self, peer: str, now: float) -> None:
         self._now = now
-        self._unconfirmed_epochs.pop(peer, None)
+        self._views.handle_link_failure(peer)
         self._membership.handle_link_failure(peer, now)
 
     def handle_request(self, peer: str, request: ClientRequest, now: float) -> None:
@@ -74,37 +79,53 @@ class Leader:
             self._handle_commit_request(peer, request)
         elif isinstance(request, FindLeader):
             self._send_contact(peer)
+        elif isinstance(request, PeerReached):
+            self._membership.handle_peer_reached(peer, request, now)
         elif isinstance(request, DetachRequest):
             self._membership.handle_detach(peer)
             self._propose_epoch()
         else:
             self._handle_heartbeat(peer, request)
 
-    def handle_command(self, command: Command, is_applied: bool) -> None:
+    def request_drain(self, node_ids: list[str]) -> RequestDone:
+        """Tell those of node_ids that are members to drain, unless too few members would remain."""
+        record = self._record
+        members = [
+            record.members[node_id] for node_id in dict.fromkeys(node_ids) if node_id in record.members
+        ]
+        members = [member for member in members if not self._handover.is_draining(member.node_id)]
+        remaining_count = self._handover.count_remaining_members() - len(members)
+        if members and remaining_count < record.replica_count:
+            return RequestDone(
+                f"draining node_ids={node_ids} would leave {remaining_count} node(s), but nothing commits "
+                f"with fewer than replicas={record.replica_count}; add a node, or stop the whole cluster"
+            )
+        for member in members:
+            self._network.send(member.address, StartDrain())
+        return RequestDone()
+
+    def handle_command(self, command: RecordCommand, is_applied: bool) -> None:
         """Announce a command that has committed."""
         record = self._record
         if isinstance(command, StartEpoch):
             logger.info("Epoch %d: %s", record.epoch, record.reason)
             self._is_epoch_pending = False
-            self._node_view = None
-            self._repaired_shards = {}
-            self._releasable_shards = []
+            self._repair.handle_epoch()
+            self._handover.handle_epoch(self._now)
             self._membership.handle_epoch(self._now)
-            if record.driver is not None and record.driver in self._membership.sessions:
-                self._send_view(record.driver)
-            for member in record.members.values():
-                self._send_view(member.address)
+            self._views.broadcast_view(record.driver if record.driver in self._sessions else None, self._now)
         elif is_applied and isinstance(command, CommitCut) and record.driver is not None:
             self._network.send(record.driver, CutCommitted(command.epoch, command.cut.number))
 
     def get_status(self, now: float, cpu_seconds: float) -> ClusterStatus:
-        record, sessions = self._record, self._membership.sessions
+        record, sessions = self._record, self._sessions
         members = []
         for member in record.members.values():
             session = sessions.get(member.address)
             epoch, metrics = (session.heartbeat.epoch, session.heartbeat.metrics) if session else (0, {})
+            age = self._membership.get_heartbeat_age(member.address, now)
             members.append(
-                MemberStatus(member, self._membership.get_silence(member.address, now), epoch, metrics)
+                MemberStatus(member, age, epoch, metrics, self._handover.is_draining(member.node_id))
             )
         return ClusterStatus(
             leader=self._replica.address,
@@ -117,7 +138,7 @@ class Leader:
             is_forming=self._membership.is_forming,
             replica_count=record.replica_count,
             shard_count=len(record.shards),
-            repairing_shard_count=sum(not self._is_repaired(number) for number in range(len(record.shards))),
+            repairing_shard_count=self._repair.count_repairing(),
             driver=record.driver,
             driver_metrics=sessions[record.driver].heartbeat.metrics if record.driver in sessions else {},
             cut_number=record.catalog.cut_number,
@@ -126,9 +147,11 @@ class Leader:
             catalog_bytes=sum(version.nbytes for version in record.catalog.versions.values()),
             eviction_count=record.eviction_count,
             leader_cpu_seconds=cpu_seconds,
+            driver_process=self._membership.driver_slot.get_driver_process(),
+            unreachable_nodes=self._membership.get_unreachable_ids(),
         )
 
-    def _propose(self, command: Command) -> None:
+    def _propose(self, command: RecordCommand) -> None:
         self._replica.propose_command(msgpack.encode(command))
 
     def _propose_epoch(self) -> None:
@@ -137,24 +160,13 @@ class Leader:
             self._propose(command)
 
     def _send_contact(self, peer: str, is_probe: bool = False) -> None:
+        log, requests_commit = self._replica.log, self._handover.requests_commit
         self._network.send(
-            peer,
-            LeaderContact(self._replica.log.term, self._now, self._replica.log.get_addresses(), is_probe),
+            peer, LeaderContact(log.term, self._now, log.get_addresses(), is_probe, requests_commit)
         )
 
     def _send_probe(self, address: str) -> None:
         self._send_contact(address, is_probe=True)
-
-    def _send_view(self, peer: str) -> None:
-        if peer in self._unconfirmed_epochs:
-            return
-        self._unconfirmed_epochs[peer] = self._record.epoch
-        if peer == self._record.driver:
-            self._network.send(peer, encode_view(self._record.make_view(has_bindings=True)))
-            return
-        if self._node_view is None:
-            self._node_view = encode_view(self._record.make_view(has_bindings=False))
-        self._network.send(peer, self._node_view)
 
     def _handle_heartbeat(self, peer: str, heartbeat: Heartbeat) -> None:
         rejection = self._membership.handle_heartbeat(peer, heartbeat, self._replica.log.term, self._now)
@@ -163,15 +175,26 @@ class Leader:
             self._network.send(peer, Rejected(rejection))
             return
         self._send_contact(peer)
-        if heartbeat.epoch >= self._unconfirmed_epochs.get(peer, 0):
-            self._unconfirmed_epochs.pop(peer, None)
-        is_node = isinstance(heartbeat, NodeHeartbeat)
-        if heartbeat.epoch < self._record.epoch and (is_node or peer == self._record.driver):
-            self._send_view(peer)
+        self._views.handle_heartbeat(peer, heartbeat.epoch, isinstance(heartbeat, NodeHeartbeat), self._now)
         if not isinstance(heartbeat, NodeHeartbeat):
             self._propose_epoch()  # A driver attaches without waiting for a tick.
-        elif heartbeat.epoch == self._record.epoch:
-            self._handle_shard_reports(peer, heartbeat)
+            return
+        if heartbeat.is_draining:
+            self._handle_drain_request(peer, heartbeat)
+        if heartbeat.epoch == self._record.epoch and self._membership.is_member(heartbeat.member):
+            self._repair.add_report(heartbeat.member.node_id, heartbeat.repaired_shards)
+            shards = self._record.shards
+            if released := [
+                number for number in heartbeat.former_shards if not shards[number].former_holders
+            ]:
+                self._network.send(peer, ShardsReleased(heartbeat.epoch, released))
+
+    def _handle_drain_request(self, peer: str, heartbeat: NodeHeartbeat) -> None:
+        is_member = self._membership.is_member(heartbeat.member)
+        if is_member:
+            self._handover.add_request(heartbeat.member.node_id, self._now)
+        if heartbeat.epoch <= self._record.epoch and not (is_member and self._handover.has_receivers):
+            self._network.send(peer, Shutdown())
 
     def _handle_commit_request(self, peer: str, request: CommitRequest) -> None:
         record, cut = self._record, request.cut
@@ -187,27 +210,3 @@ class Leader:
             else:
                 self._pending_cut = (record.epoch, cut.number)
                 self._propose(CommitCut(record.epoch, cut))
-
-    def _handle_shard_reports(self, peer: str, heartbeat: NodeHeartbeat) -> None:
-        record, node_id = self._record, heartbeat.member.node_id
-        if not self._membership.is_member(heartbeat.member):
-            return
-        known_shards = self._repaired_shards.setdefault(node_id, set())
-        if len(heartbeat.repaired_shards) > len(known_shards):
-            new_shards = [number for number in heartbeat.repaired_shards if number not in known_shards]
-            known_shards.update(new_shards)
-            self._releasable_shards += [
-                number
-                for number in new_shards
-                if 0 <= number < len(record.shards)
-                and record.shards[number].former_holders
-                and len(record.shards[number].holders) >= record.replica_count
-                and self._is_repaired(number)
-            ]
-        released = [number for number in heartbeat.former_shards if not record.shards[number].former_holders]
-        if released:
-            self._network.send(peer, ShardsReleased(record.epoch, released))
-
-    def _is_repaired(self, number: int) -> bool:
-        holders = self._record.shards[number].holders
-        return bool(holders) and all(number in self._repaired_shards.get(node_id, ()) for node_id in holders)

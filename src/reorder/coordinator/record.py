@@ -1,8 +1,13 @@
 """The replicated record, and the compare-and-set commands that change it."""
 
 from msgspec import Struct, field
+from msgspec.structs import replace
 
-from reorder.coordinator.shard_map import ShardRecord, sort_members, update_shard_map
+from reorder.coordinator.shard_map import (
+    ShardRecord,
+    sort_members,
+    update_shard_map,
+)
 from reorder.protocol.cluster import Catalog, Cut, Member, Shard, View
 
 
@@ -17,6 +22,9 @@ class StartEpoch(Struct, tag=0, array_like=True):
     joined_members: list[Member]
     """New members, and new incarnations of members."""
     changed_shards: dict[int, ShardRecord]
+    shards_per_executor: int = 1
+    draining_ids: list[str] = field(default_factory=list)
+    """All of them, not only the new ones."""
 
 
 class CommitCut(Struct, tag=1, array_like=True):
@@ -33,7 +41,20 @@ class ReleaseShards(Struct, tag=2, array_like=True):
     shards: list[int]
 
 
-Command = StartEpoch | CommitCut | ReleaseShards
+RecordCommand = StartEpoch | CommitCut | ReleaseShards
+
+
+class EpochPlan(Struct):
+    """The changes that the leader has decided on."""
+
+    reason: str
+    driver: str | None
+    replica_count: int
+    removed_ids: list[str] = field(default_factory=list)
+    joined_members: list[Member] = field(default_factory=list)
+    draining_ids: list[str] = field(default_factory=list)
+    """The members that start to drain."""
+    rebalanced_shards: list[ShardRecord] | None = None
 
 
 class Record(Struct):
@@ -48,8 +69,11 @@ class Record(Struct):
     """The only driver that may attach again with the state that it had."""
     eviction_count: int = 0
     catalog: Catalog = field(default_factory=Catalog)
+    shards_per_executor: int = 1
+    draining_ids: list[str] = field(default_factory=list)
+    """Members that hold no shard, and only serve their blocks to the new holders."""
 
-    def apply_command(self, command: Command) -> bool:
+    def apply_command(self, command: RecordCommand) -> bool:
         """Return whether the command's condition held."""
         if isinstance(command, StartEpoch):
             if command.epoch != self.epoch + 1:
@@ -63,7 +87,7 @@ class Record(Struct):
             self.catalog.apply_cut(command.cut)
         else:
             for number in command.shards:
-                self.shards[number] = ShardRecord(self.shards[number].home, self.shards[number].holders)
+                self.shards[number] = replace(self.shards[number], former_holders=())
         return True
 
     def find_unknown_versions(self, cut: Cut) -> list[int]:
@@ -79,26 +103,34 @@ class Record(Struct):
             removed_ids.add(version_id)
         return unknown_ids
 
-    def plan_epoch(
-        self,
-        reason: str,
-        driver: str | None,
-        replica_count: int,
-        evicted_ids: list[str],
-        joined: list[Member],
-    ) -> StartEpoch:
-        joined = sort_members(joined)
-        changed_shards = {}
-        if evicted_ids or joined or replica_count != self.replica_count:
-            members = list(self._get_next_members(evicted_ids, joined).values())
-            joined_ids = {member.node_id for member in joined}
-            shards = update_shard_map(self.shards, members, joined_ids, replica_count)
-            changed_shards = {
-                number: shard
-                for number, shard in enumerate(shards)
-                if number >= len(self.shards) or shard != self.shards[number]
-            }
-        return StartEpoch(self.epoch + 1, reason, driver, replica_count, evicted_ids, joined, changed_shards)
+    def plan_epoch(self, plan: EpochPlan) -> StartEpoch:
+        joined = sort_members(plan.joined_members)
+        joined_ids = {member.node_id for member in joined}
+        members = self._get_next_members(plan.removed_ids, joined)
+        draining_ids = (members.keys() - joined_ids) & {*self.draining_ids, *plan.draining_ids}
+        holders = [member for node_id, member in members.items() if node_id not in draining_ids]
+        layer_count = self.shards_per_executor
+        shards = self.shards
+        if plan.rebalanced_shards is not None:
+            shards, joined_ids = plan.rebalanced_shards, {member.node_id for member in holders}
+        if plan.removed_ids or plan.draining_ids or joined_ids or plan.replica_count != self.replica_count:
+            shards = update_shard_map(shards, holders, joined_ids, plan.replica_count, layer_count)
+        changed_shards = {
+            number: shard
+            for number, shard in enumerate(shards)
+            if number >= len(self.shards) or shard is not self.shards[number]
+        }
+        return StartEpoch(
+            self.epoch + 1,
+            plan.reason,
+            plan.driver,
+            plan.replica_count,
+            plan.removed_ids,
+            joined,
+            changed_shards,
+            layer_count,
+            sorted(draining_ids),
+        )
 
     def make_view(self, has_bindings: bool) -> View:
         indices = {node_id: index for index, node_id in enumerate(self.members)}
@@ -112,8 +144,16 @@ class Record(Struct):
         catalog = self.catalog
         if not has_bindings:
             catalog = Catalog(catalog.cut_number, catalog.versions, catalog.durable_versions)
-        members = tuple(self.members.values())
-        return View(self.epoch, members, tuple(shards), self.replica_count, self.driver, catalog, self.reason)
+        return View(
+            self.epoch,
+            tuple(self.members.values()),
+            tuple(shards),
+            self.replica_count,
+            self.driver,
+            catalog,
+            self.reason,
+            self.shards_per_executor,
+        )
 
     def _get_next_members(self, evicted_ids: list[str], joined: list[Member]) -> dict[str, Member]:
         members = dict(self.members)
@@ -128,7 +168,9 @@ class Record(Struct):
         self.driver = command.driver
         self.last_driver = command.driver or self.last_driver
         self.replica_count = command.replica_count
-        self.eviction_count += len(command.evicted_ids)
+        self.eviction_count += len(set(command.evicted_ids).difference(self.draining_ids))
+        self.shards_per_executor = command.shards_per_executor
+        self.draining_ids = command.draining_ids
         self.members = self._get_next_members(command.evicted_ids, command.joined_members)
         for number, shard in sorted(command.changed_shards.items()):
             self.shards[number : number + 1] = [shard]

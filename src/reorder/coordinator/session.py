@@ -5,29 +5,30 @@ from math import inf
 from reorder.protocol.coordination import HEARTBEAT_INTERVAL, Heartbeat
 
 SUSPECT_TIMEOUT = 4 * HEARTBEAT_INTERVAL
-"""A process that is silent for this long is given up as soon as there is a second reason to doubt it."""
+"""A process that is silent for this long is evicted if another process also reports it."""
 
 CONFLICT_TIMEOUT = 2 * HEARTBEAT_INTERVAL
+"""A process that asks to replace another is rejected if that one still responds after this time."""
 
 
-class Session:
+class PeerSession:
     def __init__(self, heartbeat: Heartbeat, now: float) -> None:
         self.heartbeat = heartbeat
         self.start_time = now
         self.heartbeat_time = now
-        self._proof_time = -inf
+        self._echoed_time = -inf
 
     def record_heartbeat(self, heartbeat: Heartbeat, term: int, now: float) -> None:
         self.heartbeat, self.heartbeat_time = heartbeat, now
         if heartbeat.contact_term == term:
-            self._proof_time = heartbeat.contact_time
+            self._echoed_time = heartbeat.contact_time
 
-    def has_outlived(self, contender: "Session") -> bool:
-        """Return whether this process ran for CONFLICT_TIMEOUT after contender asked to succeed it.
+    def has_responded_after(self, time: float) -> bool:
+        """Return whether this process has answered a message that the leader sent after time.
 
-        Only a round trip proves that. A heartbeat may arrive long after its sender has died.
+        Only a round trip proves that it ran. A heartbeat may arrive long after its sender has died.
         """
-        return self._proof_time > contender.start_time + CONFLICT_TIMEOUT
+        return self._echoed_time > time
 
 
 def find_software_mismatch(

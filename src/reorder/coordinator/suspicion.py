@@ -4,28 +4,30 @@ from collections import defaultdict
 from collections.abc import Collection
 from math import inf
 
-REPEAT_WINDOW = 60.0
-"""A link that fails in two epochs within this time costs one of its ends the membership."""
+HISTORY_SECONDS = 60.0
+"""A link that fails again within this time, although it passed a check, costs one end the membership."""
 
 MIN_QUARANTINE = 2.0
 MAX_QUARANTINE = 300.0
-STRIKE_MEMORY = 900.0
+EVICTION_HISTORY_SECONDS = 900.0
 """The quarantine doubles with each eviction, unless the last one ended this long ago."""
 
-STORM_WINDOW = 10.0
+EPOCH_BACKOFF_SECONDS = 10.0
 MIN_EPOCH_INTERVAL = 0.05
 MAX_EPOCH_INTERVAL = 2.0
 
-Link = tuple[str, str]
-"""(reporter, suspect), as peer names."""
+PeerPair = tuple[str, str]
+"""(sender, receiver) of a link, as peer names."""
 
 
 class SuspicionPolicy:
     def __init__(self) -> None:
-        self._failure_times: dict[Link, float] = {}
+        self._failure_times: dict[PeerPair, float] = {}
         self._epoch_times: list[float] = []
         self._quarantines: dict[str, tuple[float, float]] = {}
         """(end time, duration) by node id."""
+        self.counterparts: dict[str, list[str]] = {}
+        """By the id of an evicted node, the other ends of its failed links."""
 
     def get_earliest_epoch_time(self) -> float:
         """Return when a report may next start an epoch. The interval doubles while reports keep coming."""
@@ -37,45 +39,53 @@ class SuspicionPolicy:
     def is_quarantined(self, node_id: str, now: float) -> bool:
         return node_id in self._quarantines and now < self._quarantines[node_id][0]
 
+    def has_failed_recently(self, link: PeerPair, now: float) -> bool:
+        return now - self._failure_times.get(link, -inf) < HISTORY_SECONDS
+
     def forget_peers(self, peers: Collection[str]) -> None:
-        """The processes have exited, which explains the failures of their links."""
+        """The processes have exited or were silent, which explains the failures of their links."""
         self._failure_times = {
             link: time
             for link, time in self._failure_times.items()
             if link[0] not in peers and link[1] not in peers
         }
 
-    def choose_evictions(self, links: list[Link], node_ids: dict[str, str], now: float) -> list[str]:
-        """Record an epoch that was caused by reports, and return the node ids to evict and quarantine.
+    def record_epoch(self, failed_links: list[PeerPair], now: float) -> None:
+        """Record an epoch that only reports or failed checks have caused."""
+        self._epoch_times = [time for time in self._epoch_times if now - time < EPOCH_BACKOFF_SECONDS] + [now]
+        history = {link: time for link, time in self._failure_times.items() if now - time < HISTORY_SECONDS}
+        self._failure_times = history | dict.fromkeys(failed_links, now)
+
+    def choose_evictions(
+        self, faulty_links: list[PeerPair], node_ids: dict[str, str], now: float
+    ) -> list[str]:
+        """Return the ids of the nodes to evict and quarantine: of each link, the end with more failed links.
 
         node_ids maps the address of each live member to its id. Any other end of a link is the driver.
         """
-        self._epoch_times = [time for time in self._epoch_times if now - time < STORM_WINDOW] + [now]
-        history = {link: time for link, time in self._failure_times.items() if now - time < REPEAT_WINDOW}
-        repeated_links = [link for link in links if link in history or link[::-1] in history]
-        self._failure_times = history | dict.fromkeys(links, now)
-        counterparts: defaultdict[str, set[str]] = defaultdict(set)
-        for reporter, suspect in self._failure_times:
-            counterparts[reporter].add(suspect)
-            counterparts[suspect].add(reporter)
+        counterparts: defaultdict[str, dict[str, None]] = defaultdict(dict)
+        for sender, receiver in (*faulty_links, *self._failure_times):
+            counterparts[sender][receiver] = counterparts[receiver][sender] = None
         # At most half of the nodes are in quarantine, whatever a faulty reporter claims.
         quarantined_count = sum(self.is_quarantined(node_id, now) for node_id in self._quarantines)
         half_count = (len(node_ids) + quarantined_count) // 2
         evicted: dict[str, str] = {}
-        for reporter, suspect in sorted(
-            repeated_links, key=lambda link: -max(len(counterparts[peer]) for peer in link)
+        for sender, receiver in sorted(
+            faulty_links, key=lambda link: -max(len(counterparts[peer]) for peer in link)
         ):
-            if reporter in evicted or suspect in evicted or quarantined_count + len(evicted) >= half_count:
+            if sender in evicted or receiver in evicted or quarantined_count + len(evicted) >= half_count:
                 continue
-            ends = [peer for peer in (suspect, reporter) if peer in node_ids]
+            ends = [peer for peer in (receiver, sender) if peer in node_ids]
             is_driver_faulty = any(
-                peer not in node_ids and len(counterparts[peer]) > half_count for peer in (suspect, reporter)
+                peer not in node_ids and len(counterparts[peer]) > half_count for peer in (receiver, sender)
             )
             if ends and not is_driver_faulty:
                 address = max(ends, key=lambda peer: len(counterparts[peer]))
                 evicted[address] = node_ids[address]
-        for node_id in evicted.values():
+        for address, node_id in evicted.items():
             end_time, duration = self._quarantines.get(node_id, (-inf, 0.0))
-            duration = min(2 * duration, MAX_QUARANTINE) if now - end_time < STRIKE_MEMORY else MIN_QUARANTINE
+            is_repeated = now - end_time < EVICTION_HISTORY_SECONDS
+            duration = min(2 * duration, MAX_QUARANTINE) if is_repeated else MIN_QUARANTINE
             self._quarantines[node_id] = (now + duration, duration)
+            self.counterparts[node_id] = list(counterparts[address])
         return list(evicted.values())

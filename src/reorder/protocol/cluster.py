@@ -10,6 +10,13 @@ from msgspec import Struct, field
 
 from reorder.protocol.version import Version
 
+MAX_BINDING_BYTES = 1 << 27
+"""For the whole catalog. The coordinators keep it in memory, and send it in one message."""
+
+
+class CatalogFullError(ValueError):
+    """A cut would take the catalog past MAX_BINDING_BYTES."""
+
 
 @cache
 def get_software_versions() -> tuple[tuple[str, str], ...]:
@@ -133,10 +140,14 @@ class View(Struct, tag=True, array_like=True):
             default=0,
         )
 
-    def get_departed_peers(self, successor: "View") -> set[str]:
-        """Return the members and the driver of this view that successor does not include."""
+    def get_departed_peers(self, successor: "View", own_name: str | None = None) -> set[str]:
+        """Return the peers in this view to disconnect from: those that successor lacks, or all of them.
+
+        If own_name has departed, every peer has closed its link, and the notice of that may have been lost.
+        """
         old, new = ({view.driver, *(member.address for member in view.members)} for view in (self, successor))
-        return {peer for peer in old - new if peer is not None}
+        is_evicted = own_name is not None and own_name in old - new
+        return {peer for peer in (old if is_evicted else old - new) if peer is not None}
 
 
 class CutCommitted(Struct, tag=True, array_like=True):
@@ -160,7 +171,7 @@ class Rejected(Struct, tag=True, array_like=True):
 
 
 class Shutdown(Struct, tag=True, array_like=True):
-    """The cluster is stopping on request."""
+    """The cluster is stopping on request, or this node has been drained."""
 
 
 Notice = View | CutCommitted | ShardsReleased | Rejected | Shutdown

@@ -1,8 +1,10 @@
 """Messages between the coordinators and their clients: nodes, the driver and administrative commands."""
 
+import os
+import socket
 import zlib
 
-from msgspec import Struct, msgpack
+from msgspec import Struct, field, msgpack
 
 from reorder.protocol.cluster import Cut, CutCommitted, Member, Rejected, ShardsReleased, Shutdown, View
 
@@ -14,6 +16,7 @@ class DriverIdentity(Struct, frozen=True, array_like=True):
     name: str
     """Peer name in the transport. It must differ for every connection of a client."""
     software: tuple[tuple[str, str], ...]
+    process: str = field(default_factory=lambda: f"process {os.getpid()} on {socket.gethostname()}")
 
 
 class ControlMessage(Struct, tag=True, array_like=True):
@@ -33,10 +36,38 @@ class LeaderContact(ControlMessage):
     coordinators: tuple[str, ...]
     is_probe: bool = False
     """Answer at once with a heartbeat."""
+    requests_commit: bool = False
+    """The driver should commit what has retired, because primaries are about to move."""
 
 
 class NotLeader(ControlMessage):
     coordinators: tuple[str, ...]
+    disk_error: str | None = None
+
+
+class CheckPeer(ControlMessage):
+    """From the leader: send Ping to address, and report its Pong as PeerReached."""
+
+    address: str
+    check_time: float
+    """On the leader's clock. Together with the two ends, it identifies the check."""
+
+
+class Ping(ControlMessage):
+    check_time: float
+
+
+class Pong(ControlMessage):
+    check_time: float
+
+
+class PeerReached(ControlMessage):
+    address: str
+    check_time: float
+
+
+class StartDrain(ControlMessage):
+    """From the leader to a node, for a DrainRequest."""
 
 
 class Heartbeat(ControlMessage):
@@ -56,10 +87,12 @@ class NodeHeartbeat(Heartbeat):
     repaired_shards: list[int]
     former_shards: list[int]
     """Shards that the node keeps as a former holder."""
+    is_draining: bool = False
 
 
 class DriverHeartbeat(Heartbeat):
     identity: DriverIdentity
+    has_uncommitted_work: bool = False
 
 
 class DetachRequest(ControlMessage):
@@ -76,6 +109,8 @@ class EncodedView(ControlMessage):
 
     epoch: int
     data: bytes
+    fan_out: int = 0
+    """If not 0, the receiver forwards the message to its children in the tree with this fan-out."""
 
 
 def encode_view(view: View) -> EncodedView:
@@ -86,7 +121,19 @@ def decode_view(message: EncodedView) -> View:
     return msgpack.decode(zlib.decompress(message.data), type=View)
 
 
-LinkMessage = LeaderContact | NotLeader | EncodedView | CutCommitted | ShardsReleased | Rejected | Shutdown
+LinkMessage = (
+    LeaderContact
+    | NotLeader
+    | EncodedView
+    | CutCommitted
+    | ShardsReleased
+    | Rejected
+    | Shutdown
+    | CheckPeer
+    | Ping
+    | Pong
+    | StartDrain
+)
 """What the endpoint of a node or driver must decode and pass to CoordinatorLink.handle_message."""
 
 
@@ -105,6 +152,7 @@ class MemberStatus(Struct):
     epoch: int
     """Of the newest view that the node has confirmed."""
     metrics: dict[str, float]
+    is_draining: bool = False
 
 
 class ClusterStatus(ControlMessage):
@@ -132,6 +180,9 @@ class ClusterStatus(ControlMessage):
     """Total size of the committed versions, counting one copy."""
     eviction_count: int
     leader_cpu_seconds: float
+    driver_process: str | None = None
+    unreachable_nodes: list[str] = field(default_factory=list)
+    """Ids of the joining nodes that members have failed to reach."""
 
 
 class StatusRequest(ControlMessage):
@@ -147,10 +198,14 @@ class ShutdownRequest(ControlMessage):
     """Stop the nodes and the replicas."""
 
 
+class DrainRequest(ControlMessage):
+    node_ids: list[str]
+
+
 class RequestDone(ControlMessage):
     error: str | None = None
 
 
-ClientRequest = FindLeader | NodeHeartbeat | DriverHeartbeat | DetachRequest | CommitRequest
-AdminRequest = StatusRequest | ReplaceRequest | ShutdownRequest
+ClientRequest = FindLeader | NodeHeartbeat | DriverHeartbeat | DetachRequest | CommitRequest | PeerReached
+AdminRequest = StatusRequest | ReplaceRequest | ShutdownRequest | DrainRequest
 AdminReply = ClusterStatus | RequestDone | NotLeader

@@ -3,9 +3,19 @@
 from collections import deque
 from math import inf
 
-from reorder.protocol.cluster import Cut, CutCommitted, Member, Notice, ShardsReleased, View
+from reorder.protocol.cluster import (
+    MAX_BINDING_BYTES,
+    CatalogFullError,
+    Cut,
+    CutCommitted,
+    Member,
+    Notice,
+    ShardsReleased,
+    View,
+)
 from reorder.protocol.coordination import (
     HEARTBEAT_INTERVAL,
+    CheckPeer,
     CommitRequest,
     DetachRequest,
     DriverHeartbeat,
@@ -17,9 +27,14 @@ from reorder.protocol.coordination import (
     LinkMessage,
     NodeHeartbeat,
     NotLeader,
+    PeerReached,
+    Ping,
+    Pong,
+    StartDrain,
     decode_view,
 )
 from reorder.protocol.network import Network
+from reorder.protocol.tree import get_subtrees
 
 __all__ = ["CoordinatorLink", "DriverIdentity", "LinkMessage"]
 
@@ -36,6 +51,9 @@ RECONNECT_INTERVAL = 5.0
 
 PROMPT_REPORT_COUNT = 4
 """Further suspects of one epoch wait for the next heartbeat."""
+
+DRAIN_TIMEOUT = 300.0
+"""A node that was told to stop does so after this long, even if the others have not taken all of its data."""
 
 
 class CoordinatorLink:
@@ -76,6 +94,20 @@ class CoordinatorLink:
         self._cut_number = 0
         self._commit_requests: deque[CommitRequest] = deque()
         self._commit_deadline = inf
+        self._binding_sizes: dict[str, int] = {}
+        """By key, once every requested cut has committed."""
+        self._binding_bytes = 0
+        self._is_draining = False
+        self._stop_deadline = inf
+
+    @property
+    def is_drain_abandoned(self) -> bool:
+        """Whether a node that called request_drain should stop without waiting for Shutdown."""
+        return self._stop_deadline != inf and (
+            not self._connected_coordinators
+            or self._now - self._unanswered_since > LEADER_TIMEOUT
+            or self._now >= self._stop_deadline
+        )
 
     def is_coordinator(self, peer: str) -> bool:
         return peer in self._known_coordinators
@@ -85,12 +117,16 @@ class CoordinatorLink:
         self._metrics = {name: float(value) for name, value in metrics.items()}
 
     def request_commit(self, epoch: int, cut: Cut) -> None:
-        """Retry cut until CutCommitted, or a newer View whose catalog.cut_number tells the outcome."""
+        """Retry cut until CutCommitted, or a newer View whose catalog.cut_number tells the outcome.
+
+        Raise CatalogFullError, and change nothing, if the catalog cannot take the bindings of cut.
+        """
         if epoch != self._epoch:
             return
         expected_number = self._cut_number + len(self._commit_requests) + 1
         if cut.number != expected_number:
             raise ValueError(f"cut number={cut.number} in epoch={epoch}, expected {expected_number}")
+        self._reserve_bindings(cut)
         self._commit_requests.append(CommitRequest(epoch, cut))
         if len(self._commit_requests) == 1:
             self._send_commit_request()
@@ -110,6 +146,11 @@ class CoordinatorLink:
         if epoch == self._epoch:
             self._repaired_shards.update(shards)
             self._heartbeat_deadline = -inf
+
+    def request_drain(self) -> None:
+        """Hand this node's shards over. Shutdown follows when it may stop. A second call abandons that."""
+        self._stop_deadline = -inf if self._stop_deadline != inf else self._now + DRAIN_TIMEOUT
+        self._start_drain()
 
     def detach(self) -> None:
         """Tell the leader, without retry, that the driver is closing, and close the link."""
@@ -149,14 +190,24 @@ class CoordinatorLink:
         if self._is_closed:
             return None
         self._now = now
-        self._connected_coordinators.add(peer)
+        if peer in self._known_coordinators:
+            self._connected_coordinators.add(peer)
         match message:
+            case CheckPeer():
+                self._network.send(message.address, Ping(message.check_time))
+            case Ping():
+                self._network.send(peer, Pong(message.check_time))
+            case Pong():
+                if self._leader is not None:
+                    self._network.send(self._leader, PeerReached(peer, message.check_time))
+            case StartDrain():
+                self._start_drain()
             case LeaderContact():
                 self._handle_leader_contact(peer, message)
             case NotLeader():
                 self._handle_not_leader(peer, message)
             case EncodedView():
-                return self._accept_view(decode_view(message)) if message.epoch > self._epoch else None
+                return self._accept_view(message) if message.epoch > self._epoch else None
             case CutCommitted():
                 return self._accept_commit(message)
             case ShardsReleased():
@@ -173,7 +224,9 @@ class CoordinatorLink:
         self._leader, self._term, self._leader_time = peer, message.term, message.time
         self._coordinators = message.coordinators
         self._known_coordinators.update(message.coordinators)
+        self._connected_coordinators.add(peer)
         self.last_contact_time = self._now
+        self.is_commit_requested = message.requests_commit
         self._unanswered_since = inf
         if is_new_leader or message.is_probe:
             self._send_heartbeat()
@@ -192,12 +245,40 @@ class CoordinatorLink:
             for address in added:
                 self._network.send(address, FindLeader())
 
-    def _accept_view(self, view: View) -> View | None:
+    def _start_drain(self) -> None:
+        if not self._is_draining:
+            self._is_draining = True
+            self._send_heartbeat()
+
+    def _reserve_bindings(self, cut: Cut) -> None:
+        sizes = {key: len(binding.value) if binding else 0 for key, binding in cut.bindings.items()}
+        growth = sum(size - self._binding_sizes.get(key, 0) for key, size in sizes.items())
+        if growth > 0 and self._binding_bytes + growth > MAX_BINDING_BYTES:
+            largest = cut.bindings[max(sizes, key=sizes.__getitem__)]
+            assert largest is not None
+            raise CatalogFullError(
+                f"the descriptions of the live arrays take {self._binding_bytes + growth} bytes, which "
+                f"exceeds MAX_BINDING_BYTES={MAX_BINDING_BYTES}; the largest new one has "
+                f"{len(largest.value)} bytes ({largest.label})"
+            )
+        self._binding_bytes += growth
+        for key, size in sizes.items():
+            self._binding_sizes[key] = size
+            if not size:
+                del self._binding_sizes[key]
+
+    def _accept_view(self, message: EncodedView) -> View | None:
+        view = decode_view(message)
         if isinstance(self._identity, DriverIdentity):
             if view.driver != self._identity.name:
                 return None
+            self._binding_sizes = {key: len(binding.value) for key, binding in view.catalog.bindings.items()}
+            self._binding_bytes = sum(self._binding_sizes.values())
         else:
             index = view.members.index(self._identity) if self._identity in view.members else -1
+            if message.fan_out and index >= 0:
+                for subtree in get_subtrees(len(view.members), index, message.fan_out):
+                    self._network.send(view.members[subtree.start].address, message)
             self._former_shards = {
                 number for number, shard in enumerate(view.shards) if index in shard.former_holders
             }
@@ -237,11 +318,10 @@ class CoordinatorLink:
         common = (self._epoch, self._term, self._leader_time, list(self._suspects), self._metrics)
         heartbeat: Heartbeat
         if isinstance(self._identity, DriverIdentity):
-            heartbeat = DriverHeartbeat(*common, self._identity)
+            heartbeat = DriverHeartbeat(*common, self._identity, self.has_uncommitted_work)
         else:
-            heartbeat = NodeHeartbeat(
-                *common, self._identity, sorted(self._repaired_shards), sorted(self._former_shards)
-            )
+            shards = sorted(self._repaired_shards), sorted(self._former_shards)
+            heartbeat = NodeHeartbeat(*common, self._identity, *shards, self._is_draining)
         self._network.send(self._leader, heartbeat)
 
     def _send_commit_request(self) -> None:

@@ -1,0 +1,185 @@
+"""The choice of each shard's primary and backups among the members."""
+
+from collections import Counter, defaultdict
+from collections.abc import Sequence
+from math import ceil, floor, inf
+from random import Random
+
+import numpy as np
+from numpy.typing import NDArray
+
+from reorder.protocol.cluster import Member
+
+PARTNER_COUNT = 8
+"""Nodes that back up one node's shards. More share a lost node's work; with fewer, two crashes lose less."""
+
+QUOTA_TOLERANCE = 1.05
+"""A node has fewer primaries than its executors need only if those exceed this times its quota."""
+
+_TIE_BREAK = 1e-7
+"""Less than any difference between two relative loads."""
+
+
+def compute_quotas(members: Sequence[Member], shard_count: int, holder_count: int) -> NDArray[np.float64]:
+    """Return how many shards each member holds if all of them become full at the same time."""
+    weights = np.array([max(1, member.memory_bytes + member.disk_bytes) for member in members], np.float64)
+    hosts, groups = np.unique([member.host for member in members], return_inverse=True)
+    if len(hosts) < holder_count:
+        groups = np.arange(len(members))
+    # A group, which is a host or a single node, holds a shard at most once.
+    group_weights = np.bincount(groups, weights)
+    quotas = np.zeros(len(group_weights))
+    is_full = np.zeros(len(group_weights), bool)
+    for _ in range(holder_count):
+        remainder = shard_count * (holder_count - is_full.sum())
+        quotas = np.where(is_full, shard_count, remainder * group_weights / group_weights[~is_full].sum())
+        is_full |= quotas > shard_count * (1 + _TIE_BREAK)
+    return np.asarray(np.maximum(quotas[groups] * weights / group_weights[groups], _TIE_BREAK))
+
+
+class HolderSelector:
+    """Call keep_holders for every shard, and then fill_holders. holder_lists is the result."""
+
+    def __init__(
+        self, members: Sequence[Member], shard_count: int, replica_count: int, layer_count: int
+    ) -> None:
+        self.holder_lists: list[list[str]] = [[] for _ in range(shard_count)]
+        self._node_ids = [member.node_id for member in members]
+        self._layer_count = layer_count
+        self._holder_count = min(replica_count, len(members))
+        self._indices = {node_id: index for index, node_id in enumerate(self._node_ids)}
+        hosts, self._host_numbers = np.unique([member.host for member in members], return_inverse=True)
+        self._host_count = len(hosts)
+        self._hosts = {member.node_id: member.host for member in members}
+        self._executor_counts = np.array([max(1, member.executor_count) for member in members])
+        self._quotas = compute_quotas(members, shard_count, self._holder_count)
+        self._limits = np.array([ceil(quota - _TIE_BREAK) for quota in self._quotas])
+        self._primary_allowances = {
+            member.node_id: floor(quota)
+            if member.executor_count * layer_count > QUOTA_TOLERANCE * quota
+            else inf
+            for member, quota in zip(members, self._quotas.tolist(), strict=True)
+        }
+        """How many more shards a member may take as their preferred primary."""
+        self._is_storage_bound = np.isfinite(list(self._primary_allowances.values()))
+        self._counts: NDArray[np.int64] | None = None
+        """Shards by (is_backup, layer, member index). Built by the first choice, and then kept current."""
+        self._loads = np.zeros(len(members), np.int64)
+        self._partners: defaultdict[str, Counter[str]] = defaultdict(Counter)
+
+    def keep_holders(
+        self, number: int, preferred_primary_id: str, previous_ids: tuple[str, ...], is_join: bool
+    ) -> None:
+        """Take the preferred primary and the previous holders that are still allowed."""
+        holders = self.holder_lists[number]
+        if self._primary_allowances.get(preferred_primary_id, 0) > 0:
+            self._primary_allowances[preferred_primary_id] -= 1
+            holders.append(preferred_primary_id)
+        elif is_join and previous_ids[:1] == (preferred_primary_id,):
+            # Larger nodes have joined, so this one now has more primaries than its storage allows.
+            previous_ids = (*previous_ids[1:], preferred_primary_id)
+        self._add_allowed_holders(number, previous_ids)
+        if len(holders) < self._holder_count and len(previous_ids) > 1:
+            # Now that every host has a holder, a second one on the same host may be allowed.
+            self._add_allowed_holders(number, previous_ids)
+            holders[1:] = sorted(holders[1:], key=previous_ids.index)
+
+    def move_excess_backups(self) -> None:
+        """Move backups away from the members that hold more than their quota, if others have less."""
+        counts = self._get_counts()
+        # In shard order, one primary would give all of its backups to the same node.
+        numbers = Random(0).sample(range(len(self.holder_lists)), len(self.holder_lists))
+        # The first pass takes backups only from the layers in which a member has more than its average.
+        for min_layer_share in (1 / self._layer_count, 0):
+            for number in numbers:
+                holders = self.holder_lists[number]
+                for node_id in holders[1:]:
+                    index = self._indices[node_id]
+                    limit, layer = self._limits[index], number % self._layer_count
+                    if self._loads[index] > limit and counts[:, layer, index].sum() > min_layer_share * limit:
+                        self._count_holder(number, node_id, -1)
+                        holders.remove(node_id)
+                        costs = self._get_backup_costs(number)
+                        self._add_holder(number, self._choose_cheapest(number, costs, (node_id,)))
+
+    def fill_holders(self, number: int, previous_ids: tuple[str, ...], former_ids: tuple[str, ...]) -> None:
+        holders = self.holder_lists[number]
+        if len(holders) == self._holder_count:
+            return
+        # A former holder that is a member probably has the blocks already.
+        self._add_allowed_holders(number, former_ids)
+        while len(holders) < self._holder_count:
+            self._get_counts()
+            costs = self._get_backup_costs(number) if holders else self._get_primary_costs(number)
+            self._add_holder(number, self._choose_cheapest(number, costs, previous_ids))
+
+    def _add_allowed_holders(self, number: int, node_ids: tuple[str, ...]) -> None:
+        holders, hosts = self.holder_lists[number], self._hosts
+        for node_id in node_ids:
+            if len(holders) < self._holder_count and node_id in hosts and node_id not in holders:
+                used_hosts = {hosts[holder] for holder in holders}
+                if hosts[node_id] not in used_hosts or len(used_hosts) == self._host_count:
+                    self._add_holder(number, node_id)
+
+    def _add_holder(self, number: int, node_id: str) -> None:
+        self.holder_lists[number].append(node_id)
+        if self._counts is not None:
+            self._count_holder(number, node_id, 1)
+
+    def _get_counts(self) -> NDArray[np.int64]:
+        if self._counts is None:
+            self._counts = np.zeros((2, self._layer_count, len(self._node_ids)), np.int64)
+            positions = [
+                (min(rank, 1), number % self._layer_count, self._indices[node_id])
+                for number, holders in enumerate(self.holder_lists)
+                for rank, node_id in enumerate(holders)
+            ]
+            np.add.at(self._counts, tuple(np.array(positions, np.int64).reshape(-1, 3).T), 1)
+            self._loads = self._counts.sum((0, 1))
+            for holders in self.holder_lists:
+                for node_id in holders[1:]:
+                    self._partners[holders[0]][node_id] += 1
+        return self._counts
+
+    def _count_holder(self, number: int, node_id: str, change: int) -> None:
+        primary_id, index = self.holder_lists[number][0], self._indices[node_id]
+        self._get_counts()[int(node_id != primary_id), number % self._layer_count, index] += change
+        self._loads[index] += change
+        if node_id != primary_id:
+            partners = self._partners[primary_id]
+            partners[node_id] += change
+            if not partners[node_id]:
+                del partners[node_id]
+
+    def _get_primary_costs(self, number: int) -> NDArray[np.float64]:
+        primary_counts = self._get_counts()[0, number % self._layer_count]
+        costs = (primary_counts + 1) / self._executor_counts + _TIE_BREAK * self._loads / self._quotas
+        return np.asarray(costs + len(self.holder_lists) * self._is_storage_bound)
+
+    def _get_backup_costs(self, number: int) -> NDArray[np.float64]:
+        holders = self.holder_lists[number]
+        backup_counts = self._get_counts()[1, number % self._layer_count]
+        costs: NDArray[np.float64] = (self._loads + 1) / self._quotas + _TIE_BREAK * backup_counts
+        is_host_excluded = len({self._hosts[holder] for holder in holders}) < self._host_count
+        for index in map(self._indices.__getitem__, holders):
+            costs[self._host_numbers == self._host_numbers[index] if is_host_excluded else index] = inf
+        partners = self._partners[holders[0]]
+        partner_indices = [self._indices[node_id] for node_id in partners]
+        for index, count in zip(partner_indices, partners.values(), strict=True):
+            costs[index] += _TIE_BREAK / 64 * count
+        if len(partners) >= PARTNER_COUNT:
+            indices = [i for i in partner_indices if costs[i] < inf and self._loads[i] < self._limits[i]]
+            if indices:
+                costs[indices] -= costs[indices].max()
+        return costs
+
+    def _choose_cheapest(self, number: int, costs: NDArray[np.float64], previous_ids: tuple[str, ...]) -> str:
+        """Ties go to a previous holder, and then to the next member in cyclic order."""
+        least_cost = costs.min()
+        for node_id in previous_ids:
+            if node_id in self._indices and costs[self._indices[node_id]] == least_cost:
+                return node_id
+        candidates = np.flatnonzero(costs == least_cost)
+        holders = self.holder_lists[number]
+        position = candidates.searchsorted(self._indices[holders[0]] if holders else 0) % len(candidates)
+        return self._node_ids[int(candidates[position])]

@@ -1,0 +1,41 @@
+"""The leader's knowledge of which holders have every committed block of their shards."""
+
+from reorder.coordinator.record import Record
+
+
+class RepairTracker:
+    def __init__(self, record: Record) -> None:
+        self._record = record
+        self._repaired_shards: dict[str, set[int]] = {}
+        """By node id, in the current epoch."""
+        self._releasable_shards: list[int] = []
+
+    def handle_epoch(self) -> None:
+        self._repaired_shards, self._releasable_shards = {}, []
+
+    def add_report(self, node_id: str, repaired_shards: list[int]) -> None:
+        record = self._record
+        known_shards = self._repaired_shards.setdefault(node_id, set())
+        if len(repaired_shards) > len(known_shards):
+            new_shards = [number for number in repaired_shards if number not in known_shards]
+            known_shards.update(new_shards)
+            self._releasable_shards += [
+                number
+                for number in new_shards
+                if 0 <= number < len(record.shards)
+                and record.shards[number].former_holders
+                and len(record.shards[number].holders) >= record.replica_count
+                and self.is_repaired(number)
+            ]
+
+    def take_releasable_shards(self) -> list[int]:
+        """Return, once each, the shards whose former holders may discard their copies."""
+        shards, self._releasable_shards = self._releasable_shards, []
+        return shards
+
+    def is_repaired(self, number: int) -> bool:
+        holders = self._record.shards[number].holders
+        return bool(holders) and all(number in self._repaired_shards.get(node_id, ()) for node_id in holders)
+
+    def count_repairing(self) -> int:
+        return sum(not self.is_repaired(number) for number in range(len(self._record.shards)))
