@@ -3,6 +3,7 @@
 import functools
 import gc
 import os
+import shutil
 import subprocess
 import sys
 import threading
@@ -235,3 +236,22 @@ def test_xarray_objects_are_published_with_their_metadata(shared_cluster, tmp_pa
         xr.testing.assert_identical(tree["child"].to_dataset().compute(), expected)
         with pytest.raises(TypeError, match="not list"):
             client.publish("list", [])
+
+
+def test_published_and_durable_expressions_no_longer_depend_on_their_file(client, tmp_path):
+    path = tmp_path / "values.zarr"
+    ro.to_zarr(ro.arange(4.0, chunks=2), path)
+    saved = ro.from_zarr(path) + 1
+    client.publish("doubled", saved * 2)
+    client.sync(durable=True)
+    shutil.rmtree(path)
+    doubled = client.get_published("doubled")
+    client.unpublish("doubled")
+    assert (saved.tolist(), doubled.tolist()) == ([1, 2, 3, 4], [2, 4, 6, 8])
+
+
+def test_fault_arrays_returns_a_view_whose_name_was_rebound(client):
+    with pytest.raises(ValueError, match="invalid tile") as caught, ro.deferred():
+        values = (ro.arange(4.0, chunks=2) + 0)[::-1]
+        values = ro.map_blocks(reject_tile, values, dtype=float)
+    assert [array.tolist() for array in ro.get_fault(caught.value).arrays.values()] == [[3, 2, 1, 0]]

@@ -10,7 +10,7 @@ from reorder.driver.frontend.atomic import apply_steps
 from reorder.driver.frontend.front_end import FrontEnd
 from reorder.driver.frontend.registers import PART_SEPARATOR, PUBLISHED_PREFIX
 from reorder.driver.launch import Register, Value
-from reorder.primitives.expressions import Expression
+from reorder.primitives.expressions import Expression, is_derived
 from reorder.protocol.grid import Grid
 
 _OBJECT_OPERATION = "publish_object"
@@ -30,8 +30,11 @@ def write_values(
 ) -> None:
     if escape_surrogates(name) != name or PART_SEPARATOR in name:
         raise ValueError(f"name={name!r} must be encodable as UTF-8, and contain no null character")
-    with session.begin_launch(_OBJECT_OPERATION if is_object else "publish") as launch:
+    operation = _OBJECT_OPERATION if is_object else "publish"
+    with session.begin_launch(operation, wait=any(is_derived(item) for item, _ in values)) as launch:
         for index, (expression, tiles) in enumerate(values):
+            if is_derived(expression):
+                expression = launch.evaluate(expression, tiles)
             key = _make_key(name, index)
             register = session.registers.published.setdefault(key, Register(session, key, None))
             launch.writes.append((register, Value(expression, tiles, launch.origin)))

@@ -20,7 +20,14 @@ from reorder.driver.frontend.faults import ArrayFactory, Fault, FaultHistory, la
 from reorder.driver.frontend.front_end import FrontEnd
 from reorder.driver.launch import Register
 from reorder.errors import ClusterError, LaunchCancelledError
-from reorder.primitives.expressions import Expression, Reads, collect_reads, evaluate_region, get_versions
+from reorder.primitives.expressions import (
+    Expression,
+    Reads,
+    collect_reads,
+    evaluate_region,
+    get_versions,
+    is_derived,
+)
 from reorder.protocol.grid import Grid, Region, make_full_region, make_regular_chunks
 
 Result = TypeVar("Result")
@@ -77,9 +84,20 @@ class Session(FrontEnd):
         self.check_open()
         with self.lock:
             self.enter_sync_point()
+            if durable:
+                self._store_derived_arrays()
             self.waiter.wait_for_level(SyncLevel.DURABLE if durable else SyncLevel.COMMITTED)
             if durable:
                 self._durable_keys = {register.key for register in self.get_registers()}
+
+    def _store_derived_arrays(self) -> None:
+        """Evaluate the expressions over files, so that their arrays no longer depend on those files."""
+        self.waiter.wait_for_level(SyncLevel.OBSERVABLE)
+        for register in self.get_registers():
+            if register.key not in self.registers.orphans and is_derived(register.get_value().expression):
+                with self.begin_launch("sync", wait=True) as launch:
+                    value = register.get_value()
+                    launch.assign(register, launch.evaluate(value.expression, value.tiles))
 
     def wait_until_observable(self) -> None:
         """Wait until the results of every launch may reach the program, or raise the first error."""
@@ -126,7 +144,7 @@ class Session(FrontEnd):
         return self.registers.get_registers()
 
     def read(self, expression: Expression, tiles: Grid | None = None) -> NDArray[Any]:
-        """Return the committed value of expression as a new array. This is a sync point."""
+        """Return the value of expression as a new array. This is a sync point."""
         region = make_full_region(expression.shape)
         reads: Reads = []
         collect_reads(expression, region, reads)
