@@ -6,6 +6,7 @@ import pytest
 import xarray as xr
 
 import reorder as ro
+from tests.xarray_support import disable_flox  # noqa: F401
 
 pytestmark = pytest.mark.filterwarnings("ignore::RuntimeWarning")
 

@@ -9,6 +9,7 @@ from xarray.groupers import SeasonGrouper, UniqueGrouper
 
 import reorder as ro
 from reorder.xarray import configure_xarray
+from tests.xarray_support import disable_flox  # noqa: F401
 
 pytestmark = [pytest.mark.usefixtures("client"), pytest.mark.filterwarnings("ignore::RuntimeWarning")]
 
@@ -276,7 +277,7 @@ def test_failed_assignment_keeps_its_error_and_the_values():
 
 def test_configuration_outlasts_an_overlapping_undo(client):
     configure_xarray()()
-    assert (xr.get_options()["chunk_manager"], xr.get_options()["use_flox"]) == ("reorder", False)
+    assert xr.get_options()["chunk_manager"] == "reorder"
     client.close()
-    assert (xr.get_options()["chunk_manager"], xr.get_options()["use_flox"]) == ("dask", True)
+    assert xr.get_options()["chunk_manager"] == "dask"
     assert not hasattr(xr.map_blocks, "__wrapped__")

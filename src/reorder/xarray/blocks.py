@@ -23,21 +23,23 @@ from reorder.xarray.objects import VALUES_NAME, Labelled, convert_to_dataset, ge
 MAX_TEMPLATE_BYTES = 1 << 20
 
 
-class Skeleton(NamedTuple):
+class PartialObject(NamedTuple):
     """An xarray object without the values of some of its variables."""
 
     rest: xr.Dataset
-    holes: dict[Hashable, tuple[tuple[Hashable, ...], dict[Any, Any]]]
+    missing_variables: dict[Hashable, tuple[tuple[Hashable, ...], dict[Any, Any]]]
     """The dimensions and attributes of each variable whose values are missing."""
     names: tuple[Hashable, ...]
     coordinate_names: frozenset[Hashable]
     array_name: Hashable
 
-    def fill_holes(self, arrays: Sequence[Any], indexers: Mapping[Any, slice]) -> Labelled:
-        """Return the object with arrays in its holes, and indexers applied to its other variables."""
+    def assemble_object(self, arrays: Sequence[Any], indexers: Mapping[Any, slice]) -> Labelled:
+        """Return the object with arrays as its missing variables, and indexers applied to the others."""
         rest = self.rest.isel(indexers, missing_dims="ignore")
         variables = dict(rest.variables)
-        for (name, (dimensions, attributes)), values in zip(self.holes.items(), arrays, strict=True):
+        for (name, (dimensions, attributes)), values in zip(
+            self.missing_variables.items(), arrays, strict=True
+        ):
             variables[name] = xr.Variable(dimensions, values, attributes)
         coordinates = {name: variables[name] for name in self.names if name in self.coordinate_names}
         dataset = xr.Dataset(
@@ -52,12 +54,12 @@ class Skeleton(NamedTuple):
         return array
 
 
-def _make_skeleton(data: Labelled, hole_names: Sequence[Hashable]) -> Skeleton:
+def _remove_variables(data: Labelled, missing_names: Sequence[Hashable]) -> PartialObject:
     dataset = convert_to_dataset(data)
     variables = dataset.variables
-    return Skeleton(
-        dataset.drop_vars(hole_names),
-        {name: (variables[name].dims, variables[name].attrs) for name in hole_names},
+    return PartialObject(
+        dataset.drop_vars(missing_names),
+        {name: (variables[name].dims, variables[name].attrs) for name in missing_names},
         tuple(variables),
         frozenset(dataset.coords),
         data.name if isinstance(data, xr.DataArray) else None,
@@ -66,7 +68,7 @@ def _make_skeleton(data: Labelled, hole_names: Sequence[Hashable]) -> Skeleton:
 
 @dataclass(frozen=True)
 class TileCall:
-    """The user's call, with a Skeleton for each xarray argument."""
+    """The user's call, with a PartialObject for each xarray argument."""
 
     function: Callable[..., Any]
     arguments: Sequence[Any]
@@ -74,27 +76,27 @@ class TileCall:
     dimensions: tuple[Hashable, ...]
     """One per axis of the loop."""
 
-    def run(self, context: TaskContext, arrays: Sequence[NDArray[Any]]) -> tuple[Labelled, Labelled]:
-        """Return the first argument and the result for one tile."""
+    def run(self, context: TaskContext, arrays: Sequence[NDArray[Any]]) -> tuple[list[Labelled], Labelled]:
+        """Return the xarray arguments and the result for one tile."""
         indexers = dict(zip(self.dimensions, get_region_slices(context.region), strict=True))
         remaining = iter(arrays)
         arguments = [
-            item.fill_holes([next(remaining) for _ in item.holes], indexers)
-            if type(item) is Skeleton
+            item.assemble_object([next(remaining) for _ in item.missing_variables], indexers)
+            if type(item) is PartialObject
             else item
             for item in self.arguments
         ]
-        first = arguments[0].copy(deep=False)
+        objects = [item.copy(deep=False) for item in arguments if isinstance(item, Labelled)]
         result = self.function(*arguments, **self.keywords)
         if not isinstance(result, Labelled):
             raise TypeError(f"the function must return a Dataset or DataArray, not {type(result).__name__}")
-        return first, result
+        return objects, result
 
 
 class Template(NamedTuple):
-    """The whole result. Its holes are the outputs of the launch."""
+    """The whole result. Its missing variables are the outputs of the launch."""
 
-    skeleton: Skeleton
+    partial_object: PartialObject
     dtypes: list[np.dtype[Any]]
     chunks: dict[Hashable, Chunks]
 
@@ -126,7 +128,7 @@ def map_blocks(
     variables: list[xr.Variable] = []
     for index, data in zip(positions, objects, strict=True):
         distributed = {name: item for name, item in get_variables(data).items() if is_distributed(item)}
-        arguments[index] = _make_skeleton(data, list(distributed))
+        arguments[index] = _remove_variables(data, list(distributed))
         variables += distributed.values()
     chunks = {
         dimension: tiles
@@ -138,7 +140,7 @@ def map_blocks(
         plan = _infer_template(call, variables, chunks, objects)
     else:
         plan = _convert_template(template, chunks)
-    return plan.skeleton.fill_holes(_launch_tiles(call, variables, chunks, plan), {})
+    return plan.partial_object.assemble_object(_launch_tiles(call, variables, chunks, plan), {})
 
 
 def _is_split(chunks: Chunks) -> bool:
@@ -171,13 +173,14 @@ class ProbeKernel:
     split_dimensions: frozenset[Hashable]
 
     def __call__(self, context: TaskContext, *arrays: NDArray[Any]) -> None:
-        argument, result = self.call.run(context, arrays)
+        arguments, result = self.call.run(context, arrays)
         variables = get_variables(result)
-        inherited = [
-            name
+        inherited = {
+            name: index
+            for index, argument in reversed(list(enumerate(arguments)))
             for name in result.coords
             if name in argument.coords and variables[name].equals(get_variables(argument)[name])  # type: ignore[no-untyped-call]
-        ]
+        }
         computed = [
             name
             for name, variable in variables.items()
@@ -186,10 +189,10 @@ class ProbeKernel:
         ]
         if changed_indexes := set(computed) & set(result.xindexes):
             raise ValueError(f"the function changed the split indexes {changed_indexes}; pass template")
-        skeleton = _make_skeleton(result, computed)
-        skeleton = skeleton._replace(rest=skeleton.rest.drop_vars(inherited))
+        partial_object = _remove_variables(result, computed)
+        partial_object = partial_object._replace(rest=partial_object.rest.drop_vars(list(inherited)))
         dtypes = [variables[name].dtype for name in computed]
-        data = cloudpickle.dumps((skeleton, dtypes, dict(result.sizes), inherited))
+        data = cloudpickle.dumps((partial_object, dtypes, dict(result.sizes), inherited))
         if len(data) > MAX_TEMPLATE_BYTES:
             raise ValueError(
                 f"the new coordinates and attributes exceed {MAX_TEMPLATE_BYTES} bytes; pass template"
@@ -214,17 +217,22 @@ def _infer_template(
         ]
         results = _add_tile_stage(launch, ProbeKernel(call, frozenset(split)), variables, first_tile, outputs)
         buffer, length = (create_array(launch, stored, stored.version.blocks) for stored in results)
-    skeleton, dtypes, sizes, inherited = pickle.loads(buffer[: length.item()].compute().data)
+    partial_object, dtypes, sizes, inherited = pickle.loads(buffer[: length.item()].compute().data)
     for name, tiles in split.items():
         if sizes.get(name) != tiles[0][0]:
             raise ValueError(
                 f"dimension {name!r} is split into tiles, and the function changed its length from "
                 f"{tiles[0][0]} to {sizes.get(name)}; pass template, or use .chunk({{{name!r}: -1}})"
             )
-    coordinates = objects[0].coords.to_dataset()
-    coordinates = coordinates.drop_vars(set(coordinates.coords) - set(inherited))
-    skeleton = skeleton._replace(rest=skeleton.rest.assign_coords(coordinates.coords))
-    return Template(skeleton, dtypes, {name: split.get(name, ((size, 1),)) for name, size in sizes.items()})
+    for index, data in enumerate(objects):
+        coordinates = data.coords.to_dataset()
+        coordinates = coordinates.drop_vars(
+            [name for name in coordinates.coords if inherited.get(name) != index]
+        )
+        partial_object = partial_object._replace(rest=partial_object.rest.assign_coords(coordinates.coords))
+    return Template(
+        partial_object, dtypes, {name: split.get(name, ((size, 1),)) for name, size in sizes.items()}
+    )
 
 
 def _convert_template(template: Labelled, input_chunks: Mapping[Hashable, Chunks]) -> Template:
@@ -246,19 +254,22 @@ def _convert_template(template: Labelled, input_chunks: Mapping[Hashable, Chunks
             raise ValueError(
                 f"dimension {name!r} has {counts[0]} tiles in the input, {counts[1]} in template"
             )
-    return Template(_make_skeleton(template, computed), [variables[name].dtype for name in computed], chunks)
+    return Template(
+        _remove_variables(template, computed), [variables[name].dtype for name in computed], chunks
+    )
 
 
 @dataclass(frozen=True)
 class TileKernel:
-    """Checks the result of one tile against the template, and writes its variables."""
+    """Checks the result of one tile against the template, and returns its variables."""
 
     call: TileCall
     output_dimensions: dict[Hashable, tuple[Hashable, ...]]
     chunks: dict[Hashable, Chunks]
-    indexes: dict[Hashable, Any]
+    coordinates: xr.Dataset
+    """Those of the template that are not computed."""
 
-    def __call__(self, context: TaskContext, *arrays: NDArray[Any]) -> None:
+    def __call__(self, context: TaskContext, *arrays: NDArray[Any]) -> Any:
         _, result = self.call.run(context, arrays)
         variables = get_variables(result)
         positions = dict(zip(self.call.dimensions, context.tile_index, strict=True))
@@ -268,28 +279,47 @@ class TileKernel:
         expected_sizes = {name: stop - start for name, (start, stop) in ranges.items()}
         if dict(result.sizes) != expected_sizes:
             raise ValueError(f"the function returned sizes={dict(result.sizes)}, not {expected_sizes}")
-        for name, index in self.indexes.items():
-            if name not in result.xindexes or not result.get_index(name).equals(index[slice(*ranges[name])]):
-                raise ValueError(f"the function returned an index {name!r} that differs from the template's")
-        for (name, dimensions), output in zip(self.output_dimensions.items(), context.outputs, strict=True):
-            if name not in variables:
-                raise ValueError(f"the function returned no variable {name!r}, which the template has")
-            values = variables[name].set_dims(dimensions).values  # type: ignore[no-untyped-call]
-            np.copyto(output, values, casting="same_kind")
+        if (
+            extra_names := set(variables)
+            - set(result.coords)
+            - {*self.output_dimensions, *self.coordinates.coords}
+        ):
+            raise ValueError(f"the function returned variables that the template lacks: {extra_names}")
+        slices = {name: slice(*span) for name, span in ranges.items()}
+        for name, expected in self.coordinates.variables.items():
+            if name not in variables and name in self.coordinates.xindexes:
+                raise ValueError(f"the function returned no index {name!r}, which the template has")
+            if name in variables and not variables[name].broadcast_equals(
+                expected.isel(slices, missing_dims="ignore")
+            ):  # type: ignore[no-untyped-call]
+                raise ValueError(
+                    f"the function returned a coordinate {name!r} that differs from the template's"
+                )
+        if missing_names := set(self.output_dimensions) - set(variables):
+            raise ValueError(
+                f"the function returned no variable {missing_names.pop()!r}, which the template has"
+            )
+        values = [
+            np.broadcast_to(variables[name].set_dims(dimensions).values, output.shape)  # type: ignore[no-untyped-call]
+            for (name, dimensions), output in zip(
+                self.output_dimensions.items(), context.outputs, strict=True
+            )
+        ]
+        return values[0] if len(values) == 1 else values
 
 
 def _launch_tiles(
     call: TileCall, variables: Sequence[xr.Variable], input_chunks: dict[Hashable, Chunks], template: Template
 ) -> list[Array]:
-    """Return one array per hole of template.
+    """Return one array per missing variable of template.
 
     Every output of a stage has all the split axes of its loop, in order. Where a variable lacks one, each
     tile writes one element along it, of which the first is kept.
     """
-    holes, rest = template.skeleton.holes, template.skeleton.rest
+    missing, rest = template.partial_object.missing_variables, template.partial_object.rest
     split = {name: axis for axis, name in enumerate(call.dimensions) if _is_split(input_chunks[name])}
     output_dimensions, outputs, output_tiles = {}, [], []
-    for (name, (dimensions, _)), dtype in zip(holes.items(), template.dtypes, strict=True):
+    for (name, (dimensions, _)), dtype in zip(missing.items(), template.dtypes, strict=True):
         stored_dimensions = (*split, *[item for item in dimensions if item not in split])
         tiles = tuple(
             template.chunks[item] if item in dimensions else ((1, len(get_bounds(input_chunks[item])) - 1),)
@@ -302,8 +332,10 @@ def _launch_tiles(
         output_dimensions[name] = stored_dimensions
         outputs.append(OutputSpec(get_grid_shape(tiles), dtype, axes))
         output_tiles.append(tiles)
-    indexes = {name: rest.get_index(name) for name in rest.dims if name in rest.xindexes}
-    kernel = TileKernel(call, output_dimensions, template.chunks, indexes)
+    local_names = [name for name, item in rest.variables.items() if item.chunks is None]
+    kernel = TileKernel(
+        call, output_dimensions, template.chunks, rest.drop_vars(set(rest.variables) - set(local_names))
+    )
     with find_session(item.data for item in variables).begin_launch("map_blocks", fallible=True) as launch:
         results = _add_tile_stage(launch, kernel, variables, tuple(input_chunks.values()), outputs)
         arrays = [create_array(launch, *item) for item in zip(results, output_tiles, strict=True)]
@@ -313,6 +345,6 @@ def _launch_tiles(
         .transpose(*dimensions)
         .data
         for array, stored_dimensions, (dimensions, _) in zip(
-            arrays, output_dimensions.values(), holes.values(), strict=True
+            arrays, output_dimensions.values(), missing.values(), strict=True
         )
     ]

@@ -25,7 +25,7 @@ def configure_xarray() -> Callable[[], None]:
     with _lock:
         if not _users:
             with ExitStack() as changes:
-                changes.enter_context(xr.set_options(chunk_manager="reorder", use_flox=False))  # type: ignore[no-untyped-call]
+                changes.enter_context(xr.set_options(chunk_manager="reorder"))  # type: ignore[no-untyped-call]
                 changes.enter_context(install_features(FEATURES))
                 _undo_stack.push(changes.pop_all())
         _users.add(user)

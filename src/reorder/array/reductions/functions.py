@@ -25,6 +25,7 @@ from reorder.array.core.lowering import (
 )
 from reorder.array.core.safety import are_numeric
 from reorder.array.core.views import Shape, broadcast_expression, make_broadcast_view
+from reorder.array.core.weights import align_weights
 from reorder.array.core.writing import check_writeable
 from reorder.array.elementwise.functions import convert_mask, store_output
 from reorder.array.reductions.reducers import (
@@ -81,7 +82,7 @@ def choose_reducer(
     shape: Shape | None,
 ) -> Reducer | None:
     """Return None if the reduction cannot be split, and must see whole axes."""
-    name = function.__name__
+    name = getattr(function, "__name__", "")
     skips_nan = name.startswith("nan") and dtype.kind in "fcmM"
     ufunc = _UFUNCS.get(function) or getattr(function, "__self__", None)
     if dtype.kind not in "biufc" and not (
@@ -160,6 +161,10 @@ def reduce_array(
         elif function in _MOMENT_FUNCTIONS and array.dtype.kind == out.dtype.kind == "f":
             options["dtype"] = np.promote_types(array.dtype, out.dtype)
     keepdims = keepdims is not _NO_VALUE and bool(keepdims)
+    if function is np.std and axis is None and not keepdims and np.dtype(options.get("dtype")).kind in "iu":
+        # NumPy truncates a scalar root to an integer dtype, and rejects that dtype for any other result.
+        variance: Any = reduce_array(np.var, array, where=where, **options)
+        return store_output(np.sqrt(variance).astype(variance.dtype), out, "unsafe")
     masks = [] if where is True or where is _NO_VALUE else [convert_mask(where)]
     for mask in masks:
         make_broadcast_view(mask.shape, array.shape)
@@ -279,13 +284,7 @@ def average(
     if array.dtype.hasobject or weights.dtype.hasobject or not array.size or not array.ndim:
         return call_on_driver(np.average, array, axis, weights, returned, keepdims=keepdims)
     axes = tuple(range(array.ndim)) if axis is None else normalize_axis_tuple(axis, array.ndim)
-    if weights.shape != array.shape:
-        if axis is None:
-            raise TypeError("Axis must be specified when shapes of a and weights differ.")
-        if weights.shape != tuple(array.shape[index] for index in axes):
-            raise ValueError("Shape of weights must be consistent with shape of a along specified axis.")
-        lengths = [length if index in axes else 1 for index, length in enumerate(array.shape)]
-        weights = weights.transpose(np.argsort(axes)).reshape(lengths)
+    weights = align_weights(weights, array.shape, axis)
     dtype = np.result_type(array.dtype, weights.dtype, *(["f8"] if array.dtype.kind in "biu" else []))
     plan = plan_reduction(
         WeightedMeanReducer(dtype),

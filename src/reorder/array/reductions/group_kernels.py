@@ -1,18 +1,27 @@
 """Reduces the groups of one block. Groups of equal size are reduced together, in cache-sized batches."""
 
 import warnings
-from collections.abc import Callable, Collection, Iterator, Sequence
-from itertools import pairwise
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
+from functools import partial
 from math import prod
 from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from reorder.array.core.chunking import fit_tiles
-from reorder.array.reductions.reducers import MIN_ROW_ELEMENTS, Reducer
+from reorder.array.core.streaming import PieceGrid
+from reorder.array.reductions.kernels import store_totals
+from reorder.array.reductions.reducers import (
+    MIN_ROW_ELEMENTS,
+    Reducer,
+    allocate_totals,
+    fold_state,
+)
+from reorder.array.reductions.strips import iterate_series as iterate_series
+from reorder.array.reductions.strips import iterate_strips as iterate_strips
 from reorder.primitives.execution import RegionReader, TaskContext
-from reorder.protocol.grid import get_cell_region, get_chunk_counts, get_region_slices, replace_range
+from reorder.protocol.grid import get_relative_slices
 
 BATCH_ELEMENTS = 1 << 17
 
@@ -22,80 +31,104 @@ BatchFunction = Callable[..., Sequence[Values]]
 """Takes operands of shape (group, member, ...), and returns results of shape (group, ...)."""
 
 
+@contextmanager
+def ignore_empty_groups() -> Iterator[None]:
+    """A group without valid elements is NaN. That is not worth a warning from every batch."""
+    with warnings.catch_warnings():
+        warnings.filterwarnings("ignore", "Mean of empty|All-NaN|Degrees of freedom", RuntimeWarning)
+        yield
+
+
+def _get_block_codes(codes: Values, span: tuple[int, int]) -> Values:
+    """Return the codes within span, counted from the first group of the block."""
+    selected = codes[slice(*span)]
+    return np.asarray(selected - selected[selected >= 0].min())
+
+
 class GroupKernel(NamedTuple):
     """codes[i] is the index in the outputs of the group of element i, or -1. No group spans two tiles."""
 
     function: BatchFunction
     axis: int
     codes: NDArray[np.int32]
-    is_batched: bool = True
-    """If false, function sees one whole group of the block at a time."""
-    piece_bounds: tuple[int, ...] = ()
-    """If not empty, a task holds only the part of its block between two of these, and merges the results."""
-    merge: BatchFunction | None = None
 
-    def __call__(self, context: TaskContext, *operands: RegionReader) -> None:
-        start, stop = context.region[self.axis]
-        codes = self.codes[start:stop]
-        codes = codes - codes[codes >= 0].min()
+    @ignore_empty_groups()
+    def __call__(self, context: TaskContext, *operands: Values) -> None:
         outputs = [np.moveaxis(values, self.axis, 0) for values in context.outputs]
-        is_written = np.zeros(len(outputs[0]), bool)
-        bounds = [start, *[bound for bound in self.piece_bounds if start < bound < stop], stop]
-        with warnings.catch_warnings():
-            # A group without valid elements is NaN. That is not worth a warning from every batch.
-            warnings.filterwarnings("ignore", "Mean of empty|All-NaN|Degrees of freedom", RuntimeWarning)
-            for low, high in pairwise(bounds):
-                piece = replace_range(context.region, self.axis, low, high)
-                inputs = [np.moveaxis(operand.evaluate_piece(piece), self.axis, 0) for operand in operands]
-                self._reduce_piece(codes[low - start : high - start], inputs, outputs, is_written)
+        inputs = [np.moveaxis(values, self.axis, 0) for values in operands]
+        codes = _get_block_codes(self.codes, context.region[self.axis])
+        for groups, strip, results in _reduce_batches(self.function, codes, inputs):
+            for output, result in zip(outputs, results, strict=True):
+                output[(slice(None), *strip)][groups] = result
 
-    def _reduce_piece(
-        self, codes: Values, inputs: Sequence[Values], outputs: Sequence[Values], is_written: Values
+
+class StreamingGroupKernel(NamedTuple):
+    """Like GroupKernel, for a file. It holds one piece of its input, and one state per group, at a time."""
+
+    reducer: Reducer
+    pieces: PieceGrid
+    codes: NDArray[np.int32]
+    state_dtypes: tuple[np.dtype[Any], ...]
+    is_last: bool
+
+    @property
+    def axis(self) -> int:
+        return self.pieces.reduced_axes[0]
+
+    @ignore_empty_groups()
+    def __call__(self, context: TaskContext, operand: RegionReader) -> None:
+        axis, region = self.axis, context.region
+        codes = _get_block_codes(self.codes, region[axis])
+        function = partial(reduce_batch, self.reducer, True, False)
+        for lane, pieces in self.pieces.iterate_lanes(region):
+            slices = get_relative_slices(lane, region)
+            key = (*slices[:axis], slice(None), *slices[axis + 1 :])
+            targets = [np.moveaxis(output[key], axis, 0) for output in context.outputs]
+            totals = allocate_totals(self.reducer, targets[0].shape, self.state_dtypes, len(pieces))
+            if not self.is_last:
+                totals = [
+                    new if old.dtype != new.dtype else old for old, new in zip(targets, totals, strict=True)
+                ]
+            has_total = np.zeros(len(targets[0]), bool)
+            for piece in pieces:
+                piece_codes = codes[get_relative_slices(piece, region)[axis]]
+                if piece_codes.max() >= 0:
+                    inputs = [np.moveaxis(operand.evaluate_piece(piece), axis, 0)]
+                    for groups, strip, state in _reduce_batches(function, piece_codes, inputs):
+                        self._fold_batch(
+                            [total[(slice(None), *strip)] for total in totals], groups, has_total, state
+                        )
+                    has_total[piece_codes[piece_codes >= 0]] = True
+                    del inputs
+            store_totals(self.reducer if self.is_last else None, totals, targets)
+
+    def _fold_batch(
+        self, totals: Sequence[Values], groups: Values, has_total: Values, state: Sequence[Values]
     ) -> None:
-        shape = inputs[0].shape[1:]
-        member_limit = BATCH_ELEMENTS // prod(shape) if self.is_batched else 0
-        for groups, members in _iterate_batches(codes, member_limit):
-            is_range = bool((np.diff(members.ravel()) == 1).all())
-            rows: Any = slice(members[0, 0], members[-1, -1] + 1) if is_range else members.ravel()
-            (repeated,) = np.nonzero(is_written[groups])
-            is_written[groups] = True
-            element_limit = max(MIN_ROW_ELEMENTS, BATCH_ELEMENTS // members.size)
-            strip: Any
-            for strip in iterate_strips(shape, element_limit if self.is_batched else prod(shape)):
-                batches = [values[(rows, *strip)] for values in inputs]
-                results = self.function(*[item.reshape(members.shape + item.shape[1:]) for item in batches])
-                if self.merge is not None and len(repeated):
-                    pairs = [
-                        np.stack([output[(groups[repeated], *strip)], result[repeated]], axis=1)
-                        for output, result in zip(outputs, results, strict=True)
-                    ]
-                    for result, merged in zip(results, self.merge(*pairs), strict=True):
-                        result[repeated] = merged
-                for output, result in zip(outputs, results, strict=True):
-                    output[(groups, *strip)] = result
+        is_known = has_total[groups]
+        if len(groups) == 1 and is_known[0]:
+            fold_state(self.reducer, 0, [total[groups[0], None] for total in totals], tuple(state))
+            return
+        if is_known.any():
+            merged = [total[groups[is_known], None] for total in totals]
+            fold_state(self.reducer, 1, merged, tuple(part[is_known, None] for part in state))
+            for total, part in zip(totals, merged, strict=True):
+                total[groups[is_known]] = part[:, 0]
+        for total, part in zip(totals, state, strict=True):
+            total[groups[~is_known]] = part[~is_known]
 
 
-def iterate_strips(shape: tuple[int, ...], element_limit: int) -> Iterator[tuple[slice, ...]]:
-    """Yield C-contiguous boxes of at most element_limit elements that cover shape."""
-    if prod(shape) <= element_limit:
-        yield (slice(None),) * len(shape)
-        return
-    grid = fit_tiles(shape, element_limit)
-    for index in range(prod(get_chunk_counts(grid))):
-        yield get_region_slices(get_cell_region(grid, index))
-
-
-def iterate_series(
-    shape: tuple[int, ...], axes: Collection[int], element_limit: int
-) -> Iterator[tuple[slice, ...]]:
-    """Yield boxes of about element_limit elements that cover shape and are whole along axes."""
-    free_shape = tuple(1 if axis in axes else length for axis, length in enumerate(shape))
-    # A box that is narrow along the last axis would make NumPy's inner loops short.
-    min_width = 1 if len(shape) - 1 in axes else 64
-    for strip in iterate_strips(
-        free_shape, max(min_width, element_limit // prod(shape[axis] for axis in axes))
-    ):
-        yield tuple(slice(None) if axis in axes else part for axis, part in enumerate(strip))
+def _reduce_batches(
+    function: BatchFunction, codes: Values, inputs: Sequence[Values]
+) -> Iterator[tuple[Values, tuple[slice, ...], Sequence[Values]]]:
+    """Yield some groups, a strip of the other axes, and the results of function for them."""
+    shape = inputs[0].shape[1:]
+    for groups, members in _iterate_batches(codes, BATCH_ELEMENTS // prod(shape)):
+        is_range = bool((np.diff(members.ravel()) == 1).all())
+        rows: Any = slice(members[0, 0], members[-1, -1] + 1) if is_range else members.ravel()
+        for strip in iterate_strips(shape, max(MIN_ROW_ELEMENTS, BATCH_ELEMENTS // members.size)):
+            batches = [values[(rows, *strip)] for values in inputs]
+            yield groups, strip, function(*[item.reshape(members.shape + item.shape[1:]) for item in batches])
 
 
 def _iterate_batches(codes: Values, member_limit: int) -> Iterator[tuple[Values, Values]]:
@@ -110,8 +143,8 @@ def _iterate_batches(codes: Values, member_limit: int) -> Iterator[tuple[Values,
             yield unique[groups[first : first + step]], members[first : first + step]
 
 
-def apply_to_group(function: Callable[..., Any], values: Values) -> Sequence[Values]:
-    return [np.asarray(function(values[0], axis=0))[None]]
+def apply_to_groups(function: Callable[..., Any], values: Values) -> Sequence[Values]:
+    return [np.asarray(function(values, axis=1))]
 
 
 def reduce_batch(reducer: Reducer, is_first: bool, is_last: bool, *operands: Values) -> Sequence[Values]:

@@ -3,27 +3,34 @@
 import warnings
 from collections.abc import Callable, Sequence
 from functools import partial
-from math import ceil, prod
+from math import prod
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
 from reorder.array.core.array import Array
-from reorder.array.core.chunking import count_tiles, get_max_chunk, get_tile_elements, subdivide_tiles
+from reorder.array.core.chunking import get_max_chunk, get_tile_elements, subdivide_tiles
+from reorder.array.core.core_axes import check_task_size
 from reorder.array.core.lowering import Tiled, create_array, has_source
+from reorder.array.core.streaming import get_task_budget, plan_pieces, plan_streaming_loop
+from reorder.array.core.views import take_expression
 from reorder.array.reductions import group_kernels as kernels
 from reorder.array.reductions.functions import choose_reducer
-from reorder.array.reductions.reducers import Reducer
+from reorder.array.reductions.reducers import Reducer, narrow_state_dtypes
 from reorder.driver.launch import Launch, OutputSpec
 from reorder.primitives.payload import pack_object
-from reorder.primitives.stage import AxisMap, Operand, make_identity_axes
+from reorder.primitives.planning import get_output_blocks, plan_tile_loop
+from reorder.primitives.stage import AxisMap, Loop, Operand, make_identity_axes
 from reorder.protocol.grid import Chunks, Grid, encode_chunks, get_bounds, make_regular_chunks
 
 Indices = NDArray[np.int64]
 
 MAX_READS_PER_CHUNK = 8
-"""How often a chunk of a file may be decoded in order to avoid storing the file."""
+"""How often a chunk of a file may be decoded in order to avoid storing large partial states."""
+
+MAX_STATE_FRACTION = 0.04
+"""Of a file. Partial states are large if they exceed this, and also the budgets of all executors."""
 
 
 def reduce_groups(
@@ -39,65 +46,125 @@ def reduce_groups(
     with warnings.catch_warnings(action="ignore"):
         dtype = np.asarray(function(probe, axis=1, **options)).dtype
     reducer = choose_reducer(function, array.dtype, dtype, options, None)
+    if reducer is None:
+        check_task_size(array.session, "groupby", int(np.bincount(codes[codes >= 0]).max()) * array.itemsize)
     is_safe = reducer is not None and array.dtype.kind in "biufc"
     with array.session.begin_launch("groupby", fallible=not is_safe) as launch:
-        inputs = [Tiled(array.get_expression(), array.tiles)]
+        values, result = Tiled(array.get_expression(), array.tiles), None
         if reducer is None:
-            batch_function = partial(kernels.apply_to_group, partial(function, **options))
-        else:
-            states = _add_partial_stage(launch, inputs[0], axis, codes, reducer)
-            inputs, codes = states or (inputs, codes)
-            batch_function = partial(kernels.reduce_batch, reducer, states is None, True)
-        kernel = kernels.GroupKernel(batch_function, axis, codes.astype(np.int32), reducer is not None)
-        (result,) = _add_group_stage(
-            launch, kernel, inputs, np.array(get_bounds(inputs[0].tiles[axis])), [dtype]
-        )
+            batch_function = partial(kernels.apply_to_groups, partial(function, **options))
+            (result,) = _add_group_stage(launch, batch_function, axis, codes, [values], [dtype])
+        elif has_source(values.expression):
+            result = _add_streaming_stages(launch, values, axis, codes, reducer, dtype)
+        if result is None:
+            assert reducer is not None
+            result = _add_stored_stages(launch, values, axis, codes, reducer, dtype)
         is_split = len(get_bounds(result.tiles[axis])) > 2
         tile_length = get_max_chunk((result if is_split else array).tiles[axis])
         chunks = make_regular_chunks(result.shape[axis], tile_length)
         return create_array(launch, result.expression, _replace_axis(array.tiles, axis, chunks))
 
 
-def _add_partial_stage(
-    launch: Launch, values: Tiled, axis: int, codes: Indices, reducer: Reducer
-) -> tuple[list[Tiled], Indices] | None:
-    """Reduce the part of each group that lies in one block. Return the states and their codes.
+def _get_state_dtypes(reducer: Reducer, dtype: np.dtype[Any], length: int) -> tuple[np.dtype[Any], ...]:
+    state = kernels.reduce_batch(reducer, True, False, np.ones((1, 1), dtype))
+    return narrow_state_dtypes(reducer, [part.dtype for part in state], length)
 
-    Return None if whole groups are local enough, or the states would be no cheaper to move than the values.
+
+def _add_stored_stages(
+    launch: Launch, values: Tiled, axis: int, codes: Indices, reducer: Reducer, dtype: np.dtype[Any]
+) -> Tiled:
+    """Reduce the part of each group that lies in one block, and merge the parts.
+
+    Whole groups are reduced at once if they are local, or if the states would be no cheaper to move.
     """
     operand = Operand(values.expression, make_identity_axes(len(values.tiles)))
     block_tiles = get_bounds(launch.plan_loop(values.tiles, [operand]).blocks[axis])
-    block_bounds = np.take(get_bounds(values.tiles[axis]), block_tiles)
-    if _find_bounds(codes, block_bounds)[1] < 2 * np.diff(block_bounds).max():
-        return None
-    function = partial(kernels.reduce_batch, reducer, True, False)
-    dtypes = [part.dtype for part in function(np.ones((1, 1), values.dtype))]
-    state_size = sum(dtype.itemsize for dtype in dtypes) / values.dtype.itemsize
-    bounds, is_file = block_bounds, has_source(values.expression)
+    bounds = np.take(get_bounds(values.tiles[axis]), block_tiles)
+    dtypes = _get_state_dtypes(reducer, values.dtype, len(codes))
+    if _find_bounds(codes, bounds)[1] >= 2 * np.diff(bounds).max():
+        part_codes, state_codes = _split_groups(codes, bounds)
+        if 2 * len(state_codes) * sum(item.itemsize for item in dtypes) < len(codes) * values.dtype.itemsize:
+            function = partial(kernels.reduce_batch, reducer, True, False)
+            states = _add_group_stage(launch, function, axis, part_codes, [values], dtypes, bounds)
+            return _merge_states(launch, states, axis, state_codes, reducer, dtype)
+    function = partial(kernels.reduce_batch, reducer, True, True)
+    return _add_group_stage(launch, function, axis, codes, [values], [dtype])[0]
+
+
+def _merge_states(
+    launch: Launch, states: Sequence[Tiled], axis: int, codes: Indices, reducer: Reducer, dtype: np.dtype[Any]
+) -> Tiled:
+    function = partial(kernels.reduce_batch, reducer, False, True)
+    return _add_group_stage(launch, function, axis, codes, states, [dtype])[0]
+
+
+def _add_streaming_stages(
+    launch: Launch, values: Tiled, axis: int, codes: Indices, reducer: Reducer, dtype: np.dtype[Any]
+) -> Tiled | None:
+    """Reduce a file without storing it. Return None if the partial states would be larger than the file."""
+    cluster, identity = launch.session.cluster_shape, make_identity_axes(len(values.tiles))
+    dtypes, budget = _get_state_dtypes(reducer, values.dtype, len(codes)), get_task_budget(cluster)
+    state_bytes = sum(item.itemsize for item in dtypes)
+    values, codes = _order_tiles_by_group(values, axis, codes)
+    tile_bounds = np.array(get_bounds(values.tiles[axis]))
+    tile_groups = int(_count_groups(codes, tile_bounds).max())
+    operands = [Operand(values.expression, identity)]
+    loop = plan_streaming_loop(launch, values.tiles, operands, [axis], state_bytes * tile_groups)
+    blocks = get_output_blocks(loop, identity, values.shape)
+    block_bounds, other_blocks = np.array(get_bounds(blocks[axis])), _replace_axis(blocks, axis, ((1, 1),))
+    max_groups = max(budget // (get_tile_elements(other_blocks) * state_bytes), tile_groups * 5 // 4 + 1)
+    bounds = _limit_group_count(codes, block_bounds, tile_bounds, max_groups)
+
+    whole_bounds, max_length = _find_bounds(codes, bounds)
+    read_count = -(-int(_count_groups(codes, whole_bounds).max()) // (max_groups + 1))
     part_codes, state_codes = _split_groups(codes, bounds)
-    # The file may not fit in the cluster. A task then streams several blocks, so that the states do.
-    cluster, split_count = launch.session.cluster_shape, 1
-    row_elements = get_tile_elements(values.tiles) // get_max_chunk(values.tiles[axis])
-    while is_file and len(state_codes) * state_size * 8 > len(codes) and len(bounds) > 2:
-        longer = np.union1d(bounds[::2], bounds[-1])
-        split = _split_groups(codes, longer)
-        task_count = (
-            (len(longer) - 1) * count_tiles(values.tiles) // (len(get_bounds(values.tiles[axis])) - 1)
-        )
-        task_elements = len(split[1]) / (len(longer) - 1) * state_size * row_elements
-        # States that are too large for one task are divided along the other axes.
-        required_splits = ceil(task_elements / (8 * cluster.max_block_elements))
-        if task_count < cluster.shard_count or required_splits > MAX_READS_PER_CHUNK:
-            break
-        bounds, split_count, (part_codes, state_codes) = longer, required_splits, split
-    if len(state_codes) * state_size * (1 if is_file else 2) >= len(codes):
+    file_bytes = prod(values.shape) * values.dtype.itemsize
+    state_fraction = len(state_codes) * state_bytes / (len(codes) * values.dtype.itemsize)
+    is_large = state_fraction > max(MAX_STATE_FRACTION, min(1, budget * cluster.executor_count / file_bytes))
+    is_balanced = read_count == 1 and 2 * max_length <= 3 * np.diff(block_bounds).max()
+    is_last = is_balanced or (is_large and read_count <= MAX_READS_PER_CHUNK)
+    if is_last:
+        bounds, part_codes, other_blocks = whole_bounds, codes, subdivide_tiles(other_blocks, read_count)
+    elif is_large and state_fraction >= 1:
         return None
-    merge = partial(kernels.reduce_batch, reducer, False, False)
-    pieces = tuple(block_bounds.tolist()) if is_file else ()
-    kernel = kernels.GroupKernel(function, axis, part_codes.astype(np.int32), True, pieces, merge)
-    other_tiles = subdivide_tiles(_replace_axis(values.tiles, axis, ((1, 1),)), split_count)
-    values = Tiled(values.expression, _replace_axis(other_tiles, axis, values.tiles[axis]))
-    return _add_group_stage(launch, kernel, [values], bounds, dtypes), state_codes
+    else:
+        bounds = _find_bounds(part_codes, bounds)[0]
+    pieces = plan_pieces(cluster, values.tiles, [axis])
+    kernel = kernels.StreamingGroupKernel(reducer, pieces, part_codes.astype(np.int32), dtypes, is_last)
+    loop = plan_tile_loop(
+        _replace_axis(other_blocks, axis, encode_chunks(np.diff(bounds))), cluster.shard_count
+    )
+    results = _append_stage(launch, loop, kernel, [values], [dtype] if is_last else dtypes)
+    return results[0] if is_last else _merge_states(launch, results, axis, state_codes, reducer, dtype)
+
+
+def _order_tiles_by_group(values: Tiled, axis: int, codes: Indices) -> tuple[Tiled, Indices]:
+    """Make neighbors of the tiles that have the same groups, such as each January, so that a task has few."""
+    bounds, group_count = np.array(get_bounds(values.tiles[axis])), int(codes.max()) + 1
+    # The first code and not the least, which is 0 for every tile in which periodic groups start again.
+    keys = np.where(codes[bounds[:-1]] < 0, np.maximum.reduceat(codes, bounds[:-1]), codes[bounds[:-1]])
+    if (np.diff(keys[keys >= 0]) >= 0).all() or 2 * _count_groups(codes, bounds).max() > group_count:
+        return values, codes
+    order = np.argsort(keys, kind="stable")
+    sizes = np.diff(bounds)[order]
+    indices = np.arange(len(codes)) + np.repeat(bounds[order] - (np.cumsum(sizes) - sizes), sizes)
+    tiles = _replace_axis(values.tiles, axis, encode_chunks(sizes.tolist()))
+    return Tiled(take_expression(values.expression, axis, indices), tiles), codes[indices]
+
+
+def _count_groups(codes: Indices, bounds: Indices) -> Indices:
+    """Return the number of groups that have an element between each two bounds."""
+    group_count = codes.max() + 1
+    keys = np.repeat(np.arange(len(bounds) - 1), np.diff(bounds)) * group_count + codes
+    return np.bincount(np.unique(keys[codes >= 0]) // group_count, minlength=len(bounds) - 1)
+
+
+def _limit_group_count(codes: Indices, bounds: Indices, tile_bounds: Indices, max_groups: int) -> Indices:
+    """Halve the parts between bounds, at tile bounds, until none has more than max_groups groups."""
+    while (is_large := _count_groups(codes, bounds) > max_groups).any():
+        indices = np.searchsorted(tile_bounds, bounds)
+        bounds = np.union1d(bounds, tile_bounds[(indices[:-1] + indices[1:])[is_large] // 2])
+    return bounds
 
 
 def _replace_axis(tiles: Grid, axis: int, chunks: Chunks) -> Grid:
@@ -127,30 +194,52 @@ def _split_groups(codes: Indices, bounds: Indices) -> tuple[Indices, Indices]:
 
 def _add_group_stage(
     launch: Launch,
-    kernel: kernels.GroupKernel,
+    function: kernels.BatchFunction,
+    axis: int,
+    codes: Indices,
     inputs: Sequence[Tiled],
-    preferred: Indices,
-    dtypes: Sequence[Any],
+    dtypes: Sequence[np.dtype[Any]],
+    preferred_bounds: Indices | None = None,
 ) -> list[Tiled]:
-    axis, codes, (expression, tiles) = kernel.axis, kernel.codes.astype(np.int64), inputs[0]
+    """Add a stage whose tasks hold whole groups."""
+    expression, tiles = inputs[0]
+    preferred = np.array(get_bounds(tiles[axis])) if preferred_bounds is None else preferred_bounds
     bounds, max_length = _find_bounds(codes, preferred)
     loop_tiles = _replace_axis(tiles, axis, encode_chunks(np.diff(bounds)))
     growth = max_length // int(np.diff(preferred).max())
+    if not has_source(expression):
+        growth = max(growth, get_tile_elements(loop_tiles) // launch.session.cluster_shape.max_block_elements)
     if growth > 1:
         loop_tiles = split_other_axes(launch, loop_tiles, [axis], growth)
     if has_source(expression) and _replace_axis(loop_tiles, axis, tiles[axis]) != tiles:
         # Every task would otherwise decode every chunk that its groups touch.
         inputs = [Tiled(launch.evaluate(*item), item.tiles) for item in inputs]
-    group_bounds = np.maximum.accumulate(codes)[bounds[1:] - 1] + 1
-    group_chunks = encode_chunks(np.diff(group_bounds, prepend=0))
+    operands = [Operand(item.expression, make_identity_axes(len(tiles))) for item in inputs]
+    kernel = kernels.GroupKernel(function, axis, codes.astype(np.int32))
+    return _append_stage(launch, launch.plan_loop(loop_tiles, operands), kernel, inputs, dtypes)
+
+
+def _append_stage(
+    launch: Launch,
+    loop: Loop,
+    kernel: kernels.GroupKernel | kernels.StreamingGroupKernel,
+    inputs: Sequence[Tiled],
+    dtypes: Sequence[np.dtype[Any]],
+) -> list[Tiled]:
+    """Add the stage of kernel. Each tile of loop writes the groups that lie in it."""
+    axis, (expression, tiles) = kernel.axis, inputs[0]
+    group_bounds = np.maximum.accumulate(kernel.codes)[np.array(get_bounds(loop.tiles[axis])[1:]) - 1] + 1
+    group_chunks = encode_chunks(np.diff(group_bounds, prepend=0).tolist())
     axes = make_identity_axes(len(tiles))
-    operands = [Operand(item.expression, axes) for item in inputs]
     shape = (*expression.shape[:axis], int(group_bounds[-1]), *expression.shape[axis + 1 :])
     output_axes = (*axes[:axis], AxisMap(axis, group_chunks), *axes[axis + 1 :])
-    outputs = [OutputSpec(shape, np.dtype(dtype), output_axes) for dtype in dtypes]
-    loop = launch.plan_loop(loop_tiles, operands, per_tile=not kernel.is_batched)
     results = launch.add_stage(
-        loop, pack_object(kernel), operands, outputs, takes_context=True, lazy_operands=True
+        loop,
+        pack_object(kernel),
+        [Operand(item.expression, axes) for item in inputs],
+        [OutputSpec(shape, dtype, output_axes) for dtype in dtypes],
+        takes_context=True,
+        lazy_operands=isinstance(kernel, kernels.StreamingGroupKernel),
     )
     return [Tiled(result, _replace_axis(tiles, axis, group_chunks)) for result in results]
 
@@ -160,7 +249,7 @@ def split_other_axes(launch: Launch, tiles: Grid, axes: Sequence[int], growth: i
     cluster = launch.session.cluster_shape
     tile_count = prod(len(get_bounds(chunks)) - 1 for chunks in tiles)
     required = max(
-        -(-cluster.shard_count // tile_count),
+        -(-cluster.executor_count // tile_count),
         -(-prod(map(get_max_chunk, tiles)) // cluster.max_block_elements),
     )
     others = tuple(chunks for axis, chunks in enumerate(tiles) if axis not in axes)

@@ -5,6 +5,7 @@ of arrays in which the reduced axes have one element per piece of the input.
 """
 
 import warnings
+from collections.abc import Sequence
 from dataclasses import dataclass
 from math import prod
 from typing import Any, Protocol
@@ -12,8 +13,7 @@ from typing import Any, Protocol
 import numpy as np
 from numpy.typing import NDArray
 
-from reorder.primitives.execution import RegionReader, TaskContext
-from reorder.protocol.grid import Region, get_region_shape, replace_range
+from reorder.protocol.grid import Region
 
 State = tuple[NDArray[Any], ...]
 AxisTuple = tuple[int, ...]
@@ -282,51 +282,39 @@ class ArgReducer:
         return state[1]
 
 
-def _choose_strip_axis(shape: tuple[int, ...], axes: AxisTuple) -> tuple[int, int]:
-    """Return (axis, strip length). Splitting an axis that is kept needs no merge, so those come first."""
-    size = prod(shape)
-    for axis, length in enumerate(shape):
-        step = max(1, STRIP_ELEMENTS * length // size, MIN_ROW_ELEMENTS // prod(shape[axis + 1 :]))
-        if axis not in axes and step < length:
-            return axis, step
-    axis = next((axis for axis in axes if shape[axis] > 1), shape.index(max(shape)))
-    return axis, max(1, STRIP_ELEMENTS * shape[axis] // size)
+def fold_state(reducer: Reducer, axis: int, totals: Sequence[NDArray[Any]], state: State) -> None:
+    """Merge state into totals, in place. Both have length 1 along axis."""
+    if isinstance(reducer, UfuncReducer | MeanReducer | WeightedMeanReducer):
+        ufunc = reducer.ufunc if isinstance(reducer, UfuncReducer) else np.add
+        for total, part in zip(totals, state, strict=True):
+            ufunc(total, part, out=total)
+        return
+    merged = reducer.merge(
+        (axis,), tuple(np.concatenate(pair, axis) for pair in zip(totals, state, strict=True))
+    )
+    for total, part in zip(totals, merged, strict=True):
+        total[...] = part
 
 
-def _reduce_strips(
-    reducer: Reducer, axes: AxisTuple, region: Region, operands: tuple[RegionReader, ...]
-) -> State:
-    shape = get_region_shape(region)
-    if prod(shape) <= STRIP_ELEMENTS:
-        return reducer.reduce(axes, region, *[operand.read(region) for operand in operands])
-    axis, step = _choose_strip_axis(shape, axes)
-    start, stop = region[axis]
-    states = [
-        _reduce_strips(reducer, axes, replace_range(region, axis, low, min(low + step, stop)), operands)
-        for low in range(start, stop, step)
+def narrow_state_dtypes(
+    reducer: Reducer, dtypes: Sequence[np.dtype[Any]], element_count: int
+) -> tuple[np.dtype[Any], ...]:
+    """Return the dtypes in which to store a state of at most element_count elements per result."""
+    if isinstance(reducer, UfuncReducer) or element_count > np.iinfo(np.int32).max:
+        return tuple(dtypes)
+    count_index = {MeanReducer: 1, VarianceReducer: 0}.get(type(reducer))
+    return tuple(np.dtype(np.int32) if index == count_index else dtype for index, dtype in enumerate(dtypes))
+
+
+def allocate_totals(
+    reducer: Reducer, shape: Sequence[int], dtypes: Sequence[np.dtype[Any]], piece_count: int
+) -> list[NDArray[Any]]:
+    """Return the arrays into which piece_count states are folded. Long sums get double precision."""
+    is_sum = (
+        isinstance(reducer, MeanReducer | WeightedMeanReducer) or getattr(reducer, "ufunc", None) is np.add
+    )
+    is_wide = is_sum and (piece_count > MAX_SEQUENTIAL_TERMS // 4 or prod(shape) <= STRIP_ELEMENTS)
+    return [
+        np.empty(shape, np.promote_types(dtype, float) if is_wide and dtype.kind in "fc" else dtype)
+        for dtype in dtypes
     ]
-    state = tuple([np.concatenate(parts, axis) for parts in zip(*states, strict=True)])
-    return reducer.merge((axis,), state) if axis in axes else state
-
-
-def _is_single_pass(reducer: Reducer) -> bool:
-    """Return whether reducer allocates no temporary of the size of its input, so that strips gain nothing."""
-    if isinstance(reducer, UfuncReducer):
-        return not reducer.counts_nonzero and (not reducer.skips_nan or reducer.ufunc.identity is None)
-    return isinstance(reducer, MeanReducer) and not reducer.skips_nan
-
-
-def reduce_block(
-    reducer: Reducer, axes: AxisTuple, is_first: bool, is_last: bool, context: TaskContext, *operands: Any
-) -> None:
-    """The kernel of every stage of a reduction. Only the first stage reads values; the others read states."""
-    if not is_first:
-        state = reducer.merge(axes, operands)
-    elif _is_single_pass(reducer) and len(operands) == 1 and not operands[0].is_piecewise:
-        state = reducer.reduce(axes, operands[0].region, operands[0].read(operands[0].region))
-    else:
-        state = _reduce_strips(reducer, axes, operands[0].region, operands)
-    # A second output of the last stage receives the second part of the state: the sum of weights.
-    results = (reducer.finish(state), *state[1:]) if is_last else state
-    for output, result in zip(context.outputs, results, strict=False):
-        output[...] = result.reshape(output.shape)

@@ -7,24 +7,28 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from reorder.array.core.chunking import count_tiles, subdivide_tiles
-from reorder.array.core.lowering import Tiled, pack_kernel
-from reorder.array.reductions.reducers import AxisTuple, Reducer, reduce_block
+from reorder.array.core.chunking import count_tiles, get_tile_elements, subdivide_tiles
+from reorder.array.core.lowering import Tiled, has_source, pack_kernel
+from reorder.array.core.partial_sums import MAX_FAN_IN
+from reorder.array.core.streaming import plan_pieces, plan_streaming_loop
+from reorder.array.reductions.kernels import StreamingKernel, reduce_block
+from reorder.array.reductions.reducers import AxisTuple, Reducer, narrow_state_dtypes
 from reorder.driver.launch import Launch, OutputSpec
-from reorder.primitives.expressions import Expression
-from reorder.primitives.payload import Payload
-from reorder.primitives.planning import get_output_blocks, make_per_block_chunks, plan_tile_loop
+from reorder.primitives.expressions import Expression, Stored
+from reorder.primitives.payload import Payload, pack_importable
+from reorder.primitives.planning import ClusterShape, get_output_blocks, make_per_block_chunks, plan_tile_loop
 from reorder.primitives.stage import AxisMap, Loop, Operand, make_identity_axes
 from reorder.protocol.grid import Grid, get_chunk_counts, get_grid_shape, make_regular_chunks
 from reorder.protocol.version import Placement
 
-MAX_FAN_IN = 64
-"""The most partial states that one task merges."""
-
 MIN_MERGE_ELEMENTS = 1 << 19
+
+MAX_STATE_RATIO = 0.5
+"""Partial states of a stored array that are larger, relative to it, cost more than moving the array."""
 
 
 class ReductionPlan(NamedTuple):
+    reducer: Reducer
     axes: AxisTuple
     kernels: dict[tuple[bool, bool], Payload]
     """Keyed by (is_first, is_last)."""
@@ -45,7 +49,7 @@ def plan_reduction(
         for is_first in (False, True)
         for is_last in (False, True)
     }
-    return ReductionPlan(axes, kernels, tuple(part.dtype for part in state), tuple(result_dtypes))
+    return ReductionPlan(reducer, axes, kernels, tuple(part.dtype for part in state), tuple(result_dtypes))
 
 
 def _merge_axes(grid: Grid, axes: AxisTuple) -> Grid:
@@ -108,19 +112,42 @@ def _plan_merge_loop(loop: Loop, axes: AxisTuple) -> Loop:
     return Loop(tuple(tiles), tuple(blocks), placement)
 
 
-def _split_kept_axes(loop: Loop, axes: AxisTuple) -> Loop:
-    """Spread a merge of large states over idle shards, even if that cuts the tiles of the result."""
-    block_count, shard_count = loop.placement.block_count, loop.placement.shard_count
-    shape = get_grid_shape(loop.tiles)
-    factor = min(MAX_FAN_IN, shard_count // block_count, prod(shape) // (block_count * MIN_MERGE_ELEMENTS))
-    if factor < 2:
-        return loop
-    blocks = get_output_blocks(loop, make_identity_axes(len(shape)), shape)
+def _get_block_grid(loop: Loop) -> Grid:
+    """Return the blocks of loop in elements."""
+    return get_output_blocks(loop, make_identity_axes(len(loop.tiles)), get_grid_shape(loop.tiles))
+
+
+def _subdivide_kept_axes(grid: Grid, axes: AxisTuple, factor: int, shard_count: int) -> Loop:
     kept = iter(
-        subdivide_tiles(tuple(chunks for axis, chunks in enumerate(blocks) if axis not in axes), factor)
+        subdivide_tiles(tuple(chunks for axis, chunks in enumerate(grid) if axis not in axes), factor)
     )
-    tiles = tuple(chunks if axis in axes else next(kept) for axis, chunks in enumerate(blocks))
+    tiles = tuple(chunks if axis in axes else next(kept) for axis, chunks in enumerate(grid))
     return plan_tile_loop(tiles, shard_count)
+
+
+def _split_merge(loop: Loop, axes: AxisTuple, cluster: ClusterShape, keeps_tiles: bool) -> Loop:
+    """Split a merge that is too large for one task. Unless keeps_tiles, also use idle executors."""
+    block_count, blocks = loop.placement.block_count, _get_block_grid(loop)
+    element_count = get_tile_elements(blocks)
+    spread = min(MAX_FAN_IN, cluster.executor_count // block_count, element_count // MIN_MERGE_ELEMENTS)
+    max_elements = max(MIN_MERGE_ELEMENTS, cluster.max_block_elements // 2)
+    factor = max(-(-element_count // max_elements), 1 if keeps_tiles else spread)
+    return loop if factor < 2 else _subdivide_kept_axes(blocks, axes, factor, cluster.shard_count)
+
+
+def _lengthen_blocks(loop: Loop, axes: AxisTuple, size_ratio: float, shard_count: int) -> Loop:
+    """Trade width for length in blocks that are so short along axes that their states would be large.
+
+    size_ratio is the size of one state relative to one element.
+    """
+    blocks, counts = _get_block_grid(loop), get_chunk_counts(loop.blocks)
+    state_ratio = size_ratio / get_tile_elements(blocks[axis] for axis in axes)
+    axis = max(axes, key=counts.__getitem__)
+    if state_ratio <= MAX_STATE_RATIO or counts[axis] < 3 or get_tile_elements(blocks) < MIN_MERGE_ELEMENTS:
+        return loop
+    growth = min(counts[axis], MAX_FAN_IN, int(4 * state_ratio / MAX_STATE_RATIO))
+    chunks = make_regular_chunks(get_grid_shape(blocks)[axis], growth * max(blocks[axis])[0])
+    return _subdivide_kept_axes((*blocks[:axis], chunks, *blocks[axis + 1 :]), axes, growth, shard_count)
 
 
 def _make_lane_operands(expressions: Sequence[Expression], axes: AxisTuple) -> tuple[Operand, ...]:
@@ -133,25 +160,86 @@ def add_reduction(
     launch: Launch, plan: ReductionPlan, expressions: Sequence[Expression], tiles: Grid, keepdims: bool
 ) -> list[Tiled]:
     """Add the stages that reduce expressions, which all have the shape of tiles, and return the results."""
-    identity = make_identity_axes(len(tiles))
-    operands = [Operand(expression, identity) for expression in expressions]
-    loop = launch.plan_loop(tiles, operands)
-    is_first = True
-    while (last_stage := _plan_last_stage(loop, plan.axes, keepdims)) is None:
-        state_tiles, state_axes = _plan_states(loop, plan.axes)
-        outputs = [OutputSpec(get_grid_shape(state_tiles), dtype, state_axes) for dtype in plan.state_dtypes]
-        kernel = plan.kernels[is_first, False]
-        states = launch.add_stage(loop, kernel, operands, outputs, takes_context=True, lazy_operands=is_first)
-        operands = [Operand(state, identity) for state in states]
+    axes, cluster, shape = plan.axes, launch.session.cluster_shape, expressions[0].shape
+    operands = [Operand(expression, make_identity_axes(len(tiles))) for expression in expressions]
+    dtypes = narrow_state_dtypes(plan.reducer, plan.state_dtypes, prod([shape[axis] for axis in axes]))
+    state_bytes = sum([dtype.itemsize for dtype in dtypes])
+    is_streaming = any(map(has_source, expressions))
+    if is_streaming:
+        loop = plan_streaming_loop(launch, tiles, operands, axes, state_bytes)
+    else:
+        loop = launch.plan_loop(tiles, operands)
+        if axes and not launch.fallible:  # A fault must name a tile of the input.
+            loop = _lengthen_blocks(
+                loop, axes, state_bytes / expressions[0].dtype.itemsize, cluster.shard_count
+            )
+    last_stage = _plan_last_stage(loop, axes, keepdims)
+    kernel = plan.kernels[True, last_stage is not None]
+    if is_streaming:
+        pieces = plan_pieces(cluster, tiles, axes)
+        kernel = pack_importable(StreamingKernel(plan.reducer, pieces, dtypes, last_stage is not None))
+    if last_stage is None:
+        states = add_state_stage(launch, loop, axes, kernel, operands, dtypes, True)
+        results = add_merge_stages(
+            launch, plan, loop, states, keepdims, _make_lane_operands(expressions, axes)
+        )
+    else:
+        results = _add_last_stage(launch, last_stage, kernel, operands, plan.result_dtypes, True)
+    return [Tiled(result, _get_result_tiles(tiles, axes, keepdims)) for result in results]
+
+
+def add_merge_stages(
+    launch: Launch,
+    plan: ReductionPlan,
+    loop: Loop,
+    states: Sequence[Stored],
+    keepdims: bool,
+    reported_operands: tuple[Operand, ...] = (),
+) -> list[Stored]:
+    """Add the stages that merge and finish states, which have one element per block of loop."""
+    axes, dtypes = plan.axes, [state.dtype for state in states]
+    while True:
+        operands = [Operand(state, make_identity_axes(len(loop.tiles))) for state in states]
         is_wide = loop.placement.block_count > MAX_FAN_IN
-        loop = _plan_merge_loop(loop, plan.axes) if is_wide else launch.plan_loop(state_tiles, operands)
-        if not launch.fallible:  # A fault must name a tile of the input.
-            loop = _split_kept_axes(loop, plan.axes)
-        launch.reported_operands[len(launch.stages)] = _make_lane_operands(expressions, plan.axes)
-        is_first = False
-    loop, last_tiles, result_axes = last_stage
-    outputs = [OutputSpec(get_grid_shape(last_tiles), dtype, result_axes) for dtype in plan.result_dtypes]
-    kernel = plan.kernels[is_first, True]
-    results = launch.add_stage(loop, kernel, operands, outputs, takes_context=True, lazy_operands=is_first)
-    tiles = last_tiles if is_first else _get_result_tiles(tiles, plan.axes, keepdims)
-    return [Tiled(result, tiles) for result in results]
+        loop = (
+            _plan_merge_loop(loop, axes)
+            if is_wide
+            else launch.plan_loop(_plan_states(loop, axes)[0], operands)
+        )
+        # A fault must name a tile of the input.
+        loop = _split_merge(loop, axes, launch.session.cluster_shape, keeps_tiles=launch.fallible)
+        if reported_operands:
+            launch.reported_operands[len(launch.stages)] = reported_operands
+        if last_stage := _plan_last_stage(loop, axes, keepdims):
+            return _add_last_stage(
+                launch, last_stage, plan.kernels[False, True], operands, plan.result_dtypes
+            )
+        states = add_state_stage(launch, loop, axes, plan.kernels[False, False], operands, dtypes)
+
+
+def add_state_stage(
+    launch: Launch,
+    loop: Loop,
+    axes: AxisTuple,
+    kernel: Payload,
+    operands: Sequence[Operand],
+    dtypes: Sequence[np.dtype[Any]],
+    is_first: bool = False,
+) -> list[Stored]:
+    """Add a stage that stores one state per block of loop. The first stage reads its operands lazily."""
+    tiles, state_axes = _plan_states(loop, axes)
+    outputs = [OutputSpec(get_grid_shape(tiles), dtype, state_axes) for dtype in dtypes]
+    return launch.add_stage(loop, kernel, operands, outputs, takes_context=True, lazy_operands=is_first)
+
+
+def _add_last_stage(
+    launch: Launch,
+    stage: tuple[Loop, Grid, tuple[AxisMap | None, ...]],
+    kernel: Payload,
+    operands: Sequence[Operand],
+    dtypes: Sequence[np.dtype[Any]],
+    is_first: bool = False,
+) -> list[Stored]:
+    loop, tiles, result_axes = stage
+    outputs = [OutputSpec(get_grid_shape(tiles), dtype, result_axes) for dtype in dtypes]
+    return launch.add_stage(loop, kernel, operands, outputs, takes_context=True, lazy_operands=is_first)

@@ -10,8 +10,8 @@ from numpy.typing import NDArray
 from reorder.array.core.array import Array
 from reorder.array.core.chunking import get_max_chunk
 from reorder.array.core.lowering import create_array, has_source
-from reorder.array.reductions.group_kernels import iterate_series
 from reorder.array.reductions.grouped import split_other_axes
+from reorder.array.reductions.strips import iterate_series
 from reorder.driver.launch import OutputSpec
 from reorder.primitives.execution import TaskContext
 from reorder.primitives.payload import pack_importable

@@ -55,8 +55,8 @@ def _sort_in_place(values: NDArray[Any], indices: NDArray[Any] | None = None) ->
     indices -= offsets
 
 
-def _sort_and_deal(context: TaskContext, values: NDArray[Any]) -> None:
-    """Pad and sort one column, and deal its elements to the columns in turn."""
+def _sort_and_scatter(context: TaskContext, values: NDArray[Any]) -> None:
+    """Pad and sort one column, and distribute its elements to the columns round-robin."""
     column_length, column_count = context.outputs[0].size, context.outputs[0].shape[2]
     columns = [np.empty(column_length, values.dtype)]
     columns[0][: values.size], columns[0][values.size :] = values[0], _get_greatest_value(values.dtype)
@@ -94,7 +94,7 @@ def sort_long_lanes(lanes: Array, return_indices: bool, is_stable: bool) -> Arra
     """Sort each row of a two-dimensional array, or return the indices of a stable sort."""
     session, (lane_count, length) = lanes.session, lanes.shape
     cluster = session.cluster_shape
-    column_count = max(-(-length // cluster.max_block_elements), -(-cluster.shard_count // lane_count))
+    column_count = max(-(-length // cluster.max_block_elements), -(-cluster.executor_count // lane_count))
     # The algorithm requires column_length to be an even multiple of column_count, and >= 2 * column_count**2.
     column_count = max(1, min(column_count, int((length / 2) ** (1 / 3))))
     part_length = 2 * -(-length // (2 * column_count**2))
@@ -112,7 +112,7 @@ def sort_long_lanes(lanes: Array, return_indices: bool, is_stable: bool) -> Arra
     final = (lanes.shape, (lane, AxisMap(1, _clip_chunks(shifted, length))))
     unit_tiles = ((1, column_count),)
     steps: list[tuple[Any, Chunks, Axes, tuple[tuple[int, ...], Axes]]] = [
-        (_sort_and_deal, unit_tiles, (lane, AxisMap(1, _clip_chunks(columns, length))), exchange),
+        (_sort_and_scatter, unit_tiles, (lane, AxisMap(1, _clip_chunks(columns, length))), exchange),
         (_sort_and_store, unit_tiles, transposed, exchange),
         (_sort_and_store, unit_tiles, transposed, joined),
         (partial(_merge_boundary, column_count**2), shifted, (lane, column), final),

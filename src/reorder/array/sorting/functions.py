@@ -16,6 +16,7 @@ from reorder.array.core.dispatch import implements
 from reorder.array.core.lowering import Input, convert_input, find_session, pack_kernel
 from reorder.array.core.partial_sums import sum_over_blocks
 from reorder.array.core.safety import are_numeric
+from reorder.array.elementwise.functions import apply_numpy_elementwise
 from reorder.array.manipulation.shapes import moveaxis
 from reorder.array.sorting.columnsort import SORTABLE_KINDS, sort_long_lanes
 
@@ -29,10 +30,23 @@ def _sort_along_axis(function: Callable[..., Any], array: Array, axis: int | Non
     if array.size and is_long_axis(array, length) and array.dtype.kind in SORTABLE_KINDS:
         lanes = moveaxis(array, axis, -1)
         is_stable = bool(options.get("stable")) or str(options["kind"])[0] in "sSmM"
-        result = sort_long_lanes(lanes.reshape(-1, length), function is np.argsort, is_stable)
+        reverse = _reverse_order if options.get("descending") else asarray
+        result = sort_long_lanes(reverse(lanes.reshape(-1, length)), function is np.argsort, is_stable)
+        result = result if function is np.argsort else reverse(result)
         return moveaxis(result.reshape(lanes.shape), -1, axis)
     kernel = pack_kernel(function, axis=axis, **options)
     return apply_to_axes(function.__name__, kernel, array, [axis], array.shape, dtype, fallible=False)
+
+
+def _reverse_order(array: Array) -> Array:
+    """Apply a function that is its own inverse and reverses the order. NaN and NaT still sort last."""
+    return apply_numpy_elementwise(_negate_values, array)
+
+
+def _negate_values(values: NDArray[Any]) -> NDArray[Any]:
+    if values.dtype.kind in "mM":
+        return np.negative(values.astype(np.int64)).astype(values.dtype)
+    return np.asarray(np.negative(values) if values.dtype.kind == "f" else np.invert(values), values.dtype)
 
 
 @implements(np.sort)
@@ -95,7 +109,7 @@ def take_along_axis(arr: Any, indices: Any, axis: int | None = -1) -> Array:
     return apply_blockwise("take_along_axis", kernel, inputs, [(labels, source.dtype)], whole=whole)[0]
 
 
-def _look_up(operation: str, function: Callable[..., Any], keys: Any, tables: Sequence[Any]) -> Array:
+def look_up_keys(operation: str, function: Callable[..., Any], keys: Any, tables: Sequence[Any]) -> Array:
     """Launch function(keys, *tables), which is elementwise in keys and sees each table whole."""
     values: list[Input] = [convert_input(keys), *map(convert_input, tables)]
     check_task_size(find_session(values), operation, sum(table.nbytes for table in values[1:]))
@@ -132,12 +146,12 @@ def searchsorted(a: Any, v: Any, side: str = "left", sorter: Any = None) -> Arra
         dtype = function(np.empty(0, keys.dtype), np.empty(0, table.dtype)).dtype
         inputs = [(keys, range(keys.ndim)), (table, "t")]
         return sum_over_blocks("searchsorted", function, inputs, "t", keys.shape, dtype, fallible=False)
-    return _look_up("searchsorted", function, keys, [table])
+    return look_up_keys("searchsorted", function, keys, [table])
 
 
 @implements(np.digitize)
 def digitize(x: Any, bins: Any, right: bool = False) -> Array:
-    return _look_up("digitize", partial(np.digitize, right=right), x, [bins])
+    return look_up_keys("digitize", partial(np.digitize, right=right), x, [bins])
 
 
 @implements(np.interp)
@@ -146,13 +160,4 @@ def interp(x: Any, xp: Any, fp: Any, left: Any = None, right: Any = None, period
         raise ValueError(f"xp has shape={np.shape(xp)}, but fp has shape={np.shape(fp)}")
     xp, fp = (map(asarray, (xp, fp))) if Array in (type(xp), type(fp)) else (xp, fp)
     left, right, period = (item.item() if isinstance(item, Array) else item for item in (left, right, period))
-    return _look_up("interp", partial(np.interp, left=left, right=right, period=period), x, [xp, fp])
-
-
-@implements(np.isin)
-def isin(
-    element: Any, test_elements: Any, assume_unique: bool = False, invert: bool = False, *, kind: Any = None
-) -> Array:
-    element, test_elements = convert_input(element), convert_input(test_elements)
-    np.isin(np.empty(0, element.dtype), np.empty(0, test_elements.dtype), kind=kind)
-    return _look_up("isin", partial(np.isin, invert=invert), element, [test_elements])
+    return look_up_keys("interp", partial(np.interp, left=left, right=right, period=period), x, [xp, fp])

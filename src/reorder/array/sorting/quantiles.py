@@ -1,7 +1,7 @@
 """Medians and quantiles. Each lane is sorted once, and all lanes are then interpolated together."""
 
 import warnings
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from functools import partial
 from math import prod
 from typing import Any, NamedTuple
@@ -15,7 +15,8 @@ from reorder.array.core.blockwise import apply_blockwise
 from reorder.array.core.core_axes import check_task_size, is_long_axis
 from reorder.array.core.creation import asarray
 from reorder.array.core.dispatch import implements
-from reorder.array.core.lowering import call_on_driver, pack_kernel
+from reorder.array.core.lowering import call_on_driver, convert_input, pack_kernel
+from reorder.array.core.weights import align_weights
 from reorder.array.elementwise.functions import store_output
 from reorder.array.manipulation.shapes import expand_dims, moveaxis
 from reorder.array.sorting.columnsort import SORTABLE_KINDS
@@ -106,6 +107,27 @@ def _estimate_long_lanes(estimator: _Estimator, array: Array, axes: tuple[int, .
     return asarray(result.reshape(estimator.fractions.shape + moved.shape[: array.ndim - len(axes)]))
 
 
+def _make_estimator(
+    function: Callable[..., Any], dtype: np.dtype[Any], fractions: Any, options: Mapping[str, Any]
+) -> _Estimator:
+    name, method = function.__name__, options.get("method", "median")
+    result_dtype = function(np.zeros((1, 1), dtype), axis=0, **options).dtype
+    if method == "linear" and name.endswith("quantile") and np.asarray(options["q"]).dtype.kind in "biu":
+        method = "lower"  # NumPy does not interpolate for an integer q, so an infinity does not become NaN.
+    return _Estimator(np.asarray(fractions, float), method, name.startswith("nan"), result_dtype)
+
+
+def make_local_quantile(
+    function: Callable[..., Any], dtype: np.dtype[Any], **options: Any
+) -> Callable[..., Any]:
+    """Return a faster equivalent of np.median, np.quantile or their NaN forms, which takes (values, axis)."""
+    return partial(_estimate_axis, _make_estimator(function, dtype, options.get("q", 0.5), options))
+
+
+def _estimate_axis(estimator: _Estimator, values: NDArray[Any], axis: int) -> NDArray[Any]:
+    return _estimate_block(estimator, (axis,), values)
+
+
 def _compute_quantiles(
     function: Callable[..., Any], a: Any, axis: Any, keepdims: bool, fractions: Any, **options: Any
 ) -> Array:
@@ -114,11 +136,7 @@ def _compute_quantiles(
     axes = normalize_axis_tuple(range(array.ndim) if axis is None else axis, array.ndim)
     if not array.size or array.dtype.hasobject:
         return call_on_driver(function, array, axis=axis, keepdims=keepdims, **options)  # type: ignore[no-any-return]
-    dtype = function(np.zeros((1, 1), array.dtype), axis=0, **options).dtype
-    method = options.get("method", "median")
-    if method == "linear" and operation.endswith("quantile") and np.asarray(options["q"]).dtype.kind in "biu":
-        method = "lower"  # NumPy does not interpolate for an integer q, so an infinity does not become NaN.
-    estimator = _Estimator(np.asarray(fractions, float), method, operation.startswith("nan"), dtype)
+    estimator = _make_estimator(function, array.dtype, fractions, options)
     length, leading_ndim = prod(array.shape[index] for index in axes), estimator.fractions.ndim
     if is_long_axis(array, length) and array.dtype.kind in SORTABLE_KINDS:
         result = _estimate_long_lanes(estimator, array, axes, length)
@@ -130,11 +148,45 @@ def _compute_quantiles(
             operation,
             pack_kernel(_estimate_block, estimator, axes),
             [(array, range(array.ndim))],
-            [(labels, dtype)],
+            [(labels, estimator.dtype)],
             fallible=array.dtype.kind not in "biufc",
             sizes=sizes,
         )
     return expand_dims(result, [index + leading_ndim for index in axes]) if keepdims else result
+
+
+def _compute_weighted_quantiles(
+    function: Callable[..., Any], a: Any, weights: Any, axis: Any, keepdims: bool, **options: Any
+) -> Array:
+    """Call function on whole lanes. Tasks raise for weights that are negative or not finite."""
+    array, weights = asarray(a), convert_input(weights)
+    axes = normalize_axis_tuple(range(array.ndim) if axis is None else axis, array.ndim)
+    probe = function(np.zeros((1, 1), array.dtype), axis=0, weights=np.ones(1), **options)
+    weights = align_weights(weights, array.shape, axis)
+    check_task_size(
+        array.session, function.__name__, prod(array.shape[index] for index in axes) * array.itemsize
+    )
+    sizes = dict(enumerate(probe.shape[:-1], start=1 - probe.ndim))
+    (result,) = apply_blockwise(
+        function.__name__,
+        pack_kernel(_estimate_weighted_block, function, {"axis": axes, **options}),
+        [(array, range(array.ndim)), (weights, range(array.ndim))],
+        [([*sizes, *(index for index in range(array.ndim) if index not in axes)], probe.dtype)],
+        sizes=sizes,
+    )
+    return expand_dims(result, [index + len(sizes) for index in axes]) if keepdims else result
+
+
+def _estimate_weighted_block(
+    function: Callable[..., Any], options: dict[str, Any], values: NDArray[Any], weights: NDArray[Any]
+) -> Any:
+    axes = options["axis"]
+    # NumPy accepts weights for one axis only.
+    lanes = [np.moveaxis(item, axes, range(len(axes))) for item in np.broadcast_arrays(values, weights)]
+    values, weights = (
+        item.reshape(prod(item.shape[: len(axes)]), *item.shape[len(axes) :]) for item in lanes
+    )
+    return function(values, weights=weights, **{**options, "axis": 0})
 
 
 def _compute_median(
@@ -161,9 +213,11 @@ def _compute_scaled_quantiles(
     *,
     weights: Any = None,
 ) -> Array:
-    if weights is not None:
-        raise TypeError(f"{function.__name__} of reorder.Array does not accept weights; use apply_gufunc")
     q = q.compute() if isinstance(q, Array) else q
+    if weights is not None:
+        return store_output(
+            _compute_weighted_quantiles(function, a, weights, axis, keepdims, q=q, method=method), out
+        )
     return store_output(
         _compute_quantiles(function, a, axis, keepdims, np.divide(q, scale), q=q, method=method), out
     )

@@ -6,11 +6,14 @@ from typing import Any
 import numpy as np
 
 from reorder.array.core.array import Array
-from reorder.array.core.creation import asarray, ones
+from reorder.array.core.core_axes import is_long_axis
+from reorder.array.core.creation import arange, asarray, ones
 from reorder.array.core.dispatch import implements
+from reorder.array.core.lowering import convert_input
+from reorder.array.core.partial_sums import sum_over_blocks
 from reorder.array.elementwise.functions import apply_numpy_elementwise
-from reorder.array.sorting.columnsort import differs_ignoring_nan
-from reorder.array.sorting.functions import argsort, isin, sort, take_along_axis
+from reorder.array.sorting.columnsort import SORTABLE_KINDS, differs_ignoring_nan
+from reorder.array.sorting.functions import argsort, look_up_keys, sort, take_along_axis
 
 
 @implements(np.unique)
@@ -52,6 +55,47 @@ def _find_unique_fields(result_type: Any, x: Array, /) -> Any:
 for _function in (np.unique_all, np.unique_counts, np.unique_inverse):
     implements(_function)(partial(_find_unique_fields, type(_function(np.empty(0)))))
 implements(np.unique_values)(partial(find_unique, equal_nan=False))
+
+
+@implements(np.isin)
+def isin(
+    element: Any, test_elements: Any, assume_unique: bool = False, invert: bool = False, *, kind: Any = None
+) -> Array:
+    """No task holds more of test_elements than one block, unless their dtype cannot be sorted."""
+    keys, table = convert_input(element), convert_input(test_elements)
+    np.isin(np.empty(0, keys.dtype), np.empty(0, table.dtype), kind=kind)
+    array = keys if isinstance(keys, Array) else asarray(table)
+    if is_long_axis(array, table.size) and not keys.dtype.hasobject and not table.dtype.hasobject:
+        if not is_long_axis(array, keys.size):
+            labels = [("table", axis) for axis in range(table.ndim)]
+            inputs = [(keys, range(keys.ndim)), (table, labels)]
+            found = sum_over_blocks(
+                "isin", np.isin, inputs, labels, keys.shape, np.dtype(bool), fallible=False
+            )
+            return ~found if invert else found
+        if _is_joint_sort_exact(keys.dtype, table.dtype):
+            found = _find_by_sorting(asarray(keys).reshape(-1), asarray(table).reshape(-1)).reshape(
+                keys.shape
+            )
+            return ~found if invert else found
+    return look_up_keys("isin", partial(np.isin, invert=invert), keys, [table])
+
+
+def _is_joint_sort_exact(first: np.dtype[Any], second: np.dtype[Any]) -> bool:
+    kinds = {first.kind, second.kind}
+    if not (kinds <= set("biuf") or (len(kinds) == 1 and first.kind in SORTABLE_KINDS)):
+        return False
+    return "f" in kinds or np.promote_types(first, second).kind != "f"
+
+
+def _find_by_sorting(keys: Array, table: Array) -> Array:
+    """Sort table followed by keys stably: a run of equal values then starts with one of table, if any."""
+    joined: Any = np.concatenate([table, keys])
+    values, order = sort(joined), argsort(joined, stable=True)
+    is_first = np.concatenate([ones(1, bool), values[1:] != values[:-1]])
+    # The index of a run makes its mark the greatest so far, and the lowest bit is the answer.
+    marks = np.maximum.accumulate(np.where(is_first, 2 * arange(joined.size) + (order < table.size), 0))
+    return take_along_axis(marks % 2 == 1, argsort(order)[table.size :])
 
 
 @implements(np.union1d)

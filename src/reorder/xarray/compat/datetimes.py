@@ -21,13 +21,10 @@ def is_mappable(original: Original, values: Any, /) -> bool:
 
 def get_date_field(original: Original, values: Any, name: str, dtype: Any) -> Any:
     """Let the data choose the dtype: an integer field is floating-point if there is a NaT."""
-    if (
-        type(values) is not Array
-        or values.dtype.hasobject
-        or np.dtype(dtype).kind != "i"
-        or name == "isocalendar"
-    ):
+    if type(values) is not Array or values.dtype.hasobject or np.dtype(dtype).kind != "i":
         return original(values, name, dtype)
+    if name == "isocalendar":
+        return values.map_blocks(_access_through_series, name, new_axis=0, chunks=((3,), *values.chunks))
     field = values.map_blocks(_access_through_series, name)
     return field.astype(dtype) if field.dtype.kind == "i" else field
 

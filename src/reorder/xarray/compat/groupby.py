@@ -1,7 +1,8 @@
 """Lowers a groupby or resample reduction to one launch per variable, instead of several per group."""
 
-from collections.abc import Callable, Hashable
+from collections.abc import Callable, Hashable, Mapping
 from functools import partial
+from math import prod
 from typing import Any
 
 import numpy as np
@@ -9,16 +10,19 @@ import xarray as xr
 from numpy.typing import NDArray
 from xarray.core import _aggregations, duck_array_ops, groupby
 from xarray.core.common import _is_numeric_aggregatable_dtype
-from xarray.core.groupby import _resolve_group
 from xarray.core.options import _get_keep_attrs
 from xarray.core.resample import Resample
 from xarray.groupers import RESAMPLE_DIM
 
 from reorder.array.core.array import Array
+from reorder.array.core.creation import asarray
 from reorder.array.manipulation.shapes import moveaxis
 from reorder.array.reductions.grouped import reduce_groups
+from reorder.array.reductions.labelled import LABELLED_FUNCTIONS, reduce_by_codes
+from reorder.xarray.compat.lazy_groupers import call_with_gathered_labels, resolve_labels
 from reorder.xarray.compat.patching import Original, Patch
-from reorder.xarray.objects import is_distributed
+from reorder.xarray.grouped_functions import apply_reduction
+from reorder.xarray.objects import VALUES_NAME, is_distributed
 
 _REDUCTION_NAMES: dict[Any, str] = {
     duck_array_ops.array_all: "all",
@@ -29,71 +33,124 @@ _REDUCTION_NAMES: dict[Any, str] = {
     },
 }
 _SUPPORTED_OPTIONS = {"skipna", "ddof", "min_count", "numeric_only", "keep_attrs", "shortcut", "axis"}
+_FLOX_STRATEGY_OPTIONS = {"method", "engine", "reindex"}
+"""They choose among algorithms of flox that give the same result."""
 
-
-def resolve_labels(original: Callable[..., None], grouper: Any) -> None:
-    """Gather distributed labels. Without flox, xarray cannot group by a chunked array."""
-    labels = _resolve_group(grouper.obj, grouper.group)
-    if isinstance(labels, xr.DataArray) and isinstance(labels.variable._data, Array):
-        grouper.group = labels.copy(deep=False, data=labels.data.compute())
-    original(grouper)
+Dimensions = tuple[Hashable, ...]
 
 
 def reduce_grouped(
-    original: Callable[..., Any], grouped: Any, func: Callable[..., Any], dim: Any = None, **options: Any
+    original: Original, grouped: Any, func: Callable[..., Any], dim: Any = None, **options: Any
 ) -> Any:
     """Replace GroupBy.reduce. What this does not cover goes to original, which reduces group by group."""
-    data, dimension = grouped._obj, grouped._group_dim
-    variables = {None: data.variable} if isinstance(data, xr.DataArray) else data.data_vars.variables
-    distributed = {
+    if func in _REDUCTION_NAMES and not _is_local(grouped):
+        options = {key: value for key, value in options.items() if key not in _FLOX_STRATEGY_OPTIONS}
+        if set(options) <= _SUPPORTED_OPTIONS and options.get("axis") is None:
+            for reduce in (_reduce_by_codes, partial(call_with_gathered_labels, _reduce_along_dimension)):
+                if (result := reduce(grouped, _REDUCTION_NAMES[func], dim, options)) is not None:
+                    return result
+    return call_with_gathered_labels(original, grouped, func, dim, **options)
+
+
+def _is_local(grouped: Any) -> bool:
+    return not is_distributed(grouped._original_obj) and not is_distributed(grouped.encoded.codes)
+
+
+def estimate_quantiles(original: Original, grouped: Any, q: Any, dim: Any = None, **options: Any) -> Any:
+    """Replace GroupBy.quantile, with one launch per quantile of a DataArray."""
+    fractions = np.asarray(q, np.float64)
+    data = grouped._original_obj
+    if (
+        isinstance(data, xr.DataArray)
+        and data.dtype.kind in "iuf"
+        and fractions.size
+        and fractions.ndim <= 1
+        and options.get("interpolation") is None
+    ):
+        results = [
+            call_with_gathered_labels(
+                _reduce_along_dimension,
+                grouped,
+                "quantile",
+                dim,
+                {"method": "linear", **options, "q": fraction},
+            )
+            for fraction in fractions.ravel()
+        ]
+        if results[0] is not None:
+            scalar_names = [name for name, item in data.coords.items() if not item.ndim]
+            results = [item.drop_vars(scalar_names) for item in results]
+            combined = (
+                xr.concat(results, "quantile", coords="minimal", compat="override", join="exact")
+                if fractions.ndim
+                else results[0]
+            )
+            return grouped._restore_dim_order(
+                combined.transpose(..., *["quantile"][: fractions.ndim])
+            ).assign_coords(quantile=fractions)
+    return call_with_gathered_labels(original, grouped, q, dim, **options)
+
+
+def _select_variables(data: Any, options: Mapping[str, Any]) -> dict[Hashable, Any]:
+    if isinstance(data, xr.DataArray):
+        return {VALUES_NAME: data.variable}
+    return {
         name: variable
-        for name, variable in variables.items()
+        for name, variable in data.data_vars.variables.items()
+        if not options.get("numeric_only") or _is_numeric_aggregatable_dtype(variable)
+    }
+
+
+def _keeps_attributes(options: Mapping[str, Any]) -> bool:
+    return bool(_get_keep_attrs(default=True) if options.get("keep_attrs") is None else options["keep_attrs"])
+
+
+def _reduce_along_dimension(grouped: Any, name: str, dim: Any, options: Mapping[str, Any]) -> Any:
+    """Reduce the one dimension of the labels, which may be stacked, and others of a DataArray. Else None."""
+    data, dimension = grouped._obj, grouped._group_dim
+    requested = (
+        [dimension] if dim is None else data.dims if dim is ... else [dim] if isinstance(dim, str) else dim
+    )
+    extra_dimensions = tuple(item for item in requested if item != dimension)
+    distributed = {
+        key: variable
+        for key, variable in _select_variables(data, options).items()
         if type(variable._data) is Array
         and dimension in variable.dims
         and variable.size
         and variable.dtype.kind in "biufcmM"
-        and (not options.get("numeric_only") or _is_numeric_aggregatable_dtype(variable))
     }
-    if (
-        not distributed
-        or grouped._by_chunked
-        or func not in _REDUCTION_NAMES
-        or not (
-            dim is None or (dim is not ... and ([dim] if isinstance(dim, str) else list(dim)) == [dimension])
-        )
-        or not set(options) <= _SUPPORTED_OPTIONS
-        or options.get("axis") is not None
-    ):
-        return original(grouped, func, dim, **options)
+    if not distributed or dimension not in requested or not set(extra_dimensions) <= set(data.dims):
+        return None
     groups = [indices for indices in grouped.encoded.group_indices if indices]
     codes = _encode_groups(groups, data.sizes[dimension])
-    if codes is None:
-        return original(grouped, func, dim, **options)
-    options = {key: value for key, value in options.items() if key not in ("axis", "shortcut")}
-    keep_attrs = options.pop("keep_attrs", None)
-    keep_attrs = _get_keep_attrs(default=True) if keep_attrs is None else keep_attrs
-    numeric_only = options.pop("numeric_only", False)
+    if codes is None or (extra_dimensions and isinstance(data, xr.Dataset)):
+        return None
     (new_dimension,) = grouped.encoded.unique_coord.dims
     reduced = {
-        name: _reduce_variable(variable, dimension, new_dimension, codes, func, keep_attrs, options)
-        for name, variable in distributed.items()
+        key: _reduce_variable(variable, (dimension, *extra_dimensions), new_dimension, codes, name, options)
+        for key, variable in distributed.items()
     }
     if isinstance(data, xr.DataArray):
-        combined = grouped._restore_dim_order(data._replace_maybe_drop_dims(reduced[None]))
-    else:
-        reduce = partial(
-            xr.Dataset.reduce,
-            func=func,
-            dim=[dimension],
-            keep_attrs=keep_attrs,
-            numeric_only=numeric_only,
-            **options,
+        return _label_groups(
+            grouped, grouped._restore_dim_order(data._replace_maybe_drop_dims(reduced[VALUES_NAME]))
         )
-        combined = _reduce_remainder(data.drop_vars(list(reduced)), reduce, dimension, new_dimension, groups)
-        results = {**combined.variables, **reduced}
-        combined = combined._replace_with_new_dims(
-            {name: results[name] for name in data.variables if name in results}
-        )
+    reduce = partial(
+        xr.Dataset.reduce,
+        func=_get_xarray_function(name),
+        dim=[dimension],
+        **{key: value for key, value in options.items() if key not in ("axis", "shortcut")},
+    )
+    combined = _reduce_remainder(data.drop_vars(list(reduced)), reduce, dimension, new_dimension, groups)
+    results = {**combined.variables, **reduced}
+    return _label_groups(
+        grouped,
+        combined._replace_with_new_dims({key: results[key] for key in data.variables if key in results}),
+    )
+
+
+def _label_groups(grouped: Any, combined: Any) -> Any:
+    """Add the coordinates of the groups, and the groups that have no elements."""
     combined = grouped._maybe_reindex(grouped._maybe_unstack(combined.assign_coords(grouped.encoded.coords)))
     if isinstance(grouped, Resample):
         combined = combined.drop_vars([grouped._dim], errors="ignore").rename({RESAMPLE_DIM: grouped._dim})
@@ -113,32 +170,43 @@ def _encode_groups(groups: list[Any], length: int) -> NDArray[np.int64] | None:
 
 def _reduce_variable(
     variable: xr.Variable,
-    dimension: Hashable,
+    dimensions: Dimensions,
     new_dimension: Hashable,
     codes: NDArray[np.int64],
-    func: Callable[..., Any],
-    keep_attrs: bool,
-    options: dict[str, Any],
+    name: str,
+    options: Mapping[str, Any],
 ) -> xr.Variable:
-    name, axis, array = _REDUCTION_NAMES[func], variable.get_axis_num(dimension), variable.data
-    skips_nan = array.dtype.kind in "fc" and (options.get("skipna") is None or options["skipna"])
-    if name == "count":
-        array = reduce_groups(duck_array_ops.notnull(array), axis, codes, np.sum)  # type: ignore[no-untyped-call]
-    elif name in ("first", "last", "median") or array.dtype.kind in "mM" or options.get("min_count"):
-        array = reduce_groups(array, axis, codes, _call_reduction, name=name, **options)
+    """Reduce dimensions, of which the first has the codes."""
+    kept = [item for item in variable.dims if item not in dimensions]
+    axis = len(set(kept) & set(variable.dims[: variable.get_axis_num(dimensions[0])]))
+    array = variable.data
+    if len(dimensions) > 1:
+        array = variable.transpose(*kept[:axis], *dimensions, *kept[axis:]).data
+        array = array.reshape(*array.shape[:axis], -1, *array.shape[axis + len(dimensions) :])
+        codes = codes.repeat(array.shape[axis] // len(codes))
+
+    def reduce(values: Array, function: Callable[..., Any], **function_options: Any) -> Array:
+        return reduce_groups(values, axis, codes, function, **function_options)
+
+    if array.dtype.kind in "mM" and name not in ("count", "first", "last"):
+        array = reduce(array, _call_xarray_function, name=name, **_get_function_options(options))
     else:
-        function = getattr(np, f"nan{name}" if skips_nan and name not in ("all", "any") else name)
-        array = reduce_groups(
-            array, axis, codes, function, **{"ddof": options["ddof"]} if "ddof" in options else {}
-        )
-    dimensions = (new_dimension, *[item for item in variable.dims if item != dimension])
-    return xr.Variable(dimensions, moveaxis(array, axis, 0), variable.attrs if keep_attrs else None)
+        array = apply_reduction(reduce, array, name, options)
+    attributes = variable.attrs if _keeps_attributes(options) else None
+    return xr.Variable((new_dimension, *kept), moveaxis(array, axis, 0), attributes)
 
 
-def _call_reduction(values: NDArray[Any], axis: int, name: str, **options: Any) -> Any:
+def _get_function_options(options: Mapping[str, Any]) -> dict[str, Any]:
+    return {key: options[key] for key in ("skipna", "ddof", "min_count") if key in options}
+
+
+def _get_xarray_function(name: str) -> Any:
+    return next(function for function, item in _REDUCTION_NAMES.items() if item == name)
+
+
+def _call_xarray_function(values: NDArray[Any], axis: int, name: str, **options: Any) -> Any:
     """xarray's reductions are closures, which are looked up by name so that they need not be pickled."""
-    function = next(function for function, item in _REDUCTION_NAMES.items() if item == name)
-    return function(values, axis=axis, **options)
+    return _get_xarray_function(name)(values, axis=axis, **options)
 
 
 def _reduce_remainder(
@@ -161,6 +229,89 @@ def _reduce_remainder(
     return expanded.copy(data={name: expanded[name].data.copy() for name in expanded.data_vars})
 
 
+def _reduce_by_codes(grouped: Any, name: str, dim: Any, options: Mapping[str, Any]) -> Any:
+    """Reduce several dimensions, or some of those of the labels, without stacking them. Else return None."""
+    data, labels = grouped._original_obj, grouped.encoded.codes.variable
+    if (
+        dim is not None
+        and dim is not ...
+        and grouped._stacked_dim in ([dim] if isinstance(dim, str) else dim)
+    ):
+        return None
+    dimensions, variables = grouped._parse_dim(dim), _select_variables(data, options)
+    if (
+        (len(dimensions) == 1 and labels.ndim == 1)
+        or not (name == "count" or getattr(np, name, None) in LABELLED_FUNCTIONS)
+        or not set(labels.dims) & set(dimensions)
+        or not all(
+            item.size
+            and item.dtype.char in "?bBhHiIlLqQefd"
+            and (item.chunks is None or is_distributed(item))
+            for item in variables.values()
+        )
+        or (labels.chunks is not None and not is_distributed(labels))
+    ):
+        return None
+    if labels.chunks is None:
+        codes = _encode_groups([indices for indices in grouped.encoded.group_indices if indices], labels.size)
+        if codes is None:
+            return None
+        labels = xr.Variable(labels.dims, codes.astype(np.int32).reshape(labels.shape))
+    group_sizes = grouped.encoded.unique_coord.sizes
+    reduce = partial(_reduce_variable_by_codes, labels=labels, dimensions=dimensions, group_sizes=group_sizes)
+    results = {key: reduce(item, name=name, options=options) for key, item in variables.items()}
+    is_partial = not set(labels.dims) <= set(dimensions)
+    if labels.chunks is not None or (is_partial and name in ("max", "min")):
+        has_members = reduce(labels >= 0, name="any", options={})
+        has_members = has_members if is_partial else has_members.compute()
+        if not has_members.all():
+            results = {key: item.where(has_members) for key, item in results.items()}
+    for key, item in results.items():
+        item.attrs = variables[key].attrs if _keeps_attributes(options) else {}
+    removed = {*dimensions, *group_sizes}
+    coordinates = (
+        data.coords.to_dataset()
+        .drop_vars(
+            [key for key, item in data.coords.variables.items() if key in removed or removed & set(item.dims)]
+        )
+        .coords
+    )
+    if isinstance(data, xr.DataArray):
+        result = xr.DataArray(results[VALUES_NAME], coordinates)
+        result.name = data.name
+        return _label_groups(grouped, grouped._restore_dim_order(result.transpose(..., *group_sizes)))
+    return _label_groups(
+        grouped, xr.Dataset(results, coordinates, data.attrs if _keeps_attributes(options) else None)
+    )
+
+
+def _reduce_variable_by_codes(
+    variable: Any,
+    labels: Any,
+    dimensions: Dimensions,
+    group_sizes: Mapping[Hashable, int],
+    name: str,
+    options: Mapping[str, Any],
+) -> Any:
+    """Return the result with the groups along its first dimension."""
+    if not set(labels.dims) & set(variable.dims):
+        reduced = [item for item in variable.dims if item in dimensions]
+        result = variable.reduce(_get_xarray_function(name), reduced, **_get_function_options(options))
+        return result.set_dims({**group_sizes, **result.sizes}).copy()
+    variable = xr.Variable(variable.dims, asarray(variable.data))
+    variable = variable.set_dims({**variable.sizes, **labels.sizes})
+    axes = tuple(axis for axis, item in enumerate(variable.dims) if item in dimensions)
+    kept = [item for item in variable.dims if item not in dimensions]
+    codes = labels.set_dims(variable.dims).data
+
+    def reduce(values: Array, function: Callable[..., Any], **function_options: Any) -> Array:
+        return reduce_by_codes(values, codes, axes, prod(group_sizes.values()), function, **function_options)
+
+    return xr.Variable(
+        [*kept, *group_sizes], apply_reduction(reduce, variable.data, name, options)
+    ).transpose(*group_sizes, ...)
+
+
 def is_flox_compatible(original: Original, obj: Any) -> bool:
     return not is_distributed(obj) and bool(original(obj))
 
@@ -169,6 +320,18 @@ PATCHES = [
     Patch(groupby.ResolvedGrouper, "__post_init__", resolve_labels),
     Patch(groupby.DataArrayGroupByBase, "reduce", reduce_grouped),
     Patch(groupby.DatasetGroupByBase, "reduce", reduce_grouped),
+    Patch(groupby.GroupBy, "quantile", estimate_quantiles),
+    *[
+        Patch(groupby.GroupBy, name, call_with_gathered_labels)
+        for name in (
+            "_binary_op",
+            "_first_or_last",
+            "_flox_reduce",
+            "_flox_scan",
+            "_raise_if_by_is_chunked",
+            "groups",
+        )
+    ],
     Patch(groupby, "contains_only_chunked_or_numpy", is_flox_compatible),
     Patch(_aggregations, "contains_only_chunked_or_numpy", is_flox_compatible),
 ]
@@ -179,12 +342,15 @@ PRIVATE_ATTRIBUTES = [
     *[
         f"xarray.core.groupby:GroupBy.{name}"
         for name in (
-            "_by_chunked",
             "_group_dim",
             "_maybe_reindex",
             "_maybe_unstack",
             "_obj",
+            "_original_obj",
+            "_parse_dim",
+            "_restore_coord_dims",
             "_restore_dim_order",
+            "_stacked_dim",
         )
     ],
 ]

@@ -1,20 +1,30 @@
-"""Allows the distributed indexers that xarray supports only for Dask."""
+"""Allows distributed indexers, such as the result of argmax, without gathering them."""
 
 from typing import Any
 
+import numpy as np
 from xarray.core import indexing
+from xarray.core.nputils import NumpyVIndexAdapter
 
 from reorder.array.core.array import Array
+from reorder.array.core.creation import asarray
 from reorder.xarray.compat.patching import Original, Patch
 
 
 def index_points(original: Original, adapter: Any, indexer: Any) -> Any:
-    """Allow a distributed indexer of a vector, which idxmax and idxmin use."""
-    if type(adapter.array) is Array and adapter.array.ndim == 1:
-        return adapter.array[indexer.tuple]
-    return original(adapter, indexer)
+    """The result is distributed, unless it holds Python objects, such as cftime dates."""
+    if not any(isinstance(entry, Array) for entry in indexer.tuple):
+        return original(adapter, indexer)
+    values = np.asarray(adapter) if isinstance(adapter, indexing.PandasIndexingAdapter) else adapter.array
+    if not isinstance(values, Array | np.ndarray):
+        return original(adapter, indexer)
+    if values.dtype.hasobject:
+        key = tuple(entry.compute() if isinstance(entry, Array) else entry for entry in indexer.tuple)
+        return NumpyVIndexAdapter(values)[key]  # type: ignore[no-untyped-call]
+    return NumpyVIndexAdapter(asarray(values))[indexer.tuple]  # type: ignore[no-untyped-call]
 
 
 PATCHES = [
-    Patch(indexing.NdArrayLikeIndexingAdapter, "_vindex_get", index_points),
+    Patch(indexing.NumpyIndexingAdapter, "_vindex_get", index_points),
+    Patch(indexing.PandasIndexingAdapter, "_vindex_get", index_points),
 ]

@@ -94,7 +94,8 @@ def _load_patches(feature: Feature) -> list[Patch]:
 
 def _check_parameters(patch: Patch) -> None:
     """Raise unless every call that the patched function accepts means the same to the replacement."""
-    actual = list(inspect.signature(getattr(patch.owner, patch.name)).parameters.values())
+    original = getattr(patch.owner, patch.name)
+    actual = list(inspect.signature(getattr(original, "fget", original)).parameters.values())
     _, *expected = inspect.signature(patch.replacement).parameters.values()
     unnamed_count = max(
         inspect.isclass(patch.owner), sum(item.kind is item.POSITIONAL_ONLY for item in expected)
@@ -132,7 +133,10 @@ def _holds_array(value: Any) -> bool:
     return any(map(_holds_array, value)) if isinstance(value, list | tuple) else is_distributed(value)
 
 
-def _bind_original(replacement: Callable[..., Any], original: Original) -> Callable[..., Any]:
+def _bind_original(replacement: Callable[..., Any], original: Any) -> Any:
+    if isinstance(original, property):
+        return property(_bind_original(replacement, original.fget))
+
     @functools.wraps(original)
     def call_replacement(*args: Any, **kwargs: Any) -> Any:
         return replacement(original, *args, **kwargs)

@@ -1,5 +1,6 @@
 """Lowers a rolling reduction to one launch."""
 
+import copy
 from typing import Any
 
 import xarray as xr
@@ -10,6 +11,17 @@ from reorder.array.core.array import Array
 from reorder.array.reductions.rolling import ROLLING_NAMES, reduce_windows
 from reorder.xarray.compat.patching import Original, Patch
 
+_MOMENTS = (duck_array_ops.std, duck_array_ops.var, duck_array_ops.median)
+_SUPPORTED_OPTIONS = {
+    "bottleneck_move_func",
+    "numbagg_move_func",
+    "rolling_agg_func",
+    "keep_attrs",
+    "fillna",
+    "skipna",
+    "sliding_window_view_kwargs",
+}
+
 
 def reduce_rolling(original: Original, rolling: Any, array_agg_func: Any, **options: Any) -> Any:
     data = rolling.obj
@@ -18,12 +30,13 @@ def reduce_rolling(original: Original, rolling: Any, array_agg_func: Any, **opti
     # Of the rolling reductions, only the mean has no array_agg_func.
     names = (name for name in ROLLING_NAMES if getattr(duck_array_ops, name) is array_agg_func)
     name = "mean" if array_agg_func is None else next(names, None)
-    if (
-        name is None
-        or data.dtype.char not in "fd"
-        or not data.size
-        or {"dim", "dtype", "min_count"} & set(options)
+    # xarray's result for these is float64, except that it would pad booleans with NaN as Python objects.
+    if (data.dtype.kind in "biu" and name in ("sum", "mean")) or (
+        data.dtype == bool and array_agg_func in _MOMENTS
     ):
+        rolling = copy.copy(rolling)
+        data = rolling.obj = data.astype(float)
+    if name is None or data.dtype.char not in "fd" or not data.size or not set(options) <= _SUPPORTED_OPTIONS:
         options.update(bottleneck_move_func=None, numbagg_move_func=None)
         return original(rolling, array_agg_func, **options)
     halos = {}

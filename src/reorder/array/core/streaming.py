@@ -1,0 +1,170 @@
+"""Plans reductions over files as long tasks that read their input in pieces.
+
+An ordinary task holds its whole input, so it covers few tiles, and a reduction stores one partial state for
+each task: more than the archive itself if a tile is one time step. A streaming task holds one piece and one
+running state, so the number of tasks and of states depends on the cluster and not on the archive.
+"""
+
+from bisect import bisect_left, bisect_right
+from collections.abc import Collection, Iterator, Sequence
+from itertools import pairwise, product
+from math import prod
+from typing import NamedTuple
+
+from reorder.array.core.chunking import count_tiles, get_tile_elements, subdivide_tiles
+from reorder.driver.launch import Launch
+from reorder.primitives.expressions import Reads, collect_reads
+from reorder.primitives.planning import ClusterShape, plan_loop
+from reorder.primitives.stage import Loop, Operand, group_reads
+from reorder.protocol.grid import (
+    Grid,
+    Region,
+    get_bounds,
+    get_chunk_counts,
+    get_grid_shape,
+    make_regular_chunks,
+)
+from reorder.protocol.version import Placement
+
+PIECE_ELEMENTS = 1 << 21
+"""Small tiles are read together up to this size."""
+
+MAX_PIECE_ELEMENTS = 1 << 25
+"""A larger tile is usually a contiguous variable, of which any part can be read on its own."""
+
+MAX_PIECE_TILES = 64
+"""Along one axis. An index array that selects more separate tiles would also read those in between."""
+
+MAX_STATE_FRACTION = 0.01
+"""Of the input. Up to this size, a reduction may store several partial states per executor."""
+
+MAX_TASKS_PER_EXECUTOR = 4
+STATE_BYTE_COST = 4
+"""The time to store, send and merge one byte of a partial state, relative to reading one byte of input."""
+
+
+def get_task_budget(cluster: ClusterShape) -> int:
+    """Return the bytes that a streaming task may hold in states, and again in stored operands."""
+    return 64 * cluster.max_block_elements
+
+
+class PieceGrid(NamedTuple):
+    """Divides the region of a task into pieces that consist of whole tiles."""
+
+    tiles: Grid
+    tile_counts: tuple[int, ...]
+    """Per piece, along each axis."""
+    reduced_axes: tuple[int, ...]
+
+    def iterate_lanes(self, region: Region) -> Iterator[tuple[Region, list[Region]]]:
+        """Yield boxes that span region along the reduced axes, each with its pieces in C order."""
+        spans = []
+        for chunks, tile_count, (start, stop) in zip(self.tiles, self.tile_counts, region, strict=True):
+            bounds = get_bounds(chunks)
+            cuts = bounds[
+                bisect_right(bounds, start) - 1 + tile_count : bisect_left(bounds, stop) : tile_count
+            ]
+            spans.append(list(pairwise((start, *cuts, stop))))
+        lane_spans = [
+            [region[axis]] if axis in self.reduced_axes else item for axis, item in enumerate(spans)
+        ]
+        for lane in product(*lane_spans):
+            piece_spans = [
+                item if axis in self.reduced_axes else [lane[axis]] for axis, item in enumerate(spans)
+            ]
+            yield lane, list(product(*piece_spans))
+
+
+def plan_pieces(cluster: ClusterShape, tiles: Grid, reduced_axes: Collection[int]) -> PieceGrid:
+    """Return pieces that grow along the reduced axes first, because that leaves fewer states to merge."""
+    tiles = subdivide_tiles(tiles, -(-get_tile_elements(tiles) // MAX_PIECE_ELEMENTS))
+    remaining = min(PIECE_ELEMENTS, cluster.max_block_elements) // max(1, get_tile_elements(tiles))
+    counts = list(get_chunk_counts(tiles))
+    for axis in sorted(range(len(tiles)), key=lambda axis: (axis not in reduced_axes, -axis)):
+        counts[axis] = max(1, min(counts[axis], remaining, MAX_PIECE_TILES))
+        remaining //= counts[axis]
+    return PieceGrid(tiles, tuple(counts), tuple(reduced_axes))
+
+
+def plan_streaming_loop(
+    launch: Launch,
+    tiles: Grid,
+    operands: Sequence[Operand],
+    reduced_axes: Collection[int],
+    state_bytes: int,
+) -> Loop:
+    """Return a loop over tiles with about one block per executor, whose kernel must read it in pieces.
+
+    A partial state has state_bytes for each element of the kept axes.
+    """
+    cluster, loop = launch.session.cluster_shape, launch.plan_loop(tiles, operands)
+    if loop.placement.block_count <= cluster.executor_count:
+        return loop
+    kept_tiles = tuple(((1, 1),) if axis in reduced_axes else chunks for axis, chunks in enumerate(tiles))
+    reduced_tiles = tuple(chunks if axis in reduced_axes else ((1, 1),) for axis, chunks in enumerate(tiles))
+    max_cells = max(1, get_task_budget(cluster) // 8 // state_bytes)
+    kept_blocks = plan_loop(kept_tiles, (), True, cluster._replace(max_block_elements=max_cells), 0).blocks
+    lane_bytes = prod(get_grid_shape(reduced_tiles)) * max(
+        item.expression.dtype.itemsize for item in operands
+    )
+    split_count = _choose_split_count(
+        count_tiles(kept_blocks), count_tiles(reduced_tiles), state_bytes / lane_bytes, cluster.executor_count
+    )
+    read_limit = max(get_task_budget(cluster), 2 * _count_stored_bytes(loop, operands))
+    while True:
+        reduced_blocks = _split_tile_counts(get_chunk_counts(reduced_tiles), split_count)
+        blocks = tuple(
+            (reduced_blocks if axis in reduced_axes else kept_blocks)[axis] for axis in range(len(tiles))
+        )
+        if count_tiles(blocks) >= loop.placement.block_count or split_count > 2 * count_tiles(reduced_tiles):
+            return loop
+        candidate = Loop(tiles, blocks, Placement(count_tiles(blocks), cluster.shard_count, 0))
+        if _count_stored_bytes(candidate, operands) <= read_limit:
+            return candidate
+        split_count *= 2
+
+
+def _choose_split_count(kept_count: int, tile_count: int, state_fraction: float, executor_count: int) -> int:
+    """Return the number of blocks along the reduced axes, which have tile_count tiles.
+
+    state_fraction is the size of the partial states per such block, relative to the input.
+    """
+
+    def estimate_time(split_count: int) -> float:
+        task_time = -(-tile_count // split_count) / tile_count + STATE_BYTE_COST * state_fraction * (
+            split_count > 1
+        )
+        return -(-kept_count * split_count // executor_count) * task_time
+
+    max_count = min(
+        MAX_TASKS_PER_EXECUTOR * executor_count // kept_count,
+        max(executor_count // kept_count, int(MAX_STATE_FRACTION / state_fraction)),
+        tile_count,
+    )
+    counts = {executor_count * waves // kept_count for waves in range(1, MAX_TASKS_PER_EXECUTOR + 1)}
+    times = {
+        count: estimate_time(count) for count in {1, max_count, *counts} if 1 <= count <= max(1, max_count)
+    }
+    # Of plans that are equally fast, the one with more tasks loses less to a slow or failed node.
+    return max(count for count, time in times.items() if time <= 1.02 * min(times.values()))
+
+
+def _split_tile_counts(tile_counts: Sequence[int], block_count: int) -> Grid:
+    """Return at most block_count boxes of tiles, by splitting the leading axes first."""
+    blocks = []
+    for tile_count in tile_counts:
+        size = -(-tile_count // max(1, block_count))
+        blocks.append(make_regular_chunks(tile_count, size))
+        block_count //= -(-tile_count // size)
+    return tuple(blocks)
+
+
+def _count_stored_bytes(loop: Loop, operands: Sequence[Operand]) -> int:
+    """Return the most bytes of versions that a task reads, from a sample. A node holds them all at once."""
+    sizes = []
+    for block in {0, loop.placement.block_count // 2, loop.placement.block_count - 1}:
+        reads: Reads = []
+        for operand in operands:
+            collect_reads(operand.expression, operand.get_region(loop, loop.get_tile_ranges(block)), reads)
+        sizes.append(sum(version.get_region_nbytes(part) for version, part in group_reads(reads).values()))
+    return max(sizes)

@@ -1,0 +1,151 @@
+"""The kernels of a reduction, which pass the strips of a block or the pieces of a file to a reducer."""
+
+from collections.abc import Callable, Sequence
+from functools import partial
+from math import prod
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from reorder.array.core.streaming import PieceGrid
+from reorder.array.reductions.reducers import (
+    MIN_ROW_ELEMENTS,
+    STRIP_ELEMENTS,
+    AxisTuple,
+    MeanReducer,
+    Reducer,
+    State,
+    UfuncReducer,
+    allocate_totals,
+    fold_state,
+)
+from reorder.array.reductions.strips import iterate_strips
+from reorder.primitives.execution import RegionReader, TaskContext
+from reorder.protocol.grid import Region, get_region_shape, get_relative_slices, replace_range
+
+
+def _choose_strip_axis(shape: tuple[int, ...], axes: AxisTuple) -> tuple[int, int]:
+    """Return (axis, strip length). Splitting an axis that is kept needs no merge, so those come first."""
+    size = prod(shape)
+    for axis, length in enumerate(shape):
+        step = max(1, STRIP_ELEMENTS * length // size, MIN_ROW_ELEMENTS // prod(shape[axis + 1 :]))
+        if axis not in axes and step < length:
+            return axis, step
+    axis = next((axis for axis in axes if shape[axis] > 1), shape.index(max(shape)))
+    return axis, max(1, STRIP_ELEMENTS * shape[axis] // size)
+
+
+def _reduce_strips(
+    reducer: Reducer, axes: AxisTuple, region: Region, readers: Sequence[Callable[[Region], NDArray[Any]]]
+) -> State:
+    shape = get_region_shape(region)
+    if prod(shape) <= STRIP_ELEMENTS:
+        return reducer.reduce(axes, region, *[read(region) for read in readers])
+    axis, step = _choose_strip_axis(shape, axes)
+    start, stop = region[axis]
+    states = [
+        _reduce_strips(reducer, axes, replace_range(region, axis, low, min(low + step, stop)), readers)
+        for low in range(start, stop, step)
+    ]
+    state = tuple([np.concatenate(parts, axis) for parts in zip(*states, strict=True)])
+    return reducer.merge((axis,), state) if axis in axes else state
+
+
+def _is_single_pass(reducer: Reducer) -> bool:
+    """Return whether reducer allocates no temporary of the size of its input, so that strips gain nothing."""
+    if isinstance(reducer, UfuncReducer):
+        return not reducer.counts_nonzero and (not reducer.skips_nan or reducer.ufunc.identity is None)
+    return isinstance(reducer, MeanReducer) and not reducer.skips_nan
+
+
+def reduce_block(
+    reducer: Reducer, axes: AxisTuple, is_first: bool, is_last: bool, context: TaskContext, *operands: Any
+) -> None:
+    """The kernel of every stage of a reduction. Only the first stage reads values; the others read states."""
+    if not is_first:
+        state = reducer.merge(axes, operands)
+    elif _is_single_pass(reducer) and len(operands) == 1 and not operands[0].is_piecewise:
+        state = reducer.reduce(axes, operands[0].region, operands[0].read(operands[0].region))
+    else:
+        state = _reduce_strips(reducer, axes, operands[0].region, [item.read for item in operands])
+    for output, result in zip(
+        context.outputs, _finish_state(reducer, state) if is_last else state, strict=False
+    ):
+        output[...] = result.reshape(output.shape)
+
+
+def _finish_state(reducer: Reducer, state: State) -> State:
+    """A second output of the last stage receives the second part of the state: the sum of weights."""
+    return (reducer.finish(state), *state[1:])
+
+
+class StreamingKernel(NamedTuple):
+    """The first stage of a reduction over a file. It holds one piece of its input at a time."""
+
+    reducer: Reducer
+    pieces: PieceGrid
+    state_dtypes: tuple[np.dtype[Any], ...]
+    is_last: bool
+
+    def __call__(self, context: TaskContext, *operands: RegionReader) -> None:
+        region, axes = operands[0].region, self.pieces.reduced_axes
+        outputs = [output.reshape(self._get_state_shape(region), copy=False) for output in context.outputs]
+        for lane, pieces in self.pieces.iterate_lanes(region):
+            shape = self._get_state_shape(lane)
+            targets = [output[self._get_kept_slices(lane, region)] for output in outputs]
+            totals = allocate_totals(self.reducer, shape, self.state_dtypes, len(pieces))
+            if not self.is_last:
+                totals = [
+                    new if old.dtype != new.dtype else old for old, new in zip(targets, totals, strict=True)
+                ]
+            for index, piece in enumerate(pieces):
+                readers = [partial(_read_strip, item.evaluate_piece(piece), piece) for item in operands]
+                for strip in _split_kept_axes(piece, axes):
+                    state = _reduce_strips(self.reducer, axes, strip, readers)
+                    parts = [total[self._get_kept_slices(strip, lane)] for total in totals]
+                    if index:
+                        fold_state(self.reducer, axes[0], parts, state)
+                    else:
+                        for part, values in zip(parts, state, strict=True):
+                            part[...] = values
+                del readers
+            store_totals(self.reducer if self.is_last else None, totals, targets)
+
+    def _get_state_shape(self, region: Region) -> list[int]:
+        return [
+            1 if axis in self.pieces.reduced_axes else stop - start
+            for axis, (start, stop) in enumerate(region)
+        ]
+
+    def _get_kept_slices(self, region: Region, outer: Region) -> tuple[slice, ...]:
+        slices = enumerate(get_relative_slices(region, outer))
+        return tuple([slice(None) if axis in self.pieces.reduced_axes else part for axis, part in slices])
+
+
+def store_totals(
+    finisher: Reducer | None, totals: Sequence[NDArray[Any]], targets: Sequence[NDArray[Any]]
+) -> None:
+    """Write totals to targets: as they are, or as the result into which finisher turns them."""
+    for key in iterate_strips(totals[0].shape, STRIP_ELEMENTS):
+        state = tuple(total[key] for total in totals)
+        for target, values in zip(
+            targets, _finish_state(finisher, state) if finisher else state, strict=False
+        ):
+            target[key] = values
+
+
+def _read_strip(values: NDArray[Any], piece: Region, strip: Region) -> NDArray[Any]:
+    return values[get_relative_slices(strip, piece)]
+
+
+def _split_kept_axes(region: Region, axes: AxisTuple) -> list[Region]:
+    shape = get_region_shape(region)
+    if prod(shape) <= STRIP_ELEMENTS:
+        return [region]
+    axis, step = _choose_strip_axis(shape, axes)
+    if axis in axes:
+        return [region]
+    start, stop = region[axis]
+    parts = [replace_range(region, axis, low, min(low + step, stop)) for low in range(start, stop, step)]
+    return [strip for part in parts for strip in _split_kept_axes(part, axes)]

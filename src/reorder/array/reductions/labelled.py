@@ -1,0 +1,190 @@
+"""Reduces the groups that an array of codes defines, over any axes, in one launch.
+
+Unlike the codes of grouped.py, these may have several axes and stay on the cluster.
+"""
+
+from collections.abc import Callable, Sequence
+from math import prod
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from reorder.array.core.array import Array
+from reorder.array.core.chunking import get_tile_elements, subdivide_tiles
+from reorder.array.core.lowering import Input, create_array, has_source, load_input
+from reorder.array.core.streaming import PieceGrid, get_task_budget, plan_pieces, plan_streaming_loop
+from reorder.array.core.views import broadcast_expression
+from reorder.array.reductions.functions import choose_reducer
+from reorder.array.reductions.group_kernels import ignore_empty_groups
+from reorder.array.reductions.reducers import (
+    STRIP_ELEMENTS,
+    AxisTuple,
+    MeanReducer,
+    Reducer,
+    State,
+    UfuncReducer,
+    VarianceReducer,
+    fold_state,
+)
+from reorder.array.reductions.reduction_tree import add_merge_stages, add_state_stage, plan_reduction
+from reorder.array.reductions.strips import iterate_strips
+from reorder.primitives.execution import RegionReader, TaskContext
+from reorder.primitives.payload import pack_importable
+from reorder.primitives.stage import Loop, Operand, make_identity_axes
+from reorder.protocol.grid import get_relative_slices
+
+LABELLED_FUNCTIONS = frozenset(
+    getattr(np, name)
+    for name in (
+        "all",
+        "any",
+        *[prefix + name for prefix in ("", "nan") for name in ("max", "mean", "min", "std", "sum", "var")],
+    )
+)
+
+
+def reduce_by_codes(
+    array: Array,
+    codes: Input,
+    axes: AxisTuple,
+    group_count: int,
+    function: Callable[..., Any],
+    **options: Any,
+) -> Array:
+    """Reduce axes for each group, and return the result with the groups along a new last axis.
+
+    array is real and not empty, and function is one of LABELLED_FUNCTIONS. codes broadcast against array, and
+    an element with code -1 is ignored. The extremum of a group without elements is unspecified.
+    """
+    with ignore_empty_groups():
+        dtype = np.asarray(function(np.ones(3, array.dtype), **options)).dtype
+    reducer = choose_reducer(function, array.dtype, dtype, options, None)
+    assert isinstance(reducer, UfuncReducer | MeanReducer | VarianceReducer)
+    plan = plan_reduction(_SilentReducer(reducer), axes, array.ndim + 1, [array.dtype], [dtype])
+    state_bytes = group_count * sum(item.itemsize for item in plan.state_dtypes)
+    with array.session.begin_launch("groupby") as launch:
+        cluster, identity = launch.session.cluster_shape, make_identity_axes(array.ndim)
+        expressions = [
+            array.get_expression(),
+            broadcast_expression(load_input(launch, codes).expression, array.shape),
+        ]
+        operands = [Operand(expression, identity) for expression in expressions]
+        kept_tiles = tuple(((1, 1),) if axis in axes else chunks for axis, chunks in enumerate(array.tiles))
+        split_tiles = subdivide_tiles(
+            kept_tiles, -(-get_tile_elements(kept_tiles) * state_bytes // get_task_budget(cluster))
+        )
+        tiles = tuple((array.tiles if axis in axes else split_tiles)[axis] for axis in range(array.ndim))
+        if any(map(has_source, expressions)):
+            loop = plan_streaming_loop(launch, tiles, operands, axes, state_bytes)
+        else:
+            loop = launch.plan_loop(tiles, operands)
+        group_chunks = ((group_count, 1),)
+        loop = Loop((*loop.tiles, group_chunks), (*loop.blocks, ((1, 1),)), loop.placement)
+        kernel = pack_importable(_CodeKernel(reducer, plan_pieces(cluster, tiles, axes), group_count))
+        states = add_state_stage(launch, loop, axes, kernel, operands, plan.state_dtypes, True)
+        (result,) = add_merge_stages(launch, plan, loop, states, keepdims=False)
+        result_tiles = [chunks for axis, chunks in enumerate(tiles) if axis not in axes]
+        return create_array(launch, result, (*result_tiles, group_chunks))
+
+
+class _SilentReducer(NamedTuple):
+    """Finishes the states of empty groups without a warning."""
+
+    reducer: Reducer
+
+    def reduce(self, *args: Any, **options: Any) -> State:
+        return self.reducer.reduce(*args, **options)
+
+    def merge(self, axes: AxisTuple, state: State) -> State:
+        return self.reducer.merge(axes, state)
+
+    @ignore_empty_groups()
+    @np.errstate(invalid="ignore", divide="ignore")
+    def finish(self, state: State) -> NDArray[Any]:
+        return self.reducer.finish(state)
+
+
+class _CodeKernel(NamedTuple):
+    reducer: UfuncReducer | MeanReducer | VarianceReducer
+    pieces: PieceGrid
+    group_count: int
+
+    def __call__(self, context: TaskContext, values: RegionReader, codes: RegionReader) -> None:
+        axes = self.pieces.reduced_axes
+        empty = self._scatter(
+            np.empty(0, values.evaluate_piece(((0, 0),) * len(values.region)).dtype), np.empty(0, np.intp), 1
+        )
+        totals = [np.full(output.shape, part[0]) for output, part in zip(context.outputs, empty, strict=True)]
+        for _, pieces in self.pieces.iterate_lanes(values.region):
+            for piece in pieces:
+                slices = get_relative_slices(piece, values.region)
+                parts = [total[_keep_axes(slices, axes)] for total in totals]
+                self._fold_piece(parts, values.evaluate_piece(piece), codes.evaluate_piece(piece))
+        for output, total in zip(context.outputs, totals, strict=True):
+            output[...] = total
+
+    def _fold_piece(self, totals: Sequence[NDArray[Any]], values: NDArray[Any], codes: NDArray[Any]) -> None:
+        axes = self.pieces.reduced_axes
+        kept_size = prod(length for axis, length in enumerate(values.shape) if axis not in axes)
+        state_size = kept_size * self.group_count
+        # A strip should be larger than its state, unless that makes the state large.
+        limit = (
+            max(STRIP_ELEMENTS // 4, 4 * self.group_count)
+            if state_size <= values.size
+            else max(1, STRIP_ELEMENTS // self.group_count)
+        )
+        for key in iterate_strips(values.shape, limit):
+            parts = [total[_keep_axes(key, axes)] for total in totals]
+            shape, strip, strip_codes = parts[0].shape, values[key], codes[key]
+            offsets = np.arange(0, prod(shape), self.group_count).reshape(shape[:-1])
+            is_valid = strip_codes >= 0
+            if self.reducer.skips_nan:
+                is_valid = is_valid & (strip == strip)
+            indices = strip_codes + offsets
+            selected = (
+                (strip.ravel(), indices.ravel()) if is_valid.all() else (strip[is_valid], indices[is_valid])
+            )
+            state = self._scatter(*selected, prod(shape))
+            fold_state(self.reducer, axes[0], parts, tuple(part.reshape(shape) for part in state))
+
+    def _scatter(self, values: NDArray[Any], indices: NDArray[np.intp], length: int) -> State:
+        """Return the state whose element i reduces the values with indices == i. Sums are float64."""
+        reducer = self.reducer
+        if isinstance(reducer, UfuncReducer):
+            if reducer.ufunc is np.add and reducer.dtype.char in "fd":
+                return (_sum_by_index(values, indices, length),)
+            total = np.full(length, _get_identity(reducer.ufunc, reducer.dtype), reducer.dtype)
+            with np.errstate(invalid="ignore"):
+                reducer.ufunc.at(total, indices, values.astype(reducer.dtype, copy=False))
+            return (total,)
+        total, count = _sum_by_index(values, indices, length), np.bincount(indices, minlength=length)
+        if isinstance(reducer, MeanReducer):
+            return total, count
+        center = total / np.maximum(count, 1)
+        deviations = values - center[indices]
+        return (
+            count,
+            center,
+            _sum_by_index(deviations, indices, length),
+            _sum_by_index(deviations**2, indices, length),
+        )
+
+
+def _keep_axes(slices: Sequence[slice], reduced_axes: AxisTuple) -> tuple[slice, ...]:
+    return tuple(slice(None) if axis in reduced_axes else part for axis, part in enumerate(slices))
+
+
+def _sum_by_index(values: NDArray[Any], indices: NDArray[np.intp], length: int) -> NDArray[np.float64]:
+    return np.bincount(indices, values, length).astype(float, copy=False)
+
+
+def _get_identity(ufunc: np.ufunc, dtype: np.dtype[Any]) -> Any:
+    if ufunc.identity is not None:
+        return ufunc.identity
+    is_maximum = ufunc in (np.maximum, np.fmax)
+    if dtype.kind == "f":
+        return np.nan if ufunc in (np.fmax, np.fmin) else -np.inf if is_maximum else np.inf
+    if dtype.kind == "b":
+        return not is_maximum
+    return np.iinfo(dtype).min if is_maximum else np.iinfo(dtype).max

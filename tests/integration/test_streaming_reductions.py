@@ -1,0 +1,127 @@
+"""Reductions of files that are read in pieces, and groups whose labels have several dimensions."""
+
+import numpy as np
+import pandas as pd
+import pytest
+import xarray as xr
+from xarray.groupers import BinGrouper, UniqueGrouper
+
+import reorder as ro
+from tests.xarray_support import disable_flox  # noqa: F401
+
+pytestmark = pytest.mark.filterwarnings("ignore::RuntimeWarning")
+
+
+def make_dataset():
+    rng = np.random.default_rng(3)
+    values = rng.normal(280, 5, size=(300, 5, 6)).astype(np.float32)
+    values[:, 1, 2] = values[rng.integers(300, size=70), 3, 3] = values[:40, 0, 0] = np.nan
+    dimensions = ("time", "y", "x")
+    return xr.Dataset(
+        {"t": (dimensions, values, {"units": "K"}), "n": (dimensions, rng.integers(9, size=values.shape))},
+        {
+            "time": pd.date_range("2001-01-01", periods=300, freq="5D"),
+            "y": np.arange(5.0),
+            "phase": ("time", rng.choice([0.0, 1.0, 2.0, np.nan], 300)),
+            "basin": (("y", "x"), rng.integers(3, size=(5, 6))),
+        },
+    )
+
+
+def assert_close(actual, expected, context=""):
+    pairs = (
+        [(actual, expected)]
+        if isinstance(actual, xr.DataArray)
+        else zip(actual.values(), expected.values(), strict=True)
+    )
+    for first, second in pairs:
+        assert isinstance(first.data, ro.Array), context
+        assert (first.dims, first.dtype, first.name, first.attrs) == (
+            second.dims,
+            second.dtype,
+            second.name,
+            second.attrs,
+        ), context
+    xr.testing.assert_allclose(actual.compute(), expected, rtol=2e-5)
+
+
+STREAMED = {
+    "mean": lambda ds: ds.mean("time"),
+    "std": lambda ds: ds.t.std("time", ddof=1),
+    "var_all": lambda ds: ds.var(),
+    "sum": lambda ds: ds.sum(["time", "x"]),
+    "max_space": lambda ds: ds.max(["y", "x"]),
+    "argmin": lambda ds: ds.n.argmin("time"),
+    "average": lambda ds: xr.DataArray(np.average(ds.n.data, 0, np.arange(300.0))),
+    "weighted": lambda ds: ds.t.weighted(xr.DataArray(np.arange(300.0), dims="time")).mean("time"),
+    "dot": lambda ds: xr.dot(ds.n, ds.n.isel(time=0, drop=True), dim="x"),
+    "histogram": lambda ds: xr.DataArray(np.histogram(ds.n.data, 4, (0, 9))[0]),
+    "month": lambda ds: ds.groupby("time.month").mean(),
+    "day": lambda ds: ds.t.groupby("time.dayofyear").std(),
+    "nan_labels": lambda ds: ds.t.groupby("phase").max(),
+    "years": lambda ds: ds.t.resample(time="YS").var(),
+    "short_bins": lambda ds: ds.t.resample(time="15D").sum(min_count=2),
+    "regions": lambda ds: ds.t.groupby("basin").mean(),
+    "all_dimensions": lambda ds: ds.t.groupby("time.season").std(...),
+}
+
+
+@pytest.mark.parametrize("chunks", [(1, 5, 6), (7, 2, 4)])
+def test_reductions_of_a_file_equal_numpy(shared_cluster, tmp_path, chunks):
+    local = make_dataset()
+    local.to_zarr(
+        tmp_path / "store", encoding={name: {"chunks": chunks} for name in local}, consolidated=False
+    )
+    with ro.connect(shared_cluster.address, max_block_elements=150):
+        opened = xr.open_zarr(tmp_path / "store", consolidated=False).assign_coords(local.coords)[list(local)]
+        for name, reduce in STREAMED.items():
+            assert_close(reduce(opened), reduce(local), name)
+
+
+@pytest.mark.usefixtures("client")
+@pytest.mark.parametrize("name", ["all", "count", "max", "mean", "min", "std", "sum"])
+def test_labels_with_two_dimensions(name):
+    local = make_dataset().assign(static=("z", [1.0, np.nan]), zonal=("y", np.arange(5)))
+    data = local.chunk(time=70, y=2).assign_coords(local.coords)
+    assert_close(getattr(data.groupby("basin"), name)(), getattr(local.groupby("basin"), name)())
+
+
+@pytest.mark.usefixtures("client")
+def test_reducing_one_dimension_of_the_labels():
+    local = make_dataset()
+    grouped = local.n.chunk(time=70, y=2).groupby("basin")
+    masked = xr.concat([local.n.where(local.basin == label) for label in range(3)], "label").transpose(
+        ..., "label"
+    )
+    np.testing.assert_array_equal(grouped.sum("y"), masked.sum("y"))
+    np.testing.assert_array_equal(grouped.max("y", method="cohorts"), masked.max("y"))
+
+
+@pytest.mark.parametrize(
+    "grouper",
+    [BinGrouper([270, 280, 280.000001, 290]), BinGrouper(4, right=False), UniqueGrouper()],
+    ids=["edges", "count", "unique"],
+)
+def test_large_labels_stay_on_the_cluster(shared_cluster, grouper):
+    local = make_dataset().round()
+    expected = local.n.assign_coords(t=local.t).groupby(t=grouper)
+    with (
+        ro.connect(shared_cluster.address, max_block_elements=1000) as client,
+        xr.set_options(use_flox=False),
+    ):
+        client.max_gather_bytes = local.t.nbytes // 2
+        data = local.chunk(time=70).assign_coords(local.coords)
+        grouped = data.n.assign_coords(t=data.t).groupby(t=grouper)
+        assert_close(grouped.sum(), expected.sum())
+        with pytest.raises(MemoryError):
+            grouped.median()
+        client.max_gather_bytes = local.nbytes
+        assert_close(grouped.median(), expected.median())
+
+
+@pytest.mark.usefixtures("client")
+@pytest.mark.parametrize(("q", "dimensions"), [(0.9, None), ([0.1, 0.5], ["time", "x"])])
+def test_grouped_quantile(q, dimensions):
+    local = make_dataset().t.drop_vars("basin")
+    expected = local.groupby("time.month").quantile(q, dimensions)
+    assert_close(local.chunk(time=70).groupby("time.month").quantile(q, dimensions), expected)
