@@ -15,13 +15,11 @@ from reorder.array.core.blockwise import (
     get_output_tiles,
     make_operands,
 )
-from reorder.array.core.chunking import subdivide_tiles
 from reorder.array.core.lowering import (
     Input,
     Tiled,
     create_array,
     find_session,
-    has_source,
     load_input,
     pack_cached,
     pack_kernel,
@@ -29,10 +27,11 @@ from reorder.array.core.lowering import (
 from reorder.array.core.streaming import PieceGrid, plan_pieces, plan_streaming_loop
 from reorder.driver.launch import Launch, OutputSpec
 from reorder.primitives.execution import RegionReader, TaskContext
-from reorder.primitives.expressions import Stored
+from reorder.primitives.expressions import Stored, has_source
 from reorder.primitives.planning import make_per_block_chunks, plan_tile_loop
 from reorder.primitives.regions import slice_array
 from reorder.primitives.stage import AxisMap, Loop, Operand, make_identity_axes
+from reorder.primitives.tiling import subdivide_tiles
 from reorder.protocol.grid import (
     Grid,
     get_chunk_counts,

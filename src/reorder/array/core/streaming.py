@@ -6,16 +6,17 @@ running state, so the number of tasks and of states depends on the cluster and n
 """
 
 from bisect import bisect_left, bisect_right
+from collections import Counter
 from collections.abc import Collection, Iterator, Sequence
 from itertools import pairwise, product
 from math import prod
 from typing import NamedTuple
 
-from reorder.array.core.chunking import count_tiles, get_tile_elements, subdivide_tiles
 from reorder.driver.launch import Launch
-from reorder.primitives.expressions import Reads, collect_reads
+from reorder.primitives.expressions import Expression, Reads, collect_reads, get_read_grid, has_source
 from reorder.primitives.planning import ClusterShape, plan_loop
-from reorder.primitives.stage import Loop, Operand, group_reads
+from reorder.primitives.stage import Loop, Operand
+from reorder.primitives.tiling import count_tiles, get_tile_elements, subdivide_tiles
 from reorder.protocol.grid import (
     Grid,
     Region,
@@ -24,7 +25,7 @@ from reorder.protocol.grid import (
     get_grid_shape,
     make_regular_chunks,
 )
-from reorder.protocol.version import Placement
+from reorder.protocol.version import Placement, Version
 
 PIECE_ELEMENTS = 1 << 21
 """Small tiles are read together up to this size."""
@@ -73,6 +74,12 @@ class PieceGrid(NamedTuple):
                 item if axis in self.reduced_axes else [lane[axis]] for axis, item in enumerate(spans)
             ]
             yield lane, list(product(*piece_spans))
+
+
+def choose_streaming_tiles(cluster: ClusterShape, expressions: Sequence[Expression], tiles: Grid) -> Grid:
+    """Return the chunks of the first of expressions that reads a file, unless tiles are more parallel."""
+    chunks = get_read_grid(next(filter(has_source, expressions)))
+    return chunks if count_tiles(chunks) >= min(count_tiles(tiles), cluster.executor_count) else tiles
 
 
 def plan_pieces(cluster: ClusterShape, tiles: Grid, reduced_axes: Collection[int]) -> PieceGrid:
@@ -166,5 +173,8 @@ def _count_stored_bytes(loop: Loop, operands: Sequence[Operand]) -> int:
         reads: Reads = []
         for operand in operands:
             collect_reads(operand.expression, operand.get_region(loop, loop.get_tile_ranges(block)), reads)
-        sizes.append(sum(version.get_region_nbytes(part) for version, part in group_reads(reads).values()))
+        totals: Counter[Version] = Counter()
+        for version, region in set(reads):
+            totals[version] += version.get_region_nbytes(region)
+        sizes.append(sum(min(nbytes, version.nbytes) for version, nbytes in totals.items()))
     return max(sizes)

@@ -10,18 +10,27 @@ import numpy as np
 from numpy.typing import NDArray
 
 from reorder.array.core.array import Array
-from reorder.array.core.chunking import get_max_chunk, get_tile_elements, subdivide_tiles
+from reorder.array.core.blockwise import is_operand_amplified
 from reorder.array.core.core_axes import check_task_size
-from reorder.array.core.lowering import Tiled, create_array, has_source
-from reorder.array.core.streaming import get_task_budget, plan_pieces, plan_streaming_loop
+from reorder.array.core.lowering import Tiled, create_array
+from reorder.array.core.redistribution import get_policy, store_file_chunks
+from reorder.array.core.streaming import (
+    choose_streaming_tiles,
+    get_task_budget,
+    plan_pieces,
+    plan_streaming_loop,
+)
 from reorder.array.core.views import take_expression
 from reorder.array.reductions import group_kernels as kernels
 from reorder.array.reductions.functions import choose_reducer
 from reorder.array.reductions.reducers import Reducer, narrow_state_dtypes
 from reorder.driver.launch import Launch, OutputSpec
+from reorder.primitives.expressions import Expression, has_source
+from reorder.primitives.layout import count_leaf_elements
 from reorder.primitives.payload import pack_object
 from reorder.primitives.planning import get_output_blocks, plan_tile_loop
 from reorder.primitives.stage import AxisMap, Loop, Operand, make_identity_axes
+from reorder.primitives.tiling import get_max_chunk, get_tile_elements, make_single_tile, subdivide_tiles
 from reorder.protocol.grid import Chunks, Grid, encode_chunks, get_bounds, make_regular_chunks
 
 Indices = NDArray[np.int64]
@@ -105,6 +114,7 @@ def _add_streaming_stages(
     cluster, identity = launch.session.cluster_shape, make_identity_axes(len(values.tiles))
     dtypes, budget = _get_state_dtypes(reducer, values.dtype, len(codes)), get_task_budget(cluster)
     state_bytes = sum(item.itemsize for item in dtypes)
+    values = values._replace(tiles=choose_streaming_tiles(cluster, [values.expression], values.tiles))
     values, codes = _order_tiles_by_group(values, axis, codes)
     tile_bounds = np.array(get_bounds(values.tiles[axis]))
     tile_groups = int(_count_groups(codes, tile_bounds).max())
@@ -211,12 +221,25 @@ def _add_group_stage(
         growth = max(growth, get_tile_elements(loop_tiles) // launch.session.cluster_shape.max_block_elements)
     if growth > 1:
         loop_tiles = split_other_axes(launch, loop_tiles, [axis], growth)
-    if has_source(expression) and _replace_axis(loop_tiles, axis, tiles[axis]) != tiles:
-        # Every task would otherwise decode every chunk that its groups touch.
-        inputs = [Tiled(launch.evaluate(*item), item.tiles) for item in inputs]
     operands = [Operand(item.expression, make_identity_axes(len(tiles))) for item in inputs]
+    loop = launch.plan_loop(loop_tiles, operands)
+    if is_operand_amplified(get_policy(launch), loop, operands[0]):
+        inputs = [Tiled(_buffer_files(launch, expression), tiles)]
     kernel = kernels.GroupKernel(function, axis, codes.astype(np.int32))
-    return _append_stage(launch, launch.plan_loop(loop_tiles, operands), kernel, inputs, dtypes)
+    return _append_stage(launch, loop, kernel, inputs, dtypes)
+
+
+def _buffer_files(launch: Launch, expression: Expression) -> Expression:
+    """Store what expression reads from files, if that fits. Expanding views, such as windows, stay."""
+    if not has_source(expression):
+        return expression
+    if 2 * count_leaf_elements(expression) <= prod(expression.shape):
+        return expression.replace_children(
+            tuple(_buffer_files(launch, child) for child in expression.get_children())
+        )
+    if not get_policy(launch).can_buffer(expression):
+        return expression
+    return store_file_chunks(launch, expression, make_single_tile(expression.shape))
 
 
 def _append_stage(

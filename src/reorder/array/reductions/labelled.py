@@ -11,9 +11,14 @@ import numpy as np
 from numpy.typing import NDArray
 
 from reorder.array.core.array import Array
-from reorder.array.core.chunking import get_tile_elements, subdivide_tiles
-from reorder.array.core.lowering import Input, create_array, has_source, load_input
-from reorder.array.core.streaming import PieceGrid, get_task_budget, plan_pieces, plan_streaming_loop
+from reorder.array.core.lowering import Input, create_array, load_input
+from reorder.array.core.streaming import (
+    PieceGrid,
+    choose_streaming_tiles,
+    get_task_budget,
+    plan_pieces,
+    plan_streaming_loop,
+)
 from reorder.array.core.views import broadcast_expression
 from reorder.array.reductions.functions import choose_reducer
 from reorder.array.reductions.group_kernels import ignore_empty_groups
@@ -30,8 +35,10 @@ from reorder.array.reductions.reducers import (
 from reorder.array.reductions.reduction_tree import add_merge_stages, add_state_stage, plan_reduction
 from reorder.array.reductions.strips import iterate_strips
 from reorder.primitives.execution import RegionReader, TaskContext
+from reorder.primitives.expressions import has_source
 from reorder.primitives.payload import pack_importable
 from reorder.primitives.stage import Loop, Operand, make_identity_axes
+from reorder.primitives.tiling import get_tile_elements, subdivide_tiles
 from reorder.protocol.grid import get_relative_slices
 
 LABELLED_FUNCTIONS = frozenset(
@@ -70,12 +77,14 @@ def reduce_by_codes(
             broadcast_expression(load_input(launch, codes).expression, array.shape),
         ]
         operands = [Operand(expression, identity) for expression in expressions]
-        kept_tiles = tuple(((1, 1),) if axis in axes else chunks for axis, chunks in enumerate(array.tiles))
+        is_streaming = any(map(has_source, expressions))
+        tiles = choose_streaming_tiles(cluster, expressions, array.tiles) if is_streaming else array.tiles
+        kept_tiles = tuple(((1, 1),) if axis in axes else chunks for axis, chunks in enumerate(tiles))
         split_tiles = subdivide_tiles(
             kept_tiles, -(-get_tile_elements(kept_tiles) * state_bytes // get_task_budget(cluster))
         )
-        tiles = tuple((array.tiles if axis in axes else split_tiles)[axis] for axis in range(array.ndim))
-        if any(map(has_source, expressions)):
+        tiles = tuple((tiles if axis in axes else split_tiles)[axis] for axis in range(array.ndim))
+        if is_streaming:
             loop = plan_streaming_loop(launch, tiles, operands, axes, state_bytes)
         else:
             loop = launch.plan_loop(tiles, operands)
@@ -84,7 +93,7 @@ def reduce_by_codes(
         kernel = pack_importable(_CodeKernel(reducer, plan_pieces(cluster, tiles, axes), group_count))
         states = add_state_stage(launch, loop, axes, kernel, operands, plan.state_dtypes, True)
         (result,) = add_merge_stages(launch, plan, loop, states, keepdims=False)
-        result_tiles = [chunks for axis, chunks in enumerate(tiles) if axis not in axes]
+        result_tiles = [chunks for axis, chunks in enumerate(array.tiles) if axis not in axes]
         return create_array(launch, result, (*result_tiles, group_chunks))
 
 

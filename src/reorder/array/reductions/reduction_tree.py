@@ -7,17 +7,17 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from reorder.array.core.chunking import count_tiles, get_tile_elements, subdivide_tiles
-from reorder.array.core.lowering import Tiled, has_source, pack_kernel
+from reorder.array.core.lowering import Tiled, pack_kernel
 from reorder.array.core.partial_sums import MAX_FAN_IN
-from reorder.array.core.streaming import plan_pieces, plan_streaming_loop
+from reorder.array.core.streaming import choose_streaming_tiles, plan_pieces, plan_streaming_loop
 from reorder.array.reductions.kernels import StreamingKernel, reduce_block
 from reorder.array.reductions.reducers import AxisTuple, Reducer, narrow_state_dtypes
 from reorder.driver.launch import Launch, OutputSpec
-from reorder.primitives.expressions import Expression, Stored
+from reorder.primitives.expressions import Expression, Stored, has_source
 from reorder.primitives.payload import Payload, pack_importable
 from reorder.primitives.planning import ClusterShape, get_output_blocks, make_per_block_chunks, plan_tile_loop
 from reorder.primitives.stage import AxisMap, Loop, Operand, make_identity_axes
+from reorder.primitives.tiling import count_tiles, get_tile_elements, subdivide_tiles
 from reorder.protocol.grid import Grid, get_chunk_counts, get_grid_shape, make_regular_chunks
 from reorder.protocol.version import Placement
 
@@ -166,7 +166,8 @@ def add_reduction(
     state_bytes = sum([dtype.itemsize for dtype in dtypes])
     is_streaming = any(map(has_source, expressions))
     if is_streaming:
-        loop = plan_streaming_loop(launch, tiles, operands, axes, state_bytes)
+        read_tiles = choose_streaming_tiles(cluster, expressions, tiles)
+        loop = plan_streaming_loop(launch, read_tiles, operands, axes, state_bytes)
     else:
         loop = launch.plan_loop(tiles, operands)
         if axes and not launch.fallible:  # A fault must name a tile of the input.
@@ -176,7 +177,7 @@ def add_reduction(
     last_stage = _plan_last_stage(loop, axes, keepdims)
     kernel = plan.kernels[True, last_stage is not None]
     if is_streaming:
-        pieces = plan_pieces(cluster, tiles, axes)
+        pieces = plan_pieces(cluster, read_tiles, axes)
         kernel = pack_importable(StreamingKernel(plan.reducer, pieces, dtypes, last_stage is not None))
     if last_stage is None:
         states = add_state_stage(launch, loop, axes, kernel, operands, dtypes, True)

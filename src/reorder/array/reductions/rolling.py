@@ -8,14 +8,15 @@ import numpy as np
 from numpy.typing import NDArray
 
 from reorder.array.core.array import Array
-from reorder.array.core.chunking import get_max_chunk
-from reorder.array.core.lowering import create_array, has_source
+from reorder.array.core.blockwise import plan_file_reads
+from reorder.array.core.lowering import create_array
 from reorder.array.reductions.grouped import split_other_axes
 from reorder.array.reductions.strips import iterate_series
 from reorder.driver.launch import OutputSpec
 from reorder.primitives.execution import TaskContext
 from reorder.primitives.payload import pack_importable
 from reorder.primitives.stage import AxisMap, Operand, make_identity_axes
+from reorder.primitives.tiling import get_max_chunk
 from reorder.protocol.grid import get_bounds, make_regular_chunks
 
 STRIP_ELEMENTS = 1 << 16
@@ -50,13 +51,11 @@ def reduce_windows(array: Array, name: str, halos: Halos, min_count: int) -> Arr
                 growth *= tile_count
         if growth > 1:
             tiles = split_other_axes(launch, tuple(loop_tiles), list(halos), growth)
-            if has_source(expression):
-                expression = launch.evaluate(expression, array.tiles)
         operand_axes = tuple(AxisMap(axis, None, *halos.get(axis, (0, 0))) for axis in range(array.ndim))
         operands = [Operand(expression, operand_axes)]
         kernel = pack_importable(WindowKernel(name, dict(halos), min_count))
         output = OutputSpec(array.shape, array.dtype, axes)
-        loop = launch.plan_loop(tiles, operands)
+        loop, operands = plan_file_reads(launch, tiles, operands)
         (result,) = launch.add_stage(loop, kernel, operands, [output], takes_context=True)
         return create_array(launch, result, array.tiles)
 

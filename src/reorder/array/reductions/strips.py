@@ -3,7 +3,7 @@
 from collections.abc import Collection, Iterator
 from math import prod
 
-from reorder.array.core.chunking import fit_tiles
+from reorder.primitives.tiling import fit_tiles
 from reorder.protocol.grid import get_cell_region, get_chunk_counts, get_region_slices
 
 

@@ -13,12 +13,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from reorder.array.core.array import Array
-from reorder.array.core.chunking import merge_runs
 from reorder.array.core.core_axes import check_task_size
 from reorder.array.core.lowering import create_array, pack_kernel
 from reorder.driver.launch import OutputSpec
 from reorder.primitives.execution import TaskContext
 from reorder.primitives.stage import Axes, AxisMap, Operand
+from reorder.primitives.tiling import merge_runs
 from reorder.protocol.grid import Chunks, encode_chunks, get_bounds
 
 SORTABLE_KINDS = "biufmM"

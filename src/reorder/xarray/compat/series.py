@@ -31,7 +31,8 @@ def interpolate(original: Original, var: Any, indexes_coords: Any, method: str, 
         or not all(_is_rectilinear(name, *pair) for name, pair in indexes_coords.items())
     ):
         return original(var, indexes_coords, method, **options)
-    array = var.data
+    # Releases of xarray that keep the dtype import astype. Earlier ones return float64.
+    array = var.data if hasattr(missing, "astype") else var.data.astype(float, copy=False)
     for name, (known, targets) in indexes_coords.items():
         (known,), (targets,) = _floatize_x([known], [targets])
         array = interpolate_linearly(array, var.get_axis_num(name), known.values, targets.values)
