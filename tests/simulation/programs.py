@@ -43,7 +43,8 @@ class Variable(NamedTuple):
 
 class ExpectedError(NamedTuple):
     error_type: type
-    tile_index: tuple | None = None
+    tile_index: tuple
+    tile_slices: tuple
 
 
 class Operation(NamedTuple):
@@ -68,7 +69,7 @@ class Step(NamedTuple):
 
 
 class OperationFactory:
-    """Each make_ method returns one kind of Operation on the array first and another one."""
+    """Each make_ method returns one kind of Operation on the Variable first and another one."""
 
     def __init__(self, step, random, size, first, first_values, is_doomed):
         """first_values is the model value of first, or None in a prediction.
@@ -78,7 +79,8 @@ class OperationFactory:
         self._step = step
         self._random = random
         self._size = size
-        self._first = first
+        self._variable = first
+        self._first = first and first.array
         self._first_values = first_values
         self._is_doomed = is_doomed
 
@@ -103,6 +105,21 @@ class OperationFactory:
         return tuple(
             slice(sum(sizes[:i]), sum(sizes[: i + 1])) for sizes, i in zip(chunks, tile, strict=True)
         )
+
+    def _expect_error(self, error_type, tile):
+        return ExpectedError(error_type, tile, self._get_tile_slices(tile))
+
+    def _expect_write_error(self, error_type, tiles):
+        """A write through a view loops over the tiles of its base, but the slices index the view."""
+        base_indices = self._variable.select(np.arange(self._size**2).reshape(self._size, -1))
+        corners = {
+            tile: divmod(int(base_indices[self._get_tile_slices(tile)].min()), self._size)
+            for tile in product(*map(range, self._first.numblocks))
+        }
+        tile = min(tiles, key=corners.get)
+        starts = [sorted(set(axis_starts)) for axis_starts in zip(*corners.values(), strict=True)]
+        base_tile = tuple(map(list.index, starts, corners[tile]))
+        return self._expect_error(error_type, tile)._replace(tile_index=base_tile)
 
     def make_source(self):
         source, chunks = (
@@ -179,7 +196,7 @@ class OperationFactory:
         if self._first_values is not None:
             is_invalid = (self._first_values == make_constant(kernels.INVALID_VALUE)).all(axis=-1)
             failing = [tile for tile in tiles if is_invalid[self._get_tile_slices(tile)].any()]
-            error = ExpectedError(kernels.TileError, failing[0]) if failing else None
+            error = self._expect_error(kernels.TileError, failing[0]) if failing else None
         return self._map_tiles(
             kernels.check_tile,
             lambda x, y: 3 * x + make_constant(label),
@@ -196,8 +213,7 @@ class OperationFactory:
             tiles = self._draw_tiles()
             for tile in tiles:
                 exponents[sum(chunks[0][: tile[0]]), sum(chunks[1][: tile[1]])] = -1
-            # A write through a view loops over the tiles of its base.
-            error = ExpectedError(ValueError, None if self._first.views else tiles[0])
+            error = self._expect_write_error(ValueError, tiles)
         return Operation(
             lambda x, y: x.__ipow__(ro.asarray(exponents, chunks=chunks)),
             lambda x, y: None,
@@ -241,12 +257,12 @@ class OperationFactory:
         tiles = self._draw_tiles()
         slow_tiles = self._draw_tiles()[:2] if self._random.random() < 0.2 else ()
         return self._transform_tiles(
-            ExpectedError(kernels.TileError, tiles[0]), failing=tiles, slow=slow_tiles
+            self._expect_error(kernels.TileError, tiles[0]), failing=tiles, slow=slow_tiles
         )
 
     def make_crash(self):
         tiles = self._draw_tiles()
-        return self._transform_tiles(ExpectedError(ro.ExecutorCrashError, tiles[0]), crashing=tiles)
+        return self._transform_tiles(self._expect_error(ro.ExecutorCrashError, tiles[0]), crashing=tiles)
 
     def _add_noise(self, is_detectable):
         slot, tile = self._step.noise_slot, self._draw_tiles()[-1]
@@ -349,9 +365,7 @@ class Statement:
         self.operation = None
         if kind not in ("drop", "view"):
             first_values = first and values and first.select(values[first.key])
-            factory = OperationFactory(
-                step, Random(step.seed), size, first and first.array, first_values, is_doomed
-            )
+            factory = OperationFactory(step, Random(step.seed), size, first, first_values, is_doomed)
             self.operation = getattr(factory, f"make_{kind}")()
         operand_count = 2 if kind in _BINARY_KINDS else int(kind not in ("upload", "source", "drop", "view"))
         self.operand_keys = [variable.key for variable in (self.first, self.second)[:operand_count]]
