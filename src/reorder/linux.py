@@ -8,8 +8,6 @@ from pathlib import Path
 _PR_SET_PDEATHSIG = 1
 _PR_SET_CHILD_SUBREAPER = 36
 _MFD_CLOEXEC = 1
-_SYS_PIDFD_OPEN = 434
-"""The same on every architecture. glibc has a wrapper only from version 2.36."""
 
 _libc = ctypes.CDLL(None, use_errno=True)
 
@@ -17,12 +15,6 @@ _libc = ctypes.CDLL(None, use_errno=True)
 def create_memory_file(name: str) -> int:
     """Return the descriptor of a new anonymous file."""
     return _check_result("memfd_create", _libc.memfd_create(name.encode(), _MFD_CLOEXEC))
-
-
-def open_process_descriptor(pid: int) -> int:
-    """Return a descriptor that becomes readable when the process exits. Requires Linux 5.3."""
-    arguments = map(ctypes.c_long, (_SYS_PIDFD_OPEN, pid, 0))
-    return _check_result("pidfd_open", _libc.syscall(*arguments))
 
 
 def request_kill_on_parent_exit() -> None:

@@ -3,16 +3,20 @@
 import ctypes
 import fcntl
 import io
+import mmap
 import os
 import pickle
 import sys
 import warnings
+from collections.abc import Iterator
+from contextlib import contextmanager
 from functools import lru_cache
-from typing import Any, TextIO
+from typing import Any, NamedTuple, TextIO
 
 import numpy as np
 
 from reorder.linux import create_memory_file
+from reorder.primitives.execution import CURRENT_TILE, LOGGED_TILE
 from reorder.primitives.stage import Environment
 
 MAX_CHARACTERS = 64 * 1024
@@ -22,8 +26,44 @@ TRUNCATION_NOTICE = (
 )
 
 _DESCRIPTORS = {"stdout": 1, "stderr": 2}
+_MAX_LOG_BYTES = 16 * MAX_CHARACTERS
 _UNBUFFERED_MODE = 2
 _ERROR_CONDITIONS = ("divide", "over", "under", "invalid")
+
+
+class OutputFiles(NamedTuple):
+    """Descriptors of the memory files that hold an executor's output. The node reads them after a crash."""
+
+    tile_log: int
+    """The text of the tile that LOGGED_TILE names."""
+    stdout: int
+    stderr: int
+    """A pipe would deadlock C code that fills it while holding the GIL."""
+
+    @classmethod
+    def create(cls) -> "OutputFiles":
+        files = cls(*[create_memory_file(f"reorder-{name}") for name in cls._fields])
+        for descriptor in files:
+            fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_APPEND)
+        return files
+
+    def read_tile_output(self, progress: memoryview) -> str:
+        """Return the end of what the current tile has printed, logged and warned."""
+        descriptors = self if progress[LOGGED_TILE] == progress[CURRENT_TILE] else self[1:]
+        return "".join(map(read_file_end, descriptors))[-MAX_CHARACTERS:]
+
+
+def read_file_end(descriptor: int) -> str:
+    size = os.lseek(descriptor, 0, os.SEEK_END)
+    if not size:
+        return ""
+    return _read_range(descriptor, max(0, size - MAX_CHARACTERS), size).decode(errors="replace")
+
+
+def _read_range(descriptor: int, start: int, stop: int) -> bytes:
+    """The kernel would count a call of read, and the task would seem to have read a file."""
+    with mmap.mmap(descriptor, stop, access=mmap.ACCESS_READ) as mapping:
+        return mapping[start:]
 
 
 class _UnavailableWarning(Warning):
@@ -78,14 +118,15 @@ class OutputCapture:
     descriptors.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, files: OutputFiles, progress: memoryview) -> None:
+        self._files = files
+        self._progress = progress
+        self._logged_bytes = 0
         sys.stdout.flush()
         sys.stderr.flush()
         self._original_descriptors = {channel: os.dup(number) for channel, number in _DESCRIPTORS.items()}
-        # A pipe would deadlock C code that fills it while holding the GIL.
-        self._memfds = {channel: create_memory_file(f"reorder-{channel}") for channel in _DESCRIPTORS}
+        self._memfds = {"stdout": files.stdout, "stderr": files.stderr}
         for channel, memfd in self._memfds.items():
-            fcntl.fcntl(memfd, fcntl.F_SETFL, os.O_APPEND)
             os.dup2(memfd, _DESCRIPTORS[channel])
         libc = ctypes.CDLL(None)
         libc.setvbuf(ctypes.c_void_p.in_dll(libc, "stdout"), None, _UNBUFFERED_MODE, ctypes.c_size_t(0))
@@ -105,7 +146,23 @@ class OutputCapture:
         warnings.resetwarnings()
         warnings.filters.extend(filters)  # type: ignore[attr-defined]
         warnings.showwarning = self._record_warning
+        self._progress[LOGGED_TILE] = -1
         self._is_active = True
+
+    def get_tile_output(self) -> str:
+        """Return the text of the current tile, which is kept even if the task's records were truncated."""
+        self._drain_descriptors()
+        return self._files.read_tile_output(self._progress)
+
+    @contextmanager
+    def discard_output(self) -> Iterator[None]:
+        self._drain_descriptors()
+        is_truncated, self._is_truncated = self._is_truncated, True
+        try:
+            yield
+        finally:
+            self._drain_descriptors()
+            self._is_truncated = is_truncated
 
     def finish(self) -> list[tuple[str, str]]:
         """Return the (channel, text) records since begin, in order."""
@@ -124,7 +181,7 @@ class OutputCapture:
     def write_bytes(self, channel: str, data: bytes) -> None:
         if not self._is_active:
             os.write(self._original_descriptors[channel], data)
-        elif not self._is_truncated:
+        else:
             self._drain_descriptors()
             self._append_record(channel, data.decode(errors="replace"))
 
@@ -134,8 +191,8 @@ class OutputCapture:
 
     def _drain_descriptors(self) -> None:
         for channel, memfd in self._memfds.items():
-            if os.lseek(memfd, 0, os.SEEK_END):
-                data = os.pread(memfd, 4 * MAX_CHARACTERS + 1, 0)
+            if size := os.lseek(memfd, 0, os.SEEK_END):
+                data = _read_range(memfd, 0, min(size, 4 * MAX_CHARACTERS + 1))
                 os.ftruncate(memfd, 0)
                 self._append_record(channel, data.decode(errors="replace"))
 
@@ -149,13 +206,30 @@ class OutputCapture:
         line: str | None = None,
     ) -> None:
         text = str(message).encode(errors="backslashreplace").decode()
-        record = (f"{category.__module__}:{category.__qualname__}", text)
-        if self._is_active and not self._is_truncated and record not in self._seen_warnings:
-            self._seen_warnings.add(record)
-            self._drain_descriptors()
-            self._append_record(*record)
+        channel = f"{category.__module__}:{category.__qualname__}"
+        if getattr(message, "is_located", False):
+            channel += f"@{lineno}@{filename}".encode(errors="backslashreplace").decode()
+        if not self._is_active:
+            return
+        self._drain_descriptors()
+        self._log_text(f"{filename}:{lineno}: {category.__name__}: {text}\n")
+        if not self._is_truncated and (channel, text) not in self._seen_warnings:
+            self._seen_warnings.add((channel, text))
+            self._append_record(channel, text)
+
+    def _log_text(self, text: str) -> None:
+        progress, descriptor = self._progress, self._files.tile_log
+        data = text[-MAX_CHARACTERS:].encode(errors="backslashreplace")
+        is_new_tile = progress[LOGGED_TILE] != progress[CURRENT_TILE]
+        if is_new_tile or self._logged_bytes > _MAX_LOG_BYTES:
+            data = data if is_new_tile else read_file_end(descriptor).encode() + data
+            os.ftruncate(descriptor, 0)
+            progress[LOGGED_TILE], self._logged_bytes = progress[CURRENT_TILE], 0
+        self._logged_bytes += os.write(descriptor, data)
 
     def _append_record(self, channel: str, text: str) -> None:
+        if channel in _DESCRIPTORS:
+            self._log_text(text)
         if self._is_truncated:
             return
         if not (channel in _DESCRIPTORS and self._records and self._records[-1][0] == channel):

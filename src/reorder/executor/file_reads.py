@@ -1,38 +1,215 @@
-"""Notices whether a predicted task reads a file, which the real program may yet change before the launch."""
+"""Records which files a user's function reads, examines or lists.
 
+An audit hook and wrappers of os.stat see the paths that Python uses. The kernel's counters show that compiled
+code has read something, and the strings of the function then stand in for the paths.
+"""
+
+import importlib._bootstrap
 import os
+import posix
 import sys
-from typing import Any
+import time
+from collections.abc import Callable, Collection, Iterator
+from contextlib import contextmanager, suppress
+from dataclasses import dataclass, field
+from functools import wraps
+from types import FrameType
+from typing import Any, NamedTuple
 
-_READ_EVENTS = frozenset(["open", "os.listdir", "os.scandir"])
+from reorder.primitives.file_times import find_change_time, list_named_files
+from reorder.primitives.user_modules import is_installed_path, is_third_party_path, is_user_module
+
+_LISTING_EVENTS = frozenset(["os.listdir", "os.scandir"])
+_WRITE_EVENTS = frozenset(["os.mkdir", "os.remove", "os.rename", "os.rmdir", "os.link", "os.symlink"])
+_WATCHED_EVENTS = frozenset(["open", "sqlite3.connect", *_LISTING_EVENTS, *_WRITE_EVENTS])
+_STATUS_FUNCTIONS = ("stat", "lstat", "access", "readlink")
+_SYSTEM_PREFIXES = (
+    "/proc/",
+    "/sys/",
+    "/etc/",
+    "/usr/lib/",
+    "/usr/share/",
+    "/dev/null/",
+    f"{sys.prefix}/share/",
+)
 
 
-class FileReadDetector:
-    """The audit hook sees files that Python opens or maps, and the kernel's counter sees C code read."""
+class IoCounters(NamedTuple):
+    read_count: int = 0
+    write_count: int = 0
+
+
+class IoCounterReader:
+    """Reads the kernel's counters of this process, less those of imports and of its own reads."""
 
     def __init__(self) -> None:
         self._descriptor: int | None = None
-        self._read_count: int | None = None
-        self._has_opened = False
-
-    def start_watching(self) -> None:
-        if self._descriptor is None:
+        with suppress(FileNotFoundError):  # The kernel was built without task I/O accounting.
             self._descriptor = os.open("/proc/self/io", os.O_RDONLY)
-            sys.addaudithook(self._handle_audit_event)
-        self._has_opened = False
-        self._read_count = self._count_reads(self._descriptor)
+        self._excluded_count = 0
 
-    def stop_watching(self) -> bool:
-        """Return whether a file was read since start_watching, or False if that was not called."""
-        read_count, self._read_count = self._read_count, None
-        if read_count is None or self._descriptor is None:
-            return False
-        return self._has_opened or self._count_reads(self._descriptor) > read_count + 1
+    @property
+    def is_available(self) -> bool:
+        return self._descriptor is not None
+
+    def read_counters(self) -> IoCounters:
+        if self._descriptor is None:
+            return IoCounters()
+        fields = os.pread(self._descriptor, 256, 0).split(None, 8)
+        self._excluded_count += 1
+        return IoCounters(int(fields[5]) - self._excluded_count, int(fields[7]))
+
+    def exclude_reads_since(self, start: IoCounters) -> None:
+        end = self.read_counters()
+        self._excluded_count += end.read_count - start.read_count
+
+
+@dataclass
+class FileAccesses:
+    """The files that one task has used."""
+
+    named_paths: Collection[bytes]
+    start_time: float
+    preexisting_paths: Collection[str]
+    """Those of named_paths that existed at start_time."""
+    read_paths: dict[str, bool] = field(default_factory=dict)
+    """The value tells whether the path was listed."""
+    library_paths: set[str] = field(default_factory=set)
+    """Those of read_paths that were read through a library, which may have cached them."""
+    written_paths: set[str] = field(default_factory=set)
+    has_opened: bool = False
+    has_read: bool = False
+    has_written: bool = False
+
+    def find_changed_path(self, return_time: float) -> str | None:
+        """Return a file that was read, and that changed after return_time other than by the launch itself."""
+        for path, is_listed in self.read_paths.items():
+            change_time = find_change_time(path, is_listed)
+            if change_time <= return_time or path in self.written_paths:
+                continue
+            is_launch_output = self.has_written and not (
+                os.path.isfile(path) and (path in self.preexisting_paths or change_time < self.start_time)
+            )
+            if not is_launch_output:
+                return path
+        return None
+
+
+class FileReadDetector:
+    """There must be only one per process, because its hooks cannot be removed."""
+
+    def __init__(self) -> None:
+        self.counters = IoCounterReader()
+        self._accesses: FileAccesses | None = None
+        self._start_counters = IoCounters()
+        self._can_write = False
+        self._user_module_names: Collection[str] = ()
+        self.pause_depth = 0
+        """Positive during an import of an installed module, and during the runtime's own work."""
+        for name in _STATUS_FUNCTIONS:
+            self._wrap_status_function(name)
+        bootstrap: Any = importlib._bootstrap
+        bootstrap._find_and_load = self._wrap_import(bootstrap._find_and_load)
+        sys.addaudithook(self._handle_audit_event)
+
+    def start_watching(
+        self, named_paths: Collection[bytes], user_module_names: Collection[str], can_write: bool
+    ) -> None:
+        preexisting_paths = list_named_files(named_paths, False) if can_write else ()
+        self._user_module_names = user_module_names
+        self._start_counters = self.counters.read_counters()
+        self._accesses = FileAccesses(named_paths, time.time(), preexisting_paths)
+        self._can_write = can_write
+
+    def stop_watching(self) -> FileAccesses:
+        accesses, self._accesses = self._accesses, None
+        assert accesses is not None
+        counters = self.counters.read_counters()
+        if counters.read_count > self._start_counters.read_count:
+            accesses.has_read = True
+            for path in list_named_files(accesses.named_paths, not accesses.has_opened):
+                if path not in accesses.read_paths and not _is_system_path(path):
+                    accesses.read_paths[path] = False
+                    accesses.library_paths.add(path)
+        accesses.has_read |= bool(accesses.read_paths)
+        has_written = bool(accesses.written_paths) or counters.write_count > self._start_counters.write_count
+        accesses.has_written = self._can_write and has_written
+        return accesses
+
+    @contextmanager
+    def pause_watching(self) -> Iterator[None]:
+        start = self.counters.read_counters()
+        self.pause_depth += 1
+        try:
+            yield
+        finally:
+            self.pause_depth -= 1
+            self.counters.exclude_reads_since(start)
+
+    def _wrap_status_function(self, name: str) -> None:
+        function = getattr(posix, name)
+
+        @wraps(function)
+        def record_and_call(path: Any, *arguments: Any, **keywords: Any) -> Any:
+            if self._accesses is not None and not self.pause_depth and keywords.get("dir_fd") is None:
+                _record_read(self._accesses, path, is_listed=False)
+            return function(path, *arguments, **keywords)
+
+        for module in (os, posix):
+            setattr(module, name, record_and_call)
+        for functions in (os.supports_fd, os.supports_dir_fd, os.supports_follow_symlinks):
+            if function in functions:
+                functions.add(record_and_call)
+
+    def _wrap_import(self, find_and_load: Callable[..., Any]) -> Callable[..., Any]:
+        def import_unwatched(name: str, *arguments: Any) -> Any:
+            if self.pause_depth or name in sys.modules or name in self._user_module_names:
+                return find_and_load(name, *arguments)
+            with self.pause_watching():
+                module = find_and_load(name, *arguments)
+            if self._accesses is not None and is_user_module(name):
+                self._accesses.read_paths[getattr(module, "__file__", None) or os.curdir] = False
+            return module
+
+        return import_unwatched
 
     def _handle_audit_event(self, event: str, arguments: tuple[Any, ...]) -> None:
-        if event in _READ_EVENTS:
-            self._has_opened = True
+        if event not in _WATCHED_EVENTS or (accesses := self._accesses) is None or self.pause_depth:
+            return
+        if event in _WRITE_EVENTS or (event == "open" and arguments[2] & (os.O_ACCMODE | os.O_CREAT)):
+            accesses.written_paths.update(filter(None, map(_make_absolute_path, arguments[:2])))
+        elif event in _LISTING_EVENTS:
+            _record_read(accesses, os.curdir if arguments[0] is None else arguments[0], is_listed=True)
+        else:
+            accesses.has_opened |= _record_read(accesses, arguments[0], is_listed=False)
 
-    @staticmethod
-    def _count_reads(descriptor: int) -> int:
-        return int(os.pread(descriptor, 256, 0).split()[5])
+
+def _record_read(accesses: FileAccesses, argument: object, is_listed: bool) -> bool:
+    """Return whether argument is the path of a file of the user."""
+    path = _make_absolute_path(argument)
+    if path is None or _is_system_path(path):
+        return False
+    if path not in accesses.read_paths and _is_called_by_library():
+        accesses.library_paths.add(path)
+    accesses.read_paths[path] = is_listed or accesses.read_paths.get(path, False)
+    return True
+
+
+def _make_absolute_path(argument: object) -> str | None:
+    return os.path.abspath(os.fsdecode(argument)) if isinstance(argument, str | bytes | os.PathLike) else None
+
+
+def _is_system_path(path: str) -> bool:
+    """Source files count too: formatting a warning or compiling with Numba reads them."""
+    return (path + os.sep).startswith(_SYSTEM_PREFIXES) or path.endswith(".py") or is_installed_path(path)
+
+
+def _is_called_by_library() -> bool:
+    """NumPy and the standard library cache no file, and the user's modules do not outlive the task."""
+    frame: FrameType | None = sys._getframe()
+    while frame is not None and frame.f_globals.get("__name__") != "reorder.primitives.execution":
+        package_name = str(frame.f_globals.get("__name__")).partition(".")[0]
+        if package_name not in ("numpy", "reorder") and is_third_party_path(frame.f_code.co_filename):
+            return True
+        frame = frame.f_back
+    return False

@@ -36,6 +36,10 @@ class TaskRequest(Struct, array_like=True, gc=False):
     """The large payloads of the launch. None stands for one that came with the previous request."""
     return_time: float = 0.0
     """As in protocol.messages.Dispatch."""
+    is_probe: bool = False
+    """Run nothing, and return only input_keys."""
+    collects_faults: bool = False
+    """Continue after a failing tile, and return all failures."""
 
 
 class TaskStatus(IntEnum):
@@ -47,6 +51,10 @@ class TaskStatus(IntEnum):
     UNAVAILABLE_INPUT = 3
     """The owner of a leased block has died or left the epoch."""
     PREMATURE_READ = 4
+    STOPPED = 5
+    """The node asked the task to stop. tile is the first that has not run; the earlier ones are valid."""
+    STALE_EXECUTOR = 6
+    """The task has not run, and needs a new executor. The pool handles this status itself."""
 
 
 class TaskResult(Struct, array_like=True, gc=False):
@@ -56,10 +64,10 @@ class TaskResult(Struct, array_like=True, gc=False):
     outputs: list[tuple[str, str]]
     """(channel, text), as in protocol.messages.TaskOutput."""
     summary: TaskSummary = TaskSummary()
-    """Set on SUCCESS."""
-    has_executor_read_files: bool = False
-    """Some user task of this executor has read a file, whose contents a library may have cached."""
+    """Its digest is set only on SUCCESS."""
     read_bytes: int = 0
     """Bytes that the task read from files."""
-    diagnostics: str = ""
-    """On EXCEPTION: what the task printed, logged and warned."""
+    input_keys: bytes = b""
+    """As in primitives.input_keys, if the node asked for them."""
+    failures: list[tuple[int, bytes]] = []
+    """(tile, serialized exception) in tile order, for a request with collects_faults."""

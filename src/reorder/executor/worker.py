@@ -1,10 +1,16 @@
 """The executor's loop: map a task's blocks, run it, and report the result."""
 
 import ctypes
+import faulthandler
 import os
+import select
 import socket
 import sys
-from typing import Any
+import traceback
+from collections.abc import Iterator
+from functools import partial
+from typing import Any, NoReturn
+from weakref import ref
 
 import numpy as np
 from msgspec import msgpack
@@ -12,13 +18,25 @@ from numpy.typing import NDArray
 from threadpoolctl import threadpool_limits
 
 from reorder.confinement.effects import confine_executor, is_confinement_available
-from reorder.executor.capture import OutputCapture
+from reorder.executor.capture import OutputCapture, OutputFiles
 from reorder.executor.digests import compute_digest
-from reorder.executor.file_reads import FileReadDetector
-from reorder.executor.messages import FORGET_PEERS_FRAME, FRAME_HEADER, TaskRequest, TaskResult, TaskStatus
+from reorder.executor.messages import FRAME_HEADER, TaskRequest, TaskResult, TaskStatus
+from reorder.executor.user_tasks import UserTaskMonitor
 from reorder.linux import request_kill_on_parent_exit
+from reorder.primitives.code_pickling import CodeManifest
 from reorder.primitives.exceptions import encode_exception
-from reorder.primitives.execution import PartReader, run_block
+from reorder.primitives.execution import (
+    CURRENT_TILE,
+    KEYS_REQUESTED,
+    BlockRun,
+    PartReader,
+    get_user_manifest,
+    load_kernel,
+    sent_results,
+)
+from reorder.primitives.expressions import Reader
+from reorder.primitives.input_keys import compute_input_keys
+from reorder.primitives.source_io import open_file_cache, read_counter
 from reorder.primitives.stage import Stage, make_decoder
 from reorder.protocol.grid import Region, get_region_shape
 from reorder.protocol.messages import Location, TaskProperties, TaskSummary
@@ -28,6 +46,7 @@ from reorder.storage.mapper import LocationMapper
 
 _FALLBACK_DIRECTORY = "/proc"
 """Replaces a working directory that this host lacks. A relative path can name no file of the user in it."""
+_IDLE_FILE_MILLISECONDS = 500
 _M_TRIM_THRESHOLD, _M_MMAP_MAX = -1, -4
 
 
@@ -39,10 +58,10 @@ class TaskRunner:
         mapper: LocationMapper,
         capture: OutputCapture,
         progress: memoryview,
-        file_reads: FileReadDetector | None = None,
+        monitor: UserTaskMonitor | None = None,
     ) -> None:
         self._mapper = mapper
-        self._file_reads = file_reads
+        self._monitor = monitor
         self._capture = capture
         self._progress = progress
         self._payloads: dict[bytes, bytes] = {}
@@ -65,46 +84,103 @@ class TaskRunner:
         return result
 
     def _run_stage(self, request: TaskRequest, stage: Stage) -> TaskResult:
+        monitor = self._monitor
+        if monitor is None:
+            return self._run_on_blocks(request, stage, None, [])
+        manifest = None if request.is_probe else get_user_manifest(stage)
+        if manifest is not None and monitor.is_executor_stale():
+            return TaskResult(TaskStatus.STALE_EXECUTOR, 0, b"", [])
+        blocks: list[ref[NDArray[Any]]] = []
+        result = self._run_on_blocks(request, stage, manifest, blocks)
+        result.read_bytes = read_counter.take_bytes()
+        if manifest is not None:
+            monitor.check_tiles_released(blocks)
+            if request.is_predicted and monitor.properties & TaskProperties.READS_FILES:
+                return TaskResult(TaskStatus.PREMATURE_READ, 0, b"", [])
+            result.summary = TaskSummary(result.summary.digest, monitor.properties)
+        return result
+
+    def _run_on_blocks(
+        self,
+        request: TaskRequest,
+        stage: Stage,
+        manifest: CodeManifest | None,
+        blocks: list[ref[NDArray[Any]]],
+    ) -> TaskResult:
+        """Append to blocks a reference to each array over shared memory."""
         parts: dict[BlockKey, tuple[Region, NDArray[Any]]] = {}
         for part in request.inputs:
             memory = self._mapper.map_input(part.source) if isinstance(part.source, Location) else part.source
             values = np.ndarray(get_region_shape(part.region), decode_dtype(part.dtype_code), memory)
             parts[part.key] = (part.region, values)
+            blocks.append(ref(values))
         reader: Any = PartReader(parts)
         if request.side_effects:
             reader = self._make_checked_reader(reader, request.epoch)
-        outputs = [
-            np.ndarray(
-                get_region_shape(output.version.get_block_region(request.block)),
-                output.version.dtype,
-                self._mapper.map_output(location),
-            )
-            for output, location in zip(stage.outputs, request.outputs, strict=True)
-        ]
+        if request.is_probe:
+            result = TaskResult(TaskStatus.SUCCESS, 0, b"", [])
+        else:
+            outputs = [
+                np.ndarray(
+                    get_region_shape(output.version.get_block_region(request.block)),
+                    output.version.dtype,
+                    self._mapper.map_output(location),
+                )
+                for output, location in zip(stage.outputs, request.outputs, strict=True)
+            ]
+            result = self._compute_outputs(request, stage, manifest, reader, outputs)
+        has_valid_tiles = result.status != TaskStatus.EXCEPTION or result.failures
+        if has_valid_tiles and (request.is_probe or self._progress[KEYS_REQUESTED]):
+            result.input_keys = compute_input_keys(stage, request.block, reader)
+        return result
+
+    def _compute_outputs(
+        self,
+        request: TaskRequest,
+        stage: Stage,
+        manifest: CodeManifest | None,
+        reader: Reader,
+        outputs: list[NDArray[Any]],
+    ) -> TaskResult:
         try:
             os.chdir(request.environment.working_directory)
         except OSError:
             os.chdir(_FALLBACK_DIRECTORY)
-        before_tiles = self._file_reads.start_watching if self._file_reads else None
+        failures: list[tuple[int, bytes]] = []
+        on_failure = partial(self._record_failure, failures) if request.collects_faults else None
+        sent_results.clear()
         self._capture.begin(request.environment)
         try:
-            run_block(stage, request.block, reader, outputs, self._progress, before_tiles)
+            run = BlockRun(stage, request.block, reader, outputs, self._progress)
+            if manifest is not None and self._monitor is not None:
+                is_complete = self._monitor.run_function(request, stage, manifest, run, on_failure)
+            else:
+                is_complete = run.run(load_kernel(stage), on_failure)
         except BaseException as error:
-            is_premature = (self._has_read_files() or isinstance(error, OSError)) and request.is_predicted
+            failures.clear()
+            self._record_failure(failures, error)
             self._capture.finish()
-            if is_premature:
+            if request.is_predicted and isinstance(error, OSError):
                 return TaskResult(TaskStatus.PREMATURE_READ, 0, b"", [])
-            return TaskResult(TaskStatus.EXCEPTION, self._progress[0], encode_exception(error), [])
-        has_read_files = self._has_read_files()
-        if has_read_files and request.is_predicted:
-            self._capture.finish()
-            return TaskResult(TaskStatus.PREMATURE_READ, 0, b"", [])
-        properties = TaskProperties.READS_FILES if has_read_files else TaskProperties.NONE
-        summary = TaskSummary(compute_digest(outputs, request.block), properties)
-        return TaskResult(TaskStatus.SUCCESS, 0, b"", self._capture.finish(), summary)
+            return TaskResult(TaskStatus.EXCEPTION, *failures[0], [])
+        records = self._capture.finish() + sent_results
+        sent_results.clear()
+        if not is_complete:
+            return TaskResult(
+                TaskStatus.STOPPED, self._progress[CURRENT_TILE], b"", records, failures=failures
+            )
+        if failures:
+            return TaskResult(TaskStatus.EXCEPTION, *failures[0], records, failures=failures)
+        return TaskResult(
+            TaskStatus.SUCCESS, 0, b"", records, TaskSummary(compute_digest(outputs, request.block))
+        )
 
-    def _has_read_files(self) -> bool:
-        return self._file_reads is not None and self._file_reads.stop_watching()
+    def _record_failure(self, failures: list[tuple[int, bytes]], error: BaseException) -> None:
+        output = self._capture.get_tile_output() if self._monitor is not None else ""
+        detail = encode_exception(error, output, is_brief=bool(failures))
+        failures.append((self._progress[CURRENT_TILE], detail))
+        # The frames of the traceback hold tiles, and the exception may be part of a reference cycle.
+        traceback.clear_frames(error.__traceback__)
 
     def _make_checked_reader(self, reader: PartReader, epoch: int) -> Any:
         """An external effect cannot be discarded afterwards, so its inputs are copied and checked first."""
@@ -118,10 +194,18 @@ class TaskRunner:
         return read_checked
 
 
+def _refuse_breakpoint(*arguments: object, **keywords: object) -> NoReturn:
+    raise RuntimeError(
+        "breakpoint() was called in a task, which has no terminal. Catch this error and call "
+        "get_fault(error).rerun_task() to run the task, and its breakpoint, in your own process"
+    )
+
+
 def run_executor(
     connection: socket.socket,
     arena_descriptors: list[int],
     progress: memoryview,
+    output_files: OutputFiles,
     confined: bool,
     heap_bytes: int,
 ) -> None:
@@ -133,16 +217,38 @@ def run_executor(
     libc.mallopt(_M_TRIM_THRESHOLD, min(heap_bytes, 2**31 - 1))
     sys.dont_write_bytecode = True
     threadpool_limits(1)
-    np.random.seed()  # Forks would otherwise all draw the same numbers.
+    sys.breakpointhook = _refuse_breakpoint
+    confined = confined and is_confinement_available()
+    capture = OutputCapture(output_files, progress)
+    faulthandler.enable(output_files.stderr, all_threads=False)
     mapper = LocationMapper(arena_descriptors)
-    runner = TaskRunner(mapper, OutputCapture(), progress, FileReadDetector())
+    runner = TaskRunner(mapper, capture, progress, UserTaskMonitor(capture, confined))
     decode_request, encode_result = msgpack.Decoder(TaskRequest).decode, msgpack.Encoder().encode
-    if confined and is_confinement_available():
+    if confined:
         confine_executor()
-    stream = connection.makefile("rb", buffering=1 << 16)
-    while header := stream.read(FRAME_HEADER.size):
-        if header == FORGET_PEERS_FRAME:
+    open_file_cache.is_enabled = True
+    for frame in _receive_frames(connection):
+        if not frame:
             mapper.forget_peers()
             continue
-        result = encode_result(runner.run_task(decode_request(stream.read(*FRAME_HEADER.unpack(header)))))
+        result = encode_result(runner.run_task(decode_request(frame)))
         connection.sendall(FRAME_HEADER.pack(len(result)) + result)
+
+
+def _receive_frames(connection: socket.socket) -> Iterator[bytearray]:
+    """Yield the body of each frame. While waiting, close the file that a source has left open."""
+    poller = select.poll()
+    poller.register(connection, select.POLLIN)
+    received = bytearray()
+    while True:
+        if len(received) >= FRAME_HEADER.size:
+            end = FRAME_HEADER.size + FRAME_HEADER.unpack_from(received)[0]
+            if len(received) >= end:
+                frame, received = received[FRAME_HEADER.size : end], received[end:]
+                yield frame
+                continue
+        if open_file_cache.has_file and not poller.poll(_IDLE_FILE_MILLISECONDS):
+            open_file_cache.close_file()
+        if not (data := connection.recv(1 << 16)):
+            return
+        received += data

@@ -3,39 +3,44 @@
 import asyncio
 import contextlib
 import gc
+import logging
 import mmap
 import os
 import signal
 import socket
+import stat
 import traceback
 import warnings
 from collections.abc import Callable
-from itertools import pairwise
 
 from msgspec import msgpack
 from msgspec.structs import replace
 
-from reorder.executor.messages import FORGET_PEERS_FRAME, FRAME_HEADER, TaskRequest, TaskResult
+from reorder.executor.capture import OutputFiles
+from reorder.executor.messages import FORGET_PEERS_FRAME, FRAME_HEADER, TaskRequest, TaskResult, TaskStatus
 from reorder.executor.worker import run_executor
-from reorder.linux import open_process_descriptor
-from reorder.primitives.execution import PROGRESS_BYTES
+from reorder.primitives.execution import CURRENT_TILE, KEYS_REQUESTED, PROGRESS_BYTES, STOP_REQUESTED
 
 MAX_STOPPED_CHECKS = 16
 
 _encode_request = msgpack.Encoder().encode
 _decode_result = msgpack.Decoder(TaskResult).decode
+_logger = logging.getLogger(__name__)
 
 
 class _Executor:
-    def __init__(self, slot: int, pid: int, connection: socket.socket, progress: memoryview) -> None:
+    def __init__(self, slot: int, side_effects: bool, connection: socket.socket) -> None:
         self.slot = slot
-        self.pid = pid
-        self.process_descriptor = open_process_descriptor(pid)
+        self.side_effects = side_effects
         self.connection = connection
-        self.progress = progress
+        self.pid = 0
+        self.progress = memoryview(mmap.mmap(-1, PROGRESS_BYTES)).cast("q")
+        self.output_files = OutputFiles.create()
+        self.request: TaskRequest | None = None
         self.received = bytearray()
         self.unsent = memoryview(b"")
         self.stopped_count = 0
+        self.is_killed = False
         self.digests: set[bytes] = set()
 
 
@@ -55,46 +60,60 @@ class ExecutorPool:
         self._on_result = on_result
         self._on_exit = on_exit
         self._executors: dict[tuple[int, bool], _Executor] = {}
+        self._unreaped: list[_Executor] = []
         self._busy: dict[int, _Executor] = {}
+        self._crash_outputs: dict[int, str] = {}
+        # uvloop's add_signal_handler refuses SIGCHLD, and pidfd_open needs Linux 5.3.
+        signal.signal(signal.SIGCHLD, lambda *_: self._loop.call_soon_threadsafe(self._reap_executors))
+        signal.siginterrupt(signal.SIGCHLD, False)
 
     def start_executor(self, slot: int, side_effects: bool = False) -> _Executor:
         node_end, executor_end = socket.socketpair()
-        progress = memoryview(mmap.mmap(-1, PROGRESS_BYTES)).cast("q")
+        executor = _Executor(slot, side_effects, node_end)
         with warnings.catch_warnings(action="ignore", category=DeprecationWarning):
-            pid = os.fork()
-        if pid == 0:
+            executor.pid = os.fork()
+        if executor.pid == 0:
             try:
-                self._enter_executor(executor_end, progress, side_effects)
+                self._enter_executor(executor, executor_end)
                 os._exit(0)
             except BaseException:
                 traceback.print_exc()
                 os._exit(1)
         executor_end.close()
         node_end.setblocking(False)
-        executor = self._executors[slot, side_effects] = _Executor(slot, pid, node_end, progress)
+        self._executors[slot, side_effects] = executor
+        self._unreaped.append(executor)
         self._loop.add_reader(node_end.fileno(), self._receive_result, executor)
-        self._loop.add_reader(executor.process_descriptor, self._reap_executor, executor, side_effects)
         return executor
 
-    def _enter_executor(self, connection: socket.socket, progress: memoryview, side_effects: bool) -> None:
+    def _enter_executor(self, executor: _Executor, connection: socket.socket) -> None:
         # The node's objects own descriptors that are closed below, so none of them may be finalized here.
         gc.freeze()
         signal.set_wakeup_fd(-1)
         signal.signal(signal.SIGTERM, signal.SIG_DFL)
+        signal.signal(signal.SIGCHLD, signal.SIG_DFL)
         signal.signal(signal.SIGINT, signal.SIG_IGN)
         asyncio._set_running_loop(None)
-        kept = [2, *sorted([connection.fileno(), *self._arena_descriptors]), os.sysconf("SC_OPEN_MAX")]
-        for low, high in pairwise(kept):
-            if low + 1 < high:
-                os.closerange(low + 1, high)
-        run_executor(connection, self._arena_descriptors, progress, not side_effects, self._heap_bytes)
+        _close_descriptors({0, 1, 2, connection.fileno(), *executor.output_files, *self._arena_descriptors})
+        run_executor(
+            connection,
+            self._arena_descriptors,
+            executor.progress,
+            executor.output_files,
+            not executor.side_effects,
+            self._heap_bytes,
+        )
 
     def start_task(self, slot: int, request: TaskRequest) -> None:
         executor = self._executors.get((slot, request.side_effects)) or self.start_executor(
             slot, request.side_effects
         )
-        self._busy[slot] = executor
-        executor.progress[0], executor.progress[1] = -1, 0
+        progress = executor.progress
+        progress[CURRENT_TILE], progress[STOP_REQUESTED], progress[KEYS_REQUESTED] = -1, 0, 0
+        self._send_task(executor, request)
+
+    def _send_task(self, executor: _Executor, request: TaskRequest) -> None:
+        self._busy[executor.slot], executor.request = executor, request
         if request.payloads:
             payloads = {
                 key: None if key in executor.digests else data for key, data in request.payloads.items()
@@ -128,7 +147,11 @@ class ExecutorPool:
             self._loop.remove_writer(executor.connection.fileno())
 
     def stop_task(self, slot: int) -> None:
-        self._busy[slot].progress[1] = 1
+        self._busy[slot].progress[STOP_REQUESTED] = 1
+
+    def request_keys(self, slot: int) -> None:
+        """Have the running task return its input_keys."""
+        self._busy[slot].progress[KEYS_REQUESTED] = 1
 
     def kill_stopped_executors(self) -> None:
         """Kill each busy executor that a signal has kept stopped for MAX_STOPPED_CHECKS calls."""
@@ -139,6 +162,7 @@ class ExecutorPool:
                 self._kill_executor(executor)
 
     def kill_task(self, slot: int) -> None:
+        self._busy[slot].is_killed = True
         self._kill_executor(self._busy[slot])
 
     def _kill_executor(self, executor: _Executor) -> None:
@@ -146,7 +170,11 @@ class ExecutorPool:
         os.kill(executor.pid, signal.SIGKILL)
 
     def get_current_tile(self, slot: int) -> int:
-        return self._busy[slot].progress[0]
+        return self._busy[slot].progress[CURRENT_TILE]
+
+    def get_crash_output(self, slot: int) -> str:
+        """Return the text and the Python stack of the tile during which the slot's executor last ended."""
+        return self._crash_outputs.get(slot, "")
 
     def _receive_result(self, executor: _Executor) -> None:
         data = b""
@@ -163,24 +191,63 @@ class ExecutorPool:
         ):
             result = _decode_result(received[FRAME_HEADER.size :])
             received.clear()
-            del self._busy[executor.slot]
-            self._on_result(executor.slot, result)
+            request, executor.request = executor.request, None
+            if result.status == TaskStatus.STALE_EXECUTOR and request is not None:
+                self._replace_executor(executor, request)
+            else:
+                del self._busy[executor.slot]
+                self._on_result(executor.slot, result)
 
-    def _reap_executor(self, executor: _Executor, side_effects: bool) -> None:
-        exit_code = os.waitstatus_to_exitcode(os.waitpid(executor.pid, 0)[1])
-        self._loop.remove_reader(executor.process_descriptor)
+    def _replace_executor(self, executor: _Executor, request: TaskRequest) -> None:
+        self._kill_executor(executor)
+        successor = self.start_executor(executor.slot, executor.side_effects)
+        successor.progress[:] = executor.progress
+        self._send_task(successor, request)
+
+    def _reap_executors(self) -> None:
+        for executor in list(self._unreaped):
+            pid, status = os.waitpid(executor.pid, os.WNOHANG)
+            if pid:
+                self._handle_exit(executor, os.waitstatus_to_exitcode(status))
+
+    def _handle_exit(self, executor: _Executor, exit_code: int) -> None:
+        slot, tile = executor.slot, executor.progress[CURRENT_TILE]
+        output = executor.output_files.read_tile_output(executor.progress)
+        self._unreaped.remove(executor)
         self._loop.remove_reader(executor.connection.fileno())
         self._loop.remove_writer(executor.connection.fileno())
-        os.close(executor.process_descriptor)
         executor.connection.close()
-        del self._executors[executor.slot, side_effects]
-        if self._busy.get(executor.slot) is executor:
-            del self._busy[executor.slot]
-            self._on_exit(executor.slot, exit_code, executor.progress[0])
+        for descriptor in executor.output_files:
+            os.close(descriptor)
+        if self._executors.get((slot, executor.side_effects)) is executor:
+            del self._executors[slot, executor.side_effects]
+        if self._busy.get(slot) is executor:
+            del self._busy[slot]
+            self._crash_outputs[slot] = output
+            if not executor.is_killed and exit_code != -signal.SIGSYS:
+                _logger.warning(
+                    "Executor pid=%d crashed: exit_code=%d, tile=%d", executor.pid, exit_code, tile
+                )
+            self._on_exit(slot, exit_code, tile)
 
     def close(self) -> None:
-        for executor in self._executors.values():
-            self._loop.remove_reader(executor.process_descriptor)
+        signal.signal(signal.SIGCHLD, signal.SIG_DFL)
+        for executor in self._unreaped:
             self._kill_executor(executor)
-        for executor in self._executors.values():
-            os.waitpid(executor.pid, 0)
+        while self._unreaped:
+            os.waitpid(self._unreaped.pop().pid, 0)
+
+
+def _close_descriptors(kept: set[int]) -> None:
+    """Close all other descriptors, but keep the numbers of pipes in use.
+
+    The fork handler of libuv replaces the descriptors of its pipe by number, in every later fork too.
+    """
+    null = os.open(os.devnull, os.O_RDONLY)
+    for descriptor in set(map(int, os.listdir("/proc/self/fd"))) - kept - {null}:
+        with contextlib.suppress(OSError):  # The descriptor of the listing itself.
+            if stat.S_ISFIFO(os.fstat(descriptor).st_mode):
+                os.dup2(null, descriptor, inheritable=False)
+            else:
+                os.close(descriptor)
+    os.close(null)

@@ -8,7 +8,6 @@ instance is rebuilt without its constructor.
 import ast
 import builtins
 import io
-import os
 import pickle
 import traceback
 from collections.abc import Callable
@@ -21,6 +20,7 @@ import cloudpickle
 from msgspec import Struct, msgpack
 
 from reorder.errors import RemoteTaskError
+from reorder.primitives.user_modules import PACKAGE_DIRECTORY
 
 MAX_ENCODED_BYTES = 1 << 20
 
@@ -31,7 +31,7 @@ _MAX_TEXT_LENGTH = 8192
 _MAX_NAME_LENGTH = 256
 _MAX_VALUE_BYTES = 128 << 10
 _MAX_TOTAL_VALUE_BYTES = 384 << 10
-_PACKAGE_DIRECTORY = os.path.dirname(os.path.dirname(__file__)) + os.sep
+_MAX_BRIEF_BYTES = 2048
 
 
 class _Value(Struct, array_like=True):
@@ -67,13 +67,18 @@ class _Record(Struct, array_like=True):
     suppress_context: bool = False
     members: list[int] = []
     """The exceptions of a group."""
+    task_output: str = ""
 
 
-def encode_exception(error: BaseException) -> bytes:
-    """Return at most MAX_ENCODED_BYTES that describe error and its chain. Never raises."""
-    encoder = _Encoder()
+def encode_exception(error: BaseException, task_output: str = "", is_brief: bool = False) -> bytes:
+    """Return at most MAX_ENCODED_BYTES that describe error and its chain. Never raises.
+
+    With is_brief, large arguments and attributes are replaced by their text, and task_output is cut.
+    """
+    encoder = _Encoder(_MAX_BRIEF_BYTES if is_brief else _MAX_TOTAL_VALUE_BYTES)
     with suppress(BaseException):
         encoder.add_exception(error)
+        encoder.records[0].task_output = task_output[-_MAX_BRIEF_BYTES:] if is_brief else task_output
         data = msgpack.encode(encoder.records)
         if len(data) <= MAX_ENCODED_BYTES:
             return data
@@ -101,6 +106,11 @@ def decode_exception(data: bytes) -> tuple[BaseException, str]:
         if record.notes:
             vars(error)["__notes__"] = record.notes
     return errors[0], "".join(traceback.format_exception(errors[0]))
+
+
+def decode_task_output(data: bytes) -> str:
+    """Return what the task printed, logged and warned before it raised the encoded exception."""
+    return msgpack.decode(data, type=list[_Record])[0].task_output
 
 
 def _get_or_build_exception(
@@ -172,7 +182,7 @@ def _extract_frames(error: BaseException) -> list[_Frame]:
     """Return the frames outside the runtime, or the innermost frame if there are none."""
     codes = [frame.f_code for frame, _ in traceback.walk_tb(error.__traceback__)]
     frames = list(zip(traceback.extract_tb(error.__traceback__, len(codes)), codes, strict=True))
-    frames = [item for item in frames if not item[0].filename.startswith(_PACKAGE_DIRECTORY)] or frames[-1:]
+    frames = [item for item in frames if not item[0].filename.startswith(PACKAGE_DIRECTORY)] or frames[-1:]
     del frames[_MAX_FRAMES // 2 : -_MAX_FRAMES // 2]
     return [
         _Frame(
@@ -195,10 +205,10 @@ def _get_position(frame: traceback.FrameSummary) -> tuple[int, int, int, int]:
 
 
 class _Encoder:
-    def __init__(self) -> None:
+    def __init__(self, max_value_bytes: int) -> None:
         self.records: list[_Record] = []
         self._indices: dict[int, int] = {}
-        self._remaining_bytes = _MAX_TOTAL_VALUE_BYTES
+        self._remaining_bytes = max_value_bytes
 
     def summarize_exception(self, error: BaseException) -> _Record:
         error_type = type(error)

@@ -1,18 +1,24 @@
 """Runs one block of a stage on NumPy arrays, and finds the least tile that fails."""
 
 import pickle
+import re
+import traceback
 from collections.abc import Callable, Iterator, Sequence
-from functools import lru_cache
+from functools import lru_cache, partial
 from itertools import product
+from math import prod
 from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
+from reorder.primitives.casts import copy_checked
+from reorder.primitives.code_pickling import CodeManifest
 from reorder.primitives.expressions import Expression, Reader, evaluate_into, evaluate_region
 from reorder.primitives.layout import is_piecewise
 from reorder.primitives.regions import slice_array
 from reorder.primitives.stage import Axes, Stage, make_identity_axes, map_tile_ranges
+from reorder.primitives.user_modules import is_third_party_path
 from reorder.protocol.grid import (
     Grid,
     Region,
@@ -23,10 +29,21 @@ from reorder.protocol.grid import (
     get_relative_slices,
     ravel_index,
     split_region,
+    unravel_index,
 )
 from reorder.protocol.version import BlockKey, Version
 
-PROGRESS_BYTES = 16
+CURRENT_TILE, STOP_REQUESTED, KEYS_REQUESTED, LOGGED_TILE = range(4)
+"""Indices of the 64-bit words that a node shares with an executor."""
+PROGRESS_BYTES = 32
+
+RESULT_CHANNEL = "result"
+sent_results: list[tuple[str, str]] = []
+"""The records of send_result in the running task."""
+
+FailureHandler = Callable[[Exception], None]
+_Tiles = Iterator[NDArray[Any]]
+_READ_ONLY_TEXT = re.compile(r"read-?only|writ(e)?able", re.IGNORECASE)
 
 
 class DtypeMismatchError(TypeError):
@@ -103,45 +120,228 @@ class RegionReader:
         return evaluate_region(self._expression, piece, self._reader)
 
 
-def run_block(
-    stage: Stage,
-    block: int,
-    reader: Reader,
-    outputs: Sequence[NDArray[Any]],
-    progress: memoryview,
-    before_tiles: Callable[[], None] | None = None,
-) -> None:
-    """Fill outputs, or raise the exception of the least failing tile.
+class _KernelCaller:
+    def __init__(self, stage: Stage, reader: Reader, kernel: Any) -> None:
+        self.kernel = kernel
+        self._stage = stage
+        self._reader = reader
+        self._copies_inputs = False
 
-    progress has PROGRESS_BYTES and is shared with the node. progress[0] always holds the linear index of the
-    current tile, so that the node can name it even if the process dies. The node sets progress[1] when it no
-    longer needs the result, and the remaining tiles are then skipped. before_tiles is called when a per-tile
-    kernel has been loaded and its operands have been read.
-    """
-    tile_ranges = stage.loop.get_tile_ranges(block)
-    progress[0] = first_tile = stage.loop.get_first_tile(block)
-    # A per-tile kernel is user code. A fresh copy keeps state of a squashed launch from reaching a later one.
-    kernel: Any = stage.kernel and (
-        pickle.loads(stage.kernel.data) if stage.per_tile else stage.kernel.load()
-    )
-    try:
-        if not stage.per_tile:
-            _run_box(stage, kernel, tile_ranges, reader, outputs)
+    def compute_box(
+        self, tile_ranges: Region, inputs: Sequence[Any], outputs: Sequence[NDArray[Any]]
+    ) -> None:
+        stage = self._stage
+        if self.kernel is None:
+            (operand,) = stage.operands
+            region = operand.get_region(stage.loop, tile_ranges)
+            evaluate_into(operand.expression, region, self._reader, outputs[0])
             return
-        inputs = _evaluate_operands(stage, tile_ranges, reader)
-    except Exception as error:
-        if all(stop - start == 1 for start, stop in tile_ranges):
-            raise
-        block_error = error
-    else:
-        if before_tiles is not None:
-            before_tiles()
-        _run_tiles(stage, kernel, tile_ranges, inputs, outputs, progress)
-        return
-    for progress[0], tile_range in _iterate_tiles(stage, tile_ranges):
-        _run_box(stage, kernel, tile_range, reader, _allocate_scratch_outputs(stage, tile_range))
-    progress[0] = first_tile
-    raise block_error
+        context = [TaskContext(stage, tile_ranges, outputs)] if stage.takes_context else []
+        try:
+            result = self.kernel(*context, *inputs)
+        except Exception as error:
+            if not self.enable_input_copies(error):
+                raise
+        else:
+            _store_result(stage, result, outputs)
+            return
+        self.compute_box(tile_ranges, inputs, outputs)
+
+    def enable_input_copies(self, error: Exception) -> bool:
+        """If error says that a library needs a writable tile, pass copies from now on and return True.
+
+        Numba and Cython reject a read-only array. A write in the user's own code stays an error.
+        """
+        *_, (frame, _) = traceback.walk_tb(error.__traceback__)
+        is_library = is_third_party_path(frame.f_code.co_filename) or frame.f_code.co_filename.endswith(
+            ".pyx"
+        )
+        if self._copies_inputs or not (
+            self._stage.per_tile and is_library and _READ_ONLY_TEXT.search(str(error))
+        ):
+            return False
+        self.kernel, self._copies_inputs = partial(_call_with_copies, self.kernel), True
+        return True
+
+
+class BlockRun:
+    """One block of a stage. Creating it evaluates the operands, so that run only calls the kernel.
+
+    progress is shared with the node. Its CURRENT_TILE always holds the linear index of the current tile, so
+    that the node can name it even if the process dies.
+    """
+
+    def __init__(
+        self, stage: Stage, block: int, reader: Reader, outputs: Sequence[NDArray[Any]], progress: memoryview
+    ) -> None:
+        self._stage = stage
+        self._tile_ranges = stage.loop.get_tile_ranges(block)
+        self._reader = reader
+        self._outputs = outputs
+        self._progress = progress
+        self.tile_count = prod(get_region_shape(self._tile_ranges))
+        self.first_tile = progress[CURRENT_TILE] = stage.loop.get_first_tile(block)
+        self._inputs: list[Any] | None = None
+        self._read_error: Exception | None = None
+        try:
+            self._inputs = _get_inputs(stage, self._tile_ranges, reader)
+        except Exception as error:
+            self._read_error = error
+
+    def run(self, kernel: Any, on_failure: FailureHandler | None = None) -> bool:
+        """Fill the outputs, or raise the exception of the least failing tile.
+
+        With on_failure, pass it each failing tile's exception instead, and continue. Return False if
+        STOP_REQUESTED ended the run, in which case CURRENT_TILE is the first tile that has not run.
+        """
+        caller = _KernelCaller(self._stage, self._reader, kernel)
+        error, self._read_error = self._read_error, None
+        try:
+            if self._inputs is not None:
+                if self._stage.per_tile:
+                    return self._run_tiles(caller, self._inputs, on_failure)
+                try:
+                    caller.compute_box(self._tile_ranges, self._inputs, self._outputs)
+                    return True
+                except Exception as block_error:
+                    error = block_error
+            assert error is not None
+            return self._locate_failures(caller, error, on_failure)
+        finally:
+            del error  # Its traceback refers to this frame.
+
+    def rerun_first_tile(self, kernel: Any) -> tuple[list[NDArray[Any]], list[NDArray[Any]]]:
+        """After a run of a per-tile kernel, return copies of the first tile's results, and new results."""
+        assert self._inputs is not None
+        columns, targets = self._split_block(self._inputs)
+        first_results = [next(target).copy() for target in targets]
+        new_results = [np.zeros_like(values) for values in first_results]
+        self._progress[CURRENT_TILE], tile_range = next(_iterate_tiles(self._stage, self._tile_ranges))
+        caller = _KernelCaller(self._stage, self._reader, kernel)
+        caller.compute_box(tile_range, [next(column) for column in columns], new_results)
+        return first_results, new_results
+
+    def _locate_failures(
+        self, caller: _KernelCaller, error: Exception, on_failure: FailureHandler | None
+    ) -> bool:
+        """Run tile by tile after error has occurred for the whole block."""
+        stage, progress, has_failed = self._stage, self._progress, False
+        targets = self._split_block([])[1] if stage.per_tile else None
+        tiles = _iterate_tiles(stage, self._tile_ranges) if self.tile_count > 1 else ()
+        for progress[CURRENT_TILE], tile_range in tiles:
+            if progress[STOP_REQUESTED] and stage.per_tile:
+                return False
+            outputs = list(map(next, targets)) if targets else _allocate_scratch_outputs(stage, tile_range)
+            try:
+                caller.compute_box(tile_range, _get_inputs(stage, tile_range, self._reader), outputs)
+            except Exception as tile_error:
+                if on_failure is None:
+                    raise
+                on_failure(tile_error)
+                has_failed = True
+        if not has_failed:
+            progress[CURRENT_TILE] = self.first_tile
+            if on_failure is None:
+                raise error
+            on_failure(error)
+        return True
+
+    def _split_block(self, inputs: Sequence[NDArray[Any]]) -> tuple[list[_Tiles], list[_Tiles]]:
+        stage, tile_ranges = self._stage, self._tile_ranges
+        columns = [
+            _split_tiles(stage, tile_ranges, operand.axes, operand.expression.shape, values)
+            for operand, values in zip(stage.operands, inputs, strict=False)
+        ]
+        targets = [
+            _split_tiles(stage, tile_ranges, output.axes, output.version.shape, values)
+            for output, values in zip(stage.outputs, self._outputs, strict=True)
+        ]
+        return columns, targets
+
+    def _run_tiles(
+        self, caller: _KernelCaller, inputs: Sequence[NDArray[Any]], on_failure: FailureHandler | None
+    ) -> bool:
+        stage, progress = self._stage, self._progress
+        columns, targets = self._split_block(inputs)
+        if len(targets) == 1 and columns and not (stage.takes_context or on_failure):
+            return self._run_plain_tiles(caller, columns, targets[0])
+        for (progress[CURRENT_TILE], tile_range), *views in zip(
+            _iterate_tiles(stage, self._tile_ranges), *columns, *targets, strict=True
+        ):
+            if progress[STOP_REQUESTED]:
+                return False
+            try:
+                caller.compute_box(tile_range, views[: len(columns)], views[len(columns) :])
+            except Exception as error:
+                if on_failure is None:
+                    raise
+                on_failure(error)
+        return True
+
+    def _run_plain_tiles(self, caller: _KernelCaller, columns: list[_Tiles], targets: _Tiles) -> bool:
+        """The loop of _run_tiles for a function from tiles to one tile, with the least work per tile."""
+        progress, dtype, ndarray = self._progress, self._outputs[0].dtype, np.ndarray
+        tile_indices = _get_tile_indices(self._stage.loop.tiles, self._tile_ranges)
+        for progress[CURRENT_TILE], target, inputs in zip(
+            tile_indices, targets, zip(*columns, strict=True), strict=True
+        ):
+            if progress[STOP_REQUESTED]:
+                return False
+            try:
+                result = caller.kernel(*inputs)
+            except Exception as error:
+                if not caller.enable_input_copies(error):
+                    raise
+            else:
+                if type(result) is ndarray and result.dtype == dtype and result.shape == target.shape:
+                    target[...] = result
+                else:
+                    _store_result(self._stage, result, (target,))
+                continue
+            _store_result(self._stage, caller.kernel(*inputs), (target,))
+        return True
+
+
+def run_block(
+    stage: Stage, block: int, reader: Reader, outputs: Sequence[NDArray[Any]], progress: memoryview
+) -> None:
+    """Fill outputs in this process, or raise the exception of the least failing tile."""
+    BlockRun(stage, block, reader, outputs, progress).run(load_kernel(stage))
+
+
+def run_tile(stage: Stage, tile: int, reader: Reader) -> list[NDArray[Any]]:
+    """Return the results of the tile with a linear index, computed in this process as an executor would."""
+    index = unravel_index(tile, get_chunk_counts(stage.loop.tiles))
+    tile_range = tuple([(position, position + 1) for position in index])
+    outputs = _allocate_scratch_outputs(stage, tile_range)
+    inputs = _get_inputs(stage, tile_range, reader)
+    try:
+        _KernelCaller(stage, reader, load_kernel(stage)).compute_box(tile_range, inputs, outputs)
+    finally:
+        sent_results.clear()
+    return outputs
+
+
+def send_result(text: str) -> None:
+    """In a kernel: deliver text to the driver, on the channel RESULT_CHANNEL of the task's outputs."""
+    sent_results.append((RESULT_CHANNEL, text))
+
+
+def load_kernel(stage: Stage) -> Any:
+    """Return the kernel. User code is unpickled again each time, so that it keeps no state between tasks."""
+    if stage.kernel is None:
+        return None
+    return pickle.loads(stage.kernel.data) if get_user_manifest(stage) else stage.kernel.load()
+
+
+def get_user_manifest(stage: Stage) -> CodeManifest | None:
+    """Return the manifest of the kernel if it is the user's function or calls one."""
+    manifest = stage.kernel.get_manifest() if stage.kernel is not None else None
+    return manifest if manifest and (stage.per_tile or manifest.has_user_code) else None
+
+
+def _call_with_copies(kernel: Any, *arguments: Any) -> Any:
+    return kernel(*[item.copy() if isinstance(item, np.ndarray) else item for item in arguments])
 
 
 def _iterate_tiles(stage: Stage, tile_ranges: Region) -> Iterator[tuple[int, Region]]:
@@ -171,36 +371,21 @@ def _is_per_block(stage: Stage, loop_axis: int, length: int) -> bool:
     return length == get_chunk_counts(stage.loop.blocks)[loop_axis]
 
 
-def _evaluate_operands(stage: Stage, tile_ranges: Region, reader: Reader) -> list[NDArray[Any]]:
+def _get_inputs(stage: Stage, tile_ranges: Region, reader: Reader) -> list[Any]:
+    """Return the arguments of the kernel for a box of tiles. Arrays are read-only."""
+    if stage.kernel is None:
+        return []
+    regions = [(item.expression, item.get_region(stage.loop, tile_ranges)) for item in stage.operands]
+    if stage.lazy_operands:
+        return [RegionReader(*item, reader) for item in regions]
     inputs = []
-    for operand in stage.operands:
-        values = evaluate_region(operand.expression, operand.get_region(stage.loop, tile_ranges), reader)
+    for item in regions:
+        values = evaluate_region(*item, reader)
         if values.flags.writeable:
             values = values.view()
             values.flags.writeable = False
         inputs.append(values)
     return inputs
-
-
-def _run_box(
-    stage: Stage, kernel: Any, tile_ranges: Region, reader: Reader, outputs: Sequence[NDArray[Any]]
-) -> None:
-    if kernel is None:
-        (operand,) = stage.operands
-        evaluate_into(operand.expression, operand.get_region(stage.loop, tile_ranges), reader, outputs[0])
-        return
-    inputs: list[Any] = (
-        [
-            RegionReader(item.expression, item.get_region(stage.loop, tile_ranges), reader)
-            for item in stage.operands
-        ]
-        if stage.lazy_operands
-        else _evaluate_operands(stage, tile_ranges, reader)
-    )
-    result = (
-        kernel(TaskContext(stage, tile_ranges, outputs), *inputs) if stage.takes_context else kernel(*inputs)
-    )
-    _store_result(stage, result, outputs)
 
 
 def _store_result(stage: Stage, result: Any, outputs: Sequence[NDArray[Any]]) -> None:
@@ -221,7 +406,7 @@ def _store_result(stage: Stage, result: Any, outputs: Sequence[NDArray[Any]]) ->
     for value, output in zip(values, outputs, strict=True):
         if value.shape != output.shape:
             raise ValueError(f"the function returned shape={value.shape}, but {output.shape} was expected")
-        np.copyto(output, value, casting="same_kind")
+        copy_checked(output, value)
 
 
 def _convert_result(value: Any) -> NDArray[Any]:
@@ -274,43 +459,3 @@ def _split_tiles(
         )
         for index in product(*map(range, get_region_shape(tile_ranges)))
     )
-
-
-def _run_tiles(
-    stage: Stage,
-    kernel: Callable[..., Any],
-    tile_ranges: Region,
-    inputs: Sequence[NDArray[Any]],
-    outputs: Sequence[NDArray[Any]],
-    progress: memoryview,
-) -> None:
-    columns = [
-        _split_tiles(stage, tile_ranges, operand.axes, operand.expression.shape, values)
-        for operand, values in zip(stage.operands, inputs, strict=True)
-    ]
-    targets = [
-        _split_tiles(stage, tile_ranges, output.axes, output.version.shape, values)
-        for output, values in zip(stage.outputs, outputs, strict=True)
-    ]
-    if stage.takes_context or len(targets) != 1 or not columns:
-        for (progress[0], tile_range), *views in zip(
-            _iterate_tiles(stage, tile_ranges), *columns, *targets, strict=True
-        ):
-            if progress[1]:
-                return
-            arguments, tile_outputs = views[: len(columns)], views[len(columns) :]
-            context = [TaskContext(stage, tile_range, tile_outputs)] if stage.takes_context else []
-            _store_result(stage, kernel(*context, *arguments), tile_outputs)
-        return
-    tile_indices = _get_tile_indices(stage.loop.tiles, tile_ranges)
-    dtype, ndarray = outputs[0].dtype, np.ndarray
-    for progress[0], target, tile_inputs in zip(
-        tile_indices, targets[0], zip(*columns, strict=True), strict=True
-    ):
-        if progress[1]:
-            return
-        result = kernel(*tile_inputs)
-        if type(result) is ndarray and result.dtype == dtype and result.shape == target.shape:
-            target[...] = result
-        else:
-            _store_result(stage, result, (target,))

@@ -1,17 +1,22 @@
 """Pickled functions and constants inside a descriptor. Nodes carry them without unpickling."""
 
-import io
 import pickle
-from collections import ChainMap
+import struct
 from functools import lru_cache
 from hashlib import blake2b
-from types import CodeType
 from typing import Any
 
-import cloudpickle
+from msgspec import msgpack
+
+from reorder.primitives.code_pickling import CodeManifest, pickle_with_modules
 
 MAX_INLINE_BYTES = 4096
 REFERENCE_PREFIX = b"#"
+
+_TRAILER = struct.Struct("<Ic")
+"""A manifest follows the pickle, where pickle.loads ignores it, and ends with its length and the marker."""
+_MANIFEST_MARKER = b"M"
+_decode_manifest = msgpack.Decoder(CodeManifest).decode
 
 
 class Payload:
@@ -28,6 +33,13 @@ class Payload:
             self._digest = REFERENCE_PREFIX + blake2b(self.data, digest_size=16).digest()
         return self._digest
 
+    def get_manifest(self) -> CodeManifest | None:
+        """Return None unless pack_object made this payload. Its data must not be an unresolved digest."""
+        if not self.data.endswith(_MANIFEST_MARKER):
+            return None
+        end = len(self.data) - _TRAILER.size
+        return _decode_manifest(self.data[end - _TRAILER.unpack_from(self.data, end)[0] : end])
+
     def load(self) -> Any:
         """Return the object. It is shared between callers and must not be mutated."""
         return _load_small(self.data) if len(self.data) <= MAX_INLINE_BYTES else _load_large(self.data)
@@ -37,21 +49,11 @@ _load_small = lru_cache(maxsize=4096)(pickle.loads)
 _load_large = lru_cache(maxsize=8)(pickle.loads)
 
 
-def _reduce_code(code: CodeType) -> tuple[Any, tuple[Any, ...]]:
-    """Keep co_filename, which cloudpickle 3.1.3 replaces, so that a remote traceback shows the source."""
-    constructor, arguments = cloudpickle.Pickler.dispatch_table[CodeType](code)
-    return constructor, tuple(code.co_filename if item == "<dynamic-code>" else item for item in arguments)
-
-
-class _SourcePickler(cloudpickle.Pickler):  # type: ignore[misc]
-    dispatch_table = ChainMap({CodeType: _reduce_code}, cloudpickle.Pickler.dispatch_table)  # noqa: RUF012
-
-
 def pack_object(value: object) -> Payload:
-    """Capture any object, including a lambda or a function defined in a notebook."""
-    buffer = io.BytesIO()
-    _SourcePickler(buffer).dump(value)
-    return Payload(buffer.getvalue())
+    """Capture any object, including a lambda or a function of a notebook or of the user's own modules."""
+    data, manifest = pickle_with_modules(value)
+    manifest_data = msgpack.encode(manifest)
+    return Payload(b"".join([data, manifest_data, _TRAILER.pack(len(manifest_data), _MANIFEST_MARKER)]))
 
 
 def pack_importable(value: object) -> Payload:

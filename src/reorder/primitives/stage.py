@@ -21,6 +21,7 @@ from reorder.protocol.grid import (
     get_bounds,
     get_cell_region,
     get_chunk_counts,
+    get_grid_shape,
     intersect_regions,
     is_empty_region,
     merge_regions,
@@ -38,14 +39,19 @@ class Loop(Struct, frozen=True, array_like=True, gc=False):
     blocks: Grid
     """In tiles."""
     placement: Placement
+    origin: tuple[int, ...] = ()
+    """The tile index at which blocks start, if they cover only a box of the tiles."""
 
     @property
     def tile_count(self) -> int:
-        return prod(get_chunk_counts(self.tiles))
+        return prod(get_grid_shape(self.blocks))
 
     def get_tile_ranges(self, block: int) -> Region:
         """Return the range of tile indices that the block covers on each axis."""
-        return get_cell_region(self.blocks, block)
+        ranges = get_cell_region(self.blocks, block)
+        if not self.origin:
+            return ranges
+        return tuple([(start + at, stop + at) for (start, stop), at in zip(ranges, self.origin, strict=True)])
 
     def get_first_tile(self, block: int) -> int:
         """Return the least linear tile index in the block."""

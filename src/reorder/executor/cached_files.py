@@ -1,0 +1,46 @@
+"""Tracks the files that installed libraries have read in this executor, and may serve from a cache."""
+
+import os
+from collections.abc import Iterable
+
+from reorder.primitives.code_pickling import CodeManifest
+from reorder.primitives.file_times import find_change_time
+
+MAX_CACHED_FILES = 4096
+
+
+class CachedFiles:
+    def __init__(self) -> None:
+        self._signatures: dict[str, tuple[int, int] | None] = {}
+        self._paths_by_code: dict[int, set[str]] = {}
+        self._is_unverifiable = False
+
+    def add_paths(self, paths: Iterable[str], manifest: CodeManifest, read_time: float) -> None:
+        for path in paths:
+            self._paths_by_code.setdefault(manifest.code_digest, set()).add(path)
+            if path not in self._signatures:
+                self._signatures[path] = _read_signature(path)
+                # A second change could get the same timestamp, or the first one followed the read.
+                self._is_unverifiable |= os.path.isfile(path) and find_change_time(path) > read_time
+
+    def has_changed(self) -> bool:
+        """Return whether a cache could differ from its file."""
+        if self._is_unverifiable or len(self._signatures) > MAX_CACHED_FILES:
+            return True
+        return any(_read_signature(path) != known for path, known in self._signatures.items())
+
+    def find_reachable_paths(self, manifest: CodeManifest) -> set[str]:
+        """Return the files that a function may get from a cache: it has read them before, or names them."""
+        if not self._signatures:
+            return set()
+        prefixes = tuple(os.path.abspath(os.fsdecode(path)) for path in manifest.named_paths)
+        named_paths = {path for path in self._signatures if path.startswith(prefixes)}
+        return named_paths | self._paths_by_code.get(manifest.code_digest, set())
+
+
+def _read_signature(path: str) -> tuple[int, int] | None:
+    try:
+        status = os.stat(path)
+    except OSError:
+        return None
+    return status.st_ino, status.st_ctime_ns

@@ -1,0 +1,107 @@
+"""Detects and undoes a user function's use of the state that belongs to the whole process."""
+
+import ctypes
+import os
+import posix
+import random
+import sys
+from collections.abc import Callable, Iterable
+from functools import wraps
+from types import ModuleType
+from typing import Any
+
+import numpy as np
+from numpy.random.mtrand import get_bit_generator, set_bit_generator
+
+_MT19937_STATE_BYTES = 625 * 4
+_ABSENT = object()
+
+
+class ProcessState:
+    """There must be only one per process, because its hooks cannot be removed."""
+
+    def __init__(self, is_importing: Callable[[], bool]) -> None:
+        self._is_importing = is_importing
+        self._has_used_entropy = False
+        self._module_snapshots: list[tuple[dict[str, Any], dict[str, Any]]] = []
+        self._environment: dict[str, str] | None = None
+        # numpy.random.default_rng, secrets and uuid4 all end in one of these.
+        urandom = self._wrap_entropy_source(os.urandom)
+        os.urandom = posix.urandom = random._urandom = urandom  # type: ignore[attr-defined]
+        seed = random.Random.seed
+        seed_from_entropy = self._wrap_entropy_source(seed)
+        random.Random.seed = wraps(seed)(  # type: ignore[method-assign]
+            lambda self, a=None, version=2: (seed_from_entropy if a is None else seed)(self, a, version)
+        )
+        for name in ("putenv", "unsetenv"):
+            setattr(os, name, self._wrap_environment_change(getattr(os, name)))
+        self._reseed_generators()
+
+    def begin_task(self, assignable_modules: Iterable[str]) -> None:
+        """Call this after unpickling the function, which imports the modules that it refers to."""
+        self._has_used_entropy, self._environment = False, None
+        namespaces = [vars(sys.modules[name]) for name in assignable_modules if name in sys.modules]
+        self._module_snapshots = [(namespace, dict(namespace)) for namespace in namespaces]
+
+    def finish_task(self) -> bool:
+        """Restore the state, and return whether the task drew unseeded random numbers or changed a module."""
+        has_drawn = self._get_generator_states() != self._generator_states
+        is_irreproducible = self._restore_modules() or has_drawn or self._has_used_entropy
+        if has_drawn:
+            self._reseed_generators()
+        if (environment := self._environment) is not None:
+            for name in os.environ.keys() - environment.keys():
+                del os.environ[name]
+            os.environ.update(environment)
+        return is_irreproducible
+
+    def _restore_modules(self) -> bool:
+        has_changed = False
+        for namespace, snapshot in self._module_snapshots:
+            for name, value in list(namespace.items()):
+                original = snapshot.get(name, _ABSENT)
+                if value is not original and not _is_set_by_import(namespace, name, value):
+                    has_changed = True
+                    if original is _ABSENT:
+                        del namespace[name]
+                    else:
+                        namespace[name] = original
+        self._module_snapshots = []
+        return has_changed
+
+    def _reseed_generators(self) -> None:
+        """Forks would otherwise all draw the same numbers, and a task would inherit another's seed."""
+        self._bit_generator = np.random.MT19937()
+        set_bit_generator(self._bit_generator)
+        self._state_address = self._bit_generator.ctypes.state_address
+        random.seed()
+        self._generator_states = self._get_generator_states()
+
+    def _get_generator_states(self) -> tuple[Any, ...]:
+        numpy_state = ctypes.string_at(self._state_address, _MT19937_STATE_BYTES)
+        return get_bit_generator(), numpy_state, random.getstate()
+
+    def _wrap_entropy_source(self, function: Callable[..., Any]) -> Callable[..., Any]:
+        @wraps(function)
+        def record_and_call(*arguments: Any) -> Any:
+            self._has_used_entropy |= not self._is_importing()
+            return function(*arguments)
+
+        return record_and_call
+
+    def _wrap_environment_change(self, function: Callable[..., Any]) -> Callable[..., Any]:
+        @wraps(function)
+        def save_and_call(*arguments: Any) -> Any:
+            if self._environment is None and not self._is_importing():
+                self._environment = dict(os.environ)
+            return function(*arguments)
+
+        return save_and_call
+
+
+def _is_set_by_import(namespace: dict[str, Any], name: str, value: object) -> bool:
+    """An import adds a submodule to its package, and a lazy loader adds the package's own definitions."""
+    if name.startswith("__") or isinstance(value, ModuleType):
+        return True
+    package_name = namespace["__name__"].partition(".")[0]
+    return "__getattr__" in namespace and str(getattr(value, "__module__", "")).startswith(package_name)

@@ -1,0 +1,151 @@
+"""Runs a user's function so that its result does not depend on when or where it runs, or says that it does.
+
+See journal/reproducible-tasks.md.
+"""
+
+import gc
+import pickle
+import time
+from collections.abc import Sequence
+from contextlib import suppress
+from typing import Any
+from weakref import ref
+
+from reorder.errors import SourceChangedError
+from reorder.executor.cached_files import CachedFiles
+from reorder.executor.capture import OutputCapture
+from reorder.executor.digests import compute_digest
+from reorder.executor.file_reads import FileAccesses, FileReadDetector
+from reorder.executor.messages import TaskRequest
+from reorder.executor.process_state import ProcessState
+from reorder.primitives.code_loading import isolate_modules
+from reorder.primitives.code_pickling import CodeManifest
+from reorder.primitives.execution import BlockRun, FailureHandler
+from reorder.primitives.payload import pack_object
+from reorder.primitives.source_io import open_file_cache
+from reorder.primitives.stage import Stage
+from reorder.protocol.messages import TaskProperties
+
+RERUN_SECONDS = 0.02
+RERUN_FRACTION = 0.02
+"""A tile runs twice only if it takes less than RERUN_SECONDS, or less than this fraction of its task."""
+MAX_COMPARED_KERNEL_BYTES = 1 << 20
+MAX_KNOWN_FUNCTIONS = 4096
+
+
+class UserTaskMonitor:
+    """There must be only one per process."""
+
+    def __init__(self, capture: OutputCapture, is_confined: bool) -> None:
+        self._capture = capture
+        self._file_reads = FileReadDetector()
+        self._process_state = ProcessState(lambda: self._file_reads.pause_depth > 0)
+        self._cached_files = CachedFiles()
+        self._can_verify = is_confined and self._file_reads.counters.is_available
+        self._is_stateful: dict[int, bool] = {}
+        self._is_random: dict[int, bool] = {}
+        """Both by code digest, for the functions that have been checked."""
+        self._has_retained_tile = False
+        self.properties = TaskProperties.NONE
+        """Of the last task, also if it raised."""
+
+    def is_executor_stale(self) -> bool:
+        """Return whether an earlier task may have left something that would give the next a wrong value."""
+        return self._has_retained_tile or self._cached_files.has_changed()
+
+    def run_function(
+        self,
+        request: TaskRequest,
+        stage: Stage,
+        manifest: CodeManifest,
+        run: BlockRun,
+        on_failure: FailureHandler | None,
+    ) -> bool:
+        """Like run.run, but raise SourceChangedError if a file that was read changed after the launch."""
+        assert stage.kernel is not None
+        self.properties = TaskProperties.NONE
+        open_file_cache.close_file()
+        with isolate_modules(manifest.sources):
+            self._file_reads.start_watching(manifest.named_paths, manifest.sources, request.side_effects)
+            try:
+                return self._run_and_classify(stage, stage.kernel.data, manifest, run, on_failure)
+            finally:
+                self._check_file_reads(self._file_reads.stop_watching(), manifest, request.return_time)
+
+    def _run_and_classify(
+        self,
+        stage: Stage,
+        data: bytes,
+        manifest: CodeManifest,
+        run: BlockRun,
+        on_failure: FailureHandler | None,
+    ) -> bool:
+        digest = manifest.code_digest
+        if len(self._is_stateful) > MAX_KNOWN_FUNCTIONS:
+            self._is_stateful.clear()
+            self._is_random.clear()
+        kernel = pickle.loads(data)
+        is_suspect = manifest.is_irreproducible or not self._can_verify
+        checks_state = not is_suspect and digest not in self._is_stateful
+        initial_state = (
+            self._capture_state(kernel) if checks_state and len(data) < MAX_COMPARED_KERNEL_BYTES else None
+        )
+        self._process_state.begin_task(manifest.assignable_modules)
+        try:
+            start = time.perf_counter()
+            is_complete = run.run(kernel, on_failure)
+            tile_seconds = (time.perf_counter() - start) / run.tile_count
+            is_cheap = tile_seconds < RERUN_SECONDS or RERUN_FRACTION * run.tile_count >= 1
+            is_sampled = (
+                is_complete and stage.per_tile and stage.outputs and not (on_failure or run.first_tile)
+            )
+            if is_sampled and is_cheap and not is_suspect and digest not in self._is_random:
+                self._is_random[digest] = not self._is_rerun_equal(run, kernel)
+            return is_complete
+        finally:
+            is_suspect |= self._process_state.finish_task()
+            if checks_state:
+                self._is_stateful[digest] = (
+                    initial_state is not None and initial_state != self._capture_state(kernel)
+                )
+            if is_suspect or self._is_stateful.get(digest) or self._is_random.get(digest):
+                self.properties |= TaskProperties.IRREPRODUCIBLE
+
+    def _is_rerun_equal(self, run: BlockRun, kernel: Any) -> bool:
+        try:
+            with self._capture.discard_output():
+                first_results, new_results = run.rerun_first_tile(kernel)
+        except Exception:
+            return False
+        return compute_digest(first_results, 0) == compute_digest(new_results, 0)
+
+    def _check_file_reads(self, accesses: FileAccesses, manifest: CodeManifest, return_time: float) -> None:
+        for path in self._cached_files.find_reachable_paths(manifest):
+            accesses.read_paths.setdefault(path, False)
+        if not (accesses.has_read or accesses.read_paths):
+            return
+        self.properties |= TaskProperties.READS_FILES
+        self._cached_files.add_paths(
+            accesses.library_paths - accesses.written_paths, manifest, accesses.start_time
+        )
+        if return_time and (changed_path := accesses.find_changed_path(return_time)):
+            raise SourceChangedError(
+                f"the function read {changed_path}, which changed after the launching line had returned. "
+                "Call sync() before changing a file that a deferred launch reads, and after a launch that "
+                "writes it"
+            ) from None
+
+    def check_tiles_released(self, blocks: Sequence[ref[Any]]) -> None:
+        """The memory of blocks is about to be reused, so no later function may see a view of it."""
+        for generation in range(3):
+            if not any(block() is not None for block in blocks):
+                return
+            gc.collect(generation)
+        if any(block() is not None for block in blocks):
+            self._has_retained_tile = True
+            self.properties |= TaskProperties.IRREPRODUCIBLE
+
+    def _capture_state(self, kernel: Any) -> bytes | None:
+        with self._file_reads.pause_watching(), suppress(Exception):
+            return pack_object(kernel).data
+        return None

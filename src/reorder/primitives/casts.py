@@ -1,0 +1,48 @@
+"""Implicit casts of results. They may round, but never wrap, overflow, cut a string or lose a NaT."""
+
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+
+def copy_checked(output: NDArray[Any], values: NDArray[Any]) -> None:
+    """Copy values into output of the same shape under same_kind casting, or raise if one does not fit."""
+    if values.dtype == output.dtype:
+        output[...] = values
+        return
+    with np.errstate(over="ignore"):
+        np.copyto(output, values, casting="same_kind")
+    _check_cast(output, values)
+
+
+def _check_cast(output: NDArray[Any], values: NDArray[Any]) -> None:
+    if output.dtype.names and values.dtype.names:
+        for output_name, name in zip(output.dtype.names, values.dtype.names, strict=True):
+            _check_cast(output[output_name], values[name])
+        return
+    is_lost = _find_lost_values(output, values)
+    if is_lost is not None and is_lost.any():
+        error_type = ValueError if output.dtype.kind in "SU" else OverflowError
+        raise error_type(
+            f"the function returned {values[is_lost].flat[0]} of dtype {values.dtype}, which the declared "
+            f"dtype {output.dtype} cannot represent; declare a wider dtype, or cast with astype"
+        )
+
+
+def _find_lost_values(output: NDArray[Any], values: NDArray[Any]) -> Any:
+    """Return a mask of the elements that the cast changed by more than rounding, or None if it cannot."""
+    kind = output.dtype.kind
+    if kind in "mM":
+        # NumPy calls the cast to a finer unit safe, although it overflows. A coarser unit only rounds.
+        if values.dtype.kind in "mM" and not np.can_cast(values.dtype, output.dtype):
+            return None
+        return output.astype(values.dtype).astype(np.int64) != values.astype(np.int64)
+    if np.can_cast(values.dtype, output.dtype) and kind not in "SU":
+        return None
+    if kind in "iu":
+        return output != values
+    if kind in "fc":
+        is_infinite = np.isinf(output)
+        return is_infinite & ~np.isinf(values) if is_infinite.any() else None
+    return output != values.astype(kind) if kind in "SU" else None

@@ -1,0 +1,140 @@
+"""Rebuilds the user's modules and classes while a function is unpickled.
+
+Stored array descriptions can name the public functions of this module, so their names must not change.
+"""
+
+import sys
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
+from functools import cache, lru_cache, partial
+from importlib import import_module
+from importlib.abc import Loader, MetaPathFinder
+from importlib.machinery import ModuleSpec
+from types import ModuleType
+from typing import Any
+from weakref import WeakKeyDictionary, WeakSet
+
+from cloudpickle.cloudpickle import _class_setstate
+
+from reorder.primitives.user_modules import (
+    ModuleSource,
+    compile_source,
+    get_filename,
+    is_user_module,
+    read_source,
+)
+
+_original_classes: WeakSet[type] = WeakSet()
+_initial_class_attributes: WeakKeyDictionary[type, set[str]] = WeakKeyDictionary()
+
+
+class _SourceFinder(MetaPathFinder, Loader):
+    def __init__(self, sources: dict[str, ModuleSource]) -> None:
+        self.sources = sources
+        self.replaced_modules: dict[str, ModuleType | None] = {}
+
+    def find_spec(self, name: str, path: object, target: object = None) -> ModuleSpec | None:
+        if (source := self.sources.get(name)) is None:
+            return None
+        spec = ModuleSpec(name, self, origin=source.filename or None, is_package=source.is_package)
+        spec.has_location = bool(source.filename)
+        self.replaced_modules.setdefault(name, None)
+        return spec
+
+    def exec_module(self, module: ModuleType) -> None:
+        exec(compile_source(self.sources[module.__name__]), vars(module))
+
+
+_active_finders: list[_SourceFinder] = []
+
+
+@contextmanager
+def isolate_modules(sources: dict[str, ModuleSource]) -> Iterator[None]:
+    """Make sources and the modules that are unpickled importable, and remove the user's modules on exit."""
+    finder = _SourceFinder(sources)
+    for name in sources.keys() & sys.modules.keys():
+        finder.replaced_modules[name] = sys.modules.pop(name)
+    module_count = len(sys.modules)
+    _active_finders.append(finder)
+    sys.meta_path.insert(0, finder)
+    try:
+        yield
+    finally:
+        sys.meta_path.remove(finder)
+        _active_finders.pop()
+        # A dictionary keeps its order, so these are the modules that have been imported meanwhile.
+        new_names = list(sys.modules)[module_count:] if len(sys.modules) > module_count else []
+        for name in {*filter(is_user_module, new_names), *finder.replaced_modules}:
+            sys.modules.pop(name, None)
+        sys.modules.update({name: module for name, module in finder.replaced_modules.items() if module})
+
+
+def create_module(attributes: dict[str, Any], installed_imports: list[str]) -> ModuleType:
+    """Return a module to which the pickle then adds the globals that its function can reach."""
+    # Importing a library can have effects that the function relies on, such as adding an xarray accessor.
+    for name in installed_imports:
+        if name not in sys.modules:
+            _import_if_available(name)
+    module = ModuleType(attributes["__name__"])
+    vars(module).update(attributes, __getattr__=partial(_get_missing_attribute, module, {}))
+    if _active_finders:
+        finder = _active_finders[-1]
+        finder.replaced_modules.setdefault(module.__name__, sys.modules.get(module.__name__))
+        sys.modules[module.__name__] = module
+    return module
+
+
+@cache
+def _import_if_available(name: str) -> None:
+    with suppress(ImportError):
+        import_module(name)
+
+
+def _get_missing_attribute(module: ModuleType, namespace: dict[str, Any], name: str) -> Any:
+    """Serve a lookup by a computed name from the module's source, which is executed into namespace."""
+    if not namespace and not name.startswith("__"):
+        sources = _active_finders[-1].sources if _active_finders else {}
+        namespace.update(__name__=module.__name__, __package__=module.__package__)
+        if (source := sources.get(module.__name__) or read_source(get_filename(module))) is not None:
+            namespace["__file__"] = source.filename
+            exec(compile_source(source), namespace)
+    if name not in namespace:
+        raise AttributeError(f"module {module.__name__!r} has no attribute {name!r}")
+    return namespace[name]
+
+
+@lru_cache(maxsize=64)
+def run_registrations(name: str, package: str | None, source: ModuleSource) -> None:
+    """Execute a module once in an executor, for the sake of its decorators such as register_accessor."""
+    if _active_finders:
+        exec(compile_source(source), {"__name__": name, "__package__": package, "__file__": source.filename})
+
+
+def set_module_attributes(attributes: list[tuple[ModuleType, str, Any]], *_later_results: None) -> None:
+    for module, name, value in attributes:
+        setattr(module, name, value)
+
+
+def select_value(value: Any, _module_attributes: None) -> Any:
+    return value
+
+
+def create_cached_function(function: Callable[..., Any], parameters: dict[str, Any]) -> Any:
+    return lru_cache(**parameters)(function)
+
+
+def protect_class(class_object: type) -> None:
+    """Keep unpickling from modifying a class that this process has defined."""
+    if class_object not in _initial_class_attributes:
+        _original_classes.add(class_object)
+
+
+def set_class_state(class_object: type, state: Any) -> None:
+    """cloudpickle reuses a class that is still alive, so this also removes what an earlier task added."""
+    if class_object in _original_classes:
+        return
+    if (initial_names := _initial_class_attributes.get(class_object)) is not None:
+        for name in vars(class_object).keys() - initial_names:
+            delattr(class_object, name)
+    _class_setstate(class_object, state)
+    _initial_class_attributes[class_object] = set(vars(class_object))

@@ -1,0 +1,304 @@
+"""Pickles a function together with the parts of the user's own modules that it can reach.
+
+Functions, classes and globals of those modules are captured by value, as cloudpickle does for a notebook's.
+Every task therefore starts from the code and state that the driver had at the launching line. If that state
+is unpicklable or very large, the modules travel as source text instead. See journal/user-modules.md.
+"""
+
+import dis
+import io
+import os
+import pickle
+import random
+import re
+import sys
+import threading
+from functools import lru_cache
+from pathlib import PurePath
+from types import CodeType, FunctionType, ModuleType
+from typing import Any, NamedTuple
+
+import cloudpickle
+import numpy as np
+from cloudpickle.cloudpickle import _class_reduce, _class_setstate, _dynamic_class_reduce
+from msgspec import Struct
+from xxhash import xxh3_64
+
+from reorder.primitives import code_loading
+from reorder.primitives.user_modules import (
+    PACKAGE_DIRECTORY,
+    ModuleSource,
+    collect_sources,
+    find_imported_names,
+    get_filename,
+    import_user_modules,
+    is_user_module,
+    iterate_code,
+    list_ancestors,
+    read_source,
+)
+
+MAX_MODULE_STATE_BYTES = 32 << 20
+MAX_NAMED_PATHS = 256
+IRREPRODUCIBLE_ATTRIBUTE = "__reorder_irreproducible__"
+
+_PROCESS_IDENTITY_NAMES = frozenset(["getpid", "getppid", "gethostname", "getfqdn", "uname", "get_ident"])
+_REFLECTION_NAMES = frozenset(["getattr", "vars", "__dict__"])
+_GLOBAL_REFLECTION_NAMES = frozenset(["globals", "eval", "exec"])
+_MUTATION_NAMES = frozenset(["setattr", "vars", "__dict__", "modules"])
+_GENERATOR_TYPES = (np.random.Generator, np.random.RandomState, np.random.BitGenerator, random.Random)
+_LOCK_CONSTRUCTORS = {type(threading.Lock()): threading.Lock, type(threading.RLock()): threading.RLock}
+_CACHED_FUNCTION_TYPE = type(lru_cache(print))
+_MODULE_ATTRIBUTES = ("__name__", "__package__", "__file__")
+_POSSIBLE_PATH = re.compile(r"[^\0\n\ud800-\udc7f\udd00-\udfff]{1,4095}")
+_REGISTERING_DECORATOR = re.compile(r"^@[\w.]*register", re.MULTILINE)
+
+
+class CodeManifest(Struct, frozen=True, array_like=True, gc=False):
+    """What the driver learned about a function while pickling it."""
+
+    code_digest: int
+    """Identifies the code, regardless of arguments and captured values."""
+    has_user_code: bool
+    is_irreproducible: bool
+    """It is declared so, captures a random generator, or asks for the identity of its process."""
+    named_paths: tuple[bytes, ...]
+    """Its strings that could name a file."""
+    assignable_modules: tuple[str, ...]
+    """Installed modules whose attributes it might assign."""
+    sources: dict[str, ModuleSource]
+
+
+class _CodeFacts(NamedTuple):
+    names: frozenset[str]
+    has_attribute_store: bool
+    digest: bytes
+
+
+@lru_cache(maxsize=4096)
+def _analyze_code(code: CodeType) -> _CodeFacts:
+    parts = list(iterate_code(code))
+    names = frozenset(name for part in parts for name in part.co_names)
+    has_store = any(item.opname == "STORE_ATTR" for part in parts for item in dis.get_instructions(part))
+    return _CodeFacts(names, has_store, hash(code).to_bytes(8, signed=True))
+
+
+@lru_cache(maxsize=256)
+def _find_registering_source(filename: str, _spec_id: int) -> ModuleSource | None:
+    """Return the source if a top-level decorator registers something. A reload changes _spec_id."""
+    source = read_source(filename)
+    return source if source and _REGISTERING_DECORATOR.search(source.text) else None
+
+
+class _Call:
+    """Pickles as a call of function."""
+
+    def __init__(self, function: Any, *arguments: Any) -> None:
+        self._reduction = (function, arguments)
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return self._reduction
+
+
+class _PendingAttributes:
+    """Pickles as the assignment of the module attributes that the code pickled so far can reach."""
+
+
+class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
+    def __init__(self, captures_modules: bool) -> None:
+        self._buffer = io.BytesIO()
+        super().__init__(self._buffer)
+        self._captures_modules = captures_modules
+        self.user_module_names: dict[str, None] = {}
+        self._exposed_modules: dict[ModuleType, None] = {}
+        """Modules whose attributes the code can access, as opposed to only using them as globals."""
+        self._definitions: list[tuple[ModuleType, str]] = []
+        self._saved_attributes: set[tuple[ModuleType, str]] = set()
+        self._module_references: dict[ModuleType, _Call] = {}
+        self._installed_module_names: dict[str, None] = {}
+        self._names: set[str] = set()
+        self._strings: dict[str, None] = {}
+        self._internal_strings: set[str] = set()
+        self._hasher = xxh3_64()
+        self._has_user_code = self._has_attribute_store = self._is_irreproducible = False
+
+    def pickle_value(self, value: object) -> tuple[bytes, CodeManifest]:
+        self.dump(_Call(code_loading.select_value, value, _PendingAttributes()))
+        if not self._captures_modules:
+            sources = collect_sources(self.user_module_names)
+        elif self._names & _REFLECTION_NAMES:
+            sources = collect_sources(module.__name__ for module in self._exposed_modules)
+        else:
+            sources = {}
+        paths = [
+            text
+            for text in self._strings
+            if text not in self._internal_strings and text not in sys.modules and text.strip("./")
+        ]
+        can_assign = self._has_attribute_store or not self._names.isdisjoint(_MUTATION_NAMES)
+        return self._buffer.getvalue(), CodeManifest(
+            self._hasher.intdigest(),
+            self._has_user_code or bool(self.user_module_names),
+            self._is_irreproducible or not self._names.isdisjoint(_PROCESS_IDENTITY_NAMES),
+            tuple(map(os.fsencode, paths[:MAX_NAMED_PATHS])),
+            tuple(self._installed_module_names) if can_assign else (),
+            sources,
+        )
+
+    def persistent_id(self, value: object) -> None:
+        """The only hook that sees strings."""
+        if type(value) is str and ("/" in value or "." in value) and _POSSIBLE_PATH.fullmatch(value):
+            self._strings[value] = None
+
+    def reducer_override(self, value: Any) -> Any:
+        value_type = type(value)
+        if value_type is FunctionType:
+            return self._reduce_function(value)
+        if value_type is CodeType:
+            return self._reduce_code(value)
+        if issubclass(value_type, type):
+            return self._reduce_class(value)
+        if issubclass(value_type, ModuleType):
+            return self._reduce_module(value)
+        if value_type is _PendingAttributes:
+            return self._reduce_pending_attributes()
+        if value_type is _CACHED_FUNCTION_TYPE and self._is_cache_captured(value):
+            return code_loading.create_cached_function, (value.__wrapped__, value.cache_parameters())
+        if value_type in _LOCK_CONSTRUCTORS and self.user_module_names and self._captures_modules:
+            return _LOCK_CONSTRUCTORS[value_type], ()
+        if issubclass(value_type, PurePath):
+            return value_type, (os.fspath(value),)
+        self._is_irreproducible |= issubclass(value_type, _GENERATOR_TYPES)
+        return NotImplemented
+
+    def _is_captured(self, definition: Any) -> bool:
+        """Return whether a function or class belongs to a module that is captured by value."""
+        name, qualified_name = definition.__module__, definition.__qualname__
+        if not is_user_module(name):
+            return False
+        self.user_module_names[name] = None
+        if self._captures_modules and vars(sys.modules[name]).get(qualified_name) is definition:
+            # A task that pickles it, as multiprocessing does, must find it in its module.
+            self._definitions.append((sys.modules[name], qualified_name))
+        return self._captures_modules
+
+    def _is_cache_captured(self, function: Any) -> bool:
+        """The result of functools.lru_cache pickles only by name, which a local function lacks."""
+        is_local = function.__module__ == "__main__" or "<locals>" in function.__qualname__
+        return is_local or self._is_captured(function)
+
+    def _reduce_function(self, function: FunctionType) -> Any:
+        self._is_irreproducible |= getattr(function, IRREPRODUCIBLE_ATTRIBUTE, False)
+        if self._is_captured(function):
+            reduction = self._dynamic_function_reduce(function)
+        elif (reduction := self._function_reduce(function)) is NotImplemented:
+            self._hasher.update(f"{function.__module__}:{function.__qualname__}".encode())
+            return NotImplemented
+        constructor, (code, namespace, *arguments), *rest = reduction
+        self._record_code(code, namespace.get("__package__"))
+        self._internal_strings.update(map(str, (function.__qualname__, namespace.get("__file__"))))
+        module = sys.modules.get(namespace.get("__name__"))
+        if module is not None and vars(module) is function.__globals__ and is_user_module(module.__name__):
+            self.user_module_names[module.__name__] = None
+            if self._captures_modules:
+                if _analyze_code(code).names & _GLOBAL_REFLECTION_NAMES:
+                    raise pickle.PicklingError(f"{function.__qualname__} looks up globals by computed names")
+                namespace = _Call(vars, self._get_module_reference(module))
+        return constructor, (code, namespace, *arguments), *rest
+
+    def _record_code(self, code: CodeType, package: str | None) -> None:
+        facts = _analyze_code(code)
+        self._hasher.update(facts.digest)
+        if code.co_filename.startswith(PACKAGE_DIRECTORY):
+            return
+        self._has_user_code = True
+        self._names |= facts.names
+        self._has_attribute_store |= facts.has_attribute_store
+        imported_names = find_imported_names(code, package)
+        for module in import_user_modules(imported_names):
+            self.user_module_names[module.__name__] = None
+            self._exposed_modules[module] = None
+        self._installed_module_names.update(
+            (name, None) for name in imported_names if name not in self.user_module_names
+        )
+
+    def _reduce_code(self, code: CodeType) -> Any:
+        """Keep co_filename, which cloudpickle 3.1.3 replaces, so that a remote traceback shows the source."""
+        self._internal_strings.update((code.co_filename, code.co_qualname))
+        constructor, arguments = cloudpickle.Pickler.dispatch_table[CodeType](code)
+        filename = code.co_filename
+        return constructor, tuple(filename if item == "<dynamic-code>" else item for item in arguments)
+
+    def _reduce_class(self, class_object: type) -> Any:
+        reduction = (_dynamic_class_reduce if self._is_captured(class_object) else _class_reduce)(
+            class_object
+        )
+        if reduction is NotImplemented or reduction[-1] is not _class_setstate:
+            return reduction
+        code_loading.protect_class(class_object)
+        return *reduction[:-1], code_loading.set_class_state
+
+    def _reduce_module(self, module: ModuleType) -> Any:
+        if sys.modules.get(module.__name__) is not module or not is_user_module(module.__name__):
+            self._installed_module_names[module.__name__] = None
+            return NotImplemented
+        self.user_module_names[module.__name__] = None
+        if not self._captures_modules:
+            return cloudpickle.cloudpickle.subimport, (module.__name__,)
+        self._exposed_modules[module] = None
+        return code_loading.select_value, (self._get_module_reference(module), None)
+
+    def _get_module_reference(self, module: ModuleType) -> _Call:
+        """Return the one object that pickles as the rebuilt module."""
+        if module not in self._module_references:
+            namespace = vars(module)
+            attributes = {name: namespace[name] for name in _MODULE_ATTRIBUTES if name in namespace}
+            if "__path__" in namespace:
+                attributes["__path__"] = list(namespace["__path__"])
+            self._internal_strings.update([str(attributes.get("__file__")), *attributes.get("__path__", ())])
+            installed_imports = [
+                item.__name__
+                for item in list(namespace.values())
+                if type(item) is ModuleType and not is_user_module(item.__name__)
+            ]
+            self._module_references[module] = _Call(code_loading.create_module, attributes, installed_imports)
+            for name in list_ancestors(module.__name__)[:-1]:
+                if is_user_module(name):
+                    self._definitions.append((sys.modules[name], "__name__"))
+        return self._module_references[module]
+
+    def _reduce_pending_attributes(self) -> Any:
+        """Pickling these attributes can reach more, which the next _PendingAttributes covers."""
+        reachable = self._definitions + [
+            (module, name)
+            for module in (self._exposed_modules if self._captures_modules else ())
+            for name in ["__name__", *sorted(self._names & vars(module).keys())]
+            if name == "__name__" or not name.startswith("__")
+        ]
+        pending = [item for item in dict.fromkeys(reachable) if item not in self._saved_attributes]
+        self._saved_attributes.update(pending)
+        attributes = [
+            (self._get_module_reference(module), name, vars(module)[name]) for module, name in pending
+        ]
+        if attributes:
+            return code_loading.set_module_attributes, (attributes, _PendingAttributes())
+        registrations = [
+            _Call(code_loading.run_registrations, module.__name__, module.__package__, source)
+            for module in self._module_references
+            if (source := _find_registering_source(get_filename(module), id(module.__spec__)))
+        ]
+        return code_loading.set_module_attributes, ([], *registrations)
+
+
+def pickle_with_modules(value: object) -> tuple[bytes, CodeManifest]:
+    pickler = _CodePickler(captures_modules=True)
+    try:
+        data, manifest = pickler.pickle_value(value)
+        if len(data) <= MAX_MODULE_STATE_BYTES or not pickler.user_module_names:
+            return data, manifest
+    except Exception:
+        if not pickler.user_module_names:
+            raise
+        return _CodePickler(captures_modules=False).pickle_value(value)
+    smaller = _CodePickler(captures_modules=False).pickle_value(value)
+    return smaller if len(data) - len(smaller[0]) > MAX_MODULE_STATE_BYTES else (data, manifest)

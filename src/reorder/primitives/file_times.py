@@ -1,0 +1,78 @@
+"""Decides from timestamps whether a file changed after a launch's line.
+
+Timestamps are coarse and come from another clock. The executor therefore counts a change shortly before the
+line as one after it, and the driver delays the line until the files that its function names are old enough.
+"""
+
+import os
+import stat
+import time
+from collections.abc import Iterable
+from contextlib import suppress
+from itertools import islice
+
+from reorder.primitives.payload import Payload
+
+TIMESTAMP_TOLERANCE = 0.02
+"""Seconds by which a timestamp may precede the change: two kernel ticks, or the skew between hosts."""
+WHOLE_SECOND_TOLERANCE = 1.0 + TIMESTAMP_TOLERANCE
+MAX_LISTED_FILES = 1024
+
+_lstat, _stat = os.lstat, os.stat
+"""Executors replace the attributes of os with versions that record the path."""
+
+
+def get_latest_change_time(status: os.stat_result) -> float:
+    """Return an upper bound on the time of the file's last change, by the driver's clock."""
+    is_whole_second = status.st_ctime_ns % 1_000_000_000 == 0
+    return status.st_ctime + (WHOLE_SECOND_TOLERANCE if is_whole_second else TIMESTAMP_TOLERANCE)
+
+
+def find_change_time(path: str, is_listed: bool = False) -> float:
+    """Return the latest time at which path can have come to refer to its present contents, or to none.
+
+    The entries of a directory count as its contents only if is_listed.
+    """
+    change_time = 0.0
+    is_removal_possible = False
+    component = os.path.abspath(path)
+    while True:
+        try:
+            statuses = [_lstat(component), _stat(component)]
+        except OSError:
+            is_removal_possible = True
+        else:
+            for status in statuses:
+                # Renaming a directory changes only its ctime. Changing its entries sets both times.
+                is_renamed = status.st_ctime_ns != status.st_mtime_ns
+                if not stat.S_ISDIR(status.st_mode) or is_listed or is_removal_possible or is_renamed:
+                    change_time = max(change_time, get_latest_change_time(status))
+            is_listed = is_removal_possible = False
+        if component == (component := os.path.dirname(component)):
+            return change_time
+
+
+def list_named_files(named_paths: Iterable[str | bytes], includes_entries: bool) -> list[str]:
+    """Return the absolute paths that exist, and with includes_entries the files below directories."""
+    paths = []
+    for path in map(os.fsdecode, named_paths):
+        with suppress(OSError):
+            is_directory = stat.S_ISDIR(_stat(path).st_mode)
+            paths.append(os.path.abspath(path))
+            if is_directory and includes_entries:
+                entries = (
+                    os.path.join(root, name) for root, _, names in os.walk(paths[-1]) for name in names
+                )
+                paths += islice(entries, MAX_LISTED_FILES)
+    return paths
+
+
+def wait_until_files_are_old(kernel: Payload) -> None:
+    """In the driver, before a deferred launch returns: wait so that earlier writes cannot count as later."""
+    manifest = kernel.get_manifest()
+    named_paths = [os.fsdecode(path) for path in manifest.named_paths] if manifest else []
+    # The absence of a file is dated by its directory. A string without one is rarely a path.
+    paths = list_named_files(named_paths, True) + [path for path in named_paths if os.sep in path]
+    if paths:
+        delay = max(find_change_time(path, is_listed=True) for path in paths) - time.time()
+        time.sleep(min(max(delay, 0.0), WHOLE_SECOND_TOLERANCE))

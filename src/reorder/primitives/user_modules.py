@@ -1,0 +1,148 @@
+"""Tells the user's own modules, which travel with a function, from installed ones, which nodes import."""
+
+import dis
+import os
+import sys
+import sysconfig
+from collections.abc import Iterable, Iterator
+from contextlib import suppress
+from functools import lru_cache
+from glob import escape, glob
+from importlib import import_module
+from importlib.machinery import EXTENSION_SUFFIXES
+from importlib.util import decode_source, find_spec, resolve_name
+from pathlib import Path
+from types import CodeType, ModuleType
+from typing import NamedTuple
+
+INSTALLED_ATTRIBUTE = "__reorder_installed__"
+"""A module that sets this to True is imported by the nodes, like an installed one."""
+PACKAGE_DIRECTORY = os.path.dirname(os.path.dirname(__file__)) + os.sep
+STANDARD_LIBRARY_DIRECTORY = sysconfig.get_path("stdlib") + os.sep
+
+
+class ModuleSource(NamedTuple):
+    filename: str
+    """Empty for a namespace package."""
+    text: str
+
+    @property
+    def is_package(self) -> bool:
+        return os.path.basename(self.filename) in ("", "__init__.py")
+
+
+def is_third_party_path(path: str) -> bool:
+    return "/site-packages/" in path or "/dist-packages/" in path
+
+
+def is_installed_path(path: str) -> bool:
+    return is_third_party_path(path) or path.startswith((PACKAGE_DIRECTORY, STANDARD_LIBRARY_DIRECTORY))
+
+
+def is_user_module(name: object) -> bool:
+    """Return whether name is an imported module that is neither installed nor the main program."""
+    if not isinstance(name, str) or name not in sys.modules:
+        return False
+    package_name = name.partition(".")[0]
+    if package_name in sys.stdlib_module_names or package_name in ("__main__", "__mp_main__"):
+        return False
+    namespace = getattr(sys.modules[name], "__dict__", {})
+    if namespace.get(INSTALLED_ATTRIBUTE):
+        return False
+    location = namespace.get("__file__") or next(iter(namespace.get("__path__") or ()), None)
+    return isinstance(location, str) and _is_user_location(package_name, location)
+
+
+@lru_cache(maxsize=4096)
+def _is_user_location(package_name: str, location: str) -> bool:
+    """A package with compiled parts, or beside the metadata of `pip install --target`, is installed."""
+    if is_installed_path(location + os.sep) or location.endswith(tuple(EXTENSION_SUFFIXES)):
+        return False
+    path = Path(location)
+    root = next((parent for parent in [path, *path.parents] if parent.stem == package_name), path)
+    if glob(escape(str(root.parent)) + "/*.dist-info"):
+        return False
+    return not any(
+        str(getattr(module, "__file__", "")).endswith(tuple(EXTENSION_SUFFIXES))
+        for name, module in list(sys.modules.items())
+        if name.startswith(package_name + ".")
+    )
+
+
+def iterate_code(code: CodeType) -> Iterator[CodeType]:
+    """Yield code and the code of all functions and classes that it defines."""
+    yield code
+    for constant in code.co_consts:
+        if isinstance(constant, CodeType):
+            yield from iterate_code(constant)
+
+
+@lru_cache(maxsize=4096)
+def find_imported_names(code: CodeType, package: str | None) -> tuple[str, ...]:
+    """Return the absolute names that the import statements of code mention, parents first.
+
+    A name after `from ... import` is listed although it need not be a module.
+    """
+    names: dict[str, None] = {}
+    for part in iterate_code(code):
+        instructions = [item for item in dis.get_instructions(part) if item.opname != "EXTENDED_ARG"]
+        for level, members, statement in zip(instructions, instructions[1:], instructions[2:], strict=False):
+            if statement.opname != "IMPORT_NAME":
+                continue
+            with suppress(ImportError):
+                name = resolve_name("." * level.argval + statement.argval, package)
+                names.update(dict.fromkeys(list_ancestors(name)))
+                names.update(dict.fromkeys(f"{name}.{member}" for member in members.argval or ()))
+    return tuple(names)
+
+
+def list_ancestors(name: str) -> list[str]:
+    """Return the packages that contain a module, outermost first, followed by its name."""
+    parts = name.split(".")
+    return [".".join(parts[: count + 1]) for count in range(len(parts))]
+
+
+def import_user_modules(names: Iterable[str]) -> list[ModuleType]:
+    """Return the user's modules among names, importing them if needed. Installed ones are not imported."""
+    modules = []
+    for name in names:
+        parent_name = name.rpartition(".")[0]
+        if name not in sys.modules and (not parent_name or is_user_module(parent_name)):
+            # A task that executes the import statement gets the error.
+            with suppress(Exception):
+                spec = find_spec(name)
+                location = spec and (spec.origin or next(iter(spec.submodule_search_locations or ())))
+                if location and os.path.isabs(location) and _is_user_location(name.split(".")[0], location):
+                    import_module(name)
+        if is_user_module(name):
+            modules.append(sys.modules[name])
+    return modules
+
+
+def get_filename(module: ModuleType) -> str:
+    return vars(module).get("__file__") or ""
+
+
+def read_source(filename: str) -> ModuleSource | None:
+    """Return the current contents of a module's file, or None if it is not readable source."""
+    try:
+        return ModuleSource(filename, filename and decode_source(Path(filename).read_bytes()))
+    except (OSError, SyntaxError, ValueError):
+        return None
+
+
+def collect_sources(names: Iterable[str]) -> dict[str, ModuleSource]:
+    """Return the sources of the named modules, of their packages, and of the user's modules they import."""
+    sources: dict[str, ModuleSource] = {}
+    pending = import_user_modules(ancestor for name in names for ancestor in list_ancestors(name))
+    while pending:
+        module = pending.pop()
+        if module.__name__ not in sources and (source := read_source(get_filename(module))) is not None:
+            sources[module.__name__] = source
+            pending += import_user_modules(find_imported_names(compile_source(source), module.__package__))
+    return sources
+
+
+@lru_cache(maxsize=256)
+def compile_source(source: ModuleSource) -> CodeType:
+    return compile(source.text, source.filename, "exec", dont_inherit=True)

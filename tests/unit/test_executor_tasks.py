@@ -1,0 +1,232 @@
+"""Runs tasks in real executor processes, without a node or a driver."""
+
+import ctypes
+import os
+import random
+import signal
+import subprocess
+import time
+import warnings
+from pathlib import Path
+
+import netCDF4
+import numpy as np
+import pytest
+
+from reorder.errors import SourceChangedError
+from reorder.executor.messages import TaskStatus
+from reorder.primitives.exceptions import decode_exception, decode_task_output
+from reorder.primitives.file_times import wait_until_files_are_old
+from reorder.primitives.payload import pack_object
+from reorder.protocol.messages import TaskProperties
+from tests.executor_support import ExecutorProcess
+
+
+@pytest.fixture(scope="module")
+def executor(tmp_path_factory):
+    with ExecutorProcess(tmp_path_factory.mktemp("executor")) as process:
+        yield process
+
+
+def write_parameter(directory, value):
+    np.save(directory / "next.npy", [value])
+    (directory / "next.npy").replace(directory / "parameter.npy")
+    with netCDF4.Dataset(directory / "next.nc", "w") as dataset:
+        dataset.value = value
+    (directory / "next.nc").replace(directory / "parameter.nc")
+    (directory / "flag").unlink() if value else (directory / "flag").touch()
+
+
+def read_netcdf(directory):
+    with netCDF4.Dataset(f"{directory}/parameter.nc") as dataset:
+        return dataset.value
+
+
+READERS = {
+    "open": lambda directory: np.load(directory / "parameter.npy")[0],
+    "memory map": lambda directory: np.load(directory / "parameter.npy", mmap_mode="r")[0],
+    "stat": lambda directory: os.path.getsize(directory / "parameter.npy"),
+    "exists": lambda directory: Path(directory, "flag").exists(),
+    "access": lambda directory: os.access(directory / "flag", os.F_OK),
+    "listing": lambda directory: len(os.listdir(directory)),
+    "glob": lambda directory: len(list(directory.glob("f*"))),
+    "C library": read_netcdf,
+}
+
+
+@pytest.mark.parametrize("side_effects", [False, True])
+@pytest.mark.parametrize("route", READERS)
+def test_a_file_that_changed_after_the_launch_raises(executor, tmp_path, route, side_effects):
+    read_parameter = READERS[route]
+
+    def add_parameter(tile):
+        return tile + read_parameter(tmp_path)
+
+    write_parameter(tmp_path, 0.0)
+    wait_until_files_are_old(pack_object(add_parameter))
+    options = {"return_time": time.time(), "side_effects": side_effects}
+    result = executor.run_task(add_parameter, **options)
+    assert result.status == TaskStatus.SUCCESS and TaskProperties.READS_FILES in result.summary.properties
+    assert executor.run_task(add_parameter, is_predicted=True).status == TaskStatus.PREMATURE_READ
+    write_parameter(tmp_path, 1.0)
+    error, _ = decode_exception(executor.run_task(add_parameter, **options).detail)
+    assert isinstance(error, SourceChangedError) and str(tmp_path) in str(error)
+
+
+def test_a_retargeted_link_and_a_swapped_directory_count_as_changes(executor, tmp_path):
+    for name in ("first", "second", "third"):
+        (tmp_path / name).mkdir()
+        np.save(tmp_path / name / "table.npy", 1.0)
+    (tmp_path / "link").symlink_to("first")
+
+    def retarget_link():
+        (tmp_path / "link").unlink()
+        (tmp_path / "link").symlink_to("second")
+
+    def swap_directories():
+        (tmp_path / "second").rename(tmp_path / "old")
+        (tmp_path / "third").rename(tmp_path / "second")
+
+    def add_table(tile):
+        return tile + np.load(tmp_path / "link/table.npy")
+
+    for change_path in (retarget_link, swap_directories):
+        wait_until_files_are_old(pack_object(add_table))
+        return_time = time.time()
+        assert executor.run_task(add_table, return_time=return_time).status == TaskStatus.SUCCESS
+        change_path()
+        assert executor.run_task(add_table, return_time=return_time).status == TaskStatus.EXCEPTION
+
+
+def test_a_task_may_read_the_files_that_its_launch_writes(executor, tmp_path):
+    def write_and_read(tile):
+        os.makedirs(tmp_path / "output", exist_ok=True)
+        path = tmp_path / "output" / f"{len(os.listdir(tmp_path / 'output'))}.txt"
+        subprocess.run(["touch", path], check=True)
+        np.save(tmp_path / "tile.npy", tile)
+        return np.load(tmp_path / "tile.npy") + len(path.read_text())
+
+    assert executor.run_task(write_and_read, side_effects=True, return_time=1.0).status == TaskStatus.SUCCESS
+
+
+def test_the_cache_of_an_installed_library_does_not_outlive_a_change(executor, tmp_path):
+    path = tmp_path / "table.txt"
+
+    def add_table(tile):
+        import installed_cache
+
+        return tile + installed_cache.load_number(path)
+
+    for value in (1, 2):
+        path.write_text(str(value))
+        wait_until_files_are_old(pack_object(add_table))
+        for _ in range(2):
+            assert TaskProperties.READS_FILES in executor.run_task(add_table).summary.properties
+            assert (executor.values == np.arange(4) + value).all()
+
+
+def test_a_tile_that_an_installed_library_retains_reaches_no_later_task(executor):
+    def add_first_tile(tile):
+        import installed_cache
+
+        return tile + installed_cache.retained.setdefault("tile", tile)
+
+    for start in (10, 20):
+        result = executor.run_task(add_first_tile, start=start)
+        assert TaskProperties.IRREPRODUCIBLE in result.summary.properties
+        assert (executor.values == np.arange(4) + 2 * start).all()
+
+
+def make_counter():
+    calls = []
+    return lambda tile: (calls.append(1), time.sleep(0.03), tile + len(calls))[-1]
+
+
+def import_and_print(tile):
+    import colorsys
+
+    print(colorsys.ONE_THIRD)
+    os.write(1, b"descriptor")
+    warnings.warn("warning", stacklevel=1)
+    return tile + np.random.default_rng(0).random()
+
+
+@pytest.mark.parametrize(
+    "function",
+    [
+        lambda tile: tile + 0 * np.random.rand(),
+        lambda tile: tile + 0 * np.random.default_rng().random(),
+        lambda tile: tile + 0 * random.random(),
+        lambda tile: tile + 0 * random.Random().random(),
+        lambda tile: tile + 0 * os.urandom(1)[0],
+        lambda tile: tile + os.getpid(),
+        lambda tile: tile + time.perf_counter(),
+        lambda tile: tile + ctypes.CDLL(None).rand(),
+        lambda tile, generator=np.random.default_rng(0): tile + 0 * generator.random(),  # noqa: B008
+        make_counter(),
+    ],
+)
+def test_irreproducible_functions_are_detected(executor, function):
+    for _ in range(2):
+        assert executor.run_task(function).summary.properties == TaskProperties.IRREPRODUCIBLE
+    assert executor.run_task(lambda tile: tile + 1).summary.properties == TaskProperties.NONE
+
+
+def test_imports_output_and_seeded_numbers_are_reproducible(executor):
+    first, second = (executor.run_task(import_and_print) for _ in range(2))
+    assert first.summary == second.summary and first.summary.properties == TaskProperties.NONE
+    assert first.outputs == second.outputs
+
+
+def test_a_task_leaves_no_seed_or_environment_variable(executor):
+    def change_process(tile):
+        np.random.seed(0)
+        os.environ["TASK_OFFSET"] = "5"
+        raise KeyError
+
+    executor.run_task(change_process)
+    executor.run_task(lambda tile: tile * 0 + int(os.environ.get("TASK_OFFSET", 0)) + np.random.rand())
+    assert executor.values[0] < 1 and executor.values[0] != np.random.RandomState(0).rand()
+
+
+def test_a_library_that_needs_a_writable_tile_gets_a_copy(executor):
+    result = executor.run_task(lambda tile: np.nan_to_num(tile, copy=False) + 1)
+    assert result.status == TaskStatus.SUCCESS and (executor.values == np.arange(4) + 1).all()
+
+
+def fail_on_odd_tiles(tile):
+    print("tile", int(tile[0]))
+    if tile[0] % 2:
+        warnings.warn("odd", stacklevel=1)
+        raise ValueError(int(tile[0]))
+    return tile + 1
+
+
+def test_an_exception_carries_the_output_of_its_own_tile(executor):
+    output = decode_task_output(executor.run_task(fail_on_odd_tiles).detail)
+    assert output.startswith("tile 1\n") and output.endswith("UserWarning: odd\n")
+
+
+def test_collecting_faults_runs_every_tile(executor):
+    result = executor.run_task(fail_on_odd_tiles, collects_faults=True)
+    assert (result.status, result.tile) == (TaskStatus.EXCEPTION, 1)
+    assert [(tile, decode_exception(data)[0].args) for tile, data in result.failures] == [
+        (1, (1,)),
+        (3, (3,)),
+    ]
+    assert executor.values[::2].tolist() == [1, 3]
+
+
+def test_a_crash_leaves_the_output_and_the_stack(executor):
+    def read_null_pointer(tile):
+        print("before the crash")
+        return ctypes.string_at(0)
+
+    exit_code, output = executor.run_task(read_null_pointer)
+    assert exit_code == -signal.SIGSEGV
+    assert output.startswith("before the crash\n") and "in read_null_pointer" in output
+
+
+def test_breakpoint_points_to_rerun_task(executor):
+    error, _ = decode_exception(executor.run_task(lambda tile: breakpoint()).detail)
+    assert isinstance(error, RuntimeError) and "rerun_task" in str(error)
