@@ -98,6 +98,17 @@ def test_a_retargeted_link_and_a_swapped_directory_count_as_changes(executor, tm
         assert executor.run_task(add_table, return_time=return_time).status == TaskStatus.EXCEPTION
 
 
+def test_a_task_may_wait_for_a_file_that_appears_after_the_launch(executor, tmp_path):
+    def wait_for_file(tile):
+        while not (tmp_path / "ready").exists():
+            time.sleep(0.01)
+        return tile
+
+    (tmp_path / "ready").touch()
+    result = executor.run_task(wait_for_file, return_time=1.0)
+    assert result.status == TaskStatus.SUCCESS and TaskProperties.READS_FILES in result.summary.properties
+
+
 def test_a_task_may_read_the_files_that_its_launch_writes(executor, tmp_path):
     def write_and_read(tile):
         os.makedirs(tmp_path / "output", exist_ok=True)

@@ -1,7 +1,7 @@
 """The seccomp allow-list that executors and the runahead process have in common.
 
 A call outside the list kills the process with SIGSYS. An errno would not do: the program could catch it and
-continue on a path that it would never take unconfined.
+continue on a path that it would never take unconfined. Only this module imports seccompy.
 """
 
 import errno
@@ -17,6 +17,7 @@ from seccompy import Action, ArgCmp, CmpOp, Filter, FilterFlag
 
 # SPEC_ALLOW keeps kernels before 5.16 from enabling mitigations that slow numerical code.
 _FILTER_FLAGS = (FilterFlag.TSYNC, FilterFlag.SPEC_ALLOW)
+SINGLE_THREAD_FLAGS = FilterFlag.SPEC_ALLOW
 _CLONE_THREAD = 0x10000
 _TCGETS2 = 0x802C542A
 
@@ -96,6 +97,20 @@ def build_base_filter() -> Filter:
     for name in ("clone3", "openat2", "io_uring_setup"):
         call_filter.errno(name, errno.ENOSYS)
     return call_filter
+
+
+def get_syscall_number(name: str) -> int:
+    return seccompy.syscall_nr(name)
+
+
+def restrict_writes(allowed_descriptors: set[int]) -> None:
+    """Make any other write fatal. If it were discarded, a predicted task could read the file without it."""
+    call_filter = Filter(Action.ALLOW, flags=SINGLE_THREAD_FLAGS)
+    for name in ("write", "writev"):
+        for number in allowed_descriptors:
+            call_filter.allow(name, args=[match_int(0, number)])
+        call_filter.kill(name)
+    call_filter.load()
 
 
 def get_no_core_limits() -> tuple[int, int]:

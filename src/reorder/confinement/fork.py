@@ -24,15 +24,17 @@ from pathlib import Path
 from typing import NoReturn
 
 import psutil
-import seccompy
 
 from reorder.confinement.filters import (
+    SINGLE_THREAD_FLAGS,
     allow_calls,
     allow_read_only_open,
     build_base_filter,
     get_no_core_limits,
+    get_syscall_number,
     is_confinement_available,
     match_int,
+    restrict_writes,
 )
 from reorder.confinement.inheritance import (
     CHECKED_OPEN_FLAGS,
@@ -125,7 +127,7 @@ def fork_confined(memory_limit: int, timeout: float) -> ConfinedFork:
                 on_failure.pop_all()
                 _limit_resources(address_space_limit, timeout)
                 _finish_detaching(descriptors, mappings, kept, blocker, parent_pid)
-                _restrict_writes({write_end, *console})
+                restrict_writes({write_end, *console})
                 random.setstate(random_state)
                 adapt_interpreter(exit_child)
                 if was_collecting:
@@ -173,13 +175,12 @@ def _prepare_calls(
     def bind_call(name: str, *arguments: object, is_checked: bool = True) -> _Call:
         function = checked_syscall if is_checked else unchecked_syscall
         words = [ctypes.c_long(value) if isinstance(value, int) else value for value in arguments]
-        return partial(function, ctypes.c_long(seccompy.syscall_nr(name)), *words)
+        return partial(function, ctypes.c_long(get_syscall_number(name)), *words)
 
     checked_syscall, unchecked_syscall = libc["syscall"], libc["syscall"]
     unchecked_syscall.restype = None
     reinitialize_interpreter = ctypes.pythonapi["PyOS_AfterFork_Child"]
     reinitialize_interpreter.restype = None
-    filter_flags = seccompy.FilterFlag.SPEC_ALLOW
     # _finish_detaching verifies the result of the unchecked calls on mappings.
     return [
         bind_call("clone", 0, 0, 0, 0, 0),
@@ -195,7 +196,7 @@ def _prepare_calls(
             for address, nbytes, _ in mappings
         ],
         bind_call("prctl", _PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0),
-        bind_call("seccomp", _SECCOMP_SET_MODE_FILTER, filter_flags, ctypes.byref(_compile_filter())),
+        bind_call("seccomp", _SECCOMP_SET_MODE_FILTER, SINGLE_THREAD_FLAGS, ctypes.byref(_compile_filter())),
         reinitialize_interpreter,
     ]
 
@@ -245,16 +246,6 @@ def _limit_resources(address_space_limit: int, timeout: float) -> None:
     signal.signal(signal.SIGALRM, signal.SIG_DFL)
     signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGALRM])
     set_child_timeout(timeout)
-
-
-def _restrict_writes(allowed_descriptors: set[int]) -> None:
-    """Make any other write fatal. If it were discarded, a predicted task could read the file without it."""
-    call_filter = seccompy.Filter(seccompy.Action.ALLOW, flags=seccompy.FilterFlag.SPEC_ALLOW)
-    for name in ("write", "writev"):
-        for number in allowed_descriptors:
-            call_filter.allow(name, args=[match_int(0, number)])
-        call_filter.kill(name)
-    call_filter.load()
 
 
 def _finish_detaching(

@@ -16,6 +16,7 @@ from functools import wraps
 from types import FrameType
 from typing import Any, NamedTuple
 
+from reorder.executor.polling import is_polling_for_file
 from reorder.primitives.file_times import find_change_time, list_named_files
 from reorder.primitives.user_modules import is_installed_path, is_third_party_path, is_user_module
 
@@ -152,7 +153,10 @@ class FileReadDetector:
         @wraps(function)
         def record_and_call(path: Any, *arguments: Any, **keywords: Any) -> Any:
             if self._accesses is not None and not self.pause_depth and keywords.get("dir_fd") is None:
-                _record_read(self._accesses, path, is_listed=False)
+                if is_polling_for_file():
+                    self._accesses.has_read = True
+                else:
+                    _record_read(self._accesses, path, is_listed=False)
             return function(path, *arguments, **keywords)
 
         for module in (os, posix):

@@ -271,10 +271,15 @@ class _ClassPreservingUnpickler(pickle.Unpickler):
         return super().load()
 
 
+def load_in_client(data: bytes) -> Any:
+    """Unpickle an object that a task has pickled with cloudpickle."""
+    return _ClassPreservingUnpickler(io.BytesIO(data)).load()
+
+
 def _unpickle_value(data: bytes | None, default: object = None) -> Any:
     if data is not None:
         with suppress(Exception):
-            return _ClassPreservingUnpickler(io.BytesIO(data)).load()
+            return load_in_client(data)
     return default
 
 

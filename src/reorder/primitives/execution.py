@@ -14,7 +14,13 @@ from numpy.typing import NDArray
 
 from reorder.primitives.casts import copy_checked
 from reorder.primitives.code_pickling import CodeManifest
-from reorder.primitives.expressions import Expression, Reader, evaluate_into, evaluate_region
+from reorder.primitives.expressions import (
+    Expression,
+    Reader,
+    evaluate_into,
+    evaluate_region,
+    evaluate_regions,
+)
 from reorder.primitives.layout import is_piecewise
 from reorder.primitives.regions import slice_array
 from reorder.primitives.stage import Axes, Stage, make_identity_axes, map_tile_ranges
@@ -379,8 +385,7 @@ def _get_inputs(stage: Stage, tile_ranges: Region, reader: Reader) -> list[Any]:
     if stage.lazy_operands:
         return [RegionReader(*item, reader) for item in regions]
     inputs = []
-    for item in regions:
-        values = evaluate_region(*item, reader)
+    for values in evaluate_regions(regions, reader):
         if values.flags.writeable:
             values = values.view()
             values.flags.writeable = False
