@@ -255,3 +255,15 @@ def test_fault_arrays_returns_a_view_whose_name_was_rebound(client):
         values = (ro.arange(4.0, chunks=2) + 0)[::-1]
         values = ro.map_blocks(reject_tile, values, dtype=float)
     assert [array.tolist() for array in ro.get_fault(caught.value).arrays.values()] == [[3, 2, 1, 0]]
+
+
+def test_each_retry_offers_the_array_that_it_rebound(client):
+    values, unrelated = ro.arange(4.0, chunks=2) + 0, ro.arange(2.0) + 0
+    for _ in range(3):
+        with pytest.raises(ValueError, match="invalid tile"), ro.deferred():
+            values = unrelated = ro.map_blocks(reject_tile, values, dtype=float)
+        arrays = list(ro.get_fault().arrays.values())
+        values, offered_count = arrays[0], len(arrays)
+        del arrays, unrelated
+        assert values.tolist() == [0, 1, 2, 3]
+    assert offered_count == 1

@@ -49,7 +49,15 @@ class Value:
 class Register:
     """The storage of an array, which all its views share. Dropping the last reference frees its versions."""
 
-    __slots__ = ("__weakref__", "discard_reason", "key", "session", "value", "view_references")
+    __slots__ = (
+        "__weakref__",
+        "discard_reason",
+        "key",
+        "release_index",
+        "session",
+        "value",
+        "view_references",
+    )
 
     def __init__(self, session: "LaunchSink", key: str, value: Value | None) -> None:
         self.session = session
@@ -57,6 +65,8 @@ class Register:
         self.value = value
         self.discard_reason = "the launch that would have created it did not complete"
         self.view_references: dict[int, Any] | None = None
+        self.release_index = 0
+        """The number of launches before the latest death of an array in view_references."""
 
     def track_view(self, parent: Any, view: Any) -> None:
         """Record that the array view was derived from the array parent. Both refer to this register."""

@@ -107,5 +107,8 @@ class Admission:
             "allow for one copy. Nothing has changed: delete arrays or add nodes, and retry"
             f"{describe_largest_arrays(queue.registers, self._history)}"
         )
-        apply_steps(self._history.plan_append(make_fault(error, origin), queue.registers.get_registers(), []))
+        pins = self._history.find_inherited_pins(origin.launch_index)
+        apply_steps(
+            self._history.plan_append(make_fault(error, origin), queue.registers.get_registers(), pins)
+        )
         raise error

@@ -2,6 +2,7 @@
 
 import copy
 import linecache
+import sys
 from collections import deque
 from collections.abc import Callable, Hashable, Iterable, Iterator
 from dataclasses import dataclass, field
@@ -27,8 +28,7 @@ ArrayFactory = Callable[[Register], list[Any]]
 class FaultSession(Protocol):
     """The part of a session that a Fault uses."""
 
-    @property
-    def create_arrays(self) -> ArrayFactory: ...
+    def create_arrays(self, register: Register) -> list[Any]: ...
 
     def read_region(self, expression: Expression, region: Region) -> NDArray[Any]: ...
 
@@ -55,6 +55,7 @@ class Fault:
     _inputs: tuple[NDArray[Any], ...] | None = field(default=None, repr=False)
     _registers: list[ref[Register]] = field(default_factory=list, repr=False)
     _pinned_registers: list[Register] = field(default_factory=list, repr=False)
+    _has_offered_arrays: bool = field(default=False, repr=False)
 
     @property
     def inputs(self) -> tuple[NDArray[Any], ...]:
@@ -67,6 +68,7 @@ class Fault:
     @property
     def arrays(self) -> dict[str, Any]:
         """The arrays live at the rollback point, by their creating "filename:lineno", oldest first."""
+        self._has_offered_arrays = True
         registers = [register for reference in self._registers if (register := reference()) is not None]
         return label_registers(registers, self._session.create_arrays) if self._session else {}
 
@@ -101,6 +103,23 @@ class FaultHistory:
             *steps,
             (self._entries.append, (ref(fault), copy.copy(fault))),
             (setattr, self, "_latest", fault),
+        ]
+
+    def find_inherited_pins(self, launch_index: int) -> list[Register]:
+        """Return the registers that the latest fault alone keeps, and that a rollback to launch_index needs.
+
+        The program either held them at that launch, or has had no opportunity to take them.
+        """
+        if (latest := self._latest) is None or not latest._pinned_registers:
+            return []
+        error = sys.exception()
+        is_propagating = error is not None and latest in map(get_attached_fault, get_error_chain(error))
+        if launch_index < latest.launch_index or (is_propagating and not latest._has_offered_arrays):
+            return latest._pinned_registers
+        return [
+            register
+            for register in latest._pinned_registers
+            if register.release_index >= launch_index and not register.view_references
         ]
 
     def get_pinned_keys(self) -> list[str]:

@@ -25,7 +25,12 @@ def roll_back(queue: LaunchQueue, history: FaultHistory, failure: Failure) -> Ba
     steps += queue.plan_rollback(failure, next_origin.launch_index - 1)
     # The array layer retries a wrong prediction of dtypes, unless its launch has already returned.
     if not isinstance(error, DtypeMismatchError) or (entry and entry.is_deferred):
-        steps += history.plan_append(fault, registers.values(), restored_registers)
+        queue.views.record_deaths(queue.launch_count)
+        inherited = [
+            item for item in history.find_inherited_pins(fault.launch_index) if item.key in registers
+        ]
+        steps += [(setattr, register, "release_index", 0) for register in inherited]
+        steps += history.plan_append(fault, registers.values(), restored_registers + inherited)
     queue.views.mark_changed(registers.values())
     try:
         apply_steps(steps)

@@ -68,7 +68,7 @@ RUNAHEAD_OFF_STATISTICS = {
 class Session(FrontEnd):
     def __init__(self, backend: Backend, create_arrays: ArrayFactory, lock: RLock | None = None) -> None:
         super().__init__(backend, FaultHistory(self), lock or RLock())
-        self.create_arrays = create_arrays
+        self._create_arrays = create_arrays
         self.max_gather_bytes = self.settings.max_gather_bytes
         self._durable_keys = self.channel.get_durable_keys()
         self._bytes_gathered = 0
@@ -139,6 +139,13 @@ class Session(FrontEnd):
             # The waiting thread rolls back, and raises LaunchCancelledError.
             self.channel.cancel_launches()
         return find_cancellation()
+
+    def create_arrays(self, register: Register) -> list[Any]:
+        """Return arrays for a register that the program no longer holds, and track how long it keeps them."""
+        arrays = self._create_arrays(register)
+        for array in arrays:
+            self.queue.views.track_array(register, array)
+        return arrays
 
     def get_registers(self) -> list[Register]:
         return self.registers.get_registers()

@@ -91,6 +91,7 @@ class LaunchQueue:
         if self._withdrawal_steps:
             self.withdraw_entry()
         if self.views.has_changes:
+            self.views.record_deaths(self.launch_count)
             for register, value in self.views.iterate_changes():
                 record = make_write_record(register.key, value)
                 apply_steps([(self.batch.append, record), *self.registers.plan_write(register, value)])

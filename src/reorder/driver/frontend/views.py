@@ -43,13 +43,14 @@ class ViewTracker:
 
     def track_view(self, register: Register, parent: Any, view: Any) -> None:
         """Any thread may call this without the session's lock."""
-        for reference in getweakrefs(parent):
+        self._add_reference(register, view, self.track_array(register, parent))
+
+    def track_array(self, register: Register, array: Any) -> _ArrayReference:
+        for reference in getweakrefs(array):
             if type(reference) is _ArrayReference:
                 reference.find_live_ancestor()
-                break
-        else:
-            reference = self._add_reference(register, parent, None)
-        self._add_reference(register, view, reference)
+                return reference
+        return self._add_reference(register, array, None)
 
     def _add_reference(
         self, register: Register, array: Any, parent: _ArrayReference | None
@@ -65,18 +66,21 @@ class ViewTracker:
     def mark_changed(self, registers: Iterable[Register]) -> None:
         self._changed.update((item.key, ref(item)) for item in registers if item.view_references)
 
+    def record_deaths(self, launch_count: int) -> None:
+        while self.dead_arrays:
+            reference = self.dead_arrays[0]
+            if (register := reference.register()) is not None and register.view_references:
+                register.release_index = launch_count
+                register.view_references.pop(id(reference), None)
+                if reference.find_live_ancestor() is None:
+                    self._changed[register.key] = reference.register
+            self.dead_arrays.popleft()
+
     def iterate_changes(self) -> Iterator[tuple[Register, Value]]:
         """Yield each register whose roots differ from the recorded ones, with its new value.
 
         A change stays pending until the caller asks for the next.
         """
-        while self.dead_arrays:
-            reference = self.dead_arrays[0]
-            if (register := reference.register()) is not None and register.view_references:
-                register.view_references.pop(id(reference), None)
-                if reference.find_live_ancestor() is None:
-                    self._changed[register.key] = reference.register
-            self.dead_arrays.popleft()
         for key, register_reference in list(self._changed.items()):
             if (register := register_reference()) is not None and (value := register.value) is not None:
                 views = _encode_roots(list((register.view_references or {}).values()))
