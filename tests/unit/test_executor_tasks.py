@@ -15,6 +15,7 @@ import pytest
 
 from reorder.errors import SourceChangedError
 from reorder.executor.messages import TaskStatus
+from reorder.primitives.code_pickling import declare_irreproducible
 from reorder.primitives.exceptions import decode_exception, decode_task_output
 from reorder.primitives.file_times import wait_until_files_are_old
 from reorder.primitives.payload import pack_object
@@ -175,6 +176,7 @@ def import_and_print(tile):
         lambda tile: tile + ctypes.CDLL(None).rand(),
         lambda tile, generator=np.random.default_rng(0): tile + 0 * generator.random(),  # noqa: B008
         make_counter(),
+        declare_irreproducible(np.negative),
     ],
 )
 def test_irreproducible_functions_are_detected(executor, function):

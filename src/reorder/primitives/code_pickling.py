@@ -13,10 +13,11 @@ import random
 import re
 import sys
 import threading
-from functools import lru_cache
+from collections.abc import Callable
+from functools import lru_cache, wraps
 from pathlib import PurePath
 from types import CodeType, FunctionType, ModuleType
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, ParamSpec, TypeVar
 
 import cloudpickle
 import numpy as np
@@ -40,7 +41,11 @@ from reorder.primitives.user_modules import (
 
 MAX_MODULE_STATE_BYTES = 32 << 20
 MAX_NAMED_PATHS = 256
-IRREPRODUCIBLE_ATTRIBUTE = "__reorder_irreproducible__"
+
+_Parameters = ParamSpec("_Parameters")
+_Result = TypeVar("_Result")
+
+_IRREPRODUCIBLE_ATTRIBUTE = "__reorder_irreproducible__"
 
 _PROCESS_IDENTITY_NAMES = frozenset(["getpid", "getppid", "gethostname", "getfqdn", "uname", "get_ident"])
 _REFLECTION_NAMES = frozenset(["getattr", "vars", "__dict__"])
@@ -67,6 +72,20 @@ class CodeManifest(Struct, frozen=True, array_like=True, gc=False):
     assignable_modules: tuple[str, ...]
     """Installed modules whose attributes it might assign."""
     sources: dict[str, ModuleSource]
+
+
+def declare_irreproducible(function: Callable[_Parameters, _Result]) -> Callable[_Parameters, _Result]:
+    """Return function, marked as one that may give another result if it runs again on the same inputs.
+
+    A launch that calls it commits before its results can be observed, and its tasks are never reused.
+    """
+
+    @wraps(function)
+    def call_function(*arguments: _Parameters.args, **keywords: _Parameters.kwargs) -> _Result:
+        return function(*arguments, **keywords)
+
+    setattr(call_function, _IRREPRODUCIBLE_ATTRIBUTE, True)
+    return call_function
 
 
 class _CodeFacts(NamedTuple):
@@ -188,7 +207,7 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         return is_local or self._is_captured(function)
 
     def _reduce_function(self, function: FunctionType) -> Any:
-        self._is_irreproducible |= getattr(function, IRREPRODUCIBLE_ATTRIBUTE, False)
+        self._is_irreproducible |= getattr(function, _IRREPRODUCIBLE_ATTRIBUTE, False)
         if self._is_captured(function):
             reduction = self._dynamic_function_reduce(function)
         elif (reduction := self._function_reduce(function)) is NotImplemented:
