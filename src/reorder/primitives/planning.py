@@ -21,6 +21,7 @@ from reorder.protocol.grid import (
     get_grid_shape,
     group_chunks,
     make_regular_chunks,
+    select_chunks,
 )
 from reorder.protocol.version import Placement
 
@@ -30,6 +31,8 @@ class ClusterShape(NamedTuple):
     max_block_elements: int
     min_block_elements: int = 1 << 17
     shards_per_executor: int = 1
+    executor_bytes: int = 1 << 62
+    """The least memory of a node, divided by its executors."""
 
     @property
     def executor_count(self) -> int:
@@ -157,6 +160,9 @@ def get_output_blocks(loop: Loop, axes: Axes, shape: tuple[int, ...]) -> Grid:
             grid.append(((length, 1),))
             continue
         chunks, groups = axis_map.chunks or loop.tiles[axis_map.loop_axis], loop.blocks[axis_map.loop_axis]
+        if loop.origin:
+            first = loop.origin[axis_map.loop_axis]
+            chunks = select_chunks(chunks, first, first + get_bounds(groups)[-1])
         bounds = get_bounds(chunks)
         if bounds[-1] != length or len(bounds) - 1 != get_bounds(groups)[-1]:
             raise ValueError(f"output axis {axis_map} does not partition length={length} like the loop")

@@ -77,6 +77,16 @@ def get_bounds(chunks: Chunks) -> Sequence[int]:
     return tuple(accumulate(decode_chunks(chunks), initial=0))
 
 
+def select_chunks(chunks: Chunks, start: int, stop: int) -> Chunks:
+    """Return the chunks whose indices are in the range from start to stop."""
+    ends = accumulate([count for _, count in chunks])
+    runs = [
+        (size, min(stop, end) - max(start, end - count))
+        for (size, count), end in zip(chunks, ends, strict=True)
+    ]
+    return tuple([run for run in runs if run[1] > 0])
+
+
 def group_chunks(chunks: Chunks, groups: Chunks) -> Chunks:
     """Return the partition whose chunk k joins as many consecutive chunks as the size of group k."""
     bounds, run_ends = get_bounds(chunks), list(accumulate([count for _, count in chunks]))

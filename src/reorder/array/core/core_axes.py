@@ -14,7 +14,12 @@ from reorder.primitives.payload import Payload
 
 
 def check_task_size(session: Session, operation: str, nbytes: int) -> None:
-    """Reject an operation that would collect more data in one task than a gather may in the driver."""
+    """Reject an operation that would collect more data in one task than an executor or a gather may hold."""
+    if nbytes > (limit := session.cluster_shape.executor_bytes // 2):
+        raise MemoryError(
+            f"{operation} needs {nbytes} bytes in a single task, because it cannot split its core axes; "
+            f"memory_limit allows a task {limit}. Select or reduce first, or raise memory_limit"
+        )
     if nbytes > session.max_gather_bytes:
         raise MemoryError(
             f"{operation} needs {nbytes} bytes in a single task, because it cannot split its core axes; that "

@@ -12,7 +12,8 @@ from reorder.array.core.array import Array
 from reorder.array.core.chunking import make_single_tile, normalize_chunks
 from reorder.array.core.formulas import can_defer_functions, defer_functions
 from reorder.array.core.reading import check_gather_size, evaluate_on_driver
-from reorder.array.core.redistribution import get_policy, store_tiles
+from reorder.array.core.redistribution import get_policy, plan_blocks, store_tiles
+from reorder.driver.call_site import raises_on_floating_point
 from reorder.driver.frontend.session import Session, get_session
 from reorder.driver.launch import Launch
 from reorder.primitives.expressions import Expression, Literal, Source, Stored
@@ -26,6 +27,9 @@ MAX_LITERAL_BYTES = 256 << 10
 """A larger NumPy operand is uploaded in blocks instead of being sent whole to every node."""
 
 CONTIGUOUS_CHUNK_ELEMENTS = 1 << 16
+
+MAX_SAFE_TILE_RUNS = 4096
+"""Tiles only locate a fault. A stage that cannot fail omits them if they are this costly to describe."""
 
 Input = Array | NDArray[Any]
 
@@ -121,6 +125,10 @@ def store_expression(launch: Launch, expression: Expression, tiles: Grid, **part
     if expression.dtype.hasobject:
         check_gather_size(launch.session, expression.shape, expression.dtype)  # type: ignore[arg-type]
         return make_literal(evaluate_on_driver(expression))
+    if sum(map(len, tiles)) > MAX_SAFE_TILE_RUNS and not (
+        launch.fallible or has_source(expression) or raises_on_floating_point()
+    ):
+        tiles = plan_blocks(launch, expression, tiles)[1]
     if type(partial_write.get("base")) is Stored:
         return launch.evaluate(expression, tiles, **partial_write)
     return store_tiles(launch, expression, tiles)

@@ -40,6 +40,8 @@ MIN_EXPANDED_ELEMENTS = 1 << 16
 WORKING_SET_FACTOR = 3
 """Operations on a stored array store their results too, so it must leave room for them."""
 
+BUFFER_FRACTION = 1.0
+
 
 def get_nbytes(expression: Expression) -> int:
     return prod(expression.shape) * expression.dtype.itemsize
@@ -59,9 +61,12 @@ class MaterializationPolicy:
         """Return whether the value fits as a stored array, together with results that are derived from it."""
         return WORKING_SET_FACTOR * get_nbytes(expression) <= self._session.get_free_bytes()
 
+    def get_buffer_bytes(self, result_bytes: int = 0) -> int:
+        """Return how large the temporaries of a launch may be, beside results of result_bytes."""
+        return int(BUFFER_FRACTION * (self._session.get_free_bytes() - result_bytes))
+
     def can_buffer(self, expression: Expression) -> bool:
-        """Return whether the value fits as a temporary of one launch."""
-        return get_nbytes(expression) <= self._session.get_free_bytes()
+        return get_nbytes(expression) <= self.get_buffer_bytes()
 
     def is_oversized(self, expression: Expression) -> bool:
         term_count, depth, source_count = measure_expression(expression)

@@ -10,7 +10,7 @@ from reorder.array.core.array import Array
 from reorder.array.core.chunking import merge_runs
 from reorder.array.core.creation import asarray, empty
 from reorder.array.core.dispatch import implements
-from reorder.array.core.lowering import convert_input, create_array, pack_cached
+from reorder.array.core.lowering import convert_input, create_array, pack_cached, pack_kernel
 from reorder.array.elementwise.functions import apply_elementwise, store_output
 from reorder.array.indexing.masks import count_selected
 from reorder.driver.launch import OutputSpec
@@ -71,6 +71,25 @@ def unravel_index(indices: Array, shape: Any, order: str = "C") -> tuple[Array, 
     kernels = (pack_cached(_unravel_axis, lengths, order, axis) for axis in range(len(lengths)))
     return tuple(
         apply_elementwise("unravel_index", kernel, [indices], np.dtype(np.intp)) for kernel in kernels
+    )
+
+
+def _ravel_points(*indices: Any, **options: Any) -> Any:
+    return np.ravel_multi_index(indices, **options)
+
+
+@implements(np.ravel_multi_index)
+def ravel_multi_index(multi_index: Any, dims: Any, mode: Any = "raise", order: str = "C") -> Array:
+    indices = list(map(convert_input, multi_index))
+    options = {"dims": tuple(np.atleast_1d(dims).tolist()), "mode": mode, "order": order}
+    _ravel_points(*[np.empty(0, index.dtype) for index in indices], **options)
+    fallible = "raise" in np.atleast_1d(mode) or 0 in options["dims"]
+    return apply_elementwise(
+        "ravel_multi_index",
+        pack_kernel(_ravel_points, **options),
+        indices,
+        np.dtype(np.intp),
+        fallible=fallible,
     )
 
 

@@ -53,6 +53,8 @@ class _TileFunction:
     """Those of block_id and block_info that function accepts."""
     trimmed: Sequence[_Halo]
     """One per axis of the result, or empty."""
+    result: tuple[Axes, tuple[int, ...]] | None
+    """(axes, shape) for block_info. The output of the stage is only a part of it in a pass."""
 
     def __call__(self, context: TaskContext, *tiles: NDArray[Any]) -> Any:
         arguments = list(self.arguments)
@@ -63,14 +65,14 @@ class _TileFunction:
         keywords: dict[str, Any] = {}
         if "block_id" in self.keywords:
             keywords["block_id"] = _get_tile_index(context, output.axes)
-        if "block_info" in self.keywords:
+        if self.result is not None:
             keywords["block_info"] = info = {
                 position: _describe_tile(context, operand.axes, operand.expression.shape)
                 for position, operand in zip(
                     self.positions, context.stage.operands[first_operand:], strict=True
                 )
             }
-            info[None] = _describe_tile(context, output.axes, output.version.shape)  # type: ignore[index]
+            info[None] = _describe_tile(context, *self.result)  # type: ignore[index]
             info[None].update({"chunk-shape": context.outputs[0].shape, "dtype": output.version.dtype})  # type: ignore[index]
         result = self.function(*arguments, **keywords)
         if result is None:
@@ -291,7 +293,8 @@ def _map_tiles(
     takes_context = bool(keywords or trimmed or is_padded or len(arrays) < len(arguments))
     if takes_context:
         others = [None if isinstance(value, Array) else value for value in arguments]
-        kernel = _TileFunction(kernel, others, positions, tuple(sorted(keywords)), trimmed)
+        result = (output_axes, shape) if "block_info" in keywords else None
+        kernel = _TileFunction(kernel, others, positions, tuple(sorted(keywords)), trimmed, result)
     dtype = getattr(meta, "dtype", None) if dtype is None else dtype
     call = UserCall(
         name or operation,

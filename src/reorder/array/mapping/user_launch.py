@@ -9,16 +9,17 @@ import numpy as np
 
 from reorder.array.core.array import Array
 from reorder.array.core.blockwise import (
+    StagePlan,
     gather_literal,
     get_output_tiles,
-    plan_file_reads,
+    launch_stage,
     run_stage_on_driver,
 )
 from reorder.array.core.chunking import merge_runs
 from reorder.array.core.lowering import Input, Tiled, create_array, find_session, load_input
 from reorder.driver.frontend.faults import Fault
 from reorder.driver.frontend.session import Session
-from reorder.driver.launch import OutputSpec
+from reorder.driver.launch import Launch, OutputSpec
 from reorder.primitives.execution import DtypeMismatchError
 from reorder.primitives.payload import Payload, pack_object
 from reorder.primitives.stage import Axes, Operand
@@ -132,10 +133,12 @@ def _launch_stage(
                 create_array(launch, *load_input(launch, *item))
                 for item in zip(arrays, output_tiles, strict=True)
             ]
-    with session.begin_launch(
-        call.operation, fallible=True, side_effects=call.side_effects, wait=wait
-    ) as launch:
-        values = [load_input(launch, value) for value in call.inputs]
-        loop, operands = plan_file_reads(launch, call.tiles, call.make_operands(values), True)
-        results = launch.add_stage(loop, kernel, operands, outputs, **options)
-        return [create_array(launch, *item) for item in zip(results, output_tiles, strict=True)]
+
+    def plan_stage(launch: Launch) -> StagePlan:
+        operands = call.make_operands([load_input(launch, value) for value in call.inputs])
+        return call.tiles, operands, outputs, output_tiles
+
+    begin_launch = partial(
+        session.begin_launch, call.operation, fallible=True, side_effects=call.side_effects, wait=wait
+    )
+    return launch_stage(begin_launch, plan_stage, kernel, **options)

@@ -12,7 +12,7 @@ from reorder.array.core.blockwise import apply_blockwise
 from reorder.array.core.core_axes import apply_to_axes
 from reorder.array.core.lowering import pack_cached, pack_kernel
 from reorder.array.elementwise.functions import apply_elementwise
-from reorder.array.reductions.group_kernels import iterate_series, iterate_strips
+from reorder.array.reductions.strips import iterate_series, iterate_strips
 from reorder.primitives.execution import TaskContext
 from reorder.primitives.expressions import has_source
 

@@ -1,0 +1,181 @@
+"""Selections and arithmetic on a file stay expressions, and their consumers read only what they need."""
+
+import inspect
+import warnings
+
+import numpy as np
+import pytest
+import zarr
+
+import reorder as ro
+from reorder.array.core import materialization
+from reorder.driver.frontend.session import Session
+from reorder.errors import CorruptSourceError
+from reorder.primitives.expressions import has_source, measure_expression
+from tests.array_support import assert_same, get_stored_bytes, make_values
+
+VALUES = make_values((24, 10, 12))
+
+
+@pytest.fixture
+def archive(client, tmp_path):
+    zarr.create_array(tmp_path / "a", data=VALUES, chunks=(4, 10, 12))
+    return ro.from_zarr(tmp_path / "a")
+
+
+@pytest.fixture
+def small_cluster(monkeypatch):
+    """The cluster appears to have room for a third of the archive."""
+    monkeypatch.setattr(Session, "get_free_bytes", lambda _: VALUES.nbytes // 3)
+
+
+def corrupt_chunks(tmp_path, *indices):
+    for index in indices:
+        (tmp_path / f"a/c/{index}/0/0").write_bytes(b"corrupt")
+
+
+def derive_fields(values):
+    anomaly = values - values[0]
+    anomaly *= 2
+    anomaly[3, 4, 5] = 0
+    anomaly[anomaly < -30] = np.nan
+    anomaly[:, [1, 7], [2, 3]] = [5, 6]
+    joined = np.concatenate([np.hypot(anomaly, values), values.astype("f4")[::-2]])
+    return joined[[0, 30, 3, 3]].T
+
+
+def test_derived_arrays_run_no_task(client, archive):
+    result = derive_fields(archive)
+    assert get_stored_bytes(client) == client.get_stats()["tasks_committed"] == 0
+    assert_same(result, derive_fields(VALUES))
+    assert get_stored_bytes(client) == 0
+
+
+def test_consumers_skip_the_chunks_that_are_not_selected(client, tmp_path):
+    zarr.create_array(tmp_path / "a", data=VALUES, chunks=(4, 10, 12))
+    corrupt_chunks(tmp_path, 1, 2, 4)
+    derived = np.sqrt(abs(ro.from_zarr(tmp_path / "a")) + 1)
+    for key in (0, np.s_[::12], np.s_[[23, 1, 13]], np.s_[[0, 22], [1, 2], [3, 4]], np.s_[20:, ::-1]):
+        assert_same(derived[key], np.sqrt(abs(VALUES) + 1)[key])
+    with pytest.raises(CorruptSourceError, match="a/c/1/0/0") as caught:
+        derived.sum()
+    assert ro.get_fault(caught.value).operation == "sum"
+
+
+def test_assignment_stores_only_the_patch(client, archive):
+    expected = VALUES.copy()
+    for array in (archive, expected):
+        for _ in range(40):
+            array[5, 2:4] += 1
+    assert get_stored_bytes(client) == expected[5, 2:4].nbytes
+    assert_same(archive, expected)
+
+
+def test_stored_operand_is_held_by_version(archive):
+    climatology = archive.mean(axis=0)
+    expected = VALUES - climatology.compute()
+    anomaly = archive - climatology
+    climatology += 1
+    archive[...] = 0
+    assert_same(anomaly, expected)
+
+
+def test_repeated_subexpressions_grow_linearly(archive):
+    root, expected = abs(archive) + 1, abs(VALUES) + 1
+    for _ in range(30):
+        root, expected = (root + 9 / root) / 2, (expected + 9 / expected) / 2
+    assert measure_expression(root.get_expression()).term_count < 110
+    assert_same(root, expected)
+
+
+def test_oversized_expression_is_stored(archive):
+    for _ in range(materialization.SOFT_TERM_LIMIT + 50):
+        archive = archive + 1
+    assert not has_source(archive.get_expression())
+    assert_same(archive, VALUES + materialization.SOFT_TERM_LIMIT + 50, atol=1e-9)
+
+
+def test_warning_appears_at_the_read_and_names_the_line_of_the_operation(archive):
+    with warnings.catch_warnings(record=True) as caught:
+        warnings.simplefilter("always")
+        logarithm, lineno = np.log(archive), inspect.currentframe().f_lineno
+        with np.errstate(invalid="ignore"):
+            result = logarithm + np.sqrt(archive)
+        with warnings.catch_warnings():
+            warnings.filterwarnings("ignore", "divide by zero")
+            result += 1 / (archive - archive)
+        assert not caught
+        with np.errstate(all="raise"):
+            result.compute()
+    assert [(str(item.message), item.filename, item.lineno) for item in caught] == [
+        ("invalid value encountered in log", __file__, lineno)
+    ]
+
+
+def test_sliding_windows_report_floating_point_conditions(client):
+    windows = np.lib.stride_tricks.sliding_window_view(ro.arange(10_000.0, chunks=1000), 10)
+    with pytest.warns(RuntimeWarning, match="divide by zero"):
+        assert np.log(windows).min().item() == -np.inf
+
+
+def test_operation_that_is_set_to_raise_runs_at_its_line(archive):
+    with np.errstate(invalid="raise"):
+        with pytest.raises(FloatingPointError):
+            np.log(archive)
+        with pytest.raises(FloatingPointError):
+            np.log(archive[2], out=archive[2])
+    assert_same(archive, VALUES)
+
+
+@pytest.mark.parametrize(
+    "function", [np.exp, np.tan, np.cbrt, lambda values: abs(values) ** (values > 0) / 2]
+)
+def test_every_evaluation_gives_the_same_bits(archive, function):
+    derived = function(archive.astype("f4") / 7)
+    whole = derived.compute()
+    for key in (np.s_[::-1, :, ::-3], np.s_[:, 3, 5], np.s_[7, 1, 2:3], np.s_[7, 1, 2], np.s_[[9, 2], 4]):
+        assert_same(derived[key], whole[key])
+    assert (derived == derived.max()).any()
+
+
+def test_persist_detaches_a_derived_array_from_its_file(archive, tmp_path):
+    stored = (archive + 1).persist()
+    corrupt_chunks(tmp_path, 0)
+    assert_same(stored, VALUES + 1)
+
+
+def test_rechunk_is_stored_if_it_fits(client, archive):
+    series = archive.rechunk((-1, 2, 3))
+    assert get_stored_bytes(client) == VALUES.nbytes
+    assert_same(series, VALUES)
+
+
+@pytest.mark.parametrize("tile_shape", [(2, 3), (5, 2)])
+def test_consumer_of_a_large_rechunk_runs_in_passes(client, archive, small_cluster, tile_shape):
+    def summarize_tile(tile, weights, block_info):
+        if np.isnan(tile).any():
+            raise KeyError("missing value")
+        return (tile * weights).sum(axis=0) + block_info[None]["array-location"][1][0]
+
+    def summarize(array):
+        return ro.map_blocks(summarize_tile, array, 2, drop_axis=0, dtype=float)
+
+    series = archive.rechunk((-1, *tile_shape))
+    series[5, 9, 1] = series[5, 6, 11] = np.nan
+    assert get_stored_bytes(client) == 0
+    with pytest.raises(KeyError) as caught:
+        summarize(series)
+    fault = ro.get_fault(caught.value)
+    first = (6, 11) if tile_shape[0] == 2 else (9, 1)
+    assert fault.tile_index == (0, first[0] // tile_shape[0], first[1] // tile_shape[1])
+    np.testing.assert_array_equal(fault.inputs[0], series[fault.tile_slices].compute())
+    assert get_stored_bytes(client) == 0
+    series[5] = VALUES[5]
+    launch_count = client.get_stats()["launches_dispatched"]
+    result = summarize(series)
+    assert client.get_stats()["launches_dispatched"] - launch_count >= 3
+    assert_same(result, (VALUES * 2).sum(axis=0) + np.arange(12) // tile_shape[1] * tile_shape[1], 1e-12)
+
+
+def test_gather_of_more_than_fits_is_read_in_slabs(archive, small_cluster):
+    assert_same(archive.rechunk((-1, 2, 3)) * 2, VALUES * 2)
