@@ -52,7 +52,10 @@ def main() -> None:
 @click.argument("archive_path", type=click.Path(path_type=Path))
 @shape_option
 def write_local_archive(target: str, archive_path: Path, shape: tuple[int, ...] | None) -> None:
-    """Write this machine's copy of the archive. Use the same path on all machines, the client's included."""
+    """Write this machine's copy of the archive. Use the same path on all machines, the client's included.
+
+    The path must be on a newly mounted tmpfs, so that the metadata of all copies has equal inode numbers.
+    """
     write_archive(GeneratedArchive(shape or TARGETS[target][0], 0), archive_path)
     for path in (archive_path, *archive_path.rglob("*")):
         os.utime(path, (ARCHIVE_TIME, ARCHIVE_TIME))

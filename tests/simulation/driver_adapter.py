@@ -6,7 +6,7 @@ from reorder.driver.entry import Load
 
 def draw_constants(random):
     """Return (module, name, value) for each limit that small programs must reach."""
-    large_cut_bytes = 1 << 24
+    large_cut_bytes = random.choice([1, 1 << 24])
     return [
         (dispatch, "MAX_PAYLOAD_BYTES", random.choice([500, 1 << 26])),
         (cut_policy, "MAX_UNCOMMITTED_ENTRIES", random.choice([3, 16384, 16384])),

@@ -2,8 +2,8 @@
 
 from unittest.mock import patch
 
+from reorder.driver.core import cut_policy, observation, tables, window
 from reorder.driver.core import machine as core
-from reorder.driver.core import tables, window
 from reorder.protocol import network, tree
 from tests.simulation.node_bugs import accept_old_epochs
 
@@ -55,7 +55,27 @@ def forget_launches_after_rollback_of_drops():
     return patch.object(core.DriverCore, "submit_entry", submit_without_naming)
 
 
+def skip_digest_check():
+    return patch.object(observation.ObservationTracker, "is_verified", lambda tracker, entry: True)
+
+
+def observe_irreproducible_launch():
+    return patch.object(observation.ObservationTracker, "can_observe", lambda tracker, position: True)
+
+
+def never_force_cut():
+    def get_urgency_of_idle_client(policy, backlog, new_bytes, is_idle, *arguments):
+        urgency = get_urgency(policy, backlog, new_bytes, is_idle, *arguments)
+        return urgency if is_idle or urgency != cut_policy.CutUrgency.FORCED else cut_policy.CutUrgency.NONE
+
+    get_urgency = cut_policy.CutPolicy.get_urgency
+    return patch.object(cut_policy.CutPolicy, "get_urgency", get_urgency_of_idle_client)
+
+
 PLANTED_BUGS = {
+    skip_digest_check: "hidden_noise",
+    observe_irreproducible_launch: "observed_values",
+    never_force_cut: "forced_cut",
     omit_epoch_check_in_driver: "staggered_epoch",
     report_first_error_to_arrive: None,
     free_version_before_commit: None,

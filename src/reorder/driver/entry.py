@@ -113,8 +113,7 @@ class Entry(Struct, eq=False):
 
     @property
     def is_reproducible(self) -> bool:
-        has_digest = bool(self.summary.tile_count) or not self.records
-        return has_digest and not (self.properties or self.side_effects)
+        return not (self.properties or self.side_effects)
 
     @property
     def needs_prompt_commit(self) -> bool:

@@ -103,5 +103,5 @@ class CutPolicy:
         if is_under_pressure or now - backlog.first_retire_time >= max_age:
             return CutUrgency.FORCED
         if is_idle and now - backlog.last_retire_time >= self._interval:
-            return CutUrgency.FORCED
+            return CutUrgency.BACKGROUND if new_bytes >= MIN_LARGE_CUT_BYTES else CutUrgency.FORCED
         return CutUrgency.NONE
