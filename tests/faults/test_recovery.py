@@ -329,7 +329,7 @@ def test_corrupt_restored_segments_do_not_count_as_copies(cluster):
         np.testing.assert_array_equal(array, VALUES)
 
 
-def test_read_after_cancel_commits_the_launches_before_the_cancelled_one(cluster):
+def test_launches_before_a_cancelled_one_survive_a_node_loss(cluster):
     with connect(cluster, mode="deferred", commit_interval=3600) as client:
         array = upload_values()
         array += 1
@@ -338,7 +338,10 @@ def test_read_after_cancel_commits_the_launches_before_the_cancelled_one(cluster
         assert client.cancel() is not None
         cluster.kill_node(0)
         np.testing.assert_array_equal(array, VALUES + 1)
+        client.sync()
         assert client.get_stats()["launches_committed"] >= 2
+        cluster.kill_node(1)
+        np.testing.assert_array_equal(array, VALUES + 1)
 
 
 def test_replay_stays_within_the_window(cluster):

@@ -167,3 +167,4 @@ class TimelineEvent(NamedTuple):
     end_time: float
     outcome: str
     """committed, squashed or failed."""
+    summary: LaunchSummary = LaunchSummary()

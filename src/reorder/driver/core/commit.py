@@ -8,6 +8,7 @@ from reorder.driver.core.requests import SyncRequest
 from reorder.driver.core.tables import DurablePart, PendingCut, RenameTables, make_cut_message
 from reorder.driver.entry import Entry
 from reorder.errors import ClusterError, ClusterMemoryError, DataLostError
+from reorder.protocol.cluster import CatalogFullError
 from reorder.protocol.link import CoordinatorLink
 from reorder.protocol.messages import FaultKind
 from reorder.protocol.version import Version
@@ -135,7 +136,9 @@ class Committer:
         durable = attempt.plans[0]
         if attempt.cut.values or durable.values:
             try:
-                message = make_cut_message(attempt.cut, durable)
+                self._link.request_commit(dispatcher.view.epoch, make_cut_message(attempt.cut, durable))
+            except CatalogFullError as cause:
+                return self._fail_cut(attempt, dispatcher, ClusterMemoryError(str(cause)), now)
             except ENCODING_ERRORS as cause:
                 error = ClusterError(f"the description of an array could not be encoded: {cause!r}")
                 return self._fail_cut(attempt, dispatcher, error, now)
@@ -143,7 +146,6 @@ class Committer:
             if not durable.versions and not self._has_partial_copies:
                 copied_bytes = sum(version.nbytes for version in attempt.cut.added)
                 self._policy.record_copy(copied_bytes, now - attempt.start_time)
-            self._link.request_commit(dispatcher.view.epoch, message)
         else:
             self._finish_attempt(attempt)
         return None

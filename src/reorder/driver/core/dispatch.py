@@ -61,7 +61,8 @@ class Dispatcher:
         """Return the members that hold the blocks of each (placement, include_backups)."""
         targets: set[int] = set()
         for placement, include_backups in set(placements):
-            if placement.block_count > MAX_ROUTED_BLOCKS or placement.block_count >= len(self.view.shards):
+            executor_count = len(self.view.shards) // self.view.shards_per_executor
+            if placement.block_count > MAX_ROUTED_BLOCKS or placement.block_count >= executor_count:
                 return None
             for block in range(placement.block_count):
                 holders = self.view.shards[placement.get_shard(block)].holders

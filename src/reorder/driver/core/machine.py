@@ -89,7 +89,7 @@ class DriverCore:
             return
         if entry.origin is not None:
             self._last_launch_position = entry.position
-        if self.kernels.has_effectful_kernel(entry):
+        if self.kernels.has_effectful_kernel(entry) and not entry.runs_to_end:
             entry.side_effects = True
         self.window.add_entry(entry)
 
@@ -213,6 +213,7 @@ class DriverCore:
             recovery.handle_tick(now, self.link.last_contact_time)
             return
         self.link.has_uncommitted_work = bool(window.get_oldest_entry() or self.committer.get_oldest_entry())
+        self.link.set_metrics(window.measure_progress(now))
         is_input_lost = window.fault is not None and window.fault.kind == FaultKind.DATA_LOST
         recovery.handle_tick(
             now,
@@ -435,7 +436,7 @@ class DriverCore:
 
     def _resolve_fault(self, entry: Entry, fault: TaskFault) -> None:
         """Everything older than entry has retired, and fault is its least."""
-        if fault.kind == FaultKind.EXTERNAL_EFFECT:
+        if fault.kind == FaultKind.EXTERNAL_EFFECT and not entry.runs_to_end:
             entry.side_effects = True
             self.kernels.record_effect(entry)
             self.statistics["effect_reissues"] += 1
@@ -496,5 +497,7 @@ class DriverCore:
         if entry.dispatch_time:
             times = (entry.dispatch_time, entry.complete_time, self._now)
             self.timeline.append(
-                TimelineEvent(entry.origin, entry.load.launches, entry.load.tasks, *times, outcome)
+                TimelineEvent(
+                    entry.origin, entry.load.launches, entry.load.tasks, *times, outcome, entry.summary
+                )
             )

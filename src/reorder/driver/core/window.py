@@ -62,6 +62,16 @@ class Window:
         entries = self.complete or self.running or self.queued
         return entries[0] if entries else None
 
+    def measure_progress(self, now: float) -> dict[str, float]:
+        """Return the task counts of the running launches and, once a task has finished, the time remaining."""
+        finished = sum(entry.summary.tile_count for entry in self.running)
+        total = sum(entry.load.tasks for entry in self.running)
+        metrics: dict[str, float] = {"finished_tasks": finished, "total_tasks": total}
+        if finished:
+            start_time = next(entry.dispatch_time for entry in self.running if entry.records)
+            metrics["remaining_seconds"] = (now - start_time) * max(0, total - finished) / finished
+        return metrics
+
     def add_entry(self, entry: Entry) -> None:
         if entry.records:
             self._last_ordinal = entry.ordinal
@@ -287,8 +297,8 @@ class Window:
     def _drop_entries(self, entries: deque[Entry]) -> None:
         while entries:
             entry = entries.popleft()
-            self._reset_entry(entry)
             self._on_squash(entry)
+            self._reset_entry(entry)
 
     def requeue_entries(self, retired_entries: Iterable[Entry] = ()) -> None:
         """Undo every dispatch. retired_entries, which are older than the window, join it again."""
