@@ -93,6 +93,8 @@ class Entry(Struct, eq=False):
     sequence: SequenceNumber = SequenceNumber(0)
     summary: LaunchSummary = LaunchSummary()
     """Of the tasks that have finished since the last dispatch."""
+    lost_tile_count: int = 0
+    """The most tasks that had finished when a dispatch was undone."""
     retired_digest: int | None = None
     """The digest with which the entry last retired."""
     abort_cause: Exception | None = None

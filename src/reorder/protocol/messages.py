@@ -83,6 +83,7 @@ class LaunchSummary(Struct, frozen=True, array_like=True, gc=False):
     total_seconds: float = 0.0
     slowest_block: tuple[float, int, int] = (0.0, 0, 0)
     """(seconds, stage, first tile)."""
+    reused_tile_count: int = 0
 
     def combine(self, other: "LaunchSummary") -> "LaunchSummary":
         return LaunchSummary(
@@ -92,6 +93,7 @@ class LaunchSummary(Struct, frozen=True, array_like=True, gc=False):
             self.block_count + other.block_count,
             self.total_seconds + other.total_seconds,
             max(self.slowest_block, other.slowest_block),
+            self.reused_tile_count + other.reused_tile_count,
         )
 
 

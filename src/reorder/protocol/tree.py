@@ -127,14 +127,27 @@ class RetireTree:
             self.replicas.squash_commands((0, 0, 0))
 
     def record_summary(
-        self, key: TaskKey, summary: TaskSummary, tile_count: int, seconds: float = 0.0
+        self,
+        key: TaskKey,
+        summary: TaskSummary,
+        tile_count: int,
+        seconds: float = 0.0,
+        reused_tile_count: int = 0,
     ) -> None:
-        """Count one finished block task. Call this exactly once for it, before its launch is finished."""
+        """Count finished tiles, each exactly once and before their launch is finished."""
         # The odd factor tells equal outputs of different stages apart, and loses no bit of the digest.
         digest = summary.digest * (2 * key[1] + 1) % DIGEST_MODULUS
         self._add_summary(
             key[0],
-            LaunchSummary(digest, summary.properties, tile_count, 1, seconds, (seconds, key[1], key[2])),
+            LaunchSummary(
+                digest,
+                summary.properties,
+                tile_count,
+                1,
+                seconds,
+                (seconds, key[1], key[2]),
+                reused_tile_count,
+            ),
         )
 
     def _add_summary(self, sequence: int, summary: LaunchSummary) -> None:

@@ -83,7 +83,7 @@ class Committer:
         tables = self._tables
         cut = tables.begin_cut()
         attempt = self._attempt = _Attempt(cut, self.backlog, urgency, now)
-        attempt.durability_request, self.backlog = durability_request, Backlog()
+        attempt.durability_request, self.backlog = durability_request, Backlog(now)
         written = {key: value for key, value in cut.values.items() if value is not None}
         # Dropping a saved array counts too: after x = x + 1, its successor is another array.
         if durability_request is not None or not tables.durable_keys.isdisjoint(cut.values):

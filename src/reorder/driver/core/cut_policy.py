@@ -34,9 +34,11 @@ class CutUrgency(IntEnum):
 class Backlog:
     """Consecutive entries that have retired and not committed."""
 
-    def __init__(self) -> None:
+    def __init__(self, start_time: float = 0.0) -> None:
         self.entries: list[Entry] = []
-        self.first_retire_time = self.last_retire_time = 0.0
+        self.start_time = start_time
+        """When the work began that a replay would repeat, and not before the previous cut."""
+        self.last_retire_time = 0.0
         self.log_bytes = 0
         self.has_launches = False
         """As opposed to drops alone."""
@@ -44,7 +46,7 @@ class Backlog:
 
     def add_entry(self, entry: Entry, now: float) -> None:
         if not self.entries:
-            self.first_retire_time = now
+            self.start_time = max(self.start_time, entry.dispatch_time or now)
         self.last_retire_time = now
         self.entries.append(entry)
         self.log_bytes += entry.log_bytes
@@ -100,7 +102,7 @@ class CutPolicy:
         max_age = min(
             max(self._interval, COPY_TIME_FACTOR * copy_seconds), MAX_INTERVAL_FACTOR * self._interval
         )
-        if is_under_pressure or now - backlog.first_retire_time >= max_age:
+        if is_under_pressure or now - backlog.start_time >= max_age:
             return CutUrgency.FORCED
         if is_idle and now - backlog.last_retire_time >= self._interval:
             return CutUrgency.BACKGROUND if new_bytes >= MIN_LARGE_CUT_BYTES else CutUrgency.FORCED

@@ -63,7 +63,7 @@ class Window:
         return entries[0] if entries else None
 
     def measure_progress(self, now: float) -> dict[str, float]:
-        """Return the task counts of the running launches and, once a task has finished, the time remaining."""
+        """Return the task counts of the running launches and, once one has finished, the time left."""
         finished = sum(entry.summary.tile_count for entry in self.running)
         total = sum(entry.load.tasks for entry in self.running)
         metrics: dict[str, float] = {"finished_tasks": finished, "total_tasks": total}
@@ -255,8 +255,15 @@ class Window:
             self._by_sequence.pop(entry.sequence, None)
             if entry.summary.properties:
                 entry.properties |= entry.summary.properties
+            self._count_repeated_tasks(entry)
             entry.descriptor, entry.complete_time, entry.state = b"", now, EntryState.COMPLETE
             self.complete.append(entry)
+
+    def _count_repeated_tasks(self, entry: Entry) -> None:
+        if entry.lost_tile_count or entry.summary.reused_tile_count:
+            reused_count = entry.summary.reused_tile_count
+            self._statistics["tasks_reused"] += reused_count
+            self._statistics["tasks_recomputed"] += max(0, entry.lost_tile_count - reused_count)
 
     def _halt_after(self, fault: TaskFault) -> None:
         """Stop everything younger than a fault. Real entries are queued again: the fault may not stand."""
@@ -292,6 +299,7 @@ class Window:
         for version in entry.get_output_versions():
             self._versions.free_version(version)
         entry.state, entry.sequence, entry.outputs = EntryState.QUEUED, SequenceNumber(0), []
+        entry.lost_tile_count = max(entry.lost_tile_count, entry.summary.tile_count)
         entry.summary, entry.tile_faults = LaunchSummary(), []
 
     def _drop_entries(self, entries: deque[Entry]) -> None:
