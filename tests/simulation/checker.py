@@ -475,6 +475,8 @@ class CheckedProgram:
                 raise Violation(f"P2: the existence of {variable.key} is wrong after {fault}")
             if variable.key not in values:
                 del self._variables[name]
+        if missing_keys := model.current.live_keys - set(map(get_register_key, fault.arrays.values())):
+            raise Violation(f"P2: fault.arrays lacks {set(missing_keys)} after {fault}")
         for array in fault.arrays.values():
             name, key = self._random.randrange(VARIABLE_COUNT), get_register_key(array)
             if name not in self._variables and values.get(key) is not None:
