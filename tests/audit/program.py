@@ -24,6 +24,7 @@ PROFILES = {
         "mass_failure": 0.3,
         "burst": 0.2,
         "retry": 1,
+        "executor_state": 0.5,
         "observation": 1,
         "hidden_noise": 0.5,
         "changing_source": 0.5,

@@ -166,8 +166,10 @@ class CheckedProgram:
         }
         keys = [key for key in values if values[key] is not None and not key.startswith(PUBLISHED_PREFIX)]
         self._variables = {name: Variable(arrays[key]) for name, key in enumerate(keys)}
-        model.history = [Snapshot(session.launch_count, values, self._get_live_keys())]
+        model.history = [Snapshot(0, values, self._get_live_keys())]
         model.observed_launch_count = 0
+        self._record_operands(arrays)
+        self._record_other_launches(Step(-1, "read", 0))
         self._trace("recovered", keys)
 
     # Steps
@@ -187,6 +189,11 @@ class CheckedProgram:
             self._step_sources,
         )
         self._model.history.append(snapshot)
+
+    def _record_other_launches(self, step):
+        """A read, or a statement that was cut short, can leave launches that change no variable."""
+        if self._session.launch_count > self._model.current.launch_count:
+            self._append_snapshot(step, self._model.current.values)
 
     def _record_operands(self, keys):
         self._step_sources = frozenset().union(*(self._files.dependencies[key] for key in keys))
@@ -219,6 +226,7 @@ class CheckedProgram:
             fault = session.faults[-1] if session.faults and session.faults[-1] is not last_fault else None
             self._check_error(step, error, fault, launches_before)
             error.__traceback__ = None
+        self._record_other_launches(step)
         self._check_output(is_complete=False)
         if not self._fault_probability:
             self._check_commit_deadline()
@@ -489,7 +497,7 @@ class CheckedProgram:
             fault.release()
 
     def _sync_after_faults(self):
-        """The first sync may still report an error that arose during the faults."""
+        """A sync may still report an error that arose during the faults, each for an older launch."""
         while not self._injector.is_idle:
             self._session.backend.sleep(0.2)
         self.cluster.network.heal()
@@ -499,7 +507,10 @@ class CheckedProgram:
             self._session.backend.sleep(0.2)
         self.cluster.record_progress()
         self._interrupt_probability = 0
-        self._run_step(Step(len(self._steps), "sync", 0))
+        launch_count = inf
+        while self._session.launch_count < launch_count:
+            launch_count = self._session.launch_count
+            self._run_step(Step(len(self._steps), "sync", 0))
         self._is_healthy = True
 
     def _wait_for_repair(self):
