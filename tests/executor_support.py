@@ -2,14 +2,17 @@
 
 import asyncio
 import multiprocessing
+import socket
 import sys
 
 import numpy as np
 import uvloop
 
+from reorder.executor.dispatch_level import get_dispatch_level
 from reorder.executor.messages import InputPart, TaskRequest
 from reorder.node.pool import ExecutorPool
 from reorder.primitives.expressions import Stored
+from reorder.primitives.network_access import network_access
 from reorder.primitives.payload import pack_object
 from reorder.primitives.stage import (
     Environment,
@@ -53,19 +56,29 @@ class ExecutorProcess:
         self._connection.send(None)
         self._process.join()
 
-    def run_task(self, function, start=0, **options):
-        """Return the TaskResult, or (exit code, crash output). The input counts up from start."""
-        self._connection.send((encode_inline(_make_stage(function)), start, options))
+    def run_task(self, function, start=0, pack=pack_object, **options):
+        """Return the TaskResult, (exit code, crash output), or with is_interrupted the RunningTile.
+
+        The input counts up from start.
+        """
+        self._connection.send((encode_inline(_make_stage(function, pack)), start, options))
         result, self.values = self._connection.recv()
         return result
 
 
-def _make_stage(function):
+def open_socket(tile):
+    """Stands in for a built-in kernel that reads a remote store."""
+    network_access.require_network()
+    socket.socket().close()
+    return tile + 1
+
+
+def _make_stage(function, pack):
     placement, block, axes = Placement(1, 1, 0), (((TILE_COUNT, 1),),), make_identity_axes(1)
     loop = Loop((((1, TILE_COUNT),),), block, placement)
     operand = Operand(Stored(Version(1, "<f8", block, placement, 1)), axes)
     output = Output(Version(2, "<f8", block, placement, 2), axes)
-    return Stage(loop, (operand,), (output,), pack_object(function), per_tile=True)
+    return Stage(loop, (operand,), (output,), pack(function), per_tile=True)
 
 
 def _run_server(connection, directory):
@@ -90,9 +103,16 @@ async def _serve_tasks(connection, directory):
     part = InputPart((1, 0), "<f8", ((0, TILE_COUNT),), locations[0])
     while message := connection.recv():
         stage, start, options = message
+        pool.set_dispatch_level(options.pop("dispatch_level", get_dispatch_level()))
+        is_interrupted = options.pop("is_interrupted", False)
         values[...] = start + np.arange(TILE_COUNT)
         options = {"side_effects": False, "is_predicted": False, "payloads": {}, **options}
         pool.start_task(0, TaskRequest(0, stage, Environment(), 0, [part], locations[1:], **options))
-        connection.send((await results.get(), output))
+        if is_interrupted:
+            while (running_tile := pool.describe_longest_tile()) is None or running_tile.tile == 0:
+                await asyncio.sleep(0.01)
+            pool.kill_task(0)
+        result = await results.get()
+        connection.send((running_tile if is_interrupted else result, output))
     pool.close()
     store.close()

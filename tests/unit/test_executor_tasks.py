@@ -14,13 +14,15 @@ import numpy as np
 import pytest
 
 from reorder.errors import SourceChangedError
+from reorder.executor.dispatch_level import get_dispatch_level
 from reorder.executor.messages import TaskStatus
 from reorder.primitives.code_pickling import declare_irreproducible
 from reorder.primitives.exceptions import decode_exception, decode_task_output
 from reorder.primitives.file_times import wait_until_files_are_old
-from reorder.primitives.payload import pack_object
+from reorder.primitives.payload import pack_importable, pack_object
+from reorder.protocol.dispatch_level import DispatchLevel, intersect_levels
 from reorder.protocol.messages import TaskProperties
-from tests.executor_support import ExecutorProcess
+from tests.executor_support import ExecutorProcess, open_socket
 
 
 @pytest.fixture(scope="module")
@@ -243,3 +245,34 @@ def test_a_crash_leaves_the_output_and_the_stack(executor):
 def test_breakpoint_points_to_rerun_task(executor):
     error, _ = decode_exception(executor.run_task(lambda tile: breakpoint()).detail)
     assert isinstance(error, RuntimeError) and "rerun_task" in str(error)
+
+
+def test_the_longest_running_tile_is_described_with_its_stack(executor):
+    def hang_on_third_tile(tile):
+        time.sleep(300 * (tile[0] == 2))
+        return tile
+
+    running_tile = executor.run_task(hang_on_third_tile, is_interrupted=True)
+    assert running_tile.tile == 2 and running_tile.stack.endswith("in hang_on_third_tile\n")
+
+
+def test_only_a_built_in_task_moves_to_the_executor_with_network_access(executor):
+    assert executor.run_task(open_socket, pack=pack_importable).status == TaskStatus.SUCCESS
+    assert executor.run_task(open_socket)[0] == -signal.SIGSYS
+
+
+def test_the_common_dispatch_level_is_one_that_every_member_can_run():
+    skylake = DispatchLevel("x86_64", ("X86_V3", "X86_V4"), "SkylakeX")
+    zen = DispatchLevel("x86_64", ("X86_V3",), "Zen")
+    sandy_bridge = DispatchLevel("x86_64", (), "Sandybridge")
+    common = intersect_levels(skylake, zen)
+    assert common == DispatchLevel("x86_64", ("X86_V3",), "Haswell") == intersect_levels(common, skylake)
+    assert intersect_levels(common, sandy_bridge) == DispatchLevel("x86_64", (), "Nehalem")
+    assert intersect_levels(None, zen) == intersect_levels(zen, zen) == zen
+
+
+def test_an_executor_adopts_the_dispatch_level_of_the_cluster(executor):
+    own_level = get_dispatch_level()
+    level = intersect_levels(own_level, DispatchLevel(own_level.machine, (), "another"))
+    executor.run_task(lambda tile: tile * 0 + (get_dispatch_level() == level), dispatch_level=level)
+    assert executor.values.all()

@@ -9,7 +9,8 @@ import ctypes, logging, os, pickle, sys, warnings
 import numpy as np
 from reorder.confinement.effects import confine_executor
 from reorder.executor.capture import MAX_CHARACTERS, MAX_RECORDS, TRUNCATION_NOTICE
-from reorder.executor.capture import OutputCapture, OutputFiles
+from reorder.executor.capture import OutputCapture
+from reorder.executor.output_files import OutputFiles
 from reorder.primitives.execution import PROGRESS_BYTES
 from reorder.primitives.stage import Environment
 capture = OutputCapture(OutputFiles.create(), memoryview(bytearray(PROGRESS_BYTES)).cast("q"))

@@ -1,9 +1,7 @@
 """Holds back the text and warnings of a task, so that the driver can release them in program order."""
 
 import ctypes
-import fcntl
 import io
-import mmap
 import os
 import pickle
 import sys
@@ -11,15 +9,14 @@ import warnings
 from collections.abc import Iterator
 from contextlib import contextmanager
 from functools import lru_cache
-from typing import Any, NamedTuple, TextIO
+from typing import Any, TextIO
 
 import numpy as np
 
-from reorder.linux import create_memory_file
+from reorder.executor.output_files import MAX_CHARACTERS, OutputFiles, read_file_end, read_range
 from reorder.primitives.execution import CURRENT_TILE, LOGGED_TILE
 from reorder.primitives.stage import Environment
 
-MAX_CHARACTERS = 64 * 1024
 MAX_RECORDS = 256
 TRUNCATION_NOTICE = (
     f"\n[task output truncated: the limit is {MAX_CHARACTERS} characters in {MAX_RECORDS} records]\n"
@@ -29,41 +26,6 @@ _DESCRIPTORS = {"stdout": 1, "stderr": 2}
 _MAX_LOG_BYTES = 16 * MAX_CHARACTERS
 _UNBUFFERED_MODE = 2
 _ERROR_CONDITIONS = ("divide", "over", "under", "invalid")
-
-
-class OutputFiles(NamedTuple):
-    """Descriptors of the memory files that hold an executor's output. The node reads them after a crash."""
-
-    tile_log: int
-    """The text of the tile that LOGGED_TILE names."""
-    stdout: int
-    stderr: int
-    """A pipe would deadlock C code that fills it while holding the GIL."""
-
-    @classmethod
-    def create(cls) -> "OutputFiles":
-        files = cls(*[create_memory_file(f"reorder-{name}") for name in cls._fields])
-        for descriptor in files:
-            fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_APPEND)
-        return files
-
-    def read_tile_output(self, progress: memoryview) -> str:
-        """Return the end of what the current tile has printed, logged and warned."""
-        descriptors = self if progress[LOGGED_TILE] == progress[CURRENT_TILE] else self[1:]
-        return "".join(map(read_file_end, descriptors))[-MAX_CHARACTERS:]
-
-
-def read_file_end(descriptor: int) -> str:
-    size = os.lseek(descriptor, 0, os.SEEK_END)
-    if not size:
-        return ""
-    return _read_range(descriptor, max(0, size - MAX_CHARACTERS), size).decode(errors="replace")
-
-
-def _read_range(descriptor: int, start: int, stop: int) -> bytes:
-    """The kernel would count a call of read, and the task would seem to have read a file."""
-    with mmap.mmap(descriptor, stop, access=mmap.ACCESS_READ) as mapping:
-        return mapping[start:]
 
 
 class _UnavailableWarning(Warning):
@@ -192,7 +154,7 @@ class OutputCapture:
     def _drain_descriptors(self) -> None:
         for channel, memfd in self._memfds.items():
             if size := os.lseek(memfd, 0, os.SEEK_END):
-                data = _read_range(memfd, 0, min(size, 4 * MAX_CHARACTERS + 1))
+                data = read_range(memfd, 0, min(size, 4 * MAX_CHARACTERS + 1))
                 os.ftruncate(memfd, 0)
                 self._append_record(channel, data.decode(errors="replace"))
 

@@ -1,18 +1,38 @@
 """Messages between a node and its executors."""
 
+import signal
 import struct
 from enum import IntEnum
 
 from msgspec import Struct
 
+from reorder.executor.output_files import OutputFiles
 from reorder.primitives.stage import Environment
 from reorder.protocol.grid import Region
 from reorder.protocol.messages import Location, TaskSummary
 from reorder.protocol.version import BlockKey
 
 FRAME_HEADER = struct.Struct("<Q")
+STACK_SIGNAL = signal.SIGURG
+"""Makes an executor write its Python stack to OutputFiles.stack."""
 FORGET_PEERS_FRAME = FRAME_HEADER.pack(0)
 """A member has left. Its memory stays allocated until every executor that mapped it lets go."""
+
+
+class ExecutorConfig(Struct, frozen=True):
+    """The descriptors that an executor inherits, and its settings."""
+
+    connection: int
+    arenas: list[int]
+    progress: int
+    """A memory file of PROGRESS_BYTES."""
+    output_files: OutputFiles
+    is_confined: bool
+    heap_bytes: int
+
+    @property
+    def descriptors(self) -> set[int]:
+        return {self.connection, self.progress, *self.arenas, *self.output_files}
 
 
 class InputPart(Struct, array_like=True, gc=False):
@@ -55,6 +75,8 @@ class TaskStatus(IntEnum):
     """The node asked the task to stop. tile is the first that has not run; the earlier ones are valid."""
     STALE_EXECUTOR = 6
     """The task has not run, and needs a new executor. The pool handles this status itself."""
+    NETWORK_REQUIRED = 7
+    """A built-in task needs the unconfined executor. The pool handles this status itself."""
 
 
 class TaskResult(Struct, array_like=True, gc=False):

@@ -37,6 +37,7 @@ class UserTaskMonitor:
     """There must be only one per process."""
 
     def __init__(self, capture: OutputCapture, is_confined: bool) -> None:
+        self.is_confined = is_confined
         self._capture = capture
         self._file_reads = FileReadDetector()
         self._process_state = ProcessState(lambda: self._file_reads.pause_depth > 0)

@@ -18,9 +18,16 @@ from numpy.typing import NDArray
 from threadpoolctl import threadpool_limits
 
 from reorder.confinement.effects import confine_executor, is_confinement_available
-from reorder.executor.capture import OutputCapture, OutputFiles
+from reorder.executor.capture import OutputCapture
 from reorder.executor.digests import compute_digest
-from reorder.executor.messages import FRAME_HEADER, TaskRequest, TaskResult, TaskStatus
+from reorder.executor.messages import (
+    FRAME_HEADER,
+    STACK_SIGNAL,
+    ExecutorConfig,
+    TaskRequest,
+    TaskResult,
+    TaskStatus,
+)
 from reorder.executor.user_tasks import UserTaskMonitor
 from reorder.linux import request_kill_on_parent_exit
 from reorder.primitives.code_pickling import CodeManifest
@@ -32,10 +39,12 @@ from reorder.primitives.execution import (
     PartReader,
     get_user_manifest,
     load_kernel,
+    map_progress,
     sent_results,
 )
 from reorder.primitives.expressions import Reader
 from reorder.primitives.input_keys import compute_input_keys
+from reorder.primitives.network_access import NetworkRequired, network_access
 from reorder.primitives.source_io import open_file_cache, read_counter
 from reorder.primitives.stage import Stage, make_decoder
 from reorder.protocol.grid import Region, get_region_shape
@@ -90,6 +99,7 @@ class TaskRunner:
         manifest = None if request.is_probe else get_user_manifest(stage)
         if manifest is not None and monitor.is_executor_stale():
             return TaskResult(TaskStatus.STALE_EXECUTOR, 0, b"", [])
+        network_access.can_move_task = monitor.is_confined and manifest is None
         blocks: list[ref[NDArray[Any]]] = []
         result = self._run_on_blocks(request, stage, manifest, blocks)
         result.read_bytes = read_counter.take_bytes()
@@ -156,6 +166,9 @@ class TaskRunner:
                 is_complete = self._monitor.run_function(request, stage, manifest, run, on_failure)
             else:
                 is_complete = run.run(load_kernel(stage), on_failure)
+        except NetworkRequired:
+            self._capture.finish()
+            return TaskResult(TaskStatus.NETWORK_REQUIRED, 0, b"", [])
         except BaseException as error:
             failures.clear()
             self._record_failure(failures, error)
@@ -201,30 +214,26 @@ def _refuse_breakpoint(*arguments: object, **keywords: object) -> NoReturn:
     )
 
 
-def run_executor(
-    connection: socket.socket,
-    arena_descriptors: list[int],
-    progress: memoryview,
-    output_files: OutputFiles,
-    confined: bool,
-    heap_bytes: int,
-) -> None:
-    """Serve tasks until the node closes connection. Call this in a fresh fork of the node."""
+def run_executor(config: ExecutorConfig) -> None:
+    """Serve tasks until the node closes the connection. Call this in a new child process of the node."""
     request_kill_on_parent_exit()
     libc = ctypes.CDLL(None)
     # Page faults dominate a large temporary, so up to heap_bytes of freed memory is kept for the next one.
     libc.mallopt(_M_MMAP_MAX, 0)
-    libc.mallopt(_M_TRIM_THRESHOLD, min(heap_bytes, 2**31 - 1))
+    libc.mallopt(_M_TRIM_THRESHOLD, min(config.heap_bytes, 2**31 - 1))
     sys.dont_write_bytecode = True
     threadpool_limits(1)
+    connection = socket.socket(fileno=config.connection)
+    progress = map_progress(config.progress)
     sys.breakpointhook = _refuse_breakpoint
-    confined = confined and is_confinement_available()
-    capture = OutputCapture(output_files, progress)
-    faulthandler.enable(output_files.stderr, all_threads=False)
-    mapper = LocationMapper(arena_descriptors)
-    runner = TaskRunner(mapper, capture, progress, UserTaskMonitor(capture, confined))
+    is_confined = config.is_confined and is_confinement_available()
+    capture = OutputCapture(config.output_files, progress)
+    faulthandler.enable(config.output_files.stack, all_threads=False)
+    faulthandler.register(STACK_SIGNAL, config.output_files.stack, all_threads=False)
+    mapper = LocationMapper(config.arenas)
+    runner = TaskRunner(mapper, capture, progress, UserTaskMonitor(capture, is_confined))
     decode_request, encode_result = msgpack.Decoder(TaskRequest).decode, msgpack.Encoder().encode
-    if confined:
+    if is_confined:
         confine_executor()
     open_file_cache.is_enabled = True
     for frame in _receive_frames(connection):

@@ -4,38 +4,73 @@ import asyncio
 import contextlib
 import gc
 import logging
-import mmap
 import os
 import signal
 import socket
 import stat
+import sys
+import time
 import traceback
 import warnings
 from collections.abc import Callable
+from typing import NamedTuple
 
-from msgspec import msgpack
+from msgspec import json, msgpack
 from msgspec.structs import replace
 
-from reorder.executor.capture import OutputFiles
-from reorder.executor.messages import FORGET_PEERS_FRAME, FRAME_HEADER, TaskRequest, TaskResult, TaskStatus
+from reorder.executor.dispatch_level import get_dispatch_level, make_level_environment
+from reorder.executor.messages import (
+    FORGET_PEERS_FRAME,
+    FRAME_HEADER,
+    STACK_SIGNAL,
+    ExecutorConfig,
+    TaskRequest,
+    TaskResult,
+    TaskStatus,
+)
+from reorder.executor.output_files import OutputFiles, read_file_end, remove_runtime_frames
 from reorder.executor.worker import run_executor
-from reorder.primitives.execution import CURRENT_TILE, KEYS_REQUESTED, PROGRESS_BYTES, STOP_REQUESTED
+from reorder.linux import create_memory_file
+from reorder.primitives.execution import (
+    CURRENT_TILE,
+    KEYS_REQUESTED,
+    PROGRESS_BYTES,
+    STOP_REQUESTED,
+    map_progress,
+)
+from reorder.protocol.dispatch_level import DispatchLevel
 
 MAX_STOPPED_CHECKS = 16
+MIN_DESCRIBED_TILE_SECONDS = 0.25
+STACK_POLL_SECONDS = 0.001
+MAX_STACK_POLLS = 50
+_RESEND_STATUSES = (TaskStatus.STALE_EXECUTOR, TaskStatus.NETWORK_REQUIRED)
 
 _encode_request = msgpack.Encoder().encode
 _decode_result = msgpack.Decoder(TaskResult).decode
 _logger = logging.getLogger(__name__)
 
 
+class RunningTile(NamedTuple):
+    slot: int
+    tile: int
+    seconds: float
+    stack: str
+    """Innermost call first, as faulthandler formats it."""
+
+
 class _Executor:
-    def __init__(self, slot: int, side_effects: bool, connection: socket.socket) -> None:
+    def __init__(self, slot: int, config: ExecutorConfig, connection: socket.socket) -> None:
         self.slot = slot
-        self.side_effects = side_effects
+        self.side_effects = not config.is_confined
         self.connection = connection
         self.pid = 0
-        self.progress = memoryview(mmap.mmap(-1, PROGRESS_BYTES)).cast("q")
-        self.output_files = OutputFiles.create()
+        self.progress = map_progress(config.progress)
+        self.output_files = config.output_files
+        self.is_outdated = False
+        """It runs no further task, because of its dispatch level or of the state that a task left."""
+        self.sampled_tile = -1
+        self.tile_start_time = 0.0
         self.request: TaskRequest | None = None
         self.received = bytearray()
         self.unsent = memoryview(b"")
@@ -63,30 +98,42 @@ class ExecutorPool:
         self._unreaped: list[_Executor] = []
         self._busy: dict[int, _Executor] = {}
         self._crash_outputs: dict[int, str] = {}
+        self._dispatch_level = get_dispatch_level()
+        self._environment: dict[str, str] | None = None
         # uvloop's add_signal_handler refuses SIGCHLD, and pidfd_open needs Linux 5.3.
         signal.signal(signal.SIGCHLD, lambda *_: self._loop.call_soon_threadsafe(self._reap_executors))
         signal.siginterrupt(signal.SIGCHLD, False)
 
     def start_executor(self, slot: int, side_effects: bool = False) -> _Executor:
         node_end, executor_end = socket.socketpair()
-        executor = _Executor(slot, side_effects, node_end)
+        config = ExecutorConfig(
+            executor_end.fileno(),
+            self._arena_descriptors,
+            create_memory_file("reorder-progress"),
+            OutputFiles.create(),
+            not side_effects,
+            self._heap_bytes,
+        )
+        os.ftruncate(config.progress, PROGRESS_BYTES)
+        executor = _Executor(slot, config, node_end)
         with warnings.catch_warnings(action="ignore", category=DeprecationWarning):
             executor.pid = os.fork()
         if executor.pid == 0:
             try:
-                self._enter_executor(executor, executor_end)
+                self._enter_executor(config)
                 os._exit(0)
             except BaseException:
                 traceback.print_exc()
                 os._exit(1)
         executor_end.close()
+        os.close(config.progress)
         node_end.setblocking(False)
         self._executors[slot, side_effects] = executor
         self._unreaped.append(executor)
         self._loop.add_reader(node_end.fileno(), self._receive_result, executor)
         return executor
 
-    def _enter_executor(self, executor: _Executor, connection: socket.socket) -> None:
+    def _enter_executor(self, config: ExecutorConfig) -> None:
         # The node's objects own descriptors that are closed below, so none of them may be finalized here.
         gc.freeze()
         signal.set_wakeup_fd(-1)
@@ -94,26 +141,39 @@ class ExecutorPool:
         signal.signal(signal.SIGCHLD, signal.SIG_DFL)
         signal.signal(signal.SIGINT, signal.SIG_IGN)
         asyncio._set_running_loop(None)
-        _close_descriptors({0, 1, 2, connection.fileno(), *executor.output_files, *self._arena_descriptors})
-        run_executor(
-            connection,
-            self._arena_descriptors,
-            executor.progress,
-            executor.output_files,
-            not executor.side_effects,
-            self._heap_bytes,
-        )
+        _close_descriptors({0, 1, 2, *config.descriptors})
+        if self._environment is None:
+            run_executor(config)
+            return
+        for descriptor in config.descriptors:
+            os.set_inheritable(descriptor, True)
+        arguments = [sys.executable, "-P", "-m", "reorder.executor", json.encode(config).decode()]
+        os.execve(sys.executable, arguments, self._environment | {"PYTHONPATH": os.pathsep.join(sys.path)})
+
+    def set_dispatch_level(self, level: DispatchLevel | None) -> None:
+        """Run all later tasks at level. NumPy selects its kernels on import, so that takes new executors."""
+        if level is not None and level != self._dispatch_level:
+            _logger.info("Executors now use the cluster's %s", level)
+            self._dispatch_level, self._environment = level, make_level_environment(level)
+            for executor in self._executors.values():
+                executor.is_outdated = True
+
+    def _get_executor(self, slot: int, side_effects: bool) -> _Executor:
+        executor = self._executors.get((slot, side_effects))
+        if executor is not None and not executor.is_outdated:
+            return executor
+        if executor is not None:
+            self._kill_executor(executor)
+        return self.start_executor(slot, side_effects)
 
     def start_task(self, slot: int, request: TaskRequest) -> None:
-        executor = self._executors.get((slot, request.side_effects)) or self.start_executor(
-            slot, request.side_effects
-        )
+        executor = self._get_executor(slot, request.side_effects)
         progress = executor.progress
         progress[CURRENT_TILE], progress[STOP_REQUESTED], progress[KEYS_REQUESTED] = -1, 0, 0
         self._send_task(executor, request)
 
     def _send_task(self, executor: _Executor, request: TaskRequest) -> None:
-        self._busy[executor.slot], executor.request = executor, request
+        self._busy[executor.slot], executor.request, executor.sampled_tile = executor, request, -1
         if request.payloads:
             payloads = {
                 key: None if key in executor.digests else data for key, data in request.payloads.items()
@@ -155,11 +215,38 @@ class ExecutorPool:
 
     def kill_stopped_executors(self) -> None:
         """Kill each busy executor that a signal has kept stopped for MAX_STOPPED_CHECKS calls."""
+        self._sample_tiles()
         for executor in self._busy.values():
             status = os.waitid(os.P_PID, executor.pid, os.WSTOPPED | os.WEXITED | os.WNOHANG | os.WNOWAIT)
             executor.stopped_count = executor.stopped_count + 1 if status else 0
             if executor.stopped_count == MAX_STOPPED_CHECKS:
                 self._kill_executor(executor)
+
+    def _sample_tiles(self) -> None:
+        for executor in self._busy.values():
+            if (tile := executor.progress[CURRENT_TILE]) != executor.sampled_tile:
+                executor.sampled_tile, executor.tile_start_time = tile, time.monotonic()
+
+    def describe_longest_tile(self) -> RunningTile | None:
+        """Return the tile that has run longest, unless all are short. Blocks until its stack is written.
+
+        The signal can interrupt a system call of compiled code, so call this only before cancelling tasks.
+        """
+        self._sample_tiles()
+        executors = [item for item in self._busy.values() if item.sampled_tile >= 0]
+        executor = min(executors, key=lambda item: item.tile_start_time, default=None)
+        if executor is None or time.monotonic() - executor.tile_start_time < MIN_DESCRIBED_TILE_SECONDS:
+            return None
+        os.kill(executor.pid, STACK_SIGNAL)
+        stack = ""
+        for _ in range(MAX_STACK_POLLS):
+            time.sleep(STACK_POLL_SECONDS)
+            previous_stack, stack = stack, read_file_end(executor.output_files.stack)
+            if stack and stack == previous_stack:
+                break
+        os.ftruncate(executor.output_files.stack, 0)
+        seconds = time.monotonic() - executor.tile_start_time
+        return RunningTile(executor.slot, executor.sampled_tile, seconds, remove_runtime_frames(stack))
 
     def kill_task(self, slot: int) -> None:
         self._busy[slot].is_killed = True
@@ -192,17 +279,15 @@ class ExecutorPool:
             result = _decode_result(received[FRAME_HEADER.size :])
             received.clear()
             request, executor.request = executor.request, None
-            if result.status == TaskStatus.STALE_EXECUTOR and request is not None:
-                self._replace_executor(executor, request)
+            if request is not None and result.status in _RESEND_STATUSES:
+                executor.is_outdated |= result.status == TaskStatus.STALE_EXECUTOR
+                needs_network = result.status == TaskStatus.NETWORK_REQUIRED
+                successor = self._get_executor(executor.slot, executor.side_effects or needs_network)
+                successor.progress[:] = executor.progress
+                self._send_task(successor, request)
             else:
                 del self._busy[executor.slot]
                 self._on_result(executor.slot, result)
-
-    def _replace_executor(self, executor: _Executor, request: TaskRequest) -> None:
-        self._kill_executor(executor)
-        successor = self.start_executor(executor.slot, executor.side_effects)
-        successor.progress[:] = executor.progress
-        self._send_task(successor, request)
 
     def _reap_executors(self) -> None:
         for executor in list(self._unreaped):
@@ -223,7 +308,7 @@ class ExecutorPool:
             del self._executors[slot, executor.side_effects]
         if self._busy.get(slot) is executor:
             del self._busy[slot]
-            self._crash_outputs[slot] = output
+            self._crash_outputs[slot] = remove_runtime_frames(output)
             if not executor.is_killed and exit_code != -signal.SIGSYS:
                 _logger.warning(
                     "Executor pid=%d crashed: exit_code=%d, tile=%d", executor.pid, exit_code, tile

@@ -1,5 +1,6 @@
 """Runs one block of a stage on NumPy arrays, and finds the least tile that fails."""
 
+import mmap
 import pickle
 import re
 import traceback
@@ -124,6 +125,10 @@ class RegionReader:
     def evaluate_piece(self, piece: Region) -> NDArray[Any]:
         """Like read, but never evaluate more than piece. For a file, piece should consist of whole chunks."""
         return evaluate_region(self._expression, piece, self._reader)
+
+
+def map_progress(descriptor: int) -> memoryview:
+    return memoryview(mmap.mmap(descriptor, PROGRESS_BYTES)).cast("q")
 
 
 class _KernelCaller:
