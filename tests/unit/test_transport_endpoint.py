@@ -1,15 +1,18 @@
 """Delivery, flow control and link failures of Endpoint, over loopback sockets."""
 
 import asyncio
+import ctypes
 import functools
 import itertools
 import os
 import random
+import struct
 import subprocess
 import sys
 from contextlib import asynccontextmanager, suppress
 
 import msgspec
+import numpy as np
 import pytest
 import uvloop
 from msgspec import Struct
@@ -34,12 +37,24 @@ class Data(Struct, tag=True, array_like=True):
     data: memoryview
 
 
+class Text(Struct, tag=True, array_like=True):
+    lines: dict[str, list[str]]
+    data: bytes
+
+
 class Recorder:
     def __init__(self, name=None, credentials=CREDENTIALS, force_tls=False):
         self.messages = []
         self.failures = []
+        self.byte_counts = []
         self.endpoint = Endpoint(
-            credentials, Control | Data, self.record_message, self.failures.append, name, force_tls=force_tls
+            credentials,
+            Control | Data | Text,
+            self.record_message,
+            self.failures.append,
+            name,
+            force_tls=force_tls,
+            on_bytes_sent=lambda peer, byte_count: self.byte_counts.append(byte_count),
         )
 
     def record_message(self, peer, message):
@@ -141,11 +156,109 @@ async def test_message_is_encoded_when_send_is_called():
 
 
 @run_on_uvloop
-async def test_oversized_message_raises_in_the_sender(monkeypatch):
-    monkeypatch.setattr(framing, "MAX_FRAME_BYTES", 1000)
+async def test_message_larger_than_a_frame_arrives_in_order():
+    data = FRAGMENT * (2 * framing.MAX_FRAME_BYTES // len(FRAGMENT))
     async with open_pair() as (server, client):
-        with pytest.raises(ValueError, match="exceeds MAX_FRAME_BYTES"):
-            client.endpoint.send(server.endpoint.name, Data(0, memoryview(FRAGMENT)))
+        for message in (Control(0), Data(1, memoryview(data)), Control(2)):
+            client.endpoint.send(server.endpoint.name, message)
+        await wait_until(lambda: len(server.messages) == 3)
+        assert [message for _, message in server.messages] == [Control(0), (1, data), Control(2)]
+
+
+@run_on_uvloop
+async def test_lone_surrogates_are_escaped():
+    async with open_pair() as (server, client):
+        client.endpoint.send(server.endpoint.name, Text({"caf\udce9": ["\ud800", "café"]}, b"\xff"))
+        await wait_until(lambda: server.messages)
+        assert server.messages[0][1] == Text({r"caf\udce9": [r"\ud800", "café"]}, b"\xff")
+
+
+def reset_connection(open_connection):
+    """Connecting a TCP socket to AF_UNSPEC resets it at both ends."""
+    descriptor = open_connection._transport.get_extra_info("socket").fileno()
+    assert ctypes.CDLL(None).connect(descriptor, bytes(16), 16) == 0
+
+
+@with_and_without_tls
+@pytest.mark.parametrize("client_name", [None, "driver"])
+@run_on_uvloop
+async def test_reset_connections_lose_and_repeat_nothing(force_tls, client_name):
+    generator = random.Random(0)
+    fragments = [FRAGMENT[:200_000], bytes(300_000), b"small"]
+    async with open_pair(force_tls, client_name) as (server, client):
+        directions = [(client, server), (server, client)]
+        client.endpoint.send(server.endpoint.name, Control(-1))
+        await wait_until(lambda: server.messages)
+        server.messages.clear()
+        for number in range(12):
+            for sender, receiver in directions:
+                sender.endpoint.send(receiver.endpoint.name, Control(number))
+                messages = [Data(number, memoryview(fragment)) for fragment in fragments]
+                sender.endpoint.send_bulk(receiver.endpoint.name, iter(messages), lambda: None)
+            for _ in range(generator.randrange(4)):
+                await asyncio.sleep(0)
+            sender, receiver = generator.choice(directions)
+            broken_connection = sender.endpoint._links[receiver.endpoint.name].sender
+            reset_connection(broken_connection)
+            await wait_until(lambda broken=broken_connection: broken._transport is None)
+            count = 4 * (number + 1)
+            await wait_until(
+                lambda count=count: len(server.messages) == len(client.messages) == count or client.failures
+            )
+            assert client.failures == server.failures == []
+            await wait_until(lambda: all(map(is_connected, (server, client))))
+        for recorder in (server, client):
+            messages = [message for _, message in recorder.messages]
+            assert [message for message in messages if type(message) is Control] == list(
+                map(Control, range(12))
+            )
+            assert [message for message in messages if type(message) is tuple] == list(
+                itertools.product(range(12), fragments)
+            )
+            assert recorder.failures == []
+
+
+def is_connected(recorder):
+    return all(link.connections.get(link.sender) for link in recorder.endpoint._links.values())
+
+
+@pytest.mark.parametrize("client_name", [None, "driver"])
+@run_on_uvloop
+async def test_link_fails_if_the_peer_has_dropped_it_during_a_reset(client_name, monkeypatch):
+    monkeypatch.setattr(endpoint_module, "RESUME_TIMEOUT_SECONDS", 0.2)
+    async with open_pair(client_name=client_name) as (server, client):
+        client.endpoint.send(server.endpoint.name, Control(0))
+        await wait_until(lambda: server.messages and is_connected(client))
+        server.endpoint.send(client.endpoint.name, Control(1))
+        reset_connection(client.endpoint._links[server.endpoint.name].sender)
+        client.endpoint.disconnect(server.endpoint.name)
+        await wait_until(lambda: server.failures)
+        assert client.messages == client.failures == []
+
+
+@pytest.mark.parametrize(("force_tls", "is_random"), [(True, False), (True, True), (False, False)])
+@run_on_uvloop
+async def test_only_compressible_data_between_hosts_is_compressed(force_tls, is_random):
+    data = FRAGMENT if is_random else np.linspace(270, 300, 1 << 18, dtype=np.float32).tobytes()
+    async with open_pair(force_tls) as (server, client):
+        client.endpoint.send_bulk(server.endpoint.name, iter([Data(0, memoryview(data))]), lambda: None)
+        await wait_until(lambda: server.messages)
+        assert server.messages[0][1] == (0, data)
+        ratio = sum(client.byte_counts) / len(data)
+        assert ratio < 0.5 if force_tls and not is_random else 1 < ratio < 1.01
+
+
+@run_on_uvloop
+async def test_control_message_passes_between_the_segments_of_a_bulk_message():
+    async with open_pair(force_tls=True) as (server, client):
+        client.endpoint.send_bulk(
+            server.endpoint.name, iter([Data(0, memoryview(FRAGMENT * 8))]), lambda: None
+        )
+        while not client.byte_counts:
+            await asyncio.sleep(0)
+        client.endpoint.send(server.endpoint.name, Control(1))
+        await wait_until(lambda: len(server.messages) == 2)
+        assert server.messages[0][1] == Control(1)
 
 
 @run_on_uvloop
@@ -366,12 +479,17 @@ async def test_pending_handshakes_are_bounded(monkeypatch):
 async def test_corrupt_frames_from_an_authenticated_peer_fail_only_its_link():
     generator = random.Random(0)
     valid = msgspec.msgpack.encode([Control(1), Data(2, memoryview(b"abcdef")), Control(1 << 40)])
-    frames = [(framing.MAX_FRAME_BYTES + 1).to_bytes(4, "big"), framing.make_frame(b"\x91" * 100_000)]
-    frames.append(framing.make_frame(b"\xdd\x0f\xff\xff\xff"))
+
+    def make_frame(body, flags=1, number=1, acknowledged_count=0):
+        return framing.make_frame(struct.pack(">BQQ", flags, number, acknowledged_count) + body)
+
+    frames = [(framing.MAX_FRAME_BYTES + 1).to_bytes(4, "big"), make_frame(b"\x91" * 100_000)]
+    frames += [make_frame(b"\xdd\x0f\xff\xff\xff"), framing.make_frame(b"short"), make_frame(valid, flags=7)]
+    frames += [make_frame(valid, number=2), make_frame(valid, acknowledged_count=1)]
     for _ in range(200):
         body = bytearray(valid[: generator.randrange(1, len(valid) + 1)])
         body[generator.randrange(len(body))] = generator.randrange(256)
-        frames.append(framing.make_frame(bytes(body)))
+        frames.append(make_frame(bytes(body)))
     async with open_pair(client_name="driver") as (server, client):
         address = server.endpoint.name
         for index, frame in enumerate(frames):

@@ -25,14 +25,14 @@ from reorder.transport.tls import TlsSession
 
 logger = logging.getLogger(__name__)
 
-MAGIC = b"reorder\x01"
+MAGIC = b"reorder\x02"
 NONCE_BYTES = 16
 HANDSHAKE_FRAME_BYTES = 64
 LINK_TIMEOUT_SECONDS = 8
 ACCEPT_TIMEOUT_SECONDS = 15.0
 DIAL_HANDSHAKE_TIMEOUT_SECONDS = 120.0
 """Long, because a peer whose kernel accepted the connection is reachable and may only be busy."""
-UNSENT_BYTES = 256 << 10
+UNSENT_BYTES = 128 << 10
 """Bulk data stops at this backlog, in the kernel and again in the process."""
 
 _TCP_NOTSENT_LOWAT = 25
@@ -57,7 +57,8 @@ class ConnectionOwner(Protocol):
 
     def handle_writable(self, connection: "Connection") -> None: ...
 
-    def handle_closed(self, connection: "Connection") -> None: ...
+    def handle_closed(self, connection: "Connection", is_broken: bool) -> None:
+        """is_broken means a reset or a timeout, as opposed to a close by either end."""
 
 
 class Connection(asyncio.BufferedProtocol):
@@ -78,15 +79,21 @@ class Connection(asyncio.BufferedProtocol):
             self._handle_acceptor_proof if is_dialer else self._handle_challenge,
         )
 
+    @property
+    def is_encrypted(self) -> bool:
+        return self._tls is not None
+
     def set_frame_handler(self, on_frame: Callable[[memoryview], None]) -> None:
         self._reader.on_frame = on_frame
 
-    def write_frames(self, frames: Sequence[bytes | bytearray]) -> None:
+    def write_frames(self, frames: Sequence[bytes | bytearray]) -> int:
+        """Return the number of bytes that the socket carries for frames."""
         if self._transport is None or self._transport.is_closing():
-            return
+            return 0
         if self._tls is not None:
             frames = [part for frame in frames for part in self._tls.encrypt_bytes(frame)]
         self._transport.writelines(frames)
+        return sum(map(len, frames))
 
     def close(self) -> None:
         """Close after the data already written has been sent."""
@@ -156,9 +163,10 @@ class Connection(asyncio.BufferedProtocol):
         self._owner.handle_writable(self)
 
     def connection_lost(self, exc: Exception | None) -> None:
+        is_broken = exc is not None and not self._is_closed
         self._stop_receiving()
         self._transport = self._tls = None
-        self._owner.handle_closed(self)
+        self._owner.handle_closed(self, is_broken)
 
     def _stop_receiving(self) -> None:
         self._is_closed = True

@@ -1,15 +1,14 @@
 """The production implementation of protocol.network.Network.
 
-All state about one peer is a link. A link sends on exactly one connection for its whole life, which keeps its
-messages in order: the one that the peer opened, if that came first, and otherwise one that it dials. It has a
-second connection, for receiving only, if both ends dialled at once. The loss of either ends the link.
+All state about one peer is a link. It sends on one connection at a time, and has a second one, for receiving
+only, if both ends dialled at once. If a connection is reset or times out, the link dials once more and
+resumes. It fails if that attempt fails, or if either end closes a connection on purpose or by exiting.
 """
 
 import asyncio
 import logging
 import secrets
 import socket
-from collections import deque
 from collections.abc import Callable, Iterator
 from functools import partial
 from itertools import count
@@ -19,9 +18,11 @@ import msgspec
 from msgspec import Struct
 
 from reorder.transport.address import format_address, parse_address
-from reorder.transport.connection import LINK_TIMEOUT_SECONDS, UNSENT_BYTES, Connection
+from reorder.transport.compression import Compressor
+from reorder.transport.connection import LINK_TIMEOUT_SECONDS, Connection
 from reorder.transport.credentials import Credentials
-from reorder.transport.framing import FrameWriter, ProtocolError, allocate_receive_buffer, make_frame
+from reorder.transport.framing import ProtocolError, allocate_receive_buffer, make_frame
+from reorder.transport.link import LinkIdentity, PeerLink
 from reorder.transport.runtime import raise_descriptor_limit
 
 logger = logging.getLogger(__name__)
@@ -32,43 +33,22 @@ MAX_PENDING_HANDSHAKES = 4096
 MANY_LINKS_COUNT = 128
 """An endpoint raises the descriptor limit only at this many links, as its process may be the user's."""
 
+RESUME_TIMEOUT_SECONDS = 1.5
+"""For the dial that replaces a broken connection. It allows for one lost SYN."""
+
+BULK_CREDIT_BYTES = 8 << 20
+MIN_LINK_CREDIT_BYTES = 256 << 10
+"""The links that have bulk data share the credit, which bounds their unacknowledged bytes."""
+
 _DECODE_ERRORS = (msgspec.DecodeError, ValueError, RecursionError, OverflowError)
 
 
 class _Greeting(Struct, frozen=True, array_like=True):
-    """First frame in each direction after authentication. Identifies the sender's end of the link."""
+    """First frame in each direction after authentication."""
 
-    name: str
-    endpoint_id: int
-    link_number: int
-
-    def is_older_than(self, other: "_Greeting") -> bool:
-        return self.endpoint_id == other.endpoint_id and self.link_number < other.link_number
-
-
-class _Link:
-    __slots__ = (
-        "bulk_streams",
-        "connections",
-        "dial_task",
-        "greeting",
-        "is_open",
-        "number",
-        "peer",
-        "sender",
-        "writer",
-    )
-
-    def __init__(self, peer: str, number: int) -> None:
-        self.peer = peer
-        self.number = number
-        self.is_open = True
-        self.writer = FrameWriter()
-        self.bulk_streams: deque[tuple[Iterator[Struct], Callable[[], None]]] = deque()
-        self.connections: list[Connection] = []
-        self.sender: Connection | None = None
-        self.dial_task: asyncio.Task[None] | None = None
-        self.greeting: _Greeting | None = None
+    identity: LinkIdentity
+    is_resuming: bool
+    """The sender has used this link before, so the connection must not start a new one."""
 
 
 class Endpoint:
@@ -80,6 +60,7 @@ class Endpoint:
     on_link_failure(peer) runs once when messages to or from peer may have been lost. Whatever was queued for
     peer until then is dropped, and the next send dials again. An endpoint that does not listen needs a name
     without a colon. force_tls encrypts loopback connections too, and must be equal at both ends.
+    on_bytes_sent(peer, byte_count) is told of each write, after compression and encryption.
     """
 
     def __init__(
@@ -91,6 +72,7 @@ class Endpoint:
         name: str | None = None,
         *,
         force_tls: bool = False,
+        on_bytes_sent: Callable[[str, int], None] | None = None,
     ) -> None:
         if name is not None and (not name or ":" in name):
             raise ValueError(f"name={name!r} must be non-empty and contain no colon, which marks an address")
@@ -102,12 +84,15 @@ class Endpoint:
         self._decode_batch = msgspec.msgpack.Decoder(list[message_type]).decode
         self._on_message = on_message
         self._on_link_failure = on_link_failure
+        self._on_bytes_sent = on_bytes_sent
+        self._compressor = Compressor()
+        self._bulk_links: set[PeerLink] = set()
         self._id = secrets.randbits(63)
         self._link_numbers = count()
-        self._links: dict[str, _Link] = {}
-        self._link_by_connection: dict[Connection, _Link] = {}
+        self._links: dict[str, PeerLink] = {}
+        self._link_by_connection: dict[Connection, PeerLink] = {}
         self._pending_handshakes: dict[Connection, None] = {}
-        self._unflushed_links: dict[_Link, None] = {}
+        self._unflushed_links: dict[PeerLink, None] = {}
         self._server: asyncio.Server | None = None
         self._is_closed = False
 
@@ -124,18 +109,19 @@ class Endpoint:
     def send(self, peer: str, message: Struct) -> None:
         """Queue message. Everything queued for peer in one loop iteration becomes one write."""
         link = self._links.get(peer) or self._open_link(peer)
-        link.writer.append_message(message)
+        link.stream.append_message(message)
         if link not in self._unflushed_links:
             self._schedule_flush(link)
 
     def send_bulk(self, peer: str, messages: Iterator[Struct], on_done: Callable[[], None]) -> None:
-        """Send messages as fast as the link accepts them, unordered relative to send.
+        """Send messages after those of earlier calls, as fast as the link accepts them. send overtakes them.
 
         on_done runs exactly once, when the iterator is exhausted or abandoned.
         """
         link = self._links.get(peer) or self._open_link(peer)
         if link.is_open:
             link.bulk_streams.append((messages, on_done))
+            self._bulk_links.add(link)
             self._schedule_flush(link)
         else:
             asyncio.get_running_loop().call_soon(on_done)
@@ -153,13 +139,12 @@ class Endpoint:
         for connection in list(self._pending_handshakes):
             connection.abort()
         for link in list(self._links.values()):
-            if link.sender is not None:
-                link.sender.write_frames(link.writer.take_frames())
+            link.write_control_frames()
             self._end_link(link, Connection.close)
 
     # Sending
 
-    def _schedule_flush(self, link: _Link) -> None:
+    def _schedule_flush(self, link: PeerLink) -> None:
         if not self._unflushed_links:
             asyncio.get_running_loop().call_soon(self._flush_links)
         self._unflushed_links[link] = None
@@ -167,72 +152,74 @@ class Endpoint:
     def _flush_links(self) -> None:
         links, self._unflushed_links = self._unflushed_links, {}
         for link in links:
-            if link.sender is not None and (frames := link.writer.take_frames()):
-                link.sender.write_frames(frames)
-            if link.bulk_streams:
-                asyncio.get_running_loop().call_soon(self._write_bulk, link)
+            link.write_control_frames()
+        for link in links:
+            if link in self._bulk_links:
+                self._write_bulk(link)
 
-    def _write_bulk(self, link: _Link) -> None:
-        """Write about one fragment, taking the streams in turn, and then yield to the loop."""
-        if link.sender is None or not link.sender.is_writable:
+    def _write_bulk(self, link: PeerLink) -> None:
+        credit_bytes = max(MIN_LINK_CREDIT_BYTES, BULK_CREDIT_BYTES // len(self._bulk_links))
+        try:
+            may_continue = link.write_bulk_frames(credit_bytes, self._compressor)
+        except Exception as error:
+            context = {"message": "A bulk iterator raised", "exception": error}
+            asyncio.get_running_loop().call_exception_handler(context)
+            self._fail_link(link)
             return
-        loop = asyncio.get_running_loop()
-        streams = link.bulk_streams
-        byte_count = 0
-        while streams and byte_count < UNSENT_BYTES:
-            try:
-                message = next(streams[0][0], None)
-                if message is not None:
-                    byte_count += link.writer.append_message(message)
-            except Exception as error:
-                loop.call_exception_handler({"message": "A bulk iterator raised", "exception": error})
-                self._fail_link(link)
-                return
-            if message is not None:
-                streams.rotate(-1)
-            elif streams:
-                loop.call_soon(streams.popleft()[1])
-        if link.sender is not None:
-            link.sender.write_frames(link.writer.take_frames())
-            if streams:
-                self._schedule_flush(link)
+        if not link.has_bulk_data:
+            self._bulk_links.discard(link)
+        elif may_continue:
+            self._schedule_flush(link)
 
     # Life cycle of a link
 
-    def _open_link(self, peer: str) -> _Link:
+    def _open_link(self, peer: str) -> PeerLink:
         if self.name is None:
             raise RuntimeError("an Endpoint without a name must listen before it sends")
-        link = _Link(peer, next(self._link_numbers))
-        loop = asyncio.get_running_loop()
+        if ":" in peer:
+            parse_address(peer)
+        link = PeerLink(peer, next(self._link_numbers), self._on_bytes_sent)
         if self._is_closed:
             link.is_open = False
             return link
-        if ":" in peer:
-            link.dial_task = loop.create_task(self._dial_peer(link, *parse_address(peer)))
-        else:
-            loop.call_soon(self._fail_if_unconnected, link)
+        self._start_connecting(link, LINK_TIMEOUT_SECONDS if ":" in peer else 0)
         self._links[peer] = link
         if len(self._links) == MANY_LINKS_COUNT:
             raise_descriptor_limit()
         return link
 
-    def _fail_if_unconnected(self, link: _Link) -> None:
-        if link.sender is None:
-            self._fail_link(link)
+    def _start_connecting(self, link: PeerLink, timeout: float) -> None:
+        link.connect_task = asyncio.get_running_loop().create_task(self._connect_link(link, timeout))
 
-    async def _dial_peer(self, link: _Link, host: str, port: int) -> None:
+    async def _connect_link(self, link: PeerLink, timeout: float) -> None:
+        """Dial the peer, or wait for it to dial if it does not listen. A connection from it cancels this."""
+
         def make_connection() -> Connection:
             connection = Connection(self, is_dialer=True)
-            self._attach_connection(link, connection)
+            if link.is_open and link.sender is None:
+                self._attach_connection(link, connection)
+            else:
+                connection.abort()
             return connection
 
-        loop = asyncio.get_running_loop()
-        try:
-            async with asyncio.timeout(LINK_TIMEOUT_SECONDS):
-                await loop.create_connection(make_connection, host, port)
-        except (OSError, UnicodeError) as error:
-            logger.debug("Cannot connect to %s: %r", link.peer, error)
-            loop.call_soon(self._fail_link, link)
+        if ":" in link.peer:
+            try:
+                async with asyncio.timeout(timeout):
+                    await asyncio.get_running_loop().create_connection(
+                        make_connection, *parse_address(link.peer)
+                    )
+                return
+            except (OSError, UnicodeError) as error:
+                logger.debug("Cannot connect to %s: %r", link.peer, error)
+        else:
+            await asyncio.sleep(timeout)
+        link.connect_task = None
+        self._fail_link(link)
+
+    def _stop_connecting(self, link: PeerLink) -> None:
+        if link.connect_task is not None:
+            link.connect_task.cancel()
+            link.connect_task = None
 
     def _accept_connection(self) -> Connection:
         if len(self._pending_handshakes) >= MAX_PENDING_HANDSHAKES:
@@ -243,23 +230,26 @@ class Endpoint:
         self._pending_handshakes[connection] = None
         return connection
 
-    def _attach_connection(self, link: _Link, connection: Connection) -> None:
-        link.connections.append(connection)
+    def _attach_connection(self, link: PeerLink, connection: Connection) -> None:
+        link.connections[connection] = False
         self._link_by_connection[connection] = link
 
-    def _end_link(self, link: _Link, close_connection: Callable[[Connection], None]) -> None:
+    def _detach_connection(self, link: PeerLink, connection: Connection) -> None:
+        del link.connections[connection], self._link_by_connection[connection]
+
+    def _end_link(self, link: PeerLink, close_connection: Callable[[Connection], None]) -> None:
         del self._links[link.peer]
         link.is_open = False
         link.sender = None
-        if link.dial_task is not None:
-            link.dial_task.cancel()
-        for connection in link.connections:
-            del self._link_by_connection[connection]
+        self._bulk_links.discard(link)
+        self._stop_connecting(link)
+        for connection in list(link.connections):
+            self._detach_connection(link, connection)
             close_connection(connection)
         while link.bulk_streams:
             asyncio.get_running_loop().call_soon(link.bulk_streams.popleft()[1])
 
-    def _fail_link(self, link: _Link) -> None:
+    def _fail_link(self, link: PeerLink) -> None:
         if not link.is_open:
             return
         self._end_link(link, Connection.abort)
@@ -275,22 +265,33 @@ class Endpoint:
     def handle_authenticated(self, connection: Connection) -> None:
         connection.set_frame_handler(partial(self._handle_greeting, connection))
         if connection.is_dialer:
-            self._send_greeting(self._link_by_connection[connection], connection)
+            self._send_greeting(self._link_by_connection[connection], connection, is_sender=True)
 
     def handle_writable(self, connection: Connection) -> None:
         link = self._link_by_connection.get(connection)
-        if link is not None and link.bulk_streams:
+        if link is not None and link in self._bulk_links:
             self._schedule_flush(link)
 
-    def handle_closed(self, connection: Connection) -> None:
+    def handle_closed(self, connection: Connection, is_broken: bool) -> None:
         self._pending_handshakes.pop(connection, None)
-        if link := self._link_by_connection.get(connection):
+        if (link := self._link_by_connection.get(connection)) is None:
+            return
+        if not is_broken or not link.connections[connection]:
             self._fail_link(link)
+        elif connection is not link.sender:
+            self._detach_connection(link, connection)
+        elif link.drop_sender(asyncio.get_running_loop().time()) > RESUME_TIMEOUT_SECONDS:
+            self._fail_link(link)
+        else:
+            logger.info("The connection with %s broke; resuming", link.peer)
+            self._detach_connection(link, connection)
+            self._start_connecting(link, RESUME_TIMEOUT_SECONDS)
 
-    def _send_greeting(self, link: _Link, connection: Connection) -> None:
-        connection.write_frames([make_frame(msgspec.msgpack.encode((self.name, self._id, link.number)))])
-        if link.sender is None and (connection.is_dialer or link.dial_task is None):
-            link.sender = connection
+    def _send_greeting(self, link: PeerLink, connection: Connection, is_sender: bool) -> None:
+        greeting = ((self.name, self._id, link.number), link.peer_identity is not None)
+        connection.write_frames([make_frame(msgspec.msgpack.encode(greeting))])
+        if is_sender:
+            link.set_sender(connection)
             self._schedule_flush(link)
 
     def _handle_greeting(self, connection: Connection, frame: memoryview) -> None:
@@ -299,35 +300,53 @@ class Endpoint:
         except _DECODE_ERRORS as error:
             raise ProtocolError(f"malformed greeting: {error}") from None
         if connection.is_dialer:
-            link: _Link | None = self._link_by_connection[connection]
+            link: PeerLink | None = self._link_by_connection[connection]
         else:
             link = self._adopt_connection(connection, greeting)
-        if link is None or link.greeting not in (None, greeting):
+        if link is None or link.peer_identity not in (None, greeting.identity):
             connection.abort()
             return
-        link.greeting = greeting
-        connection.set_frame_handler(partial(self._deliver_batch, link))
+        if link.peer_identity is not None:
+            link.stream.acknowledge_next_frame()  # This shows the peer that the new connection delivers.
+        link.peer_identity = greeting.identity
+        link.connections[connection] = True
+        connection.set_frame_handler(partial(self._handle_frame, link))
 
-    def _adopt_connection(self, connection: Connection, greeting: _Greeting) -> _Link | None:
+    def _adopt_connection(self, connection: Connection, greeting: _Greeting) -> PeerLink | None:
         """Return the link that an accepted connection joins, or None if it is obsolete."""
         self._pending_handshakes.pop(connection, None)
-        link = self._links.get(greeting.name)
-        if link is not None and link.greeting is not None and link.greeting != greeting:
-            if greeting.is_older_than(link.greeting):
+        identity = greeting.identity
+        link = self._links.get(identity.name)
+        if greeting.is_resuming and (link is None or link.peer_identity != identity):
+            return None
+        if link is not None and link.peer_identity is not None and link.peer_identity != identity:
+            if identity.is_older_than(link.peer_identity):
                 return None
             self._fail_link(link)  # The peer has already given up on it.
-            link = self._links.get(greeting.name)
+            link = self._links.get(identity.name)
         if self._is_closed:
             return None
         if link is None:
-            link = self._links[greeting.name] = _Link(greeting.name, next(self._link_numbers))
+            link = PeerLink(identity.name, next(self._link_numbers), self._on_bytes_sent)
+            self._links[identity.name] = link
+        elif link.sender is None:
+            # This end's own dial has not sent its greeting, so the peer does not know of it.
+            self._stop_connecting(link)
+            for dialled in [other for other, is_greeted in link.connections.items() if not is_greeted]:
+                self._detach_connection(link, dialled)
+                dialled.abort()
         self._attach_connection(link, connection)
-        self._send_greeting(link, connection)
+        self._send_greeting(link, connection, link.sender is None or greeting.is_resuming)
         return link
 
-    def _deliver_batch(self, link: _Link, frame: memoryview) -> None:
+    def _handle_frame(self, link: PeerLink, frame: memoryview) -> None:
+        batch = link.stream.receive_frame(frame)
+        if link.stream.is_acknowledgement_due or link in self._bulk_links:
+            self._schedule_flush(link)
+        if batch is None:
+            return
         try:
-            messages = self._decode_batch(frame)
+            messages = self._decode_batch(batch)
         except _DECODE_ERRORS as error:
             raise ProtocolError(f"malformed message: {error}") from None
         peer, on_message = link.peer, self._on_message

@@ -1,25 +1,14 @@
-"""Length-prefixed frames.
-
-A frame is a big-endian 32-bit length and that many bytes. After the handshake, those bytes are one msgpack
-array of messages, so that a single call decodes everything that the peer sent in one loop iteration.
-"""
+"""Length-prefixed frames: a big-endian 32-bit length, and that many bytes."""
 
 import mmap
 import struct
 from collections.abc import Callable
 
-import msgspec
-
-MAX_FRAME_BYTES = 1 << 30
-BATCH_BYTES = 256 << 10
-"""A frame that has reached this size takes no further message."""
+MAX_FRAME_BYTES = 4 << 20
 RECEIVE_BUFFER_BYTES = 256 << 10
 
 _LENGTH = struct.Struct(">I")
-_BATCH_HEADER = struct.Struct(">IBI")
-_EMPTY_BATCH_HEADER = bytes(_BATCH_HEADER.size)
-_MSGPACK_ARRAY_32 = 0xDD
-_encode_into = msgspec.msgpack.Encoder().encode_into
+LENGTH_BYTES = _LENGTH.size
 
 
 class ProtocolError(Exception):
@@ -35,47 +24,9 @@ def allocate_receive_buffer() -> memoryview:
     return memoryview(mmap.mmap(-1, RECEIVE_BUFFER_BYTES, flags=mmap.MAP_PRIVATE))
 
 
-class FrameWriter:
-    """Encodes each message at once, so that the caller may reuse its buffers, and batches them in frames."""
-
-    __slots__ = ("_frame", "_frames", "_message_count")
-
-    def __init__(self) -> None:
-        self._frames: list[bytearray] = []
-        self._frame = bytearray(_EMPTY_BATCH_HEADER)
-        self._message_count = 0
-
-    def append_message(self, message: msgspec.Struct) -> int:
-        """Return the encoded size of message."""
-        frame = self._frame
-        start = len(frame)
-        try:
-            _encode_into(message, frame, start)
-            end = len(frame)
-            if end > MAX_FRAME_BYTES:
-                raise ValueError(
-                    f"a message of {end - start} bytes exceeds MAX_FRAME_BYTES={MAX_FRAME_BYTES}"
-                )
-        except BaseException:
-            del frame[start:]
-            raise
-        self._message_count += 1
-        if end >= BATCH_BYTES:
-            self._finish_frame()
-        return end - start
-
-    def take_frames(self) -> list[bytearray]:
-        if self._message_count:
-            self._finish_frame()
-        frames, self._frames = self._frames, []
-        return frames
-
-    def _finish_frame(self) -> None:
-        frame = self._frame
-        _BATCH_HEADER.pack_into(frame, 0, len(frame) - _LENGTH.size, _MSGPACK_ARRAY_32, self._message_count)
-        self._frames.append(frame)
-        self._frame = bytearray(_EMPTY_BATCH_HEADER)
-        self._message_count = 0
+def retain_frame(frame: memoryview) -> memoryview | bytes:
+    """Return the content of frame in memory that the next read does not overwrite."""
+    return bytes(frame) if isinstance(frame.obj, mmap.mmap) else frame
 
 
 class FrameReader:
