@@ -14,7 +14,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from reorder.primitives.expressions import Expression, Literal, Source, Stored
+from reorder.primitives.expressions import Expression, Literal, Source, Stored, iterate_leaves
 from reorder.protocol.grid import Region, is_empty_region, merge_regions
 from reorder.protocol.version import Version
 
@@ -64,18 +64,22 @@ class RegionMatcher:
         self, operands: Sequence[tuple[Expression, Region]], arguments: Sequence[PassedArray]
     ) -> tuple[PassedArray, Region] | None:
         """Return the argument behind the first operand that has one, and the operand's region of it."""
+        ambiguous = None
         for expression, region in operands:
             nodes = self._list_nodes(expression, region)
             for argument in arguments:
-                if (match := self._match_elements(nodes, argument)) is not None:
-                    return argument, match
+                matches = self._match_elements(nodes, argument)
+                if len(set(matches)) > 1 and argument.dimensions is not None:
+                    ambiguous = ambiguous or (argument, matches[0])
+                elif matches:
+                    return argument, matches[0]
             # The operand is a copy that an earlier launch of the same call made, or an upload.
-            for argument in arguments:
+            for argument in () if ambiguous else arguments:
                 if argument.shape == expression.shape and argument.dimensions is None:
                     return argument, region
                 if len(regions := set(_permute_region(expression.shape, region, argument.shape))) == 1:
                     return argument, regions.pop()
-        return None
+        return ambiguous
 
     def _walk_regions(self, expression: Expression, region: Region) -> list[tuple[Expression, Region]]:
         nodes = [] if is_empty_region(region) else [(expression, region)]
@@ -104,19 +108,20 @@ class RegionMatcher:
                 leaves.add((node.value, part))
         return leaves
 
-    def _match_elements(self, nodes: list[tuple[Expression, Region]], argument: PassedArray) -> Region | None:
-        if argument.expression is None:
-            return None
-        for node, region in nodes:
-            if node is argument.expression:
-                return region
-        for node, region in nodes:
+    def _match_elements(self, nodes: list[tuple[Expression, Region]], argument: PassedArray) -> list[Region]:
+        """Return the regions of argument that read the same elements as one of nodes, untransposed first."""
+        if (expression := argument.expression) is None:
+            return []
+        if matches := [region for node, region in nodes if node is expression]:
+            return matches
+        # Every region of a constant reads the same element. Its innermost occurrence has its own axes.
+        is_constant = not any(leaf.shape for leaf in iterate_leaves(expression))
+        for node, region in reversed(nodes) if is_constant else nodes:
             if candidates := list(_permute_region(node.shape, region, argument.shape)):
                 leaves = self._get_leaf_regions(node, region)
-                for candidate in candidates:
-                    if self._get_leaf_regions(argument.expression, candidate) <= leaves:
-                        return candidate
-        return None
+                if matches := [item for item in candidates if self._get_leaf_regions(expression, item) <= leaves]:
+                    break
+        return matches
 
 
 def _permute_region(
