@@ -28,6 +28,7 @@ from .client import deferred as deferred
 from .client import get_fault as get_fault
 from .deploy.local import LocalCluster as LocalCluster
 from .driver.frontend.faults import Fault as Fault
+from .driver.frontend.item_mapping import map as map
 from .errors import ClusterError as ClusterError
 from .errors import ClusterMemoryError as ClusterMemoryError
 from .errors import CorruptSourceError as CorruptSourceError
@@ -40,3 +41,4 @@ from .errors import RemoteTaskError as RemoteTaskError
 from .errors import SourceChangedError as SourceChangedError
 from .files.zarr_arrays import from_zarr as from_zarr
 from .files.zarr_arrays import to_zarr as to_zarr
+from .primitives.code_pickling import declare_irreproducible as declare_irreproducible

@@ -43,7 +43,9 @@ def cube():
 )
 @pytest.mark.parametrize("is_constant", [False, True])
 def test_in_place_operation_names_a_region_of_the_view(client, select, is_constant):
-    view = select(ro.ones((8, 8), int, chunks=2) if is_constant else ro.asarray(np.ones((8, 8), int), chunks=2))
+    view = select(
+        ro.ones((8, 8), int, chunks=2) if is_constant else ro.asarray(np.ones((8, 8), int), chunks=2)
+    )
     exponents = np.ones(view.shape, int)
     exponents.flat[3] = -1
     fault = catch_fault(lambda: view.__ipow__(ro.asarray(exponents, chunks=2)))

@@ -3,6 +3,7 @@
 from types import SimpleNamespace
 
 import reorder as ro
+import reorder.client
 from reorder.driver.frontend import front_end, publication, registers, submission
 from reorder.driver.frontend import session as session_module
 from reorder.primitives import stage

@@ -10,10 +10,10 @@ from functools import lru_cache, reduce
 from types import FrameType
 from typing import Any, NamedTuple
 
-import cloudpickle
 import numpy as np
 
 from reorder.confinement.interpreter import get_ipython_shell
+from reorder.primitives.payload import pack_object
 from reorder.primitives.stage import Environment
 
 LIBRARY_MODULES = ("reorder", "numpy", "xarray", "pandas", "contextlib", "functools", "copy")
@@ -104,7 +104,7 @@ class WarningState:
 
 def _pickle_filters(filters: list[Any]) -> bytes:
     """Return nothing unless a filter raises: all other actions are applied when the warning is shown."""
-    return cloudpickle.dumps(filters) if any(item[0] == "error" for item in filters) else b""
+    return pack_object(filters).data if any(item[0] == "error" for item in filters) else b""
 
 
 def _resolve_category(name: str) -> type[Warning]:

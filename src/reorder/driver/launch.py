@@ -132,6 +132,7 @@ class Launch:
         "origin",
         "properties",
         "reported_operands",
+        "reports_arguments",
         "session",
         "stages",
         "uploads",
@@ -147,6 +148,8 @@ class Launch:
         self.stages: list[Stage] = []
         self.reported_operands: dict[int, tuple[Operand, ...]] = {}
         """By index of a stage that reads partial results: the inputs that its fault should name."""
+        self.reports_arguments = True
+        """Whether a fault names a region of an argument of the user's call, and not of an operand."""
         self.writes: list[tuple[Register, Value]] = []
         self.uploads: dict[Version, NDArray[Any]] = {}
 

@@ -119,7 +119,9 @@ class RegionMatcher:
         for node, region in reversed(nodes) if is_constant else nodes:
             if candidates := list(_permute_region(node.shape, region, argument.shape)):
                 leaves = self._get_leaf_regions(node, region)
-                if matches := [item for item in candidates if self._get_leaf_regions(expression, item) <= leaves]:
+                if matches := [
+                    item for item in candidates if self._get_leaf_regions(expression, item) <= leaves
+                ]:
                     break
         return matches
 

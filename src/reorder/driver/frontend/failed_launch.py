@@ -34,12 +34,12 @@ class FailedLaunch:
     def get_tile_index(self, tile: int) -> tuple[int, ...]:
         return unravel_index(tile, get_chunk_counts(self.stage.loop.tiles))
 
-    def _get_tile_ranges(self, tile: int) -> Region:
+    def get_tile_ranges(self, tile: int) -> Region:
         return tuple((index, index + 1) for index in self.get_tile_index(tile))
 
     def locate_tile(self, tile: int) -> tuple[PassedArray | None, Region | None]:
         """Return the argument that tile reads first, and its region without the halo, or None."""
-        loop, tile_ranges = self.stage.loop, self._get_tile_ranges(tile)
+        loop, tile_ranges = self.stage.loop, self.get_tile_ranges(tile)
         if not self._operands:
             axes = make_identity_axes(len(loop.tiles))
             return None, map_tile_ranges(loop.tiles, tile_ranges, axes, get_grid_shape(loop.tiles))
@@ -51,7 +51,7 @@ class FailedLaunch:
         return RegionMatcher(self._temporaries).find_region(regions, self.arguments) or (None, None)
 
     def get_input_regions(self, tile: int) -> list[tuple[Expression, Region]]:
-        tile_ranges = self._get_tile_ranges(tile)
+        tile_ranges = self.get_tile_ranges(tile)
         return [
             (self._inline_temporaries(item.expression), item.get_region(self.stage.loop, tile_ranges))
             for item in self._operands

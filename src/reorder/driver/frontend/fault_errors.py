@@ -7,7 +7,7 @@ from reorder.driver.frontend.failed_launch import FailedLaunch
 from reorder.driver.frontend.faults import Fault, describe_fault, make_fault
 from reorder.driver.launch import Origin
 from reorder.errors import ClusterError, ClusterMemoryError, DataLostError, ExecutorCrashError, NodeLostError
-from reorder.primitives.exceptions import decode_exception
+from reorder.primitives.exceptions import decode_exception, decode_task_output
 from reorder.protocol.grid import get_region_slices
 from reorder.protocol.messages import FaultKind, TaskFault
 
@@ -16,6 +16,9 @@ _CLUSTER_ERRORS: dict[FaultKind, tuple[type[ClusterError], str]] = {
     FaultKind.STORAGE_FULL: (ClusterMemoryError, "the output does not fit in memory or on disk"),
     FaultKind.DATA_LOST: (DataLostError, "an input is on no reachable node"),
 }
+
+
+DEBUGGING_HINT = "To debug: ro.get_fault().rerun_task() and .output"
 
 
 def build_error(failure: Failure, next_origin: Origin) -> tuple[BaseException, Fault]:
@@ -27,35 +30,41 @@ def build_error(failure: Failure, next_origin: Origin) -> tuple[BaseException, F
     else:
         error = copy.copy(cause) if isinstance(cause, Exception) else ClusterError()
         fault = make_fault(error, first_origin)
-    error.add_note(
-        f"{describe_fault(fault)}\nArrays are as they were before launch {first_origin.launch_index}."
-    )
+    lines = [describe_fault(fault), f"Arrays are as they were before launch {first_origin.launch_index}."]
+    if fault.tile_index is not None and not isinstance(error, ClusterError):
+        lines.append(DEBUGGING_HINT)
+    elif fault.output:
+        lines.append("ro.get_fault().output has the task's output and its stack.")
+    error.add_note("\n".join(lines))
     return error, fault
 
 
 def build_task_error(entry: Entry, cause: TaskFault) -> tuple[BaseException, Fault]:
+    error, remote_traceback, output = _decode_cause(cause)
+    has_returned = (entry.is_confirmed and not entry.is_deferred) or entry.retired_digest is not None
+    if cause.kind == FaultKind.EXCEPTION and has_returned:
+        task_error = error
+        if entry.is_replay:
+            error = NodeLostError("a launch that had returned failed when it was run again after a node loss")
+        else:
+            error = ClusterError("a launch that had returned as safe failed")
+        error.__cause__ = task_error
     _, stage_index, tile = cause.key
-    remote_traceback = ""
-    if cause.kind == FaultKind.EXCEPTION:
-        error, remote_traceback = decode_exception(cause.detail)
-        if (entry.is_confirmed and not entry.is_deferred) or entry.retired_digest is not None:
-            task_error = error
-            if entry.is_replay:
-                error = NodeLostError(
-                    "a launch that had returned failed when it was run again after a node loss"
-                )
-            else:
-                error = ClusterError("a launch that had returned as safe failed")
-            error.__cause__ = task_error
-    else:
-        error_type, text = _CLUSTER_ERRORS[cause.kind]
-        error = error_type(f"{text} ({cause.detail.decode()})")
     origin = entry.records[stage_index].origin
     fault = make_fault(error, entry.origin or origin)
-    fault.remote_traceback = remote_traceback
+    fault.remote_traceback, fault.output = remote_traceback, output
     if origin == entry.origin:
         _locate_tile(fault, FailedLaunch(entry, stage_index), tile)
     return error, fault
+
+
+def _decode_cause(cause: TaskFault) -> tuple[BaseException, str, str]:
+    """Return the error, its remote traceback and the output of the task."""
+    if cause.kind == FaultKind.EXCEPTION:
+        return *decode_exception(cause.detail), decode_task_output(cause.detail)
+    error_type, text = _CLUSTER_ERRORS[cause.kind]
+    detail, _, output = cause.detail.decode(errors="replace").partition("\0")
+    return error_type(f"{text} ({detail})"), "", output
 
 
 def _locate_tile(fault: Fault, launch: FailedLaunch, tile: int) -> None:

@@ -32,6 +32,8 @@ class FaultSession(Protocol):
 
     def read_region(self, expression: Expression, region: Region) -> NDArray[Any]: ...
 
+    def prepare_rerun(self, launch: FailedLaunch, tile: int) -> Callable[[], Any]: ...
+
 
 @dataclass(eq=False)
 class Fault:
@@ -50,6 +52,9 @@ class Fault:
     remote_traceback: str = ""
     indexers: dict[Hashable, slice] | None = None
     """tile_slices by dimension name, if the argument is an xarray object."""
+    output: str = field(default="", repr=False)
+    """What the failing task printed, logged and warned. After an executor crash, also its Python stack."""
+    _rerun: Callable[[], Any] | None = field(default=None, repr=False)
     _task: tuple[FailedLaunch, int] | None = field(default=None, repr=False)
     _session: FaultSession | None = field(default=None, repr=False)
     _inputs: tuple[NDArray[Any], ...] | None = field(default=None, repr=False)
@@ -71,6 +76,33 @@ class Fault:
         self._has_offered_arrays = True
         registers = [register for reference in self._registers if (register := reference()) is not None]
         return label_registers(registers, self._session.create_arrays) if self._session else {}
+
+    def rerun_task(self) -> Any:
+        """Run the failing task in this process, so that its exception has every frame for a debugger.
+
+        Return its result if it does not raise. The function is the one that the launch captured.
+        """
+        if self._rerun is None:
+            session, launch, tile = self._get_task()
+            self._rerun = session.prepare_rerun(launch, tile)
+            self._pin_inputs(launch)
+        try:
+            return self._rerun()
+        except Exception as error:
+            vars(error)[_FAULT_ATTRIBUTE] = self
+            raise
+
+    def _get_task(self) -> tuple[FaultSession, FailedLaunch, int]:
+        if self._session is None or self._task is None:
+            raise ValueError("the fault has no task: no task failed, or this is a copy of an earlier fault")
+        return self._session, *self._task
+
+    def _pin_inputs(self, launch: FailedLaunch) -> None:
+        """In a notebook the rerun's traceback replaces the one that keeps the launch's temporaries alive."""
+        inputs = {version for record in launch.records for version in record.inputs}
+        for register in (reference() for reference in self._registers):
+            if register and register.value and not inputs.isdisjoint(register.value.versions):
+                self._pinned_registers.append(register)
 
     def release(self) -> None:
         """Free the arrays that only this fault keeps alive. The next error does the same."""

@@ -19,7 +19,6 @@ from reorder.driver.frontend.arguments import capture_arguments
 from reorder.driver.frontend.batch import LogRecord, build_entry, make_log_record
 from reorder.driver.frontend.deferred import is_in_deferred_block
 from reorder.driver.frontend.faults import FaultHistory
-from reorder.driver.frontend.output import release_outputs
 from reorder.driver.frontend.registers import RegisterFile
 from reorder.driver.frontend.submission import LaunchQueue, Runahead
 from reorder.driver.frontend.waiting import Waiter
@@ -172,7 +171,7 @@ class FrontEnd:
         self.check_open()
         with self.lock:
             if self.channel.released_outputs and not self.queue.is_predicting:
-                release_outputs(self.channel.released_outputs)
+                self.queue.output_release.release_outputs()
             self.begin_operation(operation)
             frame = find_user_call()[0]
             origin = Origin(self.queue.launch_count + 1, operation, frame.f_code.co_filename, frame.f_lineno)
@@ -206,7 +205,7 @@ class FrontEnd:
         entry.side_effects = record.properties.has_side_effects
         entry.stages_files = record.properties.stages_files
         entry.is_deferred = self.mode == "deferred" and not record.properties.is_synchronous
-        if not queue.is_predicting:
+        if launch.reports_arguments and not queue.is_predicting:
             entry.context = capture_arguments(find_user_call()[1])
         if entry.is_deferred or queue.is_predicting:
             queue.submit_returned_launch(launch, entry)

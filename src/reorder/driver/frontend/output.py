@@ -1,27 +1,39 @@
-"""Shows what tasks printed and warned, in program order."""
+"""Shows what tasks printed and warned, in program order, and collects the results that they sent."""
 
 import sys
 from collections import deque
 
 from reorder.driver.entry import StageRecord
+from reorder.driver.launch import Origin
+from reorder.primitives.execution import RESULT_CHANNEL
 from reorder.protocol.messages import TaskOutput
 
 STREAM_CHANNELS = ("stdout", "stderr")
 
 
-def release_outputs(outputs: deque[tuple[StageRecord, TaskOutput]]) -> None:
-    """Empty outputs. A warning is shown at most once per launch."""
-    previous = None
-    shown: set[tuple[str, str]] = set()
-    while outputs:
-        record, output = outputs.popleft()
-        if record.origin is not previous:
-            previous, shown = record.origin, set()
-        if output.channel in STREAM_CHANNELS:
-            getattr(sys, output.channel).write(output.text)
-        elif record.warning_state is not None and (output.channel, output.text) not in shown:
-            shown.add((output.channel, output.text))
-            # The warning of a lazy expression has the channel category@lineno@filename.
-            category, *site = output.channel.split("@", 2)
-            filename, lineno = (site[1], int(site[0])) if site else record.origin[2:]
-            record.warning_state.show_warning(category, output.text, filename, lineno)
+class OutputRelease:
+    def __init__(self, outputs: deque[tuple[StageRecord, TaskOutput]]) -> None:
+        self.outputs = outputs
+        self.result_origin: Origin | None = None
+        """The launch whose results a caller waits for. Those of other launches are discarded."""
+        self.results: list[str] = []
+
+    def release_outputs(self) -> None:
+        """Empty outputs. A warning is shown at most once per launch."""
+        previous = None
+        shown: set[tuple[str, str]] = set()
+        while self.outputs:
+            record, output = self.outputs.popleft()
+            if record.origin is not previous:
+                previous, shown = record.origin, set()
+            if output.channel in STREAM_CHANNELS:
+                getattr(sys, output.channel).write(output.text)
+            elif output.channel == RESULT_CHANNEL:
+                if record.origin is self.result_origin:
+                    self.results.append(output.text)
+            elif record.warning_state is not None and (output.channel, output.text) not in shown:
+                shown.add((output.channel, output.text))
+                # The warning of a lazy expression has the channel category@lineno@filename.
+                category, *site = output.channel.split("@", 2)
+                filename, lineno = (site[1], int(site[0])) if site else record.origin[2:]
+                record.warning_state.show_warning(category, output.text, filename, lineno)

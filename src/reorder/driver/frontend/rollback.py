@@ -5,7 +5,6 @@ from reorder.driver.entry import Failure
 from reorder.driver.frontend.atomic import apply_steps
 from reorder.driver.frontend.fault_errors import build_error
 from reorder.driver.frontend.faults import FaultHistory, describe_launch
-from reorder.driver.frontend.output import release_outputs
 from reorder.driver.frontend.submission import LaunchQueue
 from reorder.driver.launch import Origin
 from reorder.primitives.execution import DtypeMismatchError
@@ -36,7 +35,7 @@ def roll_back(queue: LaunchQueue, history: FaultHistory, failure: Failure) -> Ba
         apply_steps(steps)
         queue.channel.wake()
         queue.backend.wait_until(lambda: True, queue.channel.settings.recovery_timeout)
-        release_outputs(queue.channel.released_outputs)
+        queue.output_release.release_outputs()
     except KeyboardInterrupt as interrupt:
         # The arrays may have been rolled back, and then no later sync point reports why.
         raise interrupt from error

@@ -3,6 +3,7 @@
 from _thread import RLock
 from collections.abc import Callable, Sequence
 from contextlib import suppress
+from functools import partial
 from math import prod
 from typing import Any, TypeVar
 
@@ -14,14 +15,16 @@ from reorder.driver.channel import WAIT_SLICE_SECONDS
 from reorder.driver.core.machine import DriverCore
 from reorder.driver.core.reads import ReadRequest
 from reorder.driver.core.requests import SyncLevel, SyncRequest
-from reorder.driver.frontend import publication
+from reorder.driver.frontend import diagnosis, publication
 from reorder.driver.frontend.atomic import apply_steps, call_with_lock
+from reorder.driver.frontend.failed_launch import FailedLaunch
 from reorder.driver.frontend.faults import ArrayFactory, Fault, FaultHistory, label_registers
 from reorder.driver.frontend.front_end import FrontEnd
 from reorder.driver.launch import Register
 from reorder.errors import ClusterError, LaunchCancelledError
 from reorder.primitives.expressions import (
     Expression,
+    Reader,
     Reads,
     collect_reads,
     evaluate_region,
@@ -167,19 +170,27 @@ class Session(FrontEnd):
                 register = launch.create_register(launch.evaluate(expression, tiles), tiles)
             return self.read_region(register.get_value().expression, region)
 
-    def read_region(self, expression: Expression, region: Region) -> NDArray[Any]:
+    def _fetch_regions(self, reads: Reads) -> Reader:
         self.check_open()
         with self.lock:
             self.enter_sync_point("read")
-            self.check_versions(get_versions(expression))
-            reads: Reads = []
-            collect_reads(expression, region, reads)
             request = ReadRequest(reads)
             self.waiter.wait_for_request(request)
-        values = evaluate_region(expression, region, request.reader)
+        return request.reader
+
+    def read_region(self, expression: Expression, region: Region) -> NDArray[Any]:
+        self.check_versions(get_versions(expression))
+        reads: Reads = []
+        collect_reads(expression, region, reads)
+        values = evaluate_region(expression, region, self._fetch_regions(reads))
         self._bytes_gathered += values.nbytes
         is_private = values.flags.owndata and values.flags.writeable and bool(reads)
         return values if is_private else np.array(values, order="C")
+
+    def prepare_rerun(self, launch: FailedLaunch, tile: int) -> Callable[[], Any]:
+        """Gather the inputs of one task, and return a function that runs it here."""
+        reader = diagnosis.fetch_task_inputs(launch, tile, self._fetch_regions)
+        return partial(diagnosis.rerun_task, launch, tile, reader)
 
     def publish(self, name: str, values: Sequence[tuple[Expression, Grid]], is_object: bool = False) -> None:
         """Commit a snapshot under name: one array, or the pickle of an object followed by its arrays."""

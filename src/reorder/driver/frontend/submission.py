@@ -14,9 +14,11 @@ from reorder.driver.channel import Channel, Command
 from reorder.driver.entry import Entry, Failure, Load
 from reorder.driver.frontend.atomic import Step, apply_steps, plan_assignments
 from reorder.driver.frontend.batch import LogRecord, build_entry, make_write_record
+from reorder.driver.frontend.output import OutputRelease
 from reorder.driver.frontend.registers import RegisterFile
 from reorder.driver.frontend.views import ViewTracker
 from reorder.driver.launch import Launch
+from reorder.primitives.file_times import wait_until_files_are_old
 
 MAX_BATCH_STAGES = 128
 BATCH_IDLE_SECONDS = 0.001
@@ -48,6 +50,7 @@ class LaunchQueue:
         self.lock = lock
         self.registers = registers
         self.views = ViewTracker()
+        self.output_release = OutputRelease(channel.released_outputs)
         self.runahead: Runahead | None = None
         self.is_predicting = False
         """True in the runahead fork."""
@@ -122,6 +125,9 @@ class LaunchQueue:
 
     def submit_returned_launch(self, launch: Launch, entry: Entry) -> None:
         """Submit a fallible launch whose call does not wait. The batch must be empty."""
+        for stage in () if self.is_predicting else launch.stages:
+            if stage.kernel is not None:
+                wait_until_files_are_old(stage.kernel)
         entry.return_time = time.time()
         self._submit_entry(entry, self._plan_launch(launch))
 

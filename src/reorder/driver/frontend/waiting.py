@@ -6,9 +6,8 @@ from typing import Protocol
 
 from reorder.driver.channel import WAIT_SLICE_SECONDS
 from reorder.driver.core.requests import SyncLevel, SyncRequest
-from reorder.driver.entry import Entry, EntryState
+from reorder.driver.entry import Entry, EntryState, Failure
 from reorder.driver.frontend.faults import FaultHistory
-from reorder.driver.frontend.output import release_outputs
 from reorder.driver.frontend.rollback import roll_back
 from reorder.driver.frontend.submission import LaunchQueue
 from reorder.errors import ClusterError
@@ -30,8 +29,13 @@ class Waiter:
         self._history = history
         self.observer: WaitObserver | None = None
 
-    def wait_until(self, predicate: Callable[[], bool]) -> None:
-        """Block until predicate holds after all commands so far. The I/O thread evaluates it."""
+    def wait_until(
+        self, predicate: Callable[[], bool], is_expected: Callable[[Failure], bool] | None = None
+    ) -> None:
+        """Block until predicate holds after all commands so far. The I/O thread evaluates it.
+
+        A failure for which is_expected holds also ends the wait, but is left to the caller.
+        """
         channel, backend = self._queue.channel, self._queue.backend
         timeout = channel.settings.recovery_timeout
         start = backend.get_time()
@@ -56,8 +60,8 @@ class Waiter:
                 self.observer.finish()
         if channel.fatal_error is not None:
             raise ClusterError(*channel.fatal_error.args) from channel.fatal_error.__cause__
-        if channel.failure is not None:
-            raise break_reference_cycles(roll_back(self._queue, self._history, channel.failure))
+        if (failure := channel.failure) is not None and not (is_expected and is_expected(failure)):
+            raise break_reference_cycles(roll_back(self._queue, self._history, failure))
 
     def wait_for_completion(self, entry: Entry) -> None:
         """Wait for the unconfirmed entry. In a runahead fork that starts meanwhile, return at once."""
@@ -83,7 +87,7 @@ class Waiter:
         except BaseException:
             channel.cancel_request(request)
             raise
-        release_outputs(channel.released_outputs)
+        queue.output_release.release_outputs()
         if request.error is not None:
             # Raising the original would form a reference cycle that keeps the caller's arrays alive.
             raise copy.copy(request.error)

@@ -1,0 +1,68 @@
+"""reorder.map."""
+
+import os
+from dataclasses import dataclass
+
+import numpy as np
+import pytest
+
+import reorder as ro
+
+
+def test_results_are_in_order_and_come_from_the_nodes(any_mode_client, capsys):
+    @dataclass
+    class Member:
+        name: str
+
+    def describe_member(member):
+        print(member.name)
+        return member, os.getpid()
+
+    members = [Member("x" * (index % 7) + str(index)) for index in range(200)]
+    results, pids = zip(*ro.map(describe_member, iter(members)), strict=True)
+    assert list(results) == members
+    assert len(set(pids) - {os.getpid()}) > 1
+    assert capsys.readouterr().out.split() == [member.name for member in members]
+    assert any_mode_client.session.launch_count == 1
+    assert ro.map(abs, []) == []
+
+
+def test_large_and_repeated_results(client):
+    results = ro.map(np.arange, [300_000, 0, 300_000])
+    assert [values.sum() for values in results] == [44_999_850_000, 0, 44_999_850_000]
+
+
+def test_first_failing_item_is_raised(any_mode_client, capsys):
+    def check_item(item):
+        print("checked")
+        if item.sum() % 10 == 7:
+            raise KeyError(int(item.sum()))
+
+    items = [np.array([index]) for index in range(40)]
+    with pytest.raises(KeyError) as caught:
+        ro.map(check_item, items)
+    fault = ro.get_fault(caught.value)
+    assert (caught.value.args, fault.tile_index, fault.tile_slices) == ((7,), (7,), (slice(7, 8),))
+    assert fault.inputs[0][0] == 7
+    assert capsys.readouterr().out == ""
+    with pytest.raises(KeyError, match="7"):
+        fault.rerun_task()
+    assert ro.map(check_item, items[:2]) == [None, None]
+
+
+def test_items_can_write_and_read_files(client, tmp_path):
+    paths = [tmp_path / f"{index}.txt" for index in range(4)]
+    assert ro.map(lambda path: path.write_text(path.stem), paths) == [1] * 4
+    assert ro.map(lambda path: path.read_text(), paths) == list("0123")
+
+
+def test_invalid_input_leaves_the_client_usable(client):
+    with pytest.raises(TypeError, match="must be callable"):
+        ro.map([1], abs)
+    with pytest.raises(TypeError, match="cannot be pickled"):
+        ro.map(abs, [ro.ones(1)])
+    with pytest.raises(TypeError, match="cannot pickle 'generator'"):
+        ro.map(lambda item: (value for value in item), [[1]])
+    with pytest.raises(ValueError, match="result of item 0 takes"):
+        ro.map(bytes, [65 << 20])
+    assert ro.map(abs, [-1]) == [1]
