@@ -118,10 +118,11 @@ def test_script_traceback_has_only_the_users_frames(shared_cluster, tmp_path):
     assert "job.py:14: xr.apply_ufunc" in lines[0]
     names = [line.rpartition(" in ")[2] for line in lines if line.startswith("  File")]
     assert names[:3] == ["<module>", "check_tile", "inv"]
-    assert lines[-2:] == [
+    assert lines[-3:-1] == [
         "numpy.linalg.LinAlgError: Singular matrix",
         "Arrays are as they were before launch 2.",
     ]
+    assert lines[-1].startswith("To debug: ro.get_fault().rerun_task()")
 
 
 def test_no_progress_without_a_terminal(shared_cluster, tmp_path):
