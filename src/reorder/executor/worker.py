@@ -2,6 +2,7 @@
 
 import ctypes
 import faulthandler
+import logging
 import os
 import select
 import socket
@@ -225,6 +226,9 @@ def run_executor(config: ExecutorConfig) -> None:
     threadpool_limits(1)
     connection = socket.socket(fileno=config.connection)
     progress = map_progress(config.progress)
+    # A task logs like a script that has not configured logging, and not like the node.
+    logging.root.handlers.clear()
+    logging.root.setLevel(logging.WARNING)
     sys.breakpointhook = _refuse_breakpoint
     is_confined = config.is_confined and is_confinement_available()
     capture = OutputCapture(config.output_files, progress)

@@ -164,12 +164,11 @@ class _KernelCaller:
         Numba and Cython reject a read-only array. A write in the user's own code stays an error.
         """
         *_, (frame, _) = traceback.walk_tb(error.__traceback__)
-        is_library = is_third_party_path(frame.f_code.co_filename) or frame.f_code.co_filename.endswith(
-            ".pyx"
-        )
-        if self._copies_inputs or not (
-            self._stage.per_tile and is_library and _READ_ONLY_TEXT.search(str(error))
-        ):
+        filename = frame.f_code.co_filename
+        is_library = is_third_party_path(filename) or filename.endswith(".pyx")
+        # Numba reports a failed compilation in many ways, not all of which name the cause.
+        is_rejection = is_library and ("/numba/" in filename or _READ_ONLY_TEXT.search(str(error)))
+        if self._copies_inputs or not (self._stage.per_tile and is_rejection):
             return False
         self.kernel, self._copies_inputs = partial(_call_with_copies, self.kernel), True
         return True

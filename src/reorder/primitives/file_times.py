@@ -7,7 +7,7 @@ line as one after it, and the driver delays the line until the files that its fu
 import os
 import stat
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from itertools import islice
 
@@ -53,18 +53,24 @@ def find_change_time(path: str, is_listed: bool = False) -> float:
 
 
 def list_named_files(named_paths: Iterable[str | bytes], includes_entries: bool) -> list[str]:
-    """Return the absolute paths that exist, and with includes_entries the files below directories."""
+    """Return the absolute paths that exist, and with includes_entries the entries below directories."""
     paths = []
     for path in map(os.fsdecode, named_paths):
         with suppress(OSError):
             is_directory = stat.S_ISDIR(_stat(path).st_mode)
             paths.append(os.path.abspath(path))
             if is_directory and includes_entries:
-                entries = (
-                    os.path.join(root, name) for root, _, names in os.walk(paths[-1]) for name in names
-                )
-                paths += islice(entries, MAX_LISTED_FILES)
+                paths += islice(_iterate_entries(paths[-1]), MAX_LISTED_FILES)
     return paths
+
+
+def _iterate_entries(directory: str) -> Iterator[str]:
+    """Unlike os.walk, this lists no more of a huge directory than the caller takes."""
+    with suppress(OSError), os.scandir(directory) as entries:
+        for entry in entries:
+            yield entry.path
+            if entry.is_dir(follow_symlinks=False):
+                yield from _iterate_entries(entry.path)
 
 
 def wait_until_files_are_old(kernel: Payload) -> None:
