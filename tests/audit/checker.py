@@ -151,10 +151,11 @@ class Checker:
             self.record_success(statement)
 
     def record_success(self, statement):
-        if statement.is_sync_point:
+        if statement.is_sync_point or (statement.kind == "effect" and not self.is_deferred):
             self.check_effects_happened()
             self.model.mark_observed(statement.lineno)
-        if statement.is_commit_point:
+        commits_before_return = statement.kind in ("effect", "user_file_read") and not self.is_deferred
+        if statement.is_commit_point or commits_before_return:
             self.model.mark_committed(statement.lineno)
         if statement.kind == "durable_sync":
             self.model.mark_durable()

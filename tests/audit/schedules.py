@@ -121,6 +121,15 @@ def kill_both_holders(injector, disk="current"):
     injector.restart_server("node", second, "empty")
 
 
+def lose_one_of_two_nodes(injector):
+    """Nothing commits meanwhile, so the uncommitted launches are rolled back."""
+    index = injector.choose_node()
+    injector.sleep_up_to(0.3)
+    injector.signal_server("kill", "node", index)
+    injector.driver.wait_for_event(lambda event: event.get("error", {}).get("is_cluster_error"))
+    injector.restart_server("node", index, injector.random.choice(["current", "empty"]))
+
+
 def lose_coordinator_majority(injector):
     indices, action = injector.random.sample(range(3), 2), injector.random.choice(["kill", "pause"])
     for index in indices:
@@ -210,6 +219,12 @@ SCHEDULES = {
     "added_nodes": Schedule(replace_node, nodes=3),
     "durable_restart": Schedule(restart_after_durable_sync),
     "detached_driver": Schedule(lambda injector: injector.pause_driver(12), tolerance=Tolerance.ERRORS),
+    "too_few_nodes": Schedule(
+        lose_one_of_two_nodes,
+        tolerance=Tolerance.ERRORS,
+        nodes=2,
+        options=RARE_COMMITS | {"recovery_timeout": 2},
+    ),
     "both_holders_paused": Schedule(pause_both_holders, tolerance=Tolerance.ERRORS, nodes=3),
     "coordinator_majority": Schedule(lose_coordinator_majority, tolerance=Tolerance.ERRORS),
     "overlapping_pauses": Schedule(pause_at_random, tolerance=Tolerance.ERRORS),

@@ -2,6 +2,7 @@
 
 import pytest
 
+from tests.audit import planted_bugs
 from tests.audit.trial import run_trial
 
 
@@ -16,6 +17,8 @@ from tests.audit.trial import run_trial
         ("squash_sweep", "deferred", False, 2),
         ("repair_sweep", "deferred", True, 2),
         ("predictions", "precise", False, 0),
+        ("observation_sweep", "precise", True, 2),
+        ("too_few_nodes", "deferred", False, 0),
         ("drivers", "deferred", True, 2),
         ("hosts", "precise", True, 0),
         ("interrupts", "precise", False, 2),
@@ -31,3 +34,15 @@ def test_history_keeps_every_promise(tmp_path, schedule_name, mode, has_hosts, d
     assert report.violations == [], f"the history and the logs are in {tmp_path}"
     assert report.counts["verified_reads"] > 0
     assert any(name.startswith("fault.") for name in report.counts)
+
+
+@pytest.mark.parametrize("bug_name", list(planted_bugs.PLANTED_BUGS)[:3])
+def test_planted_bug_is_detected(tmp_path_factory, monkeypatch, bug_name):
+    monkeypatch.setenv(planted_bugs.VARIABLE_NAME, bug_name)
+    schedule_name, mode = planted_bugs.PLANTED_BUGS[bug_name]
+    reports = (
+        run_trial(tmp_path_factory.mktemp(bug_name), schedule_name, mode, False, seed, 0)
+        for seed in range(12)
+    )
+    violation = next(report.violations[0] for report in reports if report.violations)
+    assert violation.startswith("P2")

@@ -28,7 +28,7 @@ def run_schedule(injector, schedule, duration):
 def run_trial(directory, schedule_name, mode, has_hosts, seed, duration):
     """Run rounds of the schedule for duration seconds, at least one. Logs and history stay in directory."""
     schedule, history_path = SCHEDULES[schedule_name], directory / "history.jsonl"
-    hosts = 3 if has_hosts or schedule.requires_hosts else None
+    hosts = min(3, schedule.nodes) if has_hosts or schedule.requires_hosts else None
     retry_timeout = 10 if schedule.tolerance >= Tolerance.VOLATILE_LOSS else 90
     with (
         contextlib.closing(HistoryWriter(history_path)) as history,
@@ -38,6 +38,7 @@ def run_trial(directory, schedule_name, mode, has_hosts, seed, duration):
             disk_limit="2GiB",
             executors_per_node=1 + seed % 2,
             hosts=hosts,
+            preload=["tests.audit.planted_bugs"],
         ) as cluster,
     ):
         arguments = {

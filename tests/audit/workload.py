@@ -24,7 +24,7 @@ import numpy as np
 import zarr
 
 import reorder as ro
-from tests.audit import functions
+from tests.audit import functions, planted_bugs  # noqa: F401
 from tests.audit.history import HistoryWriter, read_history
 from tests.audit.program import FILENAME, PROFILES, ProgramGenerator
 

@@ -264,6 +264,8 @@ class CheckedProgram:
             if self._settings.mode == "precise":
                 raise Violation(f"P1: step {step} returned instead of raising {operation.error}")
             self._pending_error = self._pending_error._replace(launches_after=session.launch_count)
+        if step.kind == "effect" and operation.is_irreproducible and self._settings.mode == "precise":
+            self._model.record_commit(session.launch_count)
         may_roll_back = self._profile != Profile.SINGLE and not self._is_healthy
         if self._settings.mode == "precise" and may_roll_back and step.seed % 4 == 0:
             # P5: if a replay of this launch fails, that must not be reported as a task error.
