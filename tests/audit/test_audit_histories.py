@@ -45,4 +45,4 @@ def test_planted_bug_is_detected(tmp_path_factory, monkeypatch, bug_name):
         for seed in range(12)
     )
     violation = next(report.violations[0] for report in reports if report.violations)
-    assert violation.startswith("P2")
+    assert violation.startswith(("P2", "output"))

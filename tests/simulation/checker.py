@@ -443,7 +443,7 @@ class CheckedProgram:
             fault is not None
             and pending is not None
             and error_type == pending.expected.error_type.__name__
-            and fault.tile_index == pending.expected.tile_index
+            and (fault.tile_index, fault.tile_slices) == pending.expected[1:]
             and pending.launches_before < fault.launch_index <= pending.launches_after
         )
         if fault is not None and self._session.launch_count != fault.launch_index - 1:
