@@ -7,7 +7,13 @@ cluster shares one StorageRegistry, which also checks that all copies of a key a
 from itertools import count
 
 from reorder.protocol.messages import Location
-from reorder.storage.interface import ArenaUnavailableError, Buffer, CorruptSegmentError, StorageFullError
+from reorder.storage.interface import (
+    CACHE_VERSION_ID,
+    ArenaUnavailableError,
+    Buffer,
+    CorruptSegmentError,
+    StorageFullError,
+)
 
 POISON = b"\xa5"
 
@@ -124,6 +130,7 @@ class SimulatedStore:
 
     def allocate(self, nbytes):
         if self.full_probability and self._random.random() < self.full_probability:
+            self.discard_version(CACHE_VERSION_ID)
             raise StorageFullError(f"cannot allocate {nbytes} bytes")
         free_slots = self._free_slots.get(nbytes)
         if not free_slots:
@@ -136,7 +143,8 @@ class SimulatedStore:
         if not buffer.pin_count and not buffer.keys:
             raise Violation(f"key={key} was given a recycled buffer")
         data = buffer.segment.data if buffer.location.is_segment else bytes(self.get_memory(buffer))
-        self._registry.record_copy(key, data, self._owner)
+        if key[0] != CACHE_VERSION_ID:
+            self._registry.record_copy(key, data, self._owner)
         if key not in self.blocks:
             self.blocks[key] = buffer
             buffer.keys[key] = None

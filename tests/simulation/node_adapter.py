@@ -1,8 +1,9 @@
 """The simulator's only access to the internals of a node, apart from its I/O shell."""
 
-from reorder.node.scheduling import scheduler
+from reorder.node.scheduling import costs, scheduler
 from reorder.node.transfer import fetch, repair, replication, serving
 from reorder.protocol import fragments
+from reorder.storage.interface import CACHE_VERSION_ID
 
 REPAIR_RETRY_SECONDS = repair.REPAIR_RETRY_SECONDS
 
@@ -10,7 +11,19 @@ REPAIR_RETRY_SECONDS = repair.REPAIR_RETRY_SECONDS
 def draw_constants(random):
     """Return (module, name, value) for each limit that arrays of a few hundred bytes must reach."""
     inline_bytes, control_bytes, fragment_bytes = random.choice([(8, 8, 40), (32, 64, 64), (32, 999, 999)])
+    time_scale = random.choice([1, 1e-3, 1e-5, 1e-5])
+    durations = (
+        "MIN_KEYED_SECONDS",
+        "MIN_SPLIT_SECONDS",
+        "SAMPLE_SECONDS",
+        "FIRST_TILE_SECONDS",
+        "PIECE_SECONDS",
+    )
     return [
+        *[
+            (costs, name, getattr(costs, name) * time_scale)
+            for name in (*durations, "SECONDS_PER_KEY", "SECONDS_PER_BYTE")
+        ],
         (serving, "MAX_INLINE_BYTES", inline_bytes),
         (fetch, "MAX_INLINE_BYTES", inline_bytes),
         (serving, "MAX_CONTROL_BYTES", control_bytes),
@@ -39,7 +52,7 @@ def get_retained_state(node):
     """Return what must be empty or zero once no array exists, by name."""
     transfers, node_scheduler = node.machine._epoch.transfers, node.machine._scheduler
     return {
-        "blocks": node.store.get_keys(),
+        "blocks": [key for key in node.store.get_keys() if key[0] != CACHE_VERSION_ID],
         "pins": node.store.pin_count,
         "running tasks": list(node.executions),
         "pulls and leases": list(transfers._server._open_pulls),
@@ -48,6 +61,8 @@ def get_retained_state(node):
         "transfers": list(transfers._fetcher._transfers),
         "copies": list(transfers._copier._copies),
         "replications": list(transfers._replicator._commands),
-        "launches": list(node_scheduler._backlog.launches),
+        "launches": list(node_scheduler._table.backlog.launches),
+        "tasks": [*node_scheduler._table.tasks, *node_scheduler._table.splits],
+        "results": list(node_scheduler._cache._live),
         "blocks to repair": transfers.repair.pending_count,
     }

@@ -11,15 +11,20 @@ from reorder.executor.worker import TaskRunner
 from reorder.node.machine import NodeMachine
 from reorder.node.scheduling.actions import ExecutorExited, TaskFinished
 from reorder.node.server import BUSY_TICK_INTERVAL, IDLE_TICK_INTERVAL
+from reorder.primitives.execution import KEYS_REQUESTED, STOP_REQUESTED
+from reorder.primitives.stage import Stage, make_decoder
 from reorder.protocol.cluster import get_software_versions
 from reorder.protocol.grid import get_chunk_counts, ravel_index
 from reorder.protocol.link import DriverIdentity, LinkMessage
 from reorder.protocol.messages import DataMessage, Message
+from reorder.protocol.stealing import StealingMessage
 from tests.simulation.block_stores import POISON, SimulatedMapper, SimulatedStore, Violation
 from tests.simulation.kernels import TaskCapture, TaskState
 from tests.simulation.network import SimulatedProcess
 
 DRIVER_TICK_INTERVAL = 0.1
+
+_decode_stage = make_decoder(Stage)
 
 
 class DriverKilled(BaseException):
@@ -30,7 +35,7 @@ class _Shell:
     """Passes events to a state machine, and calls its advance after each batch of them."""
 
     def __init__(self, cluster, name):
-        self.process = SimulatedProcess(cluster.network, name, DataMessage | LinkMessage)
+        self.process = SimulatedProcess(cluster.network, name, DataMessage | StealingMessage | LinkMessage)
         self.machine = None
         self._cluster = cluster
         self._scheduler = cluster.scheduler
@@ -73,7 +78,19 @@ class _Execution:
     def __init__(self, request):
         self.request = request
         self.tile = -1
-        self.is_killed = False
+        self.is_killed = self.is_stop_requested = self.are_keys_requested = False
+
+
+class _Progress(list):
+    """The words that an executor shares with its node. A stop takes effect after tiles_until_stop tiles."""
+
+    tiles_until_stop = inf
+
+    def __getitem__(self, index):
+        if index != STOP_REQUESTED:
+            return super().__getitem__(index)
+        self.tiles_until_stop -= 1
+        return self.tiles_until_stop < 0
 
 
 class _RecordingRunner(TaskRunner):
@@ -99,10 +116,11 @@ class SimulatedNode(_Shell):
         )
         self.machine = NodeMachine(member, cluster.coordinators.addresses, self.process, self.store, self)
         self.executions = {}
-        self._progress = memoryview(bytearray(32)).cast("q")
+        self._progress = _Progress([0] * 4)
         mapper = SimulatedMapper(cluster.storage, self.store)
         self._runner = _RecordingRunner(mapper, TaskCapture(), self._progress)
         self._mean_task_time = cluster.mean_task_time * self._random.choice([1, 1, 1, 8])
+        self._busy_tick_interval = self._random.choice([BUSY_TICK_INTERVAL, self._mean_task_time / 2])
         self._is_busy_tick_scheduled = False
         self.process.start(self, IDLE_TICK_INTERVAL)
 
@@ -117,7 +135,11 @@ class SimulatedNode(_Shell):
         self.machine.advance(self._scheduler.now)
         if self.executions and not self._is_busy_tick_scheduled:
             self._is_busy_tick_scheduled = True
-            self.process.call_later(BUSY_TICK_INTERVAL, self.run_callback, self._handle_busy_tick)
+            is_starting = any(execution.tile < 0 for execution in self.executions.values())
+            interval = (
+                min(self._busy_tick_interval, BUSY_TICK_INTERVAL) if is_starting else BUSY_TICK_INTERVAL
+            )
+            self.process.call_later(interval, self.run_callback, self._handle_busy_tick)
 
     def _handle_busy_tick(self):
         self._is_busy_tick_scheduled = False
@@ -132,7 +154,10 @@ class SimulatedNode(_Shell):
         self._scheduler.call_later(min(duration, 0.4), self._run_task, slot, execution)
 
     def stop_task(self, slot):
-        """A task may ignore the request, as one does that is inside a tile."""
+        self.executions[slot].is_stop_requested = True
+
+    def request_keys(self, slot):
+        self.executions[slot].are_keys_requested = True
 
     def kill_task(self, slot):
         execution = self.executions[slot]
@@ -141,7 +166,12 @@ class SimulatedNode(_Shell):
         self.process.call_later(delay, self._report_exit, slot, execution, -signal.SIGKILL)
 
     def get_current_tile(self, slot):
-        return self.executions[slot].tile
+        execution = self.executions[slot]
+        if execution.tile < 0:
+            execution.tile = _decode_stage(execution.request.stage).loop.get_first_tile(
+                execution.request.block
+            )
+        return execution.tile
 
     def _run_task(self, slot, execution):
         if execution.is_killed or not self.process.is_alive:
@@ -149,9 +179,13 @@ class SimulatedNode(_Shell):
         request = execution.request
         nonce = self._random.getrandbits(56)
         state = TaskCapture.state = TaskState(nonce, not request.side_effects, self._cluster.returned_steps)
+        self._progress[KEYS_REQUESTED] = execution.are_keys_requested
+        self._progress.tiles_until_stop = (
+            self._random.choice([0, 1, 1, 2, 5]) if execution.is_stop_requested else inf
+        )
         result = self._runner.run_task(request)
         result.summary = replace(result.summary, properties=result.summary.properties | state.properties)
-        if result.status in (TaskStatus.SUCCESS, TaskStatus.EXCEPTION):
+        if result.status in (TaskStatus.SUCCESS, TaskStatus.STOPPED, TaskStatus.EXCEPTION):
             for part in request.inputs:
                 self._cluster.storage.check_input(part.key, part.source)
         self._cluster.on_task(state)

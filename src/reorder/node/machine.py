@@ -10,6 +10,8 @@ from reorder.node.scheduling.actions import (
     Action,
     ExecutorExited,
     KillTask,
+    PeerMessage,
+    RequestKeys,
     StartTask,
     StopTask,
     TaskFinished,
@@ -19,9 +21,10 @@ from reorder.node.scheduling.scheduler import Scheduler
 from reorder.node.transfer.engine import ShardsRepaired, TransferEngine
 from reorder.protocol.cluster import Member, Notice, Rejected, ShardsReleased, Shutdown, View
 from reorder.protocol.link import CoordinatorLink, LinkMessage
-from reorder.protocol.messages import Command, DefinePayloads, Dispatch, Message, Report, Squash, Upload
+from reorder.protocol.messages import Command, DefinePayloads, Dispatch, Free, Message, Report, Squash, Upload
 from reorder.protocol.network import Network
-from reorder.storage.interface import Store
+from reorder.protocol.stealing import StealingMessage
+from reorder.storage.interface import CACHE_VERSION_ID, Store
 
 logger = logging.getLogger(__name__)
 
@@ -32,6 +35,8 @@ class Executors(Protocol):
     def start_task(self, slot: int, request: TaskRequest) -> None: ...
 
     def stop_task(self, slot: int) -> None: ...
+
+    def request_keys(self, slot: int) -> None: ...
 
     def kill_task(self, slot: int) -> None: ...
 
@@ -94,6 +99,11 @@ class NodeMachine:
                 self._perform_actions(self._scheduler.handle_event(message))
             case Report():
                 context.tree.handle_report(peer, message)
+            case Free():
+                self._perform_actions(self._scheduler.handle_event(message))
+                epoch.transfers.handle_message(peer, message)
+            case _ if isinstance(message, StealingMessage):
+                self._perform_actions(self._scheduler.handle_event(PeerMessage(peer, message)))
             case _:
                 epoch.transfers.handle_message(peer, message)
 
@@ -155,6 +165,8 @@ class NodeMachine:
                     self._executors.start_task(action.slot, action.request)
                 case StopTask():
                     self._executors.stop_task(action.slot)
+                case RequestKeys():
+                    self._executors.request_keys(action.slot)
                 case KillTask():
                     self._executors.kill_task(action.slot)
                 case _:
@@ -182,17 +194,17 @@ class NodeMachine:
             self.handle_message(peer, message, 0.0)
 
     def _begin_epoch(self, view: View, index: int) -> None:
-        for key in self._store.get_keys():
-            if key[0] not in view.catalog.versions:
-                self._store.discard(key)
-        roles = [index in shard.holders or index in shard.former_holders for shard in view.shards]
-        self._discard_shards(view, {number for number, has_role in enumerate(roles) if not has_role})
         request_epoch = partial(self.link.report_suspect, view.epoch, None)
         self._store.set_loss_handler(request_epoch)
         context = EpochContext(view, index, self._network, self._store, request_epoch)
         transfers = TransferEngine(context, self._restored_keys)
         self._epoch = _EpochState(context, transfers)
         self._scheduler.begin_epoch(context, transfers.resolver)
+        for key in self._store.get_keys():
+            if key[0] not in view.catalog.versions and key[0] != CACHE_VERSION_ID:
+                self._store.discard(key)
+        roles = [index in shard.holders or index in shard.former_holders for shard in view.shards]
+        self._discard_shards(view, {number for number, has_role in enumerate(roles) if not has_role})
         logger.info(
             "Epoch %d begins with %d members and %d blocks to repair: %s",
             *(view.epoch, len(view.members), transfers.repair.pending_count, view.reason),

@@ -18,6 +18,8 @@ from reorder.node.scheduling.actions import ExecutorExited, TaskFinished
 from reorder.protocol.cluster import Member, Rejected, get_software_versions
 from reorder.protocol.link import LinkMessage
 from reorder.protocol.messages import DataMessage
+from reorder.protocol.stealing import StealingMessage
+from reorder.storage.interface import CACHE_VERSION_ID
 from reorder.storage.store import BlockStore
 from reorder.transport.endpoint import Endpoint
 from reorder.transport.runtime import run_server
@@ -44,7 +46,7 @@ class NodeServer:
         )
         self._endpoint = Endpoint(
             config.connection.credentials,
-            DataMessage | LinkMessage,
+            DataMessage | StealingMessage | LinkMessage,
             self._handle_message,
             self._handle_link_failure,
         )
@@ -68,7 +70,7 @@ class NodeServer:
         self._machine = NodeMachine(
             member, config.connection.coordinators, self._endpoint, self._store, self._pool
         )
-        self._loop.add_signal_handler(signal.SIGTERM, self._stopped.set)
+        self._loop.add_signal_handler(signal.SIGTERM, self._request_drain)
         gc.freeze()
         gc.set_threshold(20_000, 20, 20)
         self._handle_tick()
@@ -80,9 +82,14 @@ class NodeServer:
         if isinstance(self._machine.stop_notice, Rejected):
             raise ClusterError(self._machine.stop_notice.reason)
 
+    def _request_drain(self) -> None:
+        self._machine.link.request_drain()
+        self._schedule_advance()
+
     async def _save_blocks(self) -> None:
         """Write every block to disk, so that an orderly stop of the whole cluster loses nothing."""
         result: asyncio.Future[str | None] = self._loop.create_future()
+        self._store.discard_version(CACHE_VERSION_ID)
         self._store.persist(self._store.get_keys(), result.set_result)
         if (disk_error := await result) is not None:
             logging.getLogger(__name__).error("Not every block could be saved: %s", disk_error)
@@ -91,7 +98,7 @@ class NodeServer:
         view = self._machine.view
         self._machine.handle_message(peer, message, time.monotonic())
         if view is not None and self._machine.view is not None and self._machine.view is not view:
-            for address in view.get_departed_peers(self._machine.view):
+            for address in view.get_departed_peers(self._machine.view, self._endpoint.name):
                 self._endpoint.disconnect(address)
             if not set(view.members).issubset(self._machine.view.members):
                 self._pool.forget_peers()
@@ -105,7 +112,9 @@ class NodeServer:
         self._schedule_advance()
 
     def _handle_exit(self, slot: int, exit_code: int, tile: int) -> None:
-        self._machine.handle_executor_event(ExecutorExited(slot, exit_code, tile))
+        self._machine.handle_executor_event(
+            ExecutorExited(slot, exit_code, tile, self._pool.get_crash_output(slot))
+        )
         self._schedule_advance()
 
     def _post_callback(self, callback: Callable[[], None]) -> None:
@@ -138,7 +147,7 @@ class NodeServer:
 
     def _advance(self) -> None:
         self._is_advance_scheduled = False
-        if self._machine.stop_notice is not None:
+        if self._machine.stop_notice is not None or self._machine.link.is_drain_abandoned:
             self._stopped.set()
         if self._stopped.is_set():
             return
@@ -149,7 +158,7 @@ class NodeServer:
 
 
 def run_node(config: NodeConfig) -> None:
-    """Run a node until SIGTERM or the shutdown of the cluster. Raise ClusterError if it is rejected."""
+    """Run a node until it has drained or the cluster shuts down. Raise ClusterError if it is rejected."""
 
     async def serve_node() -> None:
         await NodeServer(config).serve()

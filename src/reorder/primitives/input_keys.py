@@ -6,6 +6,7 @@ computing it reads no file.
 """
 
 from itertools import product
+from math import prod
 from typing import Any
 
 import numpy as np
@@ -15,10 +16,10 @@ from xxhash import xxh3_128
 from reorder.primitives.expressions import Expression, Overlay, Reader, Stored
 from reorder.primitives.payload import REFERENCE_PREFIX, Payload
 from reorder.primitives.stage import Environment, Stage
-from reorder.protocol.grid import Region, is_empty_region
+from reorder.protocol.grid import Region, get_region_shape, is_empty_region, split_region
 
 KEY_BYTES = 16
-MAX_KEYED_TILES = 4096
+MAX_KEYED_TILES = 1 << 16
 """A block with more tiles has one key for all of them."""
 
 
@@ -32,13 +33,14 @@ def compute_signature(stage: Stage, environment: Environment) -> bytes:
     operands = [(item.axes, item.expression.shape, str(item.expression.dtype)) for item in stage.operands]
     outputs = [(item.axes, item.version.shape, item.version.dtype_code) for item in stage.outputs]
     options = (stage.per_tile, stage.takes_context, stage.exact_dtypes, stage.lazy_operands)
-    return _compute_digest((stage.kernel, options, stage.loop.tiles, operands, outputs, environment))
+    grids = (stage.loop.tiles, () if stage.per_tile else stage.loop.blocks)
+    return _compute_digest((stage.kernel, options, grids, operands, outputs, environment))
 
 
 def compute_input_keys(stage: Stage, block: int, reader: Reader) -> bytes:
     """Return the keys of a block, each of KEY_BYTES, in C order of its tiles."""
     boxes = [stage.loop.get_tile_ranges(block)]
-    if has_tile_keys(stage, np.prod([stop - start for start, stop in boxes[0]], dtype=int).item()):
+    if has_tile_keys(stage, prod(get_region_shape(boxes[0]))):
         boxes = list(product(*[[(index, index + 1) for index in range(*span)] for span in boxes[0]]))
     hasher = _RegionHasher(reader)
     return b"".join(
@@ -64,15 +66,16 @@ class _RegionHasher:
 
     def _hash(self, expression: Expression, region: Region) -> bytes:
         if type(expression) is Stored:
-            values = np.ascontiguousarray(self._reader(expression.version, region))
-            contents = xxh3_128(values.reshape(-1).view(np.uint8).data).digest()
-            return _compute_digest((expression.version.dtype_code, region, contents))
+            version, hasher = expression.version, xxh3_128(msgpack.encode(expression.version.dtype_code))
+            for _, part in split_region(version.blocks, region):
+                hasher.update(msgpack.encode(part))
+                hasher.update(
+                    np.ascontiguousarray(self._reader(version, part)).reshape(-1).view(np.uint8).data
+                )
+            return hasher.digest()
         children = expression.get_child_regions(region)
-        if type(expression) is Overlay and len(children) == 1:
-            # A patch elsewhere in the array must not change the key of this region.
-            base, value = expression.operands
-            if children[0][0] is base and base is not value and base.dtype == expression.dtype:
-                return self.hash_region(base, region)
+        if type(expression) is Overlay and len(children) == 1 and children[0][0].dtype == expression.dtype:
+            return self.hash_region(*children[0])  # A patch elsewhere must not change the key of this region.
         digests = [self.hash_region(*child) for child in children]
         return _compute_digest((self._hash_parameters(expression), region, digests))
 

@@ -6,6 +6,9 @@ from typing import Protocol
 from reorder.protocol.messages import Location
 from reorder.protocol.version import BlockKey
 
+CACHE_VERSION_ID = 0
+"""No version has this id. Its keys name blocks that the store discards before it refuses an allocation."""
+
 
 class StorageFullError(Exception):
     """Neither the memory nor the disk of the node has space for an allocation."""

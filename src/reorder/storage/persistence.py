@@ -37,7 +37,14 @@ class _Request:
 class Persistence:
     """Runs one batch of writes at a time. A write holds no pin, so it never delays the reuse of memory."""
 
-    def __init__(self, directory: Path, table: BlockTable, writer: WorkerPool) -> None:
+    def __init__(
+        self,
+        directory: Path,
+        table: BlockTable,
+        writer: WorkerPool,
+        discard_cached_blocks: Callable[[], None],
+    ) -> None:
+        self._discard_cached_blocks = discard_cached_blocks
         self._directory = directory
         self._table = table
         self._writer = writer
@@ -73,12 +80,14 @@ class Persistence:
         self.start_batch()
 
     def reclaim_disk(self, nbytes: int) -> bool:
-        """Undo write-behind until nbytes of the disk limit are free. Return whether they are."""
+        """Undo write-behind, then discard cached blocks, to free nbytes of the disk limit. Return success."""
         table = self._table
         while table.get_free_disk_bytes() < nbytes and table.redundant_blocks:
             block, _ = table.redundant_blocks.popitem()
             table.drop_segment(block)
             self.enqueue(block)
+        if table.get_free_disk_bytes() < nbytes:
+            self._discard_cached_blocks()
         return table.get_free_disk_bytes() >= nbytes
 
     def handle_corruption(self, block: Block) -> None:

@@ -10,7 +10,7 @@ from reorder.protocol.version import BlockKey
 from reorder.storage.arena import MemoryArena, OverflowArena
 from reorder.storage.block import Block, Segment
 from reorder.storage.copier import Copier
-from reorder.storage.interface import Buffer, StorageFullError
+from reorder.storage.interface import CACHE_VERSION_ID, Buffer, StorageFullError
 from reorder.storage.mapping import round_up
 from reorder.storage.persistence import Persistence
 from reorder.storage.segment import SegmentFile, get_segment_disk_bytes, map_segment, scan_segments
@@ -40,7 +40,9 @@ class BlockStore:
         self._overflow = OverflowArena(self._directory, disk_bytes, cleaner)
         self._memory = MemoryArena(memory_bytes)
         self._table = BlockTable(self._memory, self._overflow, disk_bytes, cleaner)
-        self._persistence = Persistence(self._directory, self._table, writer)
+        self._persistence = Persistence(
+            self._directory, self._table, writer, partial(self.discard_version, CACHE_VERSION_ID)
+        )
         self._copier = Copier(copiers)
         self._first_tick_time: float | None = None
         self._restore_segments(segment_files)
@@ -57,8 +59,15 @@ class BlockStore:
         if offset is None:
             self._evict_range(size)
             offset = memory.allocate(size)
-            if offset is None:
+        if offset is None:
+            has_cached_blocks = CACHE_VERSION_ID in self._table.versions
+            try:
                 return self._allocate_overflow(nbytes)
+            except StorageFullError:
+                if not has_cached_blocks:
+                    raise
+            self.discard_version(CACHE_VERSION_ID)
+            return self.allocate(nbytes)
         return Block(Location(memory.path, offset, nbytes, memory.token), memory, size)
 
     def insert(self, key: BlockKey, buffer: Buffer) -> None:

@@ -3,6 +3,7 @@
 from typing import NamedTuple
 
 from reorder.executor.messages import TaskRequest, TaskResult
+from reorder.protocol.stealing import StealingMessage
 
 
 class TaskFinished(NamedTuple):
@@ -17,12 +18,19 @@ class ExecutorExited(NamedTuple):
     slot: int
     exit_code: int
     tile: int
+    output: str = ""
+    """What the tile printed, and its Python stack."""
 
 
 class Tick(NamedTuple):
     now: float
     current_tiles: dict[int, int]
     """By busy slot: the tile that its task is computing, or -1 if it has not begun."""
+
+
+class PeerMessage(NamedTuple):
+    peer: str
+    message: StealingMessage
 
 
 class StartTask(NamedTuple):
@@ -38,8 +46,14 @@ class StopTask(NamedTuple):
     slot: int
 
 
+class RequestKeys(NamedTuple):
+    """Ask the task to return its input keys, so that its result can be reused."""
+
+    slot: int
+
+
 class KillTask(NamedTuple):
     slot: int
 
 
-Action = StartTask | StopTask | KillTask
+Action = StartTask | StopTask | RequestKeys | KillTask

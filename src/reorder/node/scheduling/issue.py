@@ -1,6 +1,6 @@
 """Decides which ready task takes which executor slot, and which running task is killed."""
 
-from heapq import heappop, heappush
+from heapq import heapify, heappop, heappush
 
 from reorder.node.scheduling.actions import KillTask, Tick
 from reorder.node.scheduling.task import BlockTask, TaskProgress
@@ -11,33 +11,46 @@ BUILTIN_KILL_DELAY = 0.4
 """The same for a built-in kernel, which cannot stop between tiles but whose work is bounded."""
 PREEMPTION_DELAY = 0.5
 """Seconds that a ready task waits for a core that a later tile holds."""
+DETACHED_SECONDS = 10.0
+"""How long a task of an earlier epoch may run while no task of a replay waits for it."""
 STALL_SECONDS = 2.0
 STALL_FACTOR = 4
-"""A tile is stalled after STALL_SECONDS and this many times what its task took to reach it, which bounds the
-work that a preemption discards."""
+"""A tile is stalled after STALL_SECONDS and this many times what its task took to reach it or was
+expected to take, which bounds the work that a preemption discards."""
+
+_LAST_PRIORITY = (1 << 62, 0, 0)
 
 
 class IssueQueue:
     def __init__(self, slot_count: int) -> None:
         self._slot_count = slot_count
         self._idle_slots = dict.fromkeys(range(slot_count))
-        self._ready: list[BlockTask] = []
+        self.ready: list[BlockTask] = []
+        """A heap, which may contain cancelled tasks."""
         self.running: dict[int, BlockTask] = {}
+
+    @property
+    def idle_count(self) -> int:
+        return len(self._idle_slots)
+
+    def remove_task(self, task: BlockTask) -> None:
+        self.ready.remove(task)
+        heapify(self.ready)
 
     def add_task(self, task: BlockTask) -> None:
         task.deadline = None
-        heappush(self._ready, task)
+        heappush(self.ready, task)
 
     def get_oldest_task(self) -> BlockTask | None:
-        while self._ready and self._ready[0].is_cancelled:
-            heappop(self._ready)
-        return self._ready[0] if self._ready else None
+        while self.ready and self.ready[0].is_cancelled:
+            heappop(self.ready)
+        return self.ready[0] if self.ready else None
 
     def pop_issuable_task(self) -> BlockTask | None:
         """Remove and return the oldest ready task, if a slot is idle."""
         if not self._idle_slots or self.get_oldest_task() is None:
             return None
-        return heappop(self._ready)
+        return heappop(self.ready)
 
     def assign_slot(self, task: BlockTask, now: float) -> int:
         # The executor that last ran this block probably has its inputs in cache and in its page table.
@@ -65,17 +78,20 @@ class IssueQueue:
         victims = []
         for slot, task in self.running.items():
             task.progress.record_tile(tick.current_tiles[slot], tick.now)
-            if task.stage.per_tile and _is_stalled(task.progress, tick.now):
-                task.priority = max(task.priority, (*task.key[:2], task.progress.tile))
-            delay = USER_KILL_DELAY if task.stage.per_tile else BUILTIN_KILL_DELAY
-            if task.is_cancelled and not task.is_killed and _has_waited(task, tick.now, delay):
+            if task.is_detached:
+                task.priority = (*task.claimant.key[:2], task.key[2]) if task.claimant else _LAST_PRIORITY
+            if task.stage.per_tile and _is_stalled(task, tick.now):
+                task.priority = max(task.priority, (*task.priority[:2], task.progress.tile))
+            if task.is_cancelled and not task.is_killed and _is_overdue(task, tick.now):
                 victims.append(slot)
         oldest = self.get_oldest_task()
         is_slot_due = victims or self._idle_slots or any(task.is_killed for task in self.running.values())
         if oldest is not None and not is_slot_due:
             slot, youngest = max(self.running.items(), key=lambda item: item[1].priority)
+            is_same_stage = oldest.priority[:2] == youngest.priority[:2]
             if (
                 oldest < youngest
+                and (not is_same_stage or (youngest.stage.per_tile and _is_stalled(youngest, tick.now)))
                 and not youngest.launch.command.side_effects
                 and _has_waited(oldest, tick.now, PREEMPTION_DELAY)
             ):
@@ -84,11 +100,21 @@ class IssueQueue:
             self.running[slot].is_killed = True
         return [KillTask(slot) for slot in victims]
 
+    def has_only_stalled_tasks(self, now: float) -> bool:
+        return bool(self.running) and all(_is_stalled(task, now) for task in self.running.values())
 
-def _is_stalled(progress: TaskProgress, now: float) -> bool:
-    return now - progress.tile_time >= max(
-        STALL_SECONDS, STALL_FACTOR * (progress.tile_time - progress.start_time)
-    )
+
+def _is_stalled(task: BlockTask, now: float) -> bool:
+    progress = task.progress
+    normal_seconds = max(progress.tile_time - progress.start_time, task.expected_seconds)
+    return now - progress.tile_time >= max(STALL_SECONDS, STALL_FACTOR * normal_seconds)
+
+
+def _is_overdue(task: BlockTask, now: float) -> bool:
+    """Return whether a cancelled task has had its time to stop."""
+    if task.is_detached:
+        return task.claimant is None and _has_waited(task, now, DETACHED_SECONDS)
+    return _has_waited(task, now, USER_KILL_DELAY if task.stage.per_tile else BUILTIN_KILL_DELAY)
 
 
 def _has_waited(task: BlockTask, now: float, delay: float) -> bool:

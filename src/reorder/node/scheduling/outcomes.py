@@ -1,6 +1,5 @@
-"""Interprets the ways in which an attempt of a task can end without a result."""
+"""Interprets the ways in which an attempt of a task can end."""
 
-import logging
 import signal
 
 from reorder.executor.messages import TaskResult, TaskStatus
@@ -10,11 +9,14 @@ from reorder.protocol.messages import FaultKind, Location, TaskFault
 
 MAX_ATTEMPTS = 3
 
-logger = logging.getLogger(__name__)
+
+def has_finished_tiles(result: TaskResult) -> bool:
+    """Return whether the outputs are valid for the tiles that ran and are not in result.failures."""
+    return result.status in (TaskStatus.SUCCESS, TaskStatus.STOPPED) or bool(result.failures)
 
 
 def find_result_fault(task: BlockTask, result: TaskResult) -> TaskFault | None:
-    if result.status == TaskStatus.EXCEPTION:
+    if result.status == TaskStatus.EXCEPTION and not result.failures:
         return TaskFault((*task.key[:2], result.tile), FaultKind.EXCEPTION, result.detail)
     if result.status == TaskStatus.PREMATURE_READ:
         return TaskFault(task.key, FaultKind.PREMATURE_READ, b"")
@@ -30,14 +32,12 @@ def record_exit(task: BlockTask, event: ExecutorExited) -> TaskFault | None:
         return None
     task.crash_count += 1
     cause = signal.strsignal(-exit_code) if exit_code < 0 else f"exit code {exit_code}"
-    logger.warning(
-        "The executor in slot %d crashed (%s) in attempt %d of %d: sequence=%d, stage=%d, tile=%d",
-        *(event.slot, cause, task.crash_count, MAX_ATTEMPTS, *key),
-    )
     if task.crash_count < MAX_ATTEMPTS:
         return None
-    detail = f"{cause}, {task.crash_count} attempts, node {task.launch.context.member.node_id}"
-    return TaskFault(key, FaultKind.EXECUTOR_CRASH, detail.encode())
+    detail = (
+        f"{cause}, {task.crash_count} attempts, node {task.launch.context.member.node_id}\0{event.output}"
+    )
+    return TaskFault(key, FaultKind.EXECUTOR_CRASH, detail.encode(errors="replace"))
 
 
 def report_unusable_input(task: BlockTask, result: TaskResult) -> None:

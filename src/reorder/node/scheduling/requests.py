@@ -2,6 +2,7 @@
 
 from reorder.executor.messages import InputPart, TaskRequest
 from reorder.node.scheduling.task import BlockTask
+from reorder.primitives.stage import encode_inline
 
 
 def pin_inputs(task: BlockTask) -> list[InputPart] | None:
@@ -29,7 +30,7 @@ def build_request(task: BlockTask, inputs: list[InputPart]) -> TaskRequest:
     launch, stage_index = task.launch, task.key[1]
     return TaskRequest(
         launch.context.epoch,
-        launch.get_stage_bytes(stage_index),
+        encode_inline(task.stage) if task.is_piece else launch.get_stage_bytes(stage_index),
         launch.descriptor.environments[stage_index],
         task.block,
         inputs,
@@ -38,4 +39,6 @@ def build_request(task: BlockTask, inputs: list[InputPart]) -> TaskRequest:
         launch.command.is_predicted,
         launch.payloads,
         return_time=launch.command.return_time,
+        is_probe=task.is_probe,
+        collects_faults=launch.command.runs_to_end,
     )

@@ -5,16 +5,34 @@ cancellation. Admission is first in, first out, so whatever holds a transfer buf
 waits for one, and the oldest task in the cluster can always proceed.
 """
 
-from collections import deque
 from typing import assert_never, cast
 
 from reorder.executor.messages import TaskResult, TaskStatus
 from reorder.node.context import EpochContext
-from reorder.node.scheduling.actions import Action, ExecutorExited, StartTask, StopTask, TaskFinished, Tick
-from reorder.node.scheduling.backlog import LaunchBacklog
+from reorder.node.scheduling import costs
+from reorder.node.scheduling.actions import (
+    Action,
+    ExecutorExited,
+    PeerMessage,
+    RequestKeys,
+    StartTask,
+    StopTask,
+    TaskFinished,
+    Tick,
+)
+from reorder.node.scheduling.adoption import ResultAdopter
 from reorder.node.scheduling.issue import IssueQueue
-from reorder.node.scheduling.outcomes import find_result_fault, record_exit, report_unusable_input
+from reorder.node.scheduling.outcomes import (
+    find_result_fault,
+    has_finished_tiles,
+    record_exit,
+    report_unusable_input,
+)
+from reorder.node.scheduling.pieces import can_split_block
 from reorder.node.scheduling.requests import build_request, pin_inputs
+from reorder.node.scheduling.reuse import ResultCache, can_reuse_task
+from reorder.node.scheduling.stealing import WorkDonor, WorkThief
+from reorder.node.scheduling.table import TaskTable
 from reorder.node.scheduling.task import BlockTask, NodeLaunch
 from reorder.node.scheduling.uploads import UploadReceiver
 from reorder.node.transfer.events import InputResolved
@@ -26,21 +44,29 @@ from reorder.protocol.messages import (
     DefinePayloads,
     Dispatch,
     FaultKind,
+    Free,
     Squash,
     TaskFault,
-    TaskKey,
-    TaskOutput,
     TaskSummary,
     Upload,
 )
-from reorder.protocol.version import BlockKey
+from reorder.protocol.stealing import (
+    StealingMessage,
+    WorkGrant,
+    WorkOffer,
+    WorkOutput,
+    WorkRefusal,
+    WorkRequest,
+    WorkResult,
+)
 from reorder.storage.interface import StorageFullError, Store
 
 ADMITTED_TASKS_PER_EXECUTOR = 64
 FETCH_FRACTION = 0.25
 """Share of the arena that remote inputs of admitted tasks may take."""
 
-Event = Dispatch | DefinePayloads | Squash | Upload | InputResolved | TaskFinished | ExecutorExited | Tick
+DriverMessage = Dispatch | DefinePayloads | Squash | Free | Upload
+Event = DriverMessage | PeerMessage | InputResolved | TaskFinished | ExecutorExited | Tick
 
 
 class Scheduler:
@@ -48,51 +74,63 @@ class Scheduler:
 
     _context: EpochContext
     _resolver: BlockResolver
-    _backlog: LaunchBacklog
+    _donor: WorkDonor
+    _thief: WorkThief
 
     def __init__(self, member: Member, store: Store) -> None:
         self._store = store
         self.issue = IssueQueue(member.executor_count)
         self.finished_count = 0
+        self._cache = ResultCache(store)
+        self._table = TaskTable(store, self.issue, self._cache)
+        self._adopter = ResultAdopter(store, self.issue, self._cache, self._table)
+        self._uploads = UploadReceiver(store)
         self._max_admitted = ADMITTED_TASKS_PER_EXECUTOR * member.executor_count
         self._max_fetch_bytes = FETCH_FRACTION * member.memory_bytes
-        self._uploads = UploadReceiver(store)
-        self._upload_tasks: dict[BlockKey, BlockTask] = {}
         self._payloads: dict[bytes, bytes] = {}
-        self._admitted: dict[BlockTask, None] = {}
-        self._resolved: deque[BlockTask] = deque()
-        self._actions: list[Action] = []
+        self._squash_count = 0
 
     def begin_epoch(self, context: EpochContext, resolver: BlockResolver) -> None:
-        if self._admitted:
-            raise RuntimeError(f"epoch={context.epoch} begins while {len(self._admitted)} tasks are admitted")
-        self._context, self._resolver, self._backlog = context, resolver, LaunchBacklog(context)
+        """Call this before the uncommitted blocks of earlier epochs are discarded."""
+        self._context, self._resolver, self._squash_count = context, resolver, 0
+        self._cache.begin_epoch(context.view)
+        self._table.begin_epoch(context)
+        self._donor = WorkDonor(context, self.issue, self._table)
+        self._thief = WorkThief(context, resolver, self.issue, self._table)
 
     def end_epoch(self) -> list[Action]:
-        self._squash_tasks((0, 0, 0))
+        self._table.end_epoch()
         self._uploads.discard_blocks(lambda sequence: True)
         return self._take_actions()
 
     def handle_event(self, event: Event) -> list[Action]:
         match event:
             case TaskFinished():
-                self._handle_result(self.issue.vacate_slot(event.slot), event.result, event.now)
+                self._finish_attempt(self.issue.vacate_slot(event.slot), event.result, event.now)
             case InputResolved():
                 self._handle_input(cast(BlockTask, event.consumer), event)
             case Dispatch():
-                self._backlog.add_launch(NodeLaunch(event, self._payloads, self._context, self._resolver))
+                self._table.backlog.add_launch(
+                    NodeLaunch(event, self._payloads, self._context, self._resolver)
+                )
+            case Free():
+                self._cache.forget_versions(event.version_ids)
             case Squash():
-                self._squash_tasks(event.key)
+                self._squash_count += 1
+                self._table.squash_tasks(event.key)
+                self._cache.handle_squash(self._context.epoch, event.key)
+                self._uploads.discard_blocks(self._table.backlog.is_closed)
             case DefinePayloads():
                 if event.replace:
                     self._payloads.clear()
                 self._payloads.update(event.payloads)
             case Upload():
-                is_complete = not self._backlog.is_closed(event.sequence) and self._uploads.handle_upload(
-                    event
-                )
-                if is_complete and event.key in self._upload_tasks:
-                    self._start_upload(self._upload_tasks.pop(event.key))
+                if not self._table.backlog.is_closed(event.sequence) and (
+                    task := self._uploads.handle_upload(event)
+                ):
+                    self._table.resolved.append(task)
+            case PeerMessage():
+                self._handle_peer_message(*event)
             case ExecutorExited():
                 self._handle_exit(self.issue.vacate_slot(event.slot), event)
             case Tick():
@@ -103,51 +141,66 @@ class Scheduler:
 
     def advance(self, now: float) -> list[Action]:
         """Admit the tasks that fit, and issue those that are ready. Call this only during an epoch."""
+        table = self._table
         while True:
-            while self._resolved:
-                self._start_task(self._resolved.popleft())
-            if (task := self._backlog.get_next_task()) is not None and self._can_admit():
+            while table.resolved:
+                self._start_task(table.resolved.popleft())
+            if (task := table.backlog.get_next_task()) is not None and self._can_admit():
                 self._admit_task(task)
             elif (task := self.issue.pop_issuable_task()) is not None:
                 self._issue_task(task, now)
             else:
+                self._thief.request_work()
                 return self._take_actions()
 
     def _take_actions(self) -> list[Action]:
-        actions, self._actions = self._actions, []
+        actions, self._table.actions = self._table.actions, []
         return actions
+
+    def _handle_peer_message(self, peer: str, message: StealingMessage) -> None:
+        match message:
+            case WorkOffer():
+                self._thief.handle_offer(peer)
+            case WorkRequest():
+                self._donor.handle_request(peer, self._squash_count)
+            case WorkRefusal():
+                self._thief.handle_refusal(peer)
+            case WorkGrant():
+                if piece := self._thief.handle_grant(peer, message, self._payloads, self._squash_count):
+                    self._admit_task(piece)
+            case WorkOutput() | WorkResult():
+                if answer := self._donor.handle_answer(peer, message):
+                    self._handle_result(*answer)
 
     # From admission to issue
 
     def _can_admit(self) -> bool:
-        return not self._admitted or (
-            len(self._admitted) < self._max_admitted and self._resolver.fetched_bytes <= self._max_fetch_bytes
+        count = len(self._table.tasks)
+        return not count or (
+            count < self._max_admitted and self._resolver.fetched_bytes <= self._max_fetch_bytes
         )
 
     def _admit_task(self, task: BlockTask) -> None:
         stage = task.stage
-        self._backlog.open_task(task)
-        self._admitted[task] = None
+        self._table.open_task(task)
         if stage.base is not None and stage.is_block_shared(task.block):
             self._resolver.request_local_block(task, stage.base, task.block)
         elif not stage.is_upload:
             for key, (version, region) in group_reads(stage.get_block_reads(task.block)).items():
                 self._resolver.request_part(task, version, key[1], region)
         if not task.pending_count:
-            self._resolved.append(task)
+            self._table.resolved.append(task)
 
     def _handle_input(self, task: BlockTask, event: InputResolved) -> None:
         if task.is_cancelled:
             return
-        if event.failure is not None:
-            self._fail_task(task, TaskFault(task.key, event.failure.kind, event.failure.text.encode()))
-            return
-        task.pending_count -= 1
-        if not task.pending_count:
-            self._resolved.append(task)
+        if event.failure is None:
+            self._table.resolve_dependency(task)
+        else:
+            self._table.fail_task(task, TaskFault(task.key, event.failure.kind, event.failure.text.encode()))
 
     def _start_task(self, task: BlockTask) -> None:
-        stage = task.stage
+        stage, table = task.stage, self._table
         if task.is_cancelled:
             return
         if stage.base is not None and stage.is_block_shared(task.block):
@@ -155,118 +208,141 @@ class Scheduler:
             if (base_key := (stage.base.id, task.block)) in self._store:
                 self._resolver.add_alias(task.get_output_keys()[0], base_key)
             if not task.pending_count:
-                self._finish_task(task, TaskSummary(), [])
-        elif not stage.is_upload:
-            self.issue.add_task(task)
-        elif is_empty_region(stage.outputs[0].version.get_block_region(task.block)):
-            self._finish_task(task, TaskSummary(), [])
-        else:
+                table.finish_task(task, TaskSummary(), [])
+        elif stage.is_upload:
             self._start_upload(task)
+        elif task in table.splits:
+            table.continue_split(table.splits[task])
+        elif task.is_piece:
+            self.issue.add_task(task)
+        elif not self._adopter.claim_running_task(task):
+            task.is_probe = self._cache.find_result(task) is not None
+            self.issue.add_task(task)
 
     def _start_upload(self, task: BlockTask) -> None:
-        (key,) = task.get_output_keys()
-        buffer = self._uploads.take_block(key)
-        if buffer is None:
-            self._upload_tasks[key] = task
-        elif isinstance(buffer, StorageFullError):
-            self._fail_allocation(task, buffer)
-        else:
+        if is_empty_region(task.stage.outputs[0].version.get_block_region(task.block)):
+            self._table.finish_task(task, TaskSummary(), [])
+        elif isinstance(buffer := self._uploads.take_block(task), StorageFullError):
+            self._table.fail_allocation(task, buffer)
+        elif buffer is not None:
             task.output_buffers.append(buffer)
-            self._complete_task(task, TaskSummary(), [])
+            self._table.name_outputs(task)
+            self._table.finish_task(task, TaskSummary(), [])
 
     def _issue_task(self, task: BlockTask, now: float) -> None:
-        if (inputs := pin_inputs(task)) is None:
-            return
+        table, cost = self._table, task.launch.costs.get(task.key[1])
         try:
-            task.allocate_outputs()
+            if (
+                cost is not None
+                and not (task.is_piece or task.is_probe)
+                and (task in table.splits or costs.is_worth_splitting(task, cost, task.tile_count))
+            ):
+                split = table.split_block(task)
+                task = split.plan_piece(cost)
+                table.open_piece(split, task)
+            if (inputs := pin_inputs(task)) is None:
+                return
+            if not task.is_probe:
+                task.allocate_outputs()
         except StorageFullError as error:
-            self._fail_allocation(task, error)
-        else:
-            self._actions.append(StartTask(self.issue.assign_slot(task, now), build_request(task, inputs)))
+            table.fail_allocation(task, error)
+            return
+        slot = self.issue.assign_slot(task, now)
+        table.actions.append(StartTask(slot, build_request(task, inputs)))
+        if task.is_piece:
+            self._request_keys(slot, task)
 
     # While a task runs
 
     def _handle_tick(self, tick: Tick) -> None:
+        table = self._table
         for slot, task in self.issue.running.items():
-            limit = task.launch.limit
-            if limit and not task.is_cancelled and (*task.key[:2], tick.current_tiles[slot]) > limit:
-                self._cancel_task(task)
-        self._actions += self.issue.handle_tick(tick)
-        # If every admitted task has stalled in a later tile, the next one must not wait for them to end.
-        next_task = self._backlog.get_next_task() if self._admitted else None
-        if next_task is not None and all(next_task < task for task in self._admitted):
-            self._admit_task(next_task)
+            self._check_limit(task, tick.current_tiles[slot])
+        table.actions += self.issue.handle_tick(tick)
+        for slot, task in self.issue.running.items():
+            if not (task.is_cancelled or task.is_piece or task.is_probe):
+                self._monitor_block(slot, task, tick.now)
+        self._cache.handle_tick(tick.now)
+        if table.tasks:
+            self._donor.handle_tick()
+            # The next task must not wait for later tiles that may never end.
+            if self.issue.has_only_stalled_tasks(tick.now):
+                next_task = table.backlog.get_next_task()
+                if next_task is not None and all(next_task < task for task in table.tasks):
+                    self._admit_task(next_task)
 
-    def _handle_result(self, task: BlockTask, result: TaskResult, now: float) -> None:
+    def _check_limit(self, task: BlockTask, tile: int) -> None:
+        """Cancel a running task that has reached a tile after a fault."""
+        owner = task.claimant or task
+        is_past_limit = owner.launch.limit is not None and (*owner.key[:2], tile) > owner.launch.limit
+        if task.claimant is not None and task.is_detached and (is_past_limit or owner.is_cancelled):
+            task.is_detached, task.deadline = False, None
+        elif is_past_limit:
+            self._table.cancel_task(task)
+
+    def _monitor_block(self, slot: int, task: BlockTask, now: float) -> None:
+        if not task.progress.is_stopping and costs.needs_split(task, now):
+            task.progress.is_stopping = task.was_stopped = True
+            self._request_keys(slot, task)
+            self._table.actions.append(StopTask(slot))
+        elif not task.progress.has_requested_keys and costs.needs_keys(task, now):
+            self._request_keys(slot, task)
+
+    def _request_keys(self, slot: int, task: BlockTask) -> None:
+        task.progress.has_requested_keys = True
+        if can_reuse_task(task):
+            self._table.actions.append(RequestKeys(slot))
+
+    # The end of an attempt
+
+    def _finish_attempt(self, task: BlockTask, result: TaskResult, now: float) -> None:
         self.finished_count += 1
         task.seconds += now - task.progress.start_time
         if result.read_bytes:
             self._context.tree.statistics["bytes_read"] += result.read_bytes
         if task.is_cancelled:
-            self._release_task(task)
-        elif result.status == TaskStatus.SUCCESS:
-            self._complete_task(task, result.summary, result.outputs)
-        elif (fault := find_result_fault(task, result)) is not None:
-            self._fail_task(task, fault)
-        else:
+            self._table.release_cancelled_task(task, result)
+        elif result.status in (TaskStatus.CORRUPT_INPUT, TaskStatus.UNAVAILABLE_INPUT):
             # The task stays open, so that its launch cannot complete before the new epoch replays it.
             report_unusable_input(task, result)
+        elif task.grant is not None:
+            self._thief.return_result(task, result)
+        elif task.is_probe:
+            self._adopter.handle_input_keys(task, result.input_keys)
+        else:
+            if task.progress.has_requested_keys and not task.is_piece and has_finished_tiles(result):
+                costs.record_block_cost(task, result, now)
+            self._handle_result(task, result)
+
+    def _handle_result(self, task: BlockTask, result: TaskResult) -> None:
+        table = self._table
+        if (fault := find_result_fault(task, result)) is not None:
+            table.fail_task(task, fault)
+            return
+        for tile, detail in result.failures:
+            self._context.tree.tile_faults.append(
+                TaskFault((*task.key[:2], tile), FaultKind.EXCEPTION, detail)
+            )
+        if task.is_piece:
+            costs.record_piece_cost(task)
+            table.finish_piece(task, result)
+        elif result.status == TaskStatus.STOPPED and result.tile == task.key[2]:
+            task.release_buffers()
+            self.issue.add_task(task)
+        elif result.status != TaskStatus.SUCCESS and can_split_block(task.stage, task.tile_count):
+            split = table.split_block(task)
+            table.add_run(split, task, result)
+            table.continue_split(split)
+        else:
+            table.complete_run(task, result)
 
     def _handle_exit(self, task: BlockTask, event: ExecutorExited) -> None:
         if task.is_cancelled:
-            self._release_task(task)
+            self._table.release_cancelled_task(task, None)
+        elif task.grant is not None:
+            self._table.cancel_task(task)
         elif (fault := record_exit(task, event)) is not None:
-            self._fail_task(task, fault)
+            self._table.fail_task(task, fault)
         else:
             task.release_buffers()
             self.issue.add_task(task)
-
-    # The end of a task
-
-    def _complete_task(self, task: BlockTask, summary: TaskSummary, outputs: list[tuple[str, str]]) -> None:
-        for key, buffer in zip(task.get_output_keys(), task.output_buffers, strict=True):
-            self._resolver.add_block(key, buffer)
-        self._finish_task(task, summary, outputs)
-
-    def _finish_task(self, task: BlockTask, summary: TaskSummary, outputs: list[tuple[str, str]]) -> None:
-        tree = self._context.tree
-        tree.outputs += [TaskOutput(task.key, channel, text) for channel, text in outputs]
-        tree.record_summary(task.key, summary, task.tile_count, task.seconds)
-        self._end_task(task)
-
-    def _fail_allocation(self, task: BlockTask, error: StorageFullError) -> None:
-        detail = f"node {self._context.member.node_id}: {error}".encode()
-        self._fail_task(task, TaskFault(task.key, FaultKind.STORAGE_FULL, detail))
-
-    def _fail_task(self, task: BlockTask, fault: TaskFault) -> None:
-        """Report a fault, and cancel the later tasks of this node without waiting for the driver's Squash."""
-        self._context.tree.launches.record_fault(fault)
-        self._cancel_task(task)
-        self._squash_tasks(fault.key)
-
-    def _squash_tasks(self, key: TaskKey) -> None:
-        """Cancel every task that starts after key."""
-        self._backlog.limit_launches(key)
-        for task in [task for task in self._admitted if task.priority > key]:
-            self._cancel_task(task)
-        self._uploads.discard_blocks(self._backlog.is_closed)
-
-    def _cancel_task(self, task: BlockTask) -> None:
-        """End a task without a result. If it is running, its buffers stay pinned until its executor stops."""
-        task.is_cancelled = True
-        if task.slot is not None:
-            self._actions.append(StopTask(task.slot))
-        if task.stage.is_upload:
-            self._upload_tasks.pop(task.get_output_keys()[0], None)
-        self._end_task(task)
-
-    def _end_task(self, task: BlockTask) -> None:
-        if task.slot is None:
-            self._release_task(task)
-        del self._admitted[task]
-        self._backlog.close_task(task)
-
-    @staticmethod
-    def _release_task(task: BlockTask) -> None:
-        task.release_buffers()
-        task.launch.resolver.release_inputs(task)

@@ -1,11 +1,14 @@
 """A node's records of one launch and of one block of one stage."""
 
 from math import prod
+from typing import NamedTuple
 
 from reorder.node.context import EpochContext
 from reorder.node.transfer.resolver import BlockResolver, InputSet
+from reorder.primitives.input_keys import compute_signature
 from reorder.primitives.stage import Descriptor, Stage, encode_inline, make_decoder
 from reorder.protocol.grid import get_region_shape
+from reorder.protocol.identifiers import RequestId
 from reorder.protocol.messages import Dispatch, TaskKey
 from reorder.protocol.version import BlockKey
 from reorder.storage.interface import Buffer
@@ -13,13 +16,28 @@ from reorder.storage.interface import Buffer
 _decode_descriptor = make_decoder(Descriptor)
 
 
+class StageCost(NamedTuple):
+    tile_seconds: float
+    setup_seconds: float
+    """What each task may need before its first tile."""
+
+
+class Grant(NamedTuple):
+    """Where the result of a stolen piece goes."""
+
+    peer: str
+    request_id: RequestId
+
+
 class NodeLaunch:
     """This node's share of one Dispatch. A running task can outlive the epoch of context and resolver."""
 
     __slots__ = (
+        "_signatures",
         "_stage_bytes",
         "command",
         "context",
+        "costs",
         "descriptor",
         "limit",
         "open_count",
@@ -41,7 +59,19 @@ class NodeLaunch:
         """Admitted tasks that have not ended, plus one until all tasks have been enumerated."""
         self.limit: TaskKey | None = None
         """Tasks that start after this key are cancelled."""
+        self.costs: dict[int, StageCost] = {}
+        """By stage index: the latest measurement of a per-tile stage that has proved slow."""
         self._stage_bytes: dict[int, bytes] = {}
+        self._signatures: dict[int, bytes] = {}
+
+    def get_signature(self, stage_index: int) -> bytes:
+        if stage_index not in self._signatures:
+            stage, environment = (
+                self.descriptor.stages[stage_index],
+                self.descriptor.environments[stage_index],
+            )
+            self._signatures[stage_index] = compute_signature(stage, environment)
+        return self._signatures[stage_index]
 
     def get_stage_bytes(self, stage_index: int) -> bytes:
         if stage_index not in self._stage_bytes:
@@ -52,11 +82,14 @@ class NodeLaunch:
 class TaskProgress:
     """What the ticks have observed of one attempt of a task."""
 
-    __slots__ = ("start_time", "tile", "tile_time")
+    __slots__ = ("has_requested_keys", "is_stopping", "sample", "start_time", "tile", "tile_time")
 
     def __init__(self, now: float) -> None:
         self.start_time = self.tile_time = now
         self.tile = -1
+        self.sample: tuple[float, int] | None = None
+        """When the task was first seen past its first tile, and the rank of the tile that it was in."""
+        self.has_requested_keys = self.is_stopping = False
 
     def record_tile(self, tile: int, now: float) -> None:
         if tile != self.tile:
@@ -64,24 +97,36 @@ class TaskProgress:
 
 
 class BlockTask(InputSet):
-    __slots__ = (
-        "block",
-        "crash_count",
-        "deadline",
-        "input_buffers",
-        "is_cancelled",
-        "is_killed",
-        "key",
-        "launch",
-        "output_buffers",
-        "priority",
-        "progress",
-        "seconds",
-        "slot",
-        "stage",
-    )
+    """A block, or a piece of one. A piece's stage is derived so that the piece is one of its blocks.
+
+    The class attributes are the initial values of what most tasks never change.
+    """
+
     progress: TaskProgress
     """Set when the task is issued."""
+    slot: int | None = None
+    seconds = 0.0
+    """Running time that has not been reported."""
+    crash_count = 0
+    is_cancelled = False
+    is_killed = False
+    deadline: float | None = None
+    """When a ready task may preempt another, or a cancelled one is killed."""
+    overhead_seconds: float | None = None
+    expected_seconds = 0.0
+    is_probe = False
+    """The next attempt only computes the input keys."""
+    was_stopped = False
+    reported_count = 0
+    """Tiles that have been reported before the whole block."""
+    reused_count = 0
+    parent: "BlockTask | None" = None
+    """For a piece on its primary: the task of its block."""
+    grant: Grant | None = None
+    is_detached = False
+    """Cancelled by the end of its epoch, but still running so that the replay can adopt its result."""
+    claimant: "BlockTask | None" = None
+    """The task of the replay that waits for this detached one."""
 
     def __init__(self, launch: NodeLaunch, stage_index: int, stage: Stage, block: int) -> None:
         super().__init__()
@@ -90,16 +135,13 @@ class BlockTask(InputSet):
         self.block = block
         self.key: TaskKey = (launch.sequence, stage_index, stage.loop.get_first_tile(block))
         self.priority = self.key
-        """key, or the tile in which an attempt stalled. No lower tile of this task fails."""
+        """The least tile of this task that has not been run or handed to a piece, and may therefore fail."""
         self.input_buffers: list[Buffer] = []
         self.output_buffers: list[Buffer] = []
-        self.slot: int | None = None
-        self.seconds = 0.0
-        self.crash_count = 0
-        self.is_cancelled = False
-        self.is_killed = False
-        self.deadline: float | None = None
-        """When a ready task may preempt another, or a cancelled one is killed."""
+
+    @property
+    def is_piece(self) -> bool:
+        return self.stage is not self.launch.descriptor.stages[self.key[1]]
 
     def __lt__(self, other: "BlockTask") -> bool:
         return self.priority < other.priority

@@ -1,0 +1,101 @@
+"""Lets a task take over what an earlier run of its block has finished, or is about to finish."""
+
+from functools import partial
+
+import numpy as np
+from numpy.typing import NDArray
+
+from reorder.node.scheduling.issue import IssueQueue
+from reorder.node.scheduling.pieces import can_split_block
+from reorder.node.scheduling.reuse import CachedResult, ResultCache
+from reorder.node.scheduling.splitting import SplitBlock
+from reorder.node.scheduling.table import TaskTable
+from reorder.node.scheduling.task import BlockTask, StageCost
+from reorder.protocol.messages import TaskSummary
+from reorder.storage.interface import Buffer, StorageFullError, Store
+
+
+class ResultAdopter:
+    def __init__(self, store: Store, issue: IssueQueue, cache: ResultCache, table: TaskTable) -> None:
+        self._store = store
+        self._issue = issue
+        self._cache = cache
+        self._table = table
+
+    def claim_running_task(self, task: BlockTask) -> bool:
+        """Return whether task now waits for a run of its block that began in an earlier epoch."""
+        for other in self._issue.running.values():
+            if other.is_detached and task.stage.outputs:
+                earlier = other.parent or other
+                serial = earlier.stage.outputs[0].version.serial
+                if (serial, earlier.block) == (task.stage.outputs[0].version.serial, task.block):
+                    other.claimant = task
+                    task.pending_count += 1
+        return task.pending_count > 0
+
+    def handle_input_keys(self, task: BlockTask, input_keys: bytes) -> None:
+        """Adopt what matches the keys of a probe, and queue task for the rest."""
+        task.is_probe = False
+        task.release_buffers()
+        if (cached := self._cache.find_result(task)) is None:
+            self._issue.add_task(task)
+            return
+        if cached.cost is not None:
+            task.launch.costs.setdefault(task.key[1], cached.cost)
+        matches = cached.result.match_units(input_keys)
+        if matches.all() and cached.result.digest is not None:
+            self._adopt_block(task, cached)
+        elif matches.any() and can_split_block(task.stage, task.tile_count):
+            task.launch.costs.setdefault(task.key[1], StageCost(0.0, 0.0))
+            self._adopt_tiles(task, cached, matches)
+        else:
+            self._cache.discard_result(cached)
+            self._issue.add_task(task)
+
+    def _adopt_block(self, task: BlockTask, cached: CachedResult) -> None:
+        for key, source_key in zip(task.get_output_keys(), cached.keys, strict=True):
+            task.launch.resolver.add_alias(key, source_key)
+        task.reused_count = task.tile_count
+        self._cache.discard_result(cached)
+        self._table.complete_result(task, cached.result)
+
+    def _adopt_tiles(self, task: BlockTask, cached: CachedResult, matches: NDArray[np.bool_]) -> None:
+        try:
+            split = self._table.split_block(task)
+        except StorageFullError as error:
+            self._table.fail_allocation(task, error)
+            return
+        self._copy_output(split, cached, matches, 0)
+
+    def _copy_output(
+        self, split: SplitBlock, cached: CachedResult, matches: NDArray[np.bool_], index: int
+    ) -> None:
+        """Copy the cached blocks from index on, which may be on disk. If one is gone, adopt nothing."""
+        task = split.task
+        if index == len(cached.keys):
+            split.result, split.is_pending = cached.result.select_units(matches), ~matches
+            reused_count = task.reported_count = int(np.count_nonzero(matches))
+            task.launch.context.tree.record_summary(task.key, TaskSummary(), reused_count, 0.0, reused_count)
+        elif (source := self._store.acquire(cached.keys[index])) is not None:
+            self._store.open_memory(source, partial(self._finish_copy, split, cached, matches, index, source))
+            return
+        self._cache.discard_result(cached)
+        self._table.resolved.append(task)
+
+    def _finish_copy(
+        self,
+        split: SplitBlock,
+        cached: CachedResult,
+        matches: NDArray[np.bool_],
+        index: int,
+        source: Buffer,
+        memory: memoryview | None,
+    ) -> None:
+        if not split.task.is_cancelled:
+            if memory is None:
+                self._cache.discard_result(cached)
+                self._table.resolved.append(split.task)
+            else:
+                self._store.get_memory(split.buffers[index])[:] = memory
+                self._copy_output(split, cached, matches, index + 1)
+        self._store.release(source)

@@ -1,0 +1,120 @@
+"""Decides from measured times which tasks are worth a key, a split or a transfer. See journal/reuse.md.
+
+Each costs time in proportion to the task's bytes and tiles, so each applies only to a task that is slow per
+byte and per tile. A fast task pays for none of them.
+"""
+
+from reorder.executor.messages import TaskResult, TaskStatus
+from reorder.node.scheduling.pieces import can_split_block, get_tile_rank
+from reorder.node.scheduling.task import BlockTask, StageCost
+from reorder.primitives.expressions import Source, iterate_leaves
+from reorder.primitives.stage import Stage, group_reads
+
+MIN_KEYED_SECONDS = 0.1
+MIN_SPLIT_SECONDS = 0.5
+"""Of remaining work, for a split and for an offer to other nodes."""
+SAMPLE_SECONDS = 0.1
+"""For how long the tiles after the first are timed before a split."""
+FIRST_TILE_SECONDS = 1.0
+"""A task that is still in its first tile after this time is split without a sample."""
+PIECE_SECONDS = 0.1
+SETUP_FACTOR = 4
+"""A piece takes at least this many times as long as it may need to reach its first tile."""
+SECONDS_PER_BYTE = 1e-8
+"""One transfer between hosts, or about 20 times a hash and a copy."""
+SECONDS_PER_KEY = 3e-4
+"""About 10 times what the input key of a tile takes."""
+
+
+def count_moved_bytes(stage: Stage, block: int) -> int:
+    """Return the bytes of the stored inputs and of the outputs of a block."""
+    parts = [*group_reads(stage.get_block_reads(block)).values()]
+    parts += [(output.version, output.version.get_block_region(block)) for output in stage.outputs]
+    return sum(version.get_region_nbytes(region) for version, region in parts)
+
+
+def get_overhead_seconds(task: BlockTask) -> float:
+    """Return the running time below which keys or pieces would slow task noticeably."""
+    if task.overhead_seconds is None:
+        key_seconds = task.tile_count * SECONDS_PER_KEY if task.stage.per_tile else 0
+        task.overhead_seconds = count_moved_bytes(task.stage, task.block) * SECONDS_PER_BYTE + key_seconds
+    return task.overhead_seconds
+
+
+def needs_keys(task: BlockTask, now: float) -> bool:
+    seconds = now - task.progress.start_time
+    return seconds >= MIN_KEYED_SECONDS and seconds >= get_overhead_seconds(task)
+
+
+def is_worth_splitting(task: BlockTask, cost: StageCost, tile_count: int) -> bool:
+    """Return whether the last tile_count tiles of task should run as pieces."""
+    seconds = tile_count * cost.tile_seconds
+    return (
+        tile_count > 1
+        and seconds >= max(MIN_SPLIT_SECONDS, 2 * SETUP_FACTOR * cost.setup_seconds)
+        and can_split_block(task.stage, task.tile_count)
+        and seconds >= get_overhead_seconds(task)
+    )
+
+
+def needs_split(task: BlockTask, now: float) -> bool:
+    """Return whether a running block should stop after its current tile. Call this on each tick."""
+    progress = task.progress
+    if not task.stage.per_tile or progress.tile < 0:
+        return False
+    rank = get_tile_rank(task.stage.loop, task.block, progress.tile)
+    if not rank:
+        is_due = now - progress.start_time >= FIRST_TILE_SECONDS and not task.was_stopped
+        is_due = is_due and not _has_repeated_setup(task)
+    else:
+        progress.sample = progress.sample or (now, rank)
+        is_due = now - progress.sample[0] >= SAMPLE_SECONDS
+    return is_due and is_worth_splitting(
+        task, _estimate_cost(task, rank + 1, now), task.tile_count - rank - 1
+    )
+
+
+def record_block_cost(task: BlockTask, result: TaskResult, now: float) -> None:
+    """Let the other blocks of the stage know what the tiles of a slow block have taken."""
+    is_stopped = result.status == TaskStatus.STOPPED
+    tile_count = get_tile_rank(task.stage.loop, task.block, result.tile) if is_stopped else task.tile_count
+    if task.stage.per_tile and tile_count:
+        task.launch.costs[task.key[1]] = _estimate_cost(task, tile_count, now)
+
+
+def record_piece_cost(piece: BlockTask) -> None:
+    setup_seconds = piece.launch.costs[piece.key[1]].setup_seconds
+    # The first task's setup included imports. A short piece proves that a later one needs less.
+    setup_seconds = min(setup_seconds, piece.seconds / 2)
+    piece.launch.costs[piece.key[1]] = StageCost(
+        (piece.seconds - setup_seconds) / piece.tile_count, setup_seconds
+    )
+
+
+def _estimate_cost(task: BlockTask, tile_count: int, now: float) -> StageCost:
+    """Return the cost that an attempt implies if its first tile_count tiles have just finished."""
+    seconds = now - task.progress.start_time
+    sample_time, rank = task.progress.sample or (now, tile_count)
+    tile_seconds = (now - sample_time) / (tile_count - rank) if tile_count > rank else seconds / tile_count
+    setup_seconds = max(0.0, seconds - tile_count * tile_seconds) if _has_repeated_setup(task) else 0.0
+    return StageCost(tile_seconds, setup_seconds)
+
+
+def choose_piece_size(task: BlockTask, cost: StageCost) -> int:
+    """Return a number of tiles. Every piece may evaluate an operand that all tiles of the block share."""
+    seconds = max(PIECE_SECONDS, SETUP_FACTOR * cost.setup_seconds, get_overhead_seconds(task) / SETUP_FACTOR)
+    return max(1, int(min(task.tile_count, seconds / max(cost.tile_seconds, 1e-9))))
+
+
+def is_worth_sending(piece: BlockTask, cost: StageCost) -> bool:
+    """Return whether piece runs for longer than its transfer to another node takes."""
+    nbytes = count_moved_bytes(piece.stage, piece.block) + len(piece.launch.command.descriptor)
+    return piece.tile_count * cost.tile_seconds >= max(
+        nbytes * SECONDS_PER_BYTE, PIECE_SECONDS / SETUP_FACTOR
+    )
+
+
+def _has_repeated_setup(task: BlockTask) -> bool:
+    """Return whether each piece may read a file or unpickle a large object, and not just import a module."""
+    leaves = (leaf for operand in task.stage.operands for leaf in iterate_leaves(operand.expression))
+    return bool(task.launch.payloads) or any(type(leaf) is Source for leaf in leaves)

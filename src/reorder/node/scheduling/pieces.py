@@ -1,0 +1,62 @@
+"""The geometry of pieces. A piece is a box of a block's tiles that are consecutive in C order.
+
+A tile's rank is its index in C order among the tiles of its block.
+"""
+
+from math import prod
+
+from msgspec.structs import replace
+
+from reorder.primitives.input_keys import has_tile_keys
+from reorder.primitives.planning import get_output_blocks
+from reorder.primitives.stage import Loop, Output, Stage
+from reorder.protocol.grid import Region, get_chunk_counts, get_region_shape, ravel_index, unravel_index
+from reorder.protocol.version import Placement
+
+
+def can_split_block(stage: Stage, tile_count: int) -> bool:
+    if not has_tile_keys(stage, tile_count) or stage.base is not None or stage.loop.origin:
+        return False
+    split_axes = {axis for axis, count in enumerate(get_chunk_counts(stage.loop.tiles)) if count > 1}
+    return all(split_axes <= {axis.loop_axis for axis in item.axes if axis} for item in stage.outputs)
+
+
+def get_tile_rank(loop: Loop, block: int, tile: int) -> int:
+    """Return the rank of the tile with the linear index tile."""
+    ranges = loop.get_tile_ranges(block)
+    indices = unravel_index(tile, get_chunk_counts(loop.tiles))
+    offsets = [index - start for index, (start, _) in zip(indices, ranges, strict=True)]
+    return ravel_index(offsets, get_region_shape(ranges))
+
+
+def find_piece_ranges(block_ranges: Region, rank: int, max_tile_count: int) -> Region:
+    """Return the largest piece that starts at rank and has at most max_tile_count tiles."""
+    shape = get_region_shape(block_ranges)
+    offsets, lengths = unravel_index(rank, shape), [1] * len(shape)
+    for axis in reversed(range(len(shape))):
+        lengths[axis] = min(shape[axis] - offsets[axis], max_tile_count // prod(lengths))
+        if lengths[axis] < shape[axis]:
+            break
+    return tuple(
+        (start + offset, start + offset + length)
+        for (start, _), offset, length in zip(block_ranges, offsets, lengths, strict=True)
+    )
+
+
+def derive_stage(stage: Stage, tile_ranges: Region) -> tuple[Stage, int]:
+    """Return stage with other blocks, and the index of the one that consists of tile_ranges."""
+    blocks = tuple(
+        tuple((size, 1) for size in (start, stop - start, count - stop) if size)
+        for (start, stop), count in zip(tile_ranges, get_chunk_counts(stage.loop.tiles), strict=True)
+    )
+    counts = get_chunk_counts(blocks)
+    loop = Loop(stage.loop.tiles, blocks, Placement(prod(counts), 1, 0))
+    outputs = tuple(
+        Output(
+            replace(item.version, blocks=get_output_blocks(loop, item.axes, item.version.shape)), item.axes
+        )
+        for item in stage.outputs
+    )
+    return replace(stage, loop=loop, outputs=outputs), ravel_index(
+        [start > 0 for start, _ in tile_ranges], counts
+    )

@@ -1,0 +1,57 @@
+"""What is known of the finished tiles of one block, besides their bytes."""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from reorder.executor.messages import TaskResult
+from reorder.primitives.input_keys import KEY_BYTES
+from reorder.protocol.messages import TaskProperties
+
+Outputs = list[tuple[str, str]]
+"""(channel, text), as in protocol.messages.TaskOutput."""
+
+
+class BlockResult:
+    """A unit is a tile, in order of rank, or the whole block if that has only one input key."""
+
+    __slots__ = ("digest", "input_keys", "is_reusable", "outputs", "properties")
+
+    def __init__(self, unit_count: int) -> None:
+        self.input_keys = np.zeros(unit_count, f"V{KEY_BYTES}")
+        self.is_reusable = np.zeros(unit_count, bool)
+        """The unit has succeeded, and its input key is known."""
+        self.outputs: dict[range, Outputs] = {}
+        """By the units that ran in one task. These can only be reused together."""
+        self.properties = TaskProperties.NONE
+        self.digest: int | None = None
+        """Set once every unit is finished."""
+
+    def add_run(self, units: range, result: TaskResult) -> None:
+        """Record a task that ran units. Its input keys, if it has any, begin with those of units."""
+        self.properties |= result.summary.properties
+        if result.outputs:
+            self.outputs[units] = result.outputs
+        if result.input_keys:
+            keys = np.frombuffer(result.input_keys, self.input_keys.dtype, len(units))
+            self.input_keys[units.start : units.stop] = keys
+            self.is_reusable[units.start : units.stop] = True
+
+    def match_units(self, input_keys: bytes) -> NDArray[np.bool_]:
+        """Return which units a task with input_keys may adopt."""
+        matches: NDArray[np.bool_] = self.input_keys == np.frombuffer(input_keys, self.input_keys.dtype)
+        matches &= self.is_reusable
+        for units in self.outputs:
+            matches[units.start : units.stop] = matches[units.start : units.stop].all()
+        return matches
+
+    def select_units(self, matches: NDArray[np.bool_]) -> "BlockResult":
+        """Return the result of the units that match_units has accepted."""
+        selection = BlockResult(len(matches))
+        selection.input_keys[:], selection.is_reusable[:] = self.input_keys, matches
+        selection.outputs = {units: items for units, items in self.outputs.items() if matches[units.start]}
+        selection.properties = self.properties
+        selection.digest = self.digest if matches.all() else None
+        return selection
+
+    def get_outputs(self) -> Outputs:
+        return [item for units in sorted(self.outputs, key=min) for item in self.outputs[units]]

@@ -1,0 +1,164 @@
+"""Keeps the results of slow tasks for a replay or a retry. See docs/reuse.md.
+
+While a result's version lives, the record costs no memory of the store. When its launch fails or its epoch
+ends, its blocks get names of CACHE_VERSION_ID, which no reader can request and which a full store discards.
+
+A replay, which has the same output serial, may adopt any result of its launch: each is one valid execution
+of it. Any other launch may adopt only the reproducible results of a launch that failed or was interrupted.
+"""
+
+from collections.abc import Callable, Iterable
+from itertools import count
+
+from reorder.node.scheduling.results import BlockResult
+from reorder.node.scheduling.task import BlockTask, StageCost
+from reorder.protocol.cluster import View
+from reorder.protocol.grid import Region
+from reorder.protocol.messages import TaskKey
+from reorder.protocol.version import BlockKey
+from reorder.storage.interface import CACHE_VERSION_ID, Buffer, Store
+
+RETENTION_SECONDS = 3600.0
+MAX_FAILED_LAUNCHES = 3
+
+
+def can_reuse_task(task: BlockTask) -> bool:
+    """A built-in writer runs again, because its files are not part of its result."""
+    return bool(task.stage.outputs) and (task.stage.per_tile or not task.launch.command.side_effects)
+
+
+class CachedResult:
+    def __init__(self, task: BlockTask, result: BlockResult) -> None:
+        launch = task.launch
+        self.result = result
+        self.block = (task.block, task.stage.loop.get_tile_ranges(task.block))
+        self.signature = launch.get_signature(task.key[1])
+        self.serial = task.stage.outputs[0].version.serial
+        self.launch = (launch.context.epoch, launch.sequence)
+        self.cost: StageCost | None = launch.costs.get(task.key[1])
+        self.is_reproducible = not (result.properties or launch.command.side_effects)
+        self.has_launch_failed = False
+        self.keys = task.get_output_keys()
+        self.expiry_time: float | None = None
+
+
+class ResultCache:
+    def __init__(self, store: Store) -> None:
+        self._store = store
+        self._live: dict[int, list[CachedResult]] = {}
+        """By the id of the first output version."""
+        self._retained: dict[tuple[int, Region], list[CachedResult]] = {}
+        self._indices = count()
+        self._driver: str | None = None
+        self._next_scan_time = 0.0
+        store.discard_version(CACHE_VERSION_ID)
+
+    def add_result(self, task: BlockTask, result: BlockResult, buffers: list[Buffer] | None = None) -> None:
+        """Record the result of a completed task, or that of a cancelled one together with its buffers."""
+        launch = task.launch
+        if not can_reuse_task(task) or not result.is_reusable.any():
+            return
+        cached = CachedResult(task, result)
+        has_failed = launch.command.runs_to_end or (launch.limit or (0,))[0] == launch.sequence
+        if buffers is None:
+            if has_failed:
+                self._retain_for_retry([cached])
+            else:
+                self._live.setdefault(cached.keys[0][0], []).append(cached)
+        elif (has_failed and cached.is_reproducible) or not launch.context.is_current:
+            cached.has_launch_failed = has_failed and cached.is_reproducible
+            cached.keys = [self._allocate_key() for _ in buffers]
+            for key, buffer in zip(cached.keys, buffers, strict=True):
+                self._store.insert(key, buffer)
+            self._retained.setdefault(cached.block, []).append(cached)
+
+    def find_result(self, task: BlockTask) -> CachedResult | None:
+        """Return the result that task may adopt, as far as their input keys are equal."""
+        if not self._retained or not can_reuse_task(task):
+            return None
+        serial = task.stage.outputs[0].version.serial
+        candidates = [
+            cached
+            for cached in self._retained.get((task.block, task.stage.loop.get_tile_ranges(task.block)), ())
+            if (
+                cached.serial == serial or (cached.has_launch_failed and not task.launch.command.side_effects)
+            )
+            and cached.signature == task.launch.get_signature(task.key[1])
+            and self.has_blocks(cached)
+        ]
+        return max(reversed(candidates), key=lambda cached: cached.serial == serial, default=None)
+
+    def has_blocks(self, cached: CachedResult) -> bool:
+        return all(key in self._store for key in cached.keys)
+
+    def discard_result(self, cached: CachedResult) -> None:
+        if cached in (results := self._retained.get(cached.block, [])):
+            results.remove(cached)
+            if not results:
+                del self._retained[cached.block]
+            for key in cached.keys:
+                self._store.discard(key)
+
+    def forget_versions(self, version_ids: Iterable[int]) -> None:
+        for version_id in version_ids if self._live else ():
+            self._live.pop(version_id, None)
+
+    def handle_squash(self, epoch: int, key: TaskKey) -> None:
+        """Keep the results of the oldest squashed launch for a retry, and none of a younger one."""
+        if not key[0]:
+            self._discard_results(lambda cached: not cached.has_launch_failed)
+            return
+        failed = (epoch, key[0])
+        self._discard_results(lambda cached: cached.launch > failed)
+        version_ids = [
+            version_id for version_id, results in self._live.items() if results[0].launch == failed
+        ]
+        self._retain_for_retry(
+            [cached for version_id in version_ids for cached in self._live.pop(version_id)]
+        )
+        results = (cached for results in self._retained.values() for cached in results)
+        launches = sorted({cached.launch for cached in results if cached.has_launch_failed})
+        expired = launches[:-MAX_FAILED_LAUNCHES]
+        self._discard_results(lambda cached: cached.has_launch_failed and cached.launch in expired)
+
+    def begin_epoch(self, view: View) -> None:
+        """Keep the uncommitted results. Call this before their versions are discarded."""
+        live, self._live = self._live, {}
+        if view.driver != self._driver:
+            self._driver = view.driver
+            self._discard_results(lambda cached: True)
+            return
+        for version_id, results in live.items():
+            if version_id not in view.catalog.versions:
+                for cached in results:
+                    self._retain_result(cached)
+
+    def handle_tick(self, now: float) -> None:
+        if self._retained and now >= self._next_scan_time:
+            self._next_scan_time = now + RETENTION_SECONDS / 100
+            for results in self._retained.values():
+                for cached in results:
+                    cached.expiry_time = cached.expiry_time or now + RETENTION_SECONDS
+            self._discard_results(lambda cached: now >= (cached.expiry_time or now))
+
+    def _allocate_key(self) -> BlockKey:
+        return (CACHE_VERSION_ID, next(self._indices))
+
+    def _retain_for_retry(self, results: list[CachedResult]) -> None:
+        for cached in results:
+            if cached.is_reproducible:
+                cached.has_launch_failed = True
+                self._retain_result(cached)
+
+    def _retain_result(self, cached: CachedResult) -> None:
+        if self.has_blocks(cached):
+            version_keys, cached.keys = cached.keys, [self._allocate_key() for _ in cached.keys]
+            for key, version_key in zip(cached.keys, version_keys, strict=True):
+                self._store.alias(key, version_key)
+            self._retained.setdefault(cached.block, []).append(cached)
+
+    def _discard_results(self, predicate: Callable[[CachedResult], bool]) -> None:
+        for cached in [
+            cached for results in self._retained.values() for cached in results if predicate(cached)
+        ]:
+            self.discard_result(cached)

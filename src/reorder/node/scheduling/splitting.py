@@ -1,0 +1,109 @@
+"""A slow block that runs as pieces, which any executor of any node can take and which are reused singly."""
+
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from reorder.executor.digests import compute_digest
+from reorder.executor.messages import TaskResult, TaskStatus
+from reorder.node.scheduling.costs import choose_piece_size
+from reorder.node.scheduling.pieces import derive_stage, find_piece_ranges, get_tile_rank
+from reorder.node.scheduling.results import BlockResult
+from reorder.node.scheduling.task import BlockTask, StageCost
+from reorder.protocol.grid import (
+    get_chunk_counts,
+    get_region_shape,
+    get_relative_slices,
+    ravel_index,
+)
+from reorder.storage.interface import Buffer
+
+PIECE_GROWTH_FACTOR = 4
+"""A piece has at most this many times the tiles of the one before, since tiles differ in cost."""
+
+
+class SplitBlock:
+    """Pieces are created on demand in order of rank, so that each is sized by the latest measurement.
+
+    It owns the block's output buffers, because pieces can outlive the task of the block.
+    """
+
+    def __init__(self, task: BlockTask) -> None:
+        self.task = task
+        self.result = BlockResult(task.tile_count)
+        self.buffers: list[Buffer] = []
+        self.is_pending = np.ones(task.tile_count, bool)
+        """By rank: no piece or earlier run covers the tile."""
+        self.open_count = 0
+        """Pieces that may still deliver a result."""
+        self._max_piece_size = task.tile_count
+
+    @property
+    def pending_count(self) -> int:
+        return int(np.count_nonzero(self.is_pending))
+
+    def get_next_tile(self) -> int:
+        loop = self.task.stage.loop
+        ranges = find_piece_ranges(loop.get_tile_ranges(self.task.block), int(self.is_pending.argmax()), 1)
+        return ravel_index([start for start, _ in ranges], get_chunk_counts(loop.tiles))
+
+    def plan_piece(self, cost: StageCost) -> BlockTask:
+        """Return the next piece, which exists only once it is passed to open_piece."""
+        task, rank = self.task, int(self.is_pending.argmax())
+        window = self.is_pending[rank : rank + min(choose_piece_size(task, cost), self._max_piece_size)]
+        tile_count = len(window) if window.all() else int(window.argmin())
+        ranges = find_piece_ranges(task.stage.loop.get_tile_ranges(task.block), rank, tile_count)
+        piece = BlockTask(task.launch, task.key[1], *derive_stage(task.stage, ranges))
+        piece.expected_seconds = piece.tile_count * cost.tile_seconds
+        return piece
+
+    def open_piece(self, piece: BlockTask) -> None:
+        rank = self._get_rank(piece.key[2])
+        self.is_pending[rank : rank + piece.tile_count] = False
+        self.open_count += 1
+        self._max_piece_size = PIECE_GROWTH_FACTOR * piece.tile_count
+
+    def add_run(self, task: BlockTask, result: TaskResult) -> int:
+        """Record the tiles that a piece, or the task of the block itself, has run. Return their number."""
+        start = self._get_rank(task.key[2])
+        stop = self._get_rank(result.tile) if result.status == TaskStatus.STOPPED else start + task.tile_count
+        if stop == start:
+            return 0
+        if task is not self.task:
+            for output, piece_output, target, source in zip(
+                self.task.stage.outputs,
+                task.stage.outputs,
+                _view_outputs(self.task, self.buffers),
+                _view_outputs(task, task.output_buffers),
+                strict=True,
+            ):
+                outer = output.version.get_block_region(self.task.block)
+                target[get_relative_slices(piece_output.version.get_block_region(task.block), outer)] = source
+        self.is_pending[start:stop] = False
+        self.result.add_run(range(start, stop), result)
+        self.result.is_reusable[[self._get_rank(tile) for tile, _ in result.failures]] = False
+        return stop - start
+
+    def compute_digest(self) -> int:
+        arrays = _view_outputs(self.task, self.buffers)
+        outputs = zip(arrays, self.task.stage.outputs, strict=True)
+        return compute_digest(
+            [array.view(output.version.dtype) for array, output in outputs], self.task.block
+        )
+
+    def _get_rank(self, tile: int) -> int:
+        return get_tile_rank(self.task.stage.loop, self.task.block, tile)
+
+
+def _view_outputs(task: BlockTask, buffers: list[Buffer]) -> list[NDArray[Any]]:
+    """Return the output blocks of task, as opaque items."""
+    get_memory = task.launch.context.store.get_memory
+    return [
+        np.ndarray(
+            get_region_shape(output.version.get_block_region(task.block)),
+            f"V{output.version.dtype.itemsize}",
+            get_memory(buffer),
+        )
+        for output, buffer in zip(task.stage.outputs, buffers, strict=True)
+    ]

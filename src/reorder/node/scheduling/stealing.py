@@ -1,0 +1,206 @@
+"""Moves pieces of slow blocks from a node whose executors are all busy to idle ones. See docs/reuse.md.
+
+A node offers work to a fixed set of peers, so that its connections stay few in a large cluster. A thief
+sends the outputs back and names nothing. Any message that is lost ends the epoch, and with it every grant.
+"""
+
+from collections.abc import Iterator
+from functools import partial
+
+import numpy as np
+from msgspec import Struct, msgpack
+
+from reorder.executor.messages import TaskResult
+from reorder.node.context import EpochContext
+from reorder.node.scheduling import costs
+from reorder.node.scheduling.issue import IssueQueue
+from reorder.node.scheduling.outcomes import has_finished_tiles
+from reorder.node.scheduling.pieces import can_split_block, derive_stage
+from reorder.node.scheduling.splitting import SplitBlock
+from reorder.node.scheduling.table import TaskTable
+from reorder.node.scheduling.task import BlockTask, Grant, NodeLaunch
+from reorder.node.transfer.resolver import BlockResolver
+from reorder.protocol.fragments import FragmentAssembler, iterate_fragments
+from reorder.protocol.identifiers import RequestId
+from reorder.protocol.stealing import WorkGrant, WorkOffer, WorkOutput, WorkRefusal, WorkRequest, WorkResult
+from reorder.storage.interface import Buffer, StorageFullError
+
+MAX_THIEVES = 32
+
+_decode_result = msgpack.Decoder(TaskResult).decode
+
+
+class _RemotePiece:
+    def __init__(self, piece: BlockTask) -> None:
+        self.piece = piece
+        self.assembler = FragmentAssembler(sum(buffer.nbytes for buffer in piece.output_buffers))
+        self.answer: WorkResult | None = None
+
+
+class WorkDonor:
+    """The primary's side, for one epoch."""
+
+    def __init__(self, context: EpochContext, issue: IssueQueue, table: TaskTable) -> None:
+        self._context = context
+        self._issue = issue
+        self._table = table
+        members = context.view.members
+        peer_count = min(MAX_THIEVES, len(members) - 1)
+        offsets = [rank * len(members) // (peer_count + 1) for rank in range(1, peer_count + 1)]
+        self._unoffered_peers = {
+            members[(context.index + offset) % len(members)].address: None for offset in offsets
+        }
+        self._remote_pieces: dict[RequestId, _RemotePiece] = {}
+        self._last_request_id = 0
+
+    def handle_tick(self) -> None:
+        for request_id in [key for key, remote in self._remote_pieces.items() if remote.piece.is_cancelled]:
+            del self._remote_pieces[request_id]
+        if not self._unoffered_peers or not (tasks := self._find_waiting_blocks()):
+            return
+        seconds = sum(
+            (task.tile_count if task not in self._table.splits else self._table.splits[task].pending_count)
+            * task.launch.costs[task.key[1]].tile_seconds
+            for task in tasks
+        )
+        if seconds >= costs.MIN_SPLIT_SECONDS and self._plan_piece(min(tasks)) is not None:
+            while self._unoffered_peers:
+                self._context.network.send(self._unoffered_peers.popitem()[0], WorkOffer(self._context.epoch))
+
+    def handle_request(self, peer: str, squash_count: int) -> None:
+        context, tasks = self._context, self._find_waiting_blocks()
+        if not tasks or (piece := self._open_piece(min(tasks))) is None:
+            self._unoffered_peers[peer] = None
+            context.network.send(peer, WorkRefusal(context.epoch))
+            return
+        self._last_request_id += 1
+        request_id = RequestId(self._last_request_id)
+        self._remote_pieces[request_id] = _RemotePiece(piece)
+        tile_ranges = piece.stage.loop.get_tile_ranges(piece.block)
+        grant = WorkGrant(
+            context.epoch, request_id, piece.launch.command, piece.key[1], tile_ranges, squash_count
+        )
+        context.network.send(peer, grant)
+
+    def handle_answer(
+        self, peer: str, message: WorkOutput | WorkResult
+    ) -> tuple[BlockTask, TaskResult] | None:
+        """Return a piece and its result once both have arrived."""
+        if isinstance(message, WorkResult) and message.result is None:
+            self._unoffered_peers[peer] = None
+        remote = self._remote_pieces.get(message.request_id)
+        if remote is None or remote.piece.is_cancelled:
+            return None
+        piece = remote.piece
+        if isinstance(message, WorkOutput):
+            memory = self._context.store.get_memory(piece.output_buffers[message.output_index])
+            remote.assembler.add_fragment(memory, message.offset, message.data)
+        else:
+            remote.answer = message
+        if (answer := remote.answer) is None or (answer.output_bytes and remote.assembler.missing_bytes):
+            return None
+        del self._remote_pieces[message.request_id]
+        if answer.result is None:
+            piece.release_buffers()
+            self._issue.add_task(piece)
+            return None
+        piece.seconds = answer.seconds
+        self._context.tree.statistics["tasks_stolen"] += piece.tile_count
+        return piece, _decode_result(answer.result)
+
+    def _find_waiting_blocks(self) -> list[BlockTask]:
+        return [
+            task
+            for task in self._issue.ready
+            if task.key[1] in task.launch.costs
+            and not (task.is_cancelled or task.is_piece or task.is_probe or task.launch.command.side_effects)
+            and can_split_block(task.stage, task.tile_count)
+        ]
+
+    def _plan_piece(self, task: BlockTask) -> BlockTask | None:
+        cost = task.launch.costs[task.key[1]]
+        piece = (self._table.splits.get(task) or SplitBlock(task)).plan_piece(cost)
+        return piece if costs.is_worth_sending(piece, cost) else None
+
+    def _open_piece(self, task: BlockTask) -> BlockTask | None:
+        if (piece := self._plan_piece(task)) is None:
+            return None
+        try:
+            piece.allocate_outputs()
+            split = self._table.split_block(task)
+        except StorageFullError:
+            piece.release_buffers()
+            task.release_buffers()
+            return None
+        self._issue.remove_task(task)
+        self._table.open_piece(split, piece)
+        return piece
+
+
+class WorkThief:
+    """The idle node's side, for one epoch. It has at most one request open."""
+
+    def __init__(
+        self, context: EpochContext, resolver: BlockResolver, issue: IssueQueue, table: TaskTable
+    ) -> None:
+        self._context = context
+        self._resolver = resolver
+        self._issue = issue
+        self._table = table
+        self._offers: dict[str, None] = {}
+        self._is_request_open = False
+
+    def handle_offer(self, peer: str) -> None:
+        if self._context.held_shards:  # Otherwise this node is being drained.
+            self._offers[peer] = None
+
+    def handle_refusal(self, peer: str) -> None:
+        self._offers.pop(peer, None)
+        self._is_request_open = False
+
+    def request_work(self) -> None:
+        if self._offers and not self._is_request_open and self._issue.get_oldest_task() is None:
+            waiting_count = sum(task.grant is not None and task.slot is None for task in self._table.tasks)
+            if self._issue.idle_count > waiting_count:
+                self._is_request_open = True
+                self._context.network.send(next(iter(self._offers)), WorkRequest(self._context.epoch))
+
+    def handle_grant(
+        self, peer: str, grant: WorkGrant, payloads: dict[bytes, bytes], squash_count: int
+    ) -> BlockTask | None:
+        """Return the piece, unless this node has not received the same commands as its primary."""
+        context = self._context
+        self._is_request_open = False
+        if grant.squash_count != squash_count or not payloads.keys() >= set(grant.launch.digests):
+            context.network.send(peer, WorkResult(context.epoch, grant.request_id))
+            self._offers.pop(peer, None)
+            return None
+        launch = NodeLaunch(grant.launch, payloads, context, self._resolver)
+        stage = launch.descriptor.stages[grant.stage_index]
+        piece = BlockTask(launch, grant.stage_index, *derive_stage(stage, grant.tile_ranges))
+        piece.grant = Grant(peer, grant.request_id)
+        return piece
+
+    def return_result(self, piece: BlockTask, result: TaskResult) -> None:
+        assert piece.grant is not None
+        context, (peer, request_id) = self._context, piece.grant
+        buffers: list[Buffer] = []
+        if has_finished_tiles(result):
+            buffers, piece.output_buffers = piece.output_buffers, []
+        output_bytes = sum(buffer.nbytes for buffer in buffers)
+        answer = WorkResult(context.epoch, request_id, msgpack.encode(result), piece.seconds, output_bytes)
+        self._table.end_task(piece)
+        context.network.send_bulk(
+            peer, self._iterate_messages(answer, buffers), partial(self._release, buffers)
+        )
+
+    def _iterate_messages(self, answer: WorkResult, buffers: list[Buffer]) -> Iterator[Struct]:
+        for index, buffer in enumerate(buffers):
+            values = np.frombuffer(self._context.store.get_memory(buffer), np.uint8)
+            for offset, data in iterate_fragments(values) if buffer.nbytes else ():
+                yield WorkOutput(answer.epoch, answer.request_id, index, offset, data)
+        yield answer
+
+    def _release(self, buffers: list[Buffer]) -> None:
+        for buffer in buffers:
+            self._context.store.release(buffer)

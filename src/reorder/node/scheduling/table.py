@@ -1,0 +1,238 @@
+"""The open tasks of a node, and the ways in which each can end.
+
+A task is a block of this node, a piece of such a block, or a piece that was stolen from another node. Only
+the first kind names blocks, so that only a shard's primary ever does.
+"""
+
+from collections import deque
+
+from reorder.executor.messages import TaskResult, TaskStatus
+from reorder.node.context import EpochContext
+from reorder.node.scheduling.actions import Action, RequestKeys, StopTask
+from reorder.node.scheduling.backlog import LaunchBacklog
+from reorder.node.scheduling.issue import IssueQueue
+from reorder.node.scheduling.outcomes import has_finished_tiles
+from reorder.node.scheduling.results import BlockResult
+from reorder.node.scheduling.reuse import ResultCache, can_reuse_task
+from reorder.node.scheduling.splitting import SplitBlock
+from reorder.node.scheduling.task import BlockTask
+from reorder.primitives.input_keys import has_tile_keys
+from reorder.protocol.messages import FaultKind, TaskFault, TaskKey, TaskOutput, TaskSummary
+from reorder.protocol.stealing import WorkResult
+from reorder.storage.interface import StorageFullError, Store
+
+
+class TaskTable:
+    backlog: LaunchBacklog
+
+    def __init__(self, store: Store, issue: IssueQueue, cache: ResultCache) -> None:
+        self._store = store
+        self._issue = issue
+        self._cache = cache
+        self.tasks: dict[BlockTask, None] = {}
+        self.resolved: deque[BlockTask] = deque()
+        """Tasks that have stopped waiting. A queue, so that a chain of shared blocks does not recurse."""
+        self.splits: dict[BlockTask, SplitBlock] = {}
+        """By the task of the block, until it and all its pieces have ended."""
+        self.actions: list[Action] = []
+
+    def begin_epoch(self, context: EpochContext) -> None:
+        if self.tasks:
+            raise RuntimeError(f"epoch={context.epoch} begins while {len(self.tasks)} tasks are open")
+        self.backlog = LaunchBacklog(context)
+
+    def end_epoch(self) -> None:
+        """Cancel every task. Those that run continue to the end of their tile, for the replay to adopt."""
+        for slot, task in self._issue.running.items():
+            if not task.is_cancelled and _can_outlive_epoch(task):
+                task.is_detached = True
+                self.actions.append(RequestKeys(slot))
+            if task.is_detached:
+                task.claimant = task.deadline = None
+        self.squash_tasks((0, 0, 0))
+
+    def open_task(self, task: BlockTask) -> None:
+        self.tasks[task] = None
+        if task.grant is None:
+            self.backlog.open_task(task)
+
+    def resolve_dependency(self, task: BlockTask) -> None:
+        task.pending_count -= 1
+        if not task.pending_count:
+            self.resolved.append(task)
+
+    # Split blocks
+
+    def split_block(self, task: BlockTask) -> SplitBlock:
+        """Return the split of task, which takes its output buffers. Raise StorageFullError if none fit."""
+        if task not in self.splits:
+            if not task.output_buffers:
+                task.allocate_outputs()
+            split = self.splits[task] = SplitBlock(task)
+            split.buffers, task.output_buffers = task.output_buffers, []
+            task.release_buffers()
+        return self.splits[task]
+
+    def open_piece(self, split: SplitBlock, piece: BlockTask) -> None:
+        """The task of split must have been removed from the issue queue."""
+        split.open_piece(piece)
+        piece.parent = split.task
+        piece.launch.resolver.share_inputs(piece, split.task)
+        self.open_task(piece)
+        self.continue_split(split)
+
+    def continue_split(self, split: SplitBlock) -> None:
+        """Queue the task of split as the source of further pieces, or complete it if all have finished."""
+        task = split.task
+        if split.is_pending.any():
+            task.priority = (*task.key[:2], split.get_next_tile())
+            if task.launch.limit is not None and task.priority > task.launch.limit:
+                self.cancel_task(task)
+            else:
+                self._issue.add_task(task)
+        elif not split.open_count:
+            split.result.digest = split.compute_digest()
+            task.output_buffers = self.splits.pop(task).buffers
+            self.name_outputs(task)
+            self.complete_result(task, split.result)
+
+    def add_run(self, split: SplitBlock, task: BlockTask, result: TaskResult) -> int:
+        """Record and report the tiles of split that task has run, and return their number."""
+        tile_count = split.add_run(task, result)
+        split.task.reported_count += tile_count
+        task.launch.context.tree.record_summary(task.key, TaskSummary(), tile_count, task.seconds)
+        task.seconds = 0.0
+        return tile_count
+
+    def finish_piece(self, piece: BlockTask, result: TaskResult) -> None:
+        assert piece.parent is not None
+        split = self.splits[piece.parent]
+        self.add_run(split, piece, result)
+        self.end_task(piece)
+        self._close_piece(piece)
+        if not split.task.is_cancelled and not split.is_pending.any():
+            self.continue_split(split)
+
+    def _close_piece(self, piece: BlockTask) -> None:
+        parent, piece.parent = piece.parent, None
+        if parent is not None:
+            self.splits[parent].open_count -= 1
+            self._close_cancelled_split(parent)
+
+    def _close_cancelled_split(self, task: BlockTask) -> None:
+        if task.is_cancelled and task in self.splits and not self.splits[task].open_count:
+            split = self.splits.pop(task)
+            self._cache.add_result(task, split.result, split.buffers)
+            for buffer in split.buffers:
+                self._store.release(buffer)
+
+    # Success
+
+    def name_outputs(self, task: BlockTask) -> None:
+        if task.is_piece:
+            raise RuntimeError(f"task {task.key} is a piece, which must not name a block")
+        for key, buffer in zip(task.get_output_keys(), task.output_buffers, strict=True):
+            task.launch.resolver.add_block(key, buffer)
+
+    def complete_run(self, task: BlockTask, result: TaskResult) -> None:
+        """Complete a block that ran in one task."""
+        self.name_outputs(task)
+        if result.input_keys and not result.failures:
+            self._cache.add_result(task, _convert_result(task, result))
+        self.finish_task(task, result.summary, result.outputs)
+
+    def complete_result(self, task: BlockTask, result: BlockResult) -> None:
+        """Complete a block that was assembled or adopted, and whose outputs have their names."""
+        self._cache.add_result(task, result)
+        self.finish_task(task, TaskSummary(result.digest or 0, result.properties), result.get_outputs())
+
+    def finish_task(self, task: BlockTask, summary: TaskSummary, outputs: list[tuple[str, str]]) -> None:
+        """Report a block whose outputs have their names."""
+        tree = task.launch.context.tree
+        tree.outputs += [TaskOutput(task.key, channel, text) for channel, text in outputs]
+        tile_count = task.tile_count - task.reported_count
+        tree.record_summary(task.key, summary, tile_count, task.seconds, task.reused_count)
+        self.end_task(task)
+
+    # Failure and cancellation
+
+    def fail_allocation(self, task: BlockTask, error: StorageFullError) -> None:
+        detail = f"node {task.launch.context.member.node_id}: {error}".encode()
+        self.fail_task(task, TaskFault(task.priority, FaultKind.STORAGE_FULL, detail))
+
+    def fail_task(self, task: BlockTask, fault: TaskFault) -> None:
+        """Report a fault, and cancel the later tasks of this node without waiting for the driver's Squash."""
+        if task.grant is None:
+            task.launch.context.tree.launches.record_fault(fault)
+            self.squash_tasks(fault.key)
+        self.cancel_task(task)
+
+    def squash_tasks(self, key: TaskKey) -> None:
+        """Cancel every task that continues after key."""
+        self.backlog.limit_launches(key)
+        for task in list(self.tasks):
+            if task.grant is not None and task.key[0] >= key[0]:
+                task.launch.limit = min(task.launch.limit or key, key)
+            if task.priority > key:
+                self.cancel_task(task)
+
+    def cancel_task(self, task: BlockTask) -> None:
+        """End a task without a result. If it is running, its buffers stay pinned until its executor stops."""
+        if task.is_cancelled:
+            return
+        task.is_cancelled = True
+        context = task.launch.context
+        if task.slot is not None:
+            self.actions.append(StopTask(task.slot))
+        if task.grant is not None and context.is_current:
+            context.network.send(task.grant.peer, WorkResult(context.epoch, task.grant.request_id))
+        self.end_task(task)
+        if task.parent is not None:
+            self.cancel_task(task.parent)
+            if not task.is_detached:
+                self._close_piece(task)
+        self._close_cancelled_split(task)
+
+    def release_cancelled_task(self, task: BlockTask, result: TaskResult | None) -> None:
+        """The executor of a cancelled task has stopped, with result or by exiting."""
+        if task.is_detached and result is not None and has_finished_tiles(result) and result.input_keys:
+            if task.parent is not None:
+                self.splits[task.parent].add_run(task, result)
+            elif result.status == TaskStatus.SUCCESS:
+                self._cache.add_result(task, _convert_result(task, result), task.output_buffers)
+            elif has_tile_keys(task.stage, task.tile_count):
+                self.split_block(task).add_run(task, result)
+                self._close_cancelled_split(task)
+        self._close_piece(task)
+        self._release_task(task)
+        if task.claimant is not None:
+            self.resolve_dependency(task.claimant)
+
+    def end_task(self, task: BlockTask) -> None:
+        if task.slot is None:
+            self._release_task(task)
+        del self.tasks[task]
+        if task.grant is None:
+            self.backlog.close_task(task)
+
+    @staticmethod
+    def _release_task(task: BlockTask) -> None:
+        task.release_buffers()
+        task.launch.resolver.release_inputs(task)
+
+
+def _can_outlive_epoch(task: BlockTask) -> bool:
+    """A lease ends with its epoch. A prediction may be on a wrong path, where it may never end."""
+    return (
+        can_reuse_task(task)
+        and not (task.grant or task.is_probe or task.is_killed or task.launch.command.is_predicted)
+        and not any(transfer.is_lease for transfer in task.transfers)
+    )
+
+
+def _convert_result(task: BlockTask, result: TaskResult) -> BlockResult:
+    unit_count = task.tile_count if has_tile_keys(task.stage, task.tile_count) else 1
+    block_result = BlockResult(unit_count)
+    block_result.add_run(range(unit_count), result)
+    block_result.digest = result.summary.digest
+    return block_result

@@ -1,0 +1,46 @@
+"""Messages by which an idle node, the thief, runs a piece of a slow block for the block's primary."""
+
+from reorder.protocol.grid import Region
+from reorder.protocol.identifiers import RequestId
+from reorder.protocol.messages import Dispatch, Message
+
+
+class WorkOffer(Message):
+    """The sender has pieces that wait for an executor. The offer stands until a WorkRefusal."""
+
+
+class WorkRequest(Message):
+    """The sender has an idle executor. The answer is one WorkGrant or WorkRefusal."""
+
+
+class WorkRefusal(Message):
+    pass
+
+
+class WorkGrant(Message):
+    """The answer is one WorkResult, and the WorkOutputs that it announces."""
+
+    request_id: RequestId
+    launch: Dispatch
+    stage_index: int
+    tile_ranges: Region
+    squash_count: int
+    """The Squash commands that the primary has received. A thief with another count returns the piece."""
+
+
+class WorkOutput(Message):
+    request_id: RequestId
+    output_index: int
+    offset: int
+    data: memoryview
+
+
+class WorkResult(Message):
+    request_id: RequestId
+    result: bytes | None = None
+    """An encoded executor.messages.TaskResult, or None if the primary has to run the piece itself."""
+    seconds: float = 0.0
+    output_bytes: int = 0
+
+
+StealingMessage = WorkOffer | WorkRequest | WorkRefusal | WorkGrant | WorkOutput | WorkResult
