@@ -1,37 +1,202 @@
-"""The stored format of an array's description: the value of a Binding in the coordinators' catalog."""
+"""The stored format of an array's description: the value of a Binding in the coordinators' catalog.
+
+In format 2 a large payload, such as the source of a file, is a binding of its own under its digest. It is
+recorded once however many arrays use it, and removed by the cut that removes its last user.
+"""
+
+import pickle
+import zlib
+from collections import Counter
+from collections.abc import Collection, Mapping
+from functools import partial
+
+from msgspec import Struct, msgpack
 
 from reorder.driver.call_site import get_source_name
 from reorder.driver.launch import Origin, Value
+from reorder.errors import ClusterError
 from reorder.primitives.expressions import Expression, Stored, iterate_leaves
-from reorder.primitives.stage import encode_inline, make_decoder
+from reorder.primitives.payload import REFERENCE_PREFIX, Payload
+from reorder.primitives.remote import RemotePayload
 from reorder.protocol.cluster import Binding, Catalog
 from reorder.protocol.grid import Grid
 
-BINDING_FORMAT = 1
-_decode_binding = make_decoder(tuple[int, Expression, Grid, Origin])
+DESCRIPTION_FORMAT = 2
+PAYLOAD_KEY_PREFIX = "payload/"
+MAX_EMBEDDED_PAYLOAD_BYTES = 200
+MIN_COMPRESSED_BYTES = 1024
+
+_REMOTE_PREFIX = b"@"
+"""Precedes the data of a RemotePayload. A pickle never begins with it."""
 
 
-def encode_bindings(values: dict[str, Value | None], durable_keys: set[str]) -> dict[str, Binding | None]:
-    """Return the catalog entries of one cut. None removes an entry."""
-    return {
-        key: _encode_binding(value, key in durable_keys) if value else None for key, value in values.items()
-    }
+class _Header(Struct, array_like=True):
+    format: int
 
 
-def _encode_binding(value: Value, is_durable: bool) -> Binding:
+class _Envelope(_Header):
+    is_compressed: bool
+    body: bytes
+
+
+_Version1 = tuple[int, Expression, Grid, tuple[int, str, str, int]]
+_Body = tuple[Expression, Grid, tuple[int, str, bytes, int]]
+
+
+class DescriptionTable:
+    """The descriptions in the committed catalog, and how many of them use each shared payload."""
+
+    def __init__(self) -> None:
+        self._payload_keys: dict[str, Collection[str]] = {}
+        self._use_counts: Counter[str] = Counter()
+
+    def decode_catalog(self, catalog: Catalog) -> dict[str, Value]:
+        """Return the arrays of catalog by key. They refer to the instances in catalog.versions."""
+        values, payloads = {}, dict[str, Payload]()
+        for key, binding in catalog.bindings.items():
+            if key.startswith(PAYLOAD_KEY_PREFIX):
+                continue
+            used_keys: set[str] = set()
+            values[key] = _decode_value(
+                binding, partial(_resolve_payload, catalog, payloads, used_keys), catalog
+            )
+            self._record_uses(key, used_keys)
+        return values
+
+    def encode_cut(
+        self, values: Mapping[str, Value | None], durable_keys: Collection[str]
+    ) -> dict[str, Binding | None]:
+        """Return the catalog entries of the next cut. None removes an entry."""
+        bindings: dict[str, Binding | None] = {}
+        count_changes: Counter[str] = Counter()
+        for key, value in values.items():
+            payloads: dict[str, Payload] = {}
+            bindings[key] = None if value is None else _encode_value(value, key in durable_keys, payloads)
+            count_changes.subtract(self._payload_keys.get(key, ()))
+            count_changes.update(payloads.keys())
+            for payload_key, payload in payloads.items():
+                if payload_key not in self._use_counts and payload_key not in bindings:
+                    bindings[payload_key] = Binding("", _wrap_body(_get_stored_data(payload)))
+        bindings.update(
+            (key, None) for key, change in count_changes.items() if not self._use_counts[key] + change
+        )
+        return bindings
+
+    def commit_cut(self, values: Mapping[str, Value | None]) -> None:
+        """Call this when the result of encode_cut for values has committed."""
+        for key, value in values.items():
+            payloads: dict[str, Payload] = {}
+            if value is not None and type(value.expression) is not Stored:
+                msgpack.encode(value.expression, enc_hook=partial(_encode_payload, payloads))
+            self._record_uses(key, set(payloads))
+
+    def _record_uses(self, key: str, payload_keys: set[str]) -> None:
+        self._use_counts.update(payload_keys)
+        for payload_key in self._payload_keys.pop(key, ()):
+            self._use_counts[payload_key] -= 1
+            if not self._use_counts[payload_key]:
+                del self._use_counts[payload_key]
+        if payload_keys:
+            self._payload_keys[key] = payload_keys
+
+
+def _wrap_body(body: bytes) -> bytes:
+    is_compressed = len(body) >= MIN_COMPRESSED_BYTES
+    return msgpack.encode(
+        _Envelope(DESCRIPTION_FORMAT, is_compressed, zlib.compress(body, 1) if is_compressed else body)
+    )
+
+
+def _unwrap_body(data: bytes) -> bytes:
+    envelope = msgpack.decode(data, type=_Envelope)
+    return zlib.decompress(envelope.body) if envelope.is_compressed else envelope.body
+
+
+def _get_stored_data(payload: Payload) -> bytes:
+    return _REMOTE_PREFIX + payload.public_payload.data if type(payload) is RemotePayload else payload.data
+
+
+def _encode_payload(payloads: dict[str, Payload], payload: Payload) -> bytes:
+    if len(payload.data) <= MAX_EMBEDDED_PAYLOAD_BYTES:
+        return _get_stored_data(payload)
+    # The digest of a pickle with a password in it would allow guessing the password.
+    digest = (payload.public_payload if type(payload) is RemotePayload else payload).get_digest()
+    payloads[_get_payload_key(digest)] = payload
+    return digest
+
+
+def _get_payload_key(digest: bytes) -> str:
+    return PAYLOAD_KEY_PREFIX + digest[len(REFERENCE_PREFIX) :].hex()
+
+
+def _encode_value(value: Value, is_durable: bool, payloads: dict[str, Payload]) -> Binding:
     # A later driver cannot map the temporary file of a notebook cell to the cell's name.
     origin = value.origin._replace(filename=get_source_name(value.origin.filename))
-    encoded = encode_inline((BINDING_FORMAT, value.expression, value.tiles, origin))
-    return Binding(origin.label, encoded, is_durable)
+    fields = (
+        origin.launch_index,
+        _escape_text(origin.operation),
+        _encode_filename(origin.filename),
+        origin.lineno,
+    )
+    body = msgpack.encode(
+        (value.expression, value.tiles, fields), enc_hook=partial(_encode_payload, payloads)
+    )
+    return Binding(_escape_text(origin.label), _wrap_body(body), is_durable)
 
 
-def decode_bindings(catalog: Catalog) -> dict[str, Value]:
-    """Return the arrays of catalog by key. Their expressions refer to the instances in catalog.versions."""
-    values = {}
-    for key, binding in catalog.bindings.items():
-        _, expression, tiles, origin = _decode_binding(binding.value)
-        for leaf in iterate_leaves(expression):
-            if type(leaf) is Stored:
-                leaf.version = catalog.versions[leaf.version.id]
-        values[key] = Value(expression, tiles, origin)
-    return values
+def _escape_text(text: str) -> str:
+    return text.encode(errors="backslashreplace").decode()
+
+
+def _encode_filename(filename: str) -> bytes:
+    return filename.encode(errors="surrogatepass")
+
+
+def _resolve_payload(
+    catalog: Catalog, payloads: dict[str, Payload], used_keys: set[str], _: type, data: bytes
+) -> Payload:
+    if not data.startswith(REFERENCE_PREFIX):
+        is_remote = data.startswith(_REMOTE_PREFIX)
+        return RemotePayload(data[1:], data[1:]) if is_remote else Payload(data)
+    used_keys.add(key := _get_payload_key(data))
+    if key not in payloads:
+        payloads[key] = _resolve_payload(
+            catalog, payloads, used_keys, _, _unwrap_body(catalog.bindings[key].value)
+        )
+    return payloads[key]
+
+
+def _migrate_payload(_: type, data: bytes) -> Payload:
+    """Return a pickle that calls files.version_1.load_payload(data), if data names a class of this package.
+
+    The migration runs in the process that uses the source, so attaching imports no library and cannot fail.
+    """
+    if b"reorder." not in data:
+        return Payload(data)
+    function = pickle.GLOBAL + b"reorder.files.version_1\nload_payload\n"
+    argument = pickle.BINBYTES8 + len(data).to_bytes(8, "little") + data
+    return Payload(pickle.PROTO + b"\x05" + function + argument + pickle.TUPLE1 + pickle.REDUCE + pickle.STOP)
+
+
+def _decode_value(binding: Binding, resolve_payload: partial[Payload], catalog: Catalog) -> Value:
+    description_format = msgpack.decode(binding.value, type=_Header).format
+    if description_format == 1:
+        _, expression, tiles, fields = msgpack.decode(
+            binding.value, type=_Version1, dec_hook=_migrate_payload
+        )
+        origin = Origin(*fields)
+    elif description_format == DESCRIPTION_FORMAT:
+        body = _unwrap_body(binding.value)
+        expression, tiles, (index, operation, filename, lineno) = msgpack.decode(
+            body, type=_Body, dec_hook=resolve_payload
+        )
+        origin = Origin(index, operation, filename.decode(errors="surrogatepass"), lineno)
+    else:
+        raise ClusterError(
+            f"the array from {binding.label} has format={description_format}, but this release reads "
+            f"formats up to {DESCRIPTION_FORMAT}; upgrade reorder"
+        )
+    for leaf in iterate_leaves(expression):
+        if type(leaf) is Stored:
+            leaf.version = catalog.versions[leaf.version.id]
+    return Value(expression, tiles, origin)

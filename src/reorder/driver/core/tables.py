@@ -3,7 +3,7 @@
 from collections import Counter
 from typing import NamedTuple
 
-from reorder.driver.core.descriptions import decode_bindings, encode_bindings
+from reorder.driver.core.descriptions import DescriptionTable
 from reorder.driver.core.versions import VersionTable
 from reorder.driver.entry import Entry
 from reorder.driver.launch import Value
@@ -20,6 +20,8 @@ class PendingCut(NamedTuple):
     removed: list[Version]
     unreplicated: list[Version]
     """The versions of values that some holder may lack: those of added, and older ones under repair."""
+    descriptions: DescriptionTable
+    """Those of the committed table, against which values are encoded."""
 
 
 class DurablePart(NamedTuple):
@@ -31,7 +33,7 @@ class DurablePart(NamedTuple):
 
 
 def make_cut_message(cut: PendingCut, durable: DurablePart) -> Cut:
-    bindings = encode_bindings(cut.values | durable.values, set(durable.values))
+    bindings = cut.descriptions.encode_cut(cut.values | durable.values, set(durable.values))
     removed_ids, durable_ids = (
         [int(version.id) for version in group] for group in (cut.removed, durable.versions)
     )
@@ -47,7 +49,8 @@ class RenameTables:
         self._replicated: set[Version] = set()
         """Committed versions that every holder has confirmed in this epoch."""
         self.cut_number = catalog.cut_number
-        self.committed = decode_bindings(catalog)
+        self.descriptions = DescriptionTable()
+        self.committed = self.descriptions.decode_catalog(catalog)
         self.durable_versions = {catalog.versions[version_id] for version_id in catalog.durable_versions}
         self.durable_keys = {key for key, binding in catalog.bindings.items() if binding.is_durable}
         self.discard_uncommitted()
@@ -140,7 +143,9 @@ class RenameTables:
             if key in self.retired or key in self.committed
         }
         added, removed = list(self._added), list(self._removed)
-        cut = PendingCut(self.cut_number + 1, values, added, removed, self.get_unreplicated_versions())
+        cut = PendingCut(
+            self.cut_number + 1, values, added, removed, self.get_unreplicated_versions(), self.descriptions
+        )
         self._cut_versions = set(added)
         self._protected.update(self._added)
         self._changed_keys, self._added, self._removed = {}, {}, {}
@@ -163,6 +168,7 @@ class RenameTables:
                 self._release_version(version)
 
     def commit_cut(self, cut: PendingCut, durable: DurablePart) -> None:
+        self.descriptions.commit_cut(cut.values | durable.values)
         self.cut_number = cut.number
         self._cut_versions, self.dead_cut_bytes = set(), 0
         self._replicated.update(cut.unreplicated)
