@@ -11,7 +11,8 @@ from zarr.codecs import BloscCodec, BytesCodec, GzipCodec, TransposeCodec
 
 import reorder as ro
 from reorder.errors import CorruptSourceError, SourceChangedError
-from reorder.files.zarr_writing import write_region
+from reorder.files.sessions import WriteBarrier
+from reorder.files.zarr_transaction import begin_transaction
 
 pytestmark = pytest.mark.usefixtures("client")
 
@@ -50,7 +51,10 @@ def test_reads_and_region_writes_match_zarr_python(tmp_path, name):
     np.testing.assert_array_equal(array.persist().compute(), expected)
     np.testing.assert_array_equal(array[11:2:-3, 4, 2:].compute(), expected[11:2:-3, 4, 2:])
     expected[3:10, 2:9, 1:] = 7
-    write_region(ro.full((7, 7, 6), np.float32(7), chunks=2), stored, str(tmp_path / "a"), (3, 2, 1))
+    with begin_transaction(str(tmp_path / "a"), WriteBarrier()) as transaction:
+        patch = ro.full((7, 7, 6), np.float32(7), chunks=2)
+        transaction.add_write(patch, zarr.open_array(transaction.store, mode="r+"), (3, 2, 1))
+        transaction.commit()
     np.testing.assert_array_equal(stored[...], expected)
 
 

@@ -21,4 +21,6 @@ def open_source(source, chunks):
 
 def prepare_overwrite(session, path):
     """Do what a writer does before it replaces path."""
+    session.wait_until_observable()
     materialize_dependents(session, [path])
+    session.sync()

@@ -1,39 +1,167 @@
-"""Protects the arrays that lazily read a file from a write to that file."""
+"""Keeps the values of the live arrays that read a file, before a write changes that file.
 
-import os
+A source names its file or directory in the attribute path. A source of one file is affected as a whole.
+"""
+
+from bisect import bisect_left
 from collections.abc import Collection
+from math import prod
+from typing import Any, NamedTuple, Protocol, runtime_checkable
 
+from msgspec.structs import replace
+
+from reorder.array.core.chunking import normalize_chunks
+from reorder.array.core.views import StridedView, get_unit_steps, get_view_tiles
 from reorder.driver.frontend.session import Session
-from reorder.errors import CorruptSourceError, SourceChangedError
-from reorder.primitives.expressions import Expression, Source, iterate_leaves
+from reorder.driver.launch import Launch, Register, Value
+from reorder.errors import ClusterMemoryError, CorruptSourceError, SourceChangedError
+from reorder.files.object_store.credentials import pack_source
+from reorder.files.patching import select_box, surround_patch
+from reorder.files.zarr_keys import is_at_or_below
+from reorder.primitives.expressions import Expression, Source, Stored, iterate_leaves
+from reorder.primitives.payload import Payload
+from reorder.protocol.grid import (
+    Region,
+    get_region_shape,
+    intersect_regions,
+    is_empty_region,
+    make_full_region,
+    merge_regions,
+)
 
 
-def materialize_dependents(session: Session, paths: Collection[str]) -> None:
-    """Commit every earlier launch, and the values of every live array that reads a file in or below paths.
+@runtime_checkable
+class PartlyChangeableSource(Protocol):
+    """A source of many files."""
 
-    A source names its file or directory in the attribute path.
+    def allow_changes(self, names: list[str]) -> tuple[Any, Region | None]:
+        """Return a source that stays readable outside the files in names, and a box around their elements."""
+
+
+class _Effect(NamedTuple):
+    """What a write does to one source."""
+
+    payload: Payload
+    """Replaces the payload of the source."""
+    changed_region: Region | None
+
+
+def materialize_dependents(
+    session: Session, replaced_paths: Collection[str], changed_files: Collection[str] = ()
+) -> None:
+    """Store what live arrays read from changed_files, and from anything at or below replaced_paths.
+
+    The caller must commit the session before it changes them.
     """
-    session.sync()
-    prefixes = tuple(path + os.sep for path in paths)
-    for register in list(session.get_registers()):
-        value = register.value
-        if value is None or not _reads_below(value.expression, prefixes):
-            continue
+    rewriter = _Rewriter(replaced_paths, sorted(changed_files))
+    values = [(register, register.value) for register in session.get_registers() if register.value]
+    # A smaller array can then share the patch of a larger one.
+    for register, value in sorted(values, key=lambda item: -prod(item[1].expression.shape)):
         try:
-            with session.begin_launch("materialize", wait=True) as launch:
-                launch.assign(register, launch.evaluate(value.expression, value.tiles))
+            rewriter.protect_register(session, register, value)
         except SourceChangedError:
             # The array is already unreadable, and will report that when it is used.
             continue
-        except CorruptSourceError as error:
+        except (CorruptSourceError, ClusterMemoryError) as error:
             error.add_note(
-                f"The array from {value.origin.filename}:{value.origin.lineno} reads the target, "
-                "so it must be loaded first. Delete that array to write without loading it."
+                f"The array from {value.origin.filename}:{value.origin.lineno} reads files that this write "
+                "changes, so they must be loaded first. Delete that array, or write to another path."
             )
             raise
-    session.sync()
 
 
-def _reads_below(expression: Expression, prefixes: tuple[str, ...]) -> bool:
-    sources = (leaf.source.load() for leaf in iterate_leaves(expression) if type(leaf) is Source)
-    return any((getattr(source, "path", "") + os.sep).startswith(prefixes) for source in sources)
+class _Rewriter:
+    def __init__(self, replaced_paths: Collection[str], changed_files: list[str]) -> None:
+        self._replaced_paths = replaced_paths
+        self._changed_files = changed_files
+        self._effects: dict[bytes, _Effect | None] = {}
+        self._patches: dict[tuple[bytes, Region], Stored] = {}
+
+    def protect_register(self, session: Session, register: Register, value: Value) -> None:
+        leaves = {leaf.source.data: leaf for leaf in iterate_leaves(value.expression) if type(leaf) is Source}
+        for data in leaves.keys() - self._effects.keys():
+            self._effects[data] = self._find_effect(leaves[data])
+        effects = {data: effect for data in leaves if (effect := self._effects[data])}
+        if not effects:
+            return
+        regions = _find_changed_reads(value.expression, effects)
+        patch_bytes = sum(
+            prod(get_region_shape(region)) * leaves[data].dtype.itemsize
+            for data, region in regions.items()
+            if (data, region) not in self._patches
+        )
+        patches = dict(self._patches)
+        with session.begin_launch("materialize", wait=bool(regions)) as launch:
+            if patch_bytes >= prod(value.expression.shape) * value.expression.dtype.itemsize:
+                expression: Expression = launch.evaluate(value.expression, value.tiles)
+                if type(value.expression) is Source and isinstance(expression, Stored) and regions:
+                    patches[next(iter(regions.items()))] = expression
+            else:
+                replacements: dict[bytes, Expression] = {}
+                for data, effect in effects.items():
+                    replacements[data] = leaf = replace(leaves[data], source=effect.payload)
+                    if (region := regions.get(data)) is not None:
+                        if (data, region) not in patches:
+                            patches[data, region] = _store_patch(launch, leaves[data], region, value)
+                        replacements[data] = surround_patch(
+                            patches[data, region], region, leaf, make_full_region(leaf.shape)
+                        )
+                expression = _replace_sources(value.expression, replacements, {})
+            launch.assign(register, expression)
+        self._patches = patches
+
+    def _find_effect(self, leaf: Source) -> _Effect | None:
+        try:
+            source = leaf.source.load()
+        except PermissionError:
+            return None
+        if not (path := getattr(source, "path", "")):
+            return None
+        # "0" is the character after "/".
+        first, last = (bisect_left(self._changed_files, path + suffix) for suffix in "/0")
+        names = [file[len(path) + 1 :] for file in self._changed_files[first:last]]
+        is_replaced = any(is_at_or_below(path, prefix) for prefix in self._replaced_paths)
+        if is_replaced or (names and not isinstance(source, PartlyChangeableSource)):
+            return _Effect(leaf.source, make_full_region(leaf.shape))
+        if not names:
+            return None
+        new_source, region = source.allow_changes(names)
+        if new_source is source:
+            return None if region is None else _Effect(leaf.source, region)
+        return _Effect(pack_source(new_source), region)
+
+
+def _find_changed_reads(expression: Expression, effects: dict[bytes, _Effect]) -> dict[bytes, Region]:
+    """Return, for each source, a box around the changed elements that expression reads from it."""
+    regions: dict[bytes, Region] = {}
+    stack = [] if 0 in expression.shape else [(expression, make_full_region(expression.shape))]
+    while stack:
+        node, region = stack.pop()
+        stack += node.get_child_regions(region)
+        effect = effects.get(node.source.data) if type(node) is Source else None
+        if type(node) is not Source or effect is None or effect.changed_region is None:
+            continue
+        if not is_empty_region(region := intersect_regions(region, effect.changed_region)):
+            regions[node.source.data] = merge_regions(regions.get(node.source.data, region), region)
+    return regions
+
+
+def _store_patch(launch: Launch, leaf: Source, region: Region, value: Value) -> Stored:
+    shape = get_region_shape(region)
+    if value.expression.shape == leaf.shape:
+        view = StridedView(shape, tuple(start for start, _ in region), get_unit_steps(len(shape)))
+        tiles = get_view_tiles(value.tiles, view)
+    else:
+        tiles = normalize_chunks("auto", shape, leaf.dtype)
+    return launch.evaluate(select_box(leaf, region), tiles)
+
+
+def _replace_sources(
+    expression: Expression, replacements: dict[bytes, Expression], results: dict[int, Expression]
+) -> Expression:
+    if type(expression) is Source:
+        return replacements.get(expression.source.data, expression)
+    if (children := expression.get_children()) and id(expression) not in results:
+        new_children = tuple(_replace_sources(child, replacements, results) for child in children)
+        results[id(expression)] = expression.replace_children(new_children)
+    return results.get(id(expression), expression)

@@ -1,6 +1,7 @@
 """How a Zarr array maps to files and bytes. Executors use this without importing zarr-python."""
 
 import struct
+from bisect import bisect_right
 from collections.abc import Iterator
 from itertools import product
 from typing import Any, NamedTuple, Protocol
@@ -9,7 +10,11 @@ import numcodecs
 import numpy as np
 from numpy.typing import NDArray
 
-from reorder.protocol.grid import Region, get_region_slices
+Selection = tuple[range, ...]
+"""The selected indices on each axis. Steps are positive."""
+
+CellShape = tuple[int | tuple[int, ...], ...]
+"""For each axis of a grid, the size of its cells, or the bounds between them if their sizes differ."""
 
 ABSENT_CHUNK = 2**64 - 1
 """The offset and length, in a shard index, of a chunk that holds only the fill value."""
@@ -17,6 +22,8 @@ ABSENT_CHUNK = 2**64 - 1
 SHARD_INDEX_DTYPE = np.dtype("<u8")
 SHARD_INDEX_CHECKSUM = numcodecs.get_codec({"id": "crc32c"})
 SHARD_INDEX_CHECKSUM_BYTES = 4
+
+_ZSTD_MAGIC = 0xFD2FB528
 
 # There is one executor per core.
 numcodecs.blosc.use_threads = False
@@ -27,8 +34,10 @@ class ChunkCodec(Protocol):
 
     def encode(self, values: NDArray[Any]) -> Any: ...
 
-    def decode_into(self, data: bytes, shape: tuple[int, ...], region: Region, out: NDArray[Any]) -> None:
-        """Write one region of a chunk of shape to out."""
+    def decode_into(
+        self, data: bytes, shape: tuple[int, ...], selection: Selection, out: NDArray[Any]
+    ) -> None:
+        """Write a selection from a chunk of shape to out."""
 
 
 class DirectCodec(NamedTuple):
@@ -45,20 +54,31 @@ class DirectCodec(NamedTuple):
             data = codec.encode(data)
         return data
 
-    def decode_into(self, data: Any, shape: tuple[int, ...], region: Region, out: NDArray[Any]) -> None:
+    def decode_into(self, data: Any, shape: tuple[int, ...], selection: Selection, out: NDArray[Any]) -> None:
+        is_verbatim = out.flags.c_contiguous and (out.shape, out.dtype) == (shape, self.stored_dtype)
         for index in reversed(range(len(self.byte_codecs))):
             codec = self.byte_codecs[index]
-            if type(codec) is numcodecs.Blosc:
-                # Blosc trusts its header, and would read past the end of a truncated buffer.
-                decoded_length, _, encoded_length = struct.unpack_from("<3I", data, 4)
-                if encoded_length != len(data):
-                    raise ValueError(f"the Blosc header has length={encoded_length}, the data {len(data)}")
-                is_verbatim = out.flags.c_contiguous and (out.shape, out.dtype) == (shape, self.stored_dtype)
-                if index == 0 and is_verbatim and decoded_length == out.nbytes:
-                    codec.decode(data, out.reshape(-1).view(np.uint8))
-                    return
+            if _read_decoded_length(codec, data) == out.nbytes and index == 0 and is_verbatim:
+                codec.decode(data, out.reshape(-1).view(np.uint8))
+                return
             data = codec.decode(data)
-        out[...] = np.frombuffer(data, self.stored_dtype).reshape(shape)[get_region_slices(region)]
+        out[...] = np.frombuffer(data, self.stored_dtype).reshape(shape)[get_selection_slices(selection)]
+
+
+def _read_decoded_length(codec: Any, data: Any) -> int | None:
+    """Return the length that the header of data declares. numcodecs does not compare it with the output's."""
+    if type(codec) is numcodecs.Blosc:
+        # Blosc trusts its header, and would read past the end of a truncated buffer.
+        decoded_length, _, encoded_length = struct.unpack_from("<3I", data, 4)
+        if encoded_length != len(data):
+            raise ValueError(f"the Blosc header has length={encoded_length}, the data {len(data)}")
+        return int(decoded_length)
+    if type(codec) is numcodecs.Zstd:
+        # RFC 8878, section 3.1.1.1. Only a four-byte Frame_Content_Size without a dictionary is read.
+        magic, descriptor = struct.unpack_from("<IB", data)
+        if magic == _ZSTD_MAGIC and descriptor & 0xC3 == 0x80:
+            return int(struct.unpack_from("<I", data, 5 if descriptor & 0x20 else 6)[0])
+    return None
 
 
 class ZarrLayout(NamedTuple):
@@ -67,35 +87,79 @@ class ZarrLayout(NamedTuple):
     shape: tuple[int, ...]
     dtype: np.dtype[Any]
     fill_value: Any
-    file_shape: tuple[int, ...]
+    file_shape: CellShape
     chunk_shape: tuple[int, ...]
+    """Of the chunks in a shard."""
     is_sharded: bool
     key_format: str
     """Gives the path of a file, relative to the array, from its index on each axis."""
     codec: ChunkCodec
 
-    @property
-    def shard_index_shape(self) -> tuple[int, ...]:
-        return (*[size // chunk for size, chunk in zip(self.file_shape, self.chunk_shape, strict=True)], 2)
+    def get_file_shape(self, position: tuple[int, ...]) -> tuple[int, ...]:
+        """Return the shape of the values in one file, including those beyond the end of the array."""
+        return tuple(
+            [
+                size if isinstance(size, int) else size[index + 1] - size[index]
+                for size, index in zip(self.file_shape, position, strict=True)
+            ]
+        )
+
+    def get_shard_index_shape(self, position: tuple[int, ...]) -> tuple[int, ...]:
+        sizes = zip(self.get_file_shape(position), self.chunk_shape, strict=True)
+        return (*[size // chunk for size, chunk in sizes], 2)
+
+    def get_file_range(self, axis: int, first: int, last: int) -> tuple[int, int]:
+        """Return the elements on axis of the files with the indices first to last, inclusive."""
+        size, length = self.file_shape[axis], self.shape[axis]
+        if isinstance(size, int):
+            return min(length, first * size), min(length, (last + 1) * size)
+        return min(length, size[min(first, len(size) - 1)]), min(length, size[min(last + 1, len(size) - 1)])
+
+    def align_range(self, axis: int, start: int, stop: int) -> tuple[int, int]:
+        """Extend a non-empty range of elements on axis to whole files."""
+        size = self.file_shape[axis]
+        return self.get_file_range(axis, _find_cell(size, start)[0], _find_cell(size, stop - 1)[0])
 
 
 class Cell(NamedTuple):
-    """The intersection of a region with one cell of a regular grid."""
+    """The part of a selection that lies in one cell of a grid."""
 
     position: tuple[int, ...]
-    inner_region: Region
+    inner_selection: Selection
     """Relative to the cell."""
     outer_key: Any
-    """Selects the intersection, as a view, from an array that holds the region."""
+    """Selects the part, as a view, from an array that holds the selection."""
 
 
-def iterate_cells(region: Region, cell_shape: tuple[int, ...]) -> Iterator[Cell]:
-    """Yield, in C order, the cells of a regular grid that a non-empty region intersects."""
+def _find_cell(size: int | tuple[int, ...], element: int) -> tuple[int, int, int]:
+    """Return the index, start and stop of the cell that holds element."""
+    if isinstance(size, int):
+        index = element // size
+        return index, index * size, (index + 1) * size
+    index = bisect_right(size, element) - 1
+    return index, size[index], size[index + 1]
+
+
+def iterate_cells(selection: Selection, cell_shape: CellShape) -> Iterator[Cell]:
+    """Yield, in C order, the cells that hold a selected element."""
     positions, inner_ranges, outer_slices = [], [], []
-    for (start, stop), size in zip(region, cell_shape, strict=True):
-        indices = range(start // size, -(-stop // size))
-        spans = [(max(start, index * size), min(stop, (index + 1) * size)) for index in indices]
-        positions.append(indices)
-        inner_ranges.append([(low % size, low % size + high - low) for low, high in spans])
-        outer_slices.append([slice(low - start, high - start) for low, high in spans])
+    for indices, size in zip(selection, cell_shape, strict=True):
+        axis_positions, axis_ranges, axis_slices, offset = [], [], [], 0
+        while offset < len(indices):
+            position, start, stop = _find_cell(size, first := indices[offset])
+            inner = range(first - start, min(stop, indices.stop) - start, indices.step)
+            axis_positions.append(position)
+            axis_ranges.append(inner)
+            axis_slices.append(slice(offset, offset := offset + len(inner)))
+        positions.append(axis_positions)
+        inner_ranges.append(axis_ranges)
+        outer_slices.append(axis_slices)
     return map(Cell, product(*positions), product(*inner_ranges), product(*outer_slices, [...]))
+
+
+def make_selection(region: tuple[tuple[int, int], ...]) -> Selection:
+    return tuple([range(start, stop) for start, stop in region])
+
+
+def get_selection_slices(selection: Selection) -> tuple[slice, ...]:
+    return tuple([slice(item.start, item.stop, item.step) for item in selection])

@@ -1,7 +1,8 @@
 """Derives the layout of an array from its metadata. zarr-python handles the uncommon codecs."""
 
-import os
+from contextlib import suppress
 from dataclasses import replace
+from itertools import accumulate, chain
 from typing import Any, NamedTuple
 
 import numcodecs
@@ -11,12 +12,23 @@ from numpy.typing import NDArray
 from zarr.codecs import BloscCodec, BytesCodec, Crc32cCodec, GzipCodec, ShardingCodec, ZstdCodec
 from zarr.core.buffer.cpu import Buffer
 from zarr.core.metadata import ArrayV2Metadata, ArrayV3Metadata
-from zarr.storage import LocalStore, MemoryStore, StorePath
+from zarr.storage import MemoryStore, StorePath
 
-from reorder.files.posix.fingerprints import get_change_threshold, take_fingerprint
-from reorder.files.zarr_layout import ChunkCodec, DirectCodec, ZarrLayout
-from reorder.files.zarr_source import ZarrSource
-from reorder.protocol.grid import Region, get_region_slices
+from reorder.files.zarr_layout import (
+    CellShape,
+    ChunkCodec,
+    DirectCodec,
+    Selection,
+    ZarrLayout,
+    get_selection_slices,
+)
+from reorder.protocol.grid import (
+    Grid,
+    Region,
+    encode_chunks,
+    make_full_region,
+    make_regular_chunks,
+)
 
 _BLOSC_SHUFFLES = {"noshuffle": 0, "shuffle": 1, "bitshuffle": 2}
 
@@ -26,28 +38,61 @@ class GeneralCodec(NamedTuple):
 
     metadata: ArrayV2Metadata | ArrayV3Metadata
 
-    def _open_array(self, files: dict[str, Any]) -> Any:
+    def _open_array(self, shape: tuple[int, ...], files: dict[str, Any]) -> Any:
+        metadata = (
+            self.metadata if shape == self.metadata.shape else _make_file_metadata(self.metadata, shape)
+        )
         config: Any = {"write_empty_chunks": True}
-        return zarr.Array(zarr.AsyncArray(self.metadata, StorePath(MemoryStore(files)), config))
+        return zarr.Array(zarr.AsyncArray(metadata, StorePath(MemoryStore(files)), config))
 
     def _get_key(self) -> str:
         return self.metadata.encode_chunk_key((0,) * self.metadata.ndim)
 
     def encode(self, values: NDArray[Any]) -> Any:
         files: dict[str, Any] = {}
-        self._open_array(files)[...] = values
+        self._open_array(values.shape, files)[...] = values
         return files[self._get_key()].to_bytes()
 
-    def decode_into(self, data: bytes, shape: tuple[int, ...], region: Region, out: NDArray[Any]) -> None:
-        out[...] = self._open_array({self._get_key(): Buffer.from_bytes(data)})[get_region_slices(region)]
+    def decode_into(
+        self, data: bytes, shape: tuple[int, ...], selection: Selection, out: NDArray[Any]
+    ) -> None:
+        array = self._open_array(shape, {self._get_key(): Buffer.from_bytes(data)})
+        out[...] = array[get_selection_slices(selection)]
+
+
+def _make_file_metadata(
+    metadata: ArrayV2Metadata | ArrayV3Metadata, shape: tuple[int, ...]
+) -> ArrayV2Metadata | ArrayV3Metadata:
+    if isinstance(metadata, ArrayV2Metadata):
+        return replace(metadata, shape=shape, attributes={})
+    chunk_grid: Any = {"name": "regular", "configuration": {"chunk_shape": shape}}
+    return replace(metadata, shape=shape, chunk_grid=chunk_grid, attributes={})
+
+
+def _get_file_shape(array: zarr.Array[Any]) -> CellShape:
+    with suppress(NotImplementedError):
+        return tuple(array.shards or array.chunks)
+    # A rectilinear grid gives for each axis one size, or a list of sizes and [size, repeat_count] pairs.
+    description: Any = array.metadata.to_dict()
+    return tuple(
+        sizes
+        if isinstance(sizes, int)
+        else tuple(accumulate(chain.from_iterable(map(_expand_run, sizes)), initial=0))
+        for sizes in description["chunk_grid"]["configuration"]["chunk_shapes"]
+    )
+
+
+def _expand_run(run: int | list[int]) -> list[int]:
+    return [run] if isinstance(run, int) else [run[0]] * run[1]
 
 
 def get_layout(array: zarr.Array[Any]) -> ZarrLayout:
     """Return the layout of array, with a DirectCodec if its codecs allow one."""
     metadata = array.metadata
-    file_shape = array.shards or array.chunks
+    file_shape = _get_file_shape(array)
+    first_shape = tuple(size if isinstance(size, int) else size[1] for size in file_shape)
     codec: ChunkCodec | None = None
-    is_sharded = False
+    chunk_shape, is_sharded = first_shape, False
     if isinstance(metadata, ArrayV2Metadata):
         if not metadata.filters and metadata.order == "C":
             codec = DirectCodec(array.dtype, (metadata.compressor,) if metadata.compressor else ())
@@ -55,19 +100,19 @@ def get_layout(array: zarr.Array[Any]) -> ZarrLayout:
         index_codecs = (BytesCodec(endian="little"), Crc32cCodec())
         if _get_option(sharding.index_location) == "end" and sharding.index_codecs == index_codecs:
             codec = _make_direct_codec(array.dtype, sharding.codecs)
-            is_sharded = codec is not None
+            chunk_shape, is_sharded = sharding.chunk_shape, codec is not None
     else:
         codec = _make_direct_codec(array.dtype, metadata.codecs)
     placeholders: Any = ("{}",) * array.ndim
     return ZarrLayout(
         shape=array.shape,
         dtype=array.dtype.newbyteorder("="),
-        fill_value=np.zeros((), array.dtype)[()] if array.fill_value is None else array.fill_value,
+        fill_value=metadata.dtype.default_scalar() if array.fill_value is None else array.fill_value,
         file_shape=file_shape,
-        chunk_shape=array.chunks if is_sharded else file_shape,
+        chunk_shape=chunk_shape,
         is_sharded=is_sharded,
         key_format=metadata.encode_chunk_key(placeholders),
-        codec=codec or GeneralCodec(replace(metadata, shape=file_shape, attributes={})),
+        codec=codec or GeneralCodec(_make_file_metadata(metadata, first_shape)),
     )
 
 
@@ -97,15 +142,18 @@ def _make_direct_codec(dtype: np.dtype[Any], codecs: tuple[Any, ...]) -> DirectC
     return DirectCodec(dtype.newbyteorder(">" if is_big_endian else "<"), tuple(byte_codecs))
 
 
-def get_local_directory(array: zarr.Array[Any]) -> str | None:
-    """Return the absolute path of array, or None if its store is not a directory."""
-    if not isinstance(array.store, LocalStore):
-        return None
-    return os.path.realpath(array.store.root / array.path)
+def get_file_grid(layout: ZarrLayout, region: Region) -> Grid:
+    """Return the partition of region, which consists of whole files, into those files."""
+    return tuple(
+        make_regular_chunks(stop - start, size)
+        if isinstance(size, int)
+        else encode_chunks(np.diff([start, *[bound for bound in size if start < bound < stop], stop]))
+        for size, (start, stop) in zip(layout.file_shape, region, strict=True)
+    )
 
 
-def make_source(array: zarr.Array[Any], directory: str) -> ZarrSource:
-    """Return a reader for the present contents of array, which is stored in directory."""
-    metadata_name = ".zarray" if array.metadata.zarr_format == 2 else "zarr.json"
-    fingerprint = take_fingerprint(os.path.join(directory, metadata_name))
-    return ZarrSource(directory, get_layout(array), fingerprint, get_change_threshold(directory))
+def get_chunk_grid(array: zarr.Array[Any]) -> Grid:
+    """Return the partition of array into its chunks, which are the inner chunks if it has shards."""
+    with suppress(NotImplementedError):
+        return tuple(map(make_regular_chunks, array.shape, array.chunks))
+    return get_file_grid(get_layout(array), make_full_region(array.shape))

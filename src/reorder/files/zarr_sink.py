@@ -1,19 +1,13 @@
-"""Writes whole chunk files of a staged Zarr array, inside a task.
+"""The kernel that encodes the chunks of a Zarr array and writes them into a staging area."""
 
-A task may run twice, even after publication. It therefore creates each file in the temporary directory of the
-attempt, which is removed before publication, and renames it into place.
-"""
-
-import os
-import secrets
-from contextlib import suppress
+from collections.abc import Iterator
 from dataclasses import dataclass
-from typing import IO, Any
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
-from reorder.durability import sync_path
+from reorder.files.chunk_files import FileWrite, FileWriter
 from reorder.files.zarr_layout import (
     ABSENT_CHUNK,
     SHARD_INDEX_CHECKSUM,
@@ -22,64 +16,66 @@ from reorder.files.zarr_layout import (
     iterate_cells,
 )
 from reorder.primitives.execution import TaskContext
-from reorder.protocol.grid import make_full_region
-
-_WRITE_BUFFER_BYTES = 1 << 18
 
 
 @dataclass(frozen=True)
 class ZarrSink:
-    """A kernel whose loop consists of whole files of the array in directory, starting at element origin."""
+    """A kernel whose loop consists of whole files of an array, starting at element origin."""
 
-    directory: str
-    temporary_directory: str
+    writer: FileWriter
     layout: ZarrLayout
     origin: tuple[int, ...]
+    writes_empty_chunks: bool
+    has_old_files: bool
+    """Whether an omitted file needs an empty file in its place, which removes the old one."""
 
     def __call__(self, context: TaskContext, values: NDArray[Any]) -> None:
-        region = tuple(
-            (offset + start, offset + stop)
+        self.writer.write_files(self._encode_files(context, values.astype(self.layout.dtype, copy=False)))
+
+    def _encode_files(self, context: TaskContext, values: NDArray[Any]) -> Iterator[FileWrite]:
+        layout = self.layout
+        selection = tuple(
+            range(offset + start, offset + stop)
             for offset, (start, stop) in zip(self.origin, context.region, strict=True)
         )
-        prefix = f"{self.temporary_directory}/{secrets.token_hex(8)}"
-        names: dict[str, str] = {}
-        for position, _, key in iterate_cells(region, self.layout.file_shape):
-            temporary_path = f"{prefix}-{len(names)}"
-            self._write_file(temporary_path, values[key])
-            names[temporary_path] = self.layout.key_format.format(*position)
-        for temporary_path in names:
-            sync_path(temporary_path)
-        subdirectories = {
-            name[:end] for name in names.values() for end in range(len(name)) if name[end] == "/"
-        }
-        # os.makedirs would recreate the staging directory of an attempt that has ended.
-        for subdirectory in sorted(subdirectories):
-            with suppress(FileExistsError):
-                os.mkdir(f"{self.directory}/{subdirectory}")
-        for temporary_path, name in names.items():
-            os.rename(temporary_path, f"{self.directory}/{name}")
-        for subdirectory in ("", *subdirectories):
-            sync_path(f"{self.directory}/{subdirectory}")
-
-    def _write_file(self, path: str, values: NDArray[Any]) -> None:
-        with open(path, "xb", buffering=_WRITE_BUFFER_BYTES) as file:
-            if self.layout.is_sharded:
-                self._write_shard(file, values)
+        for position, _, key in iterate_cells(selection, layout.file_shape):
+            name = layout.key_format.format(*position)
+            if self._is_omitted(values[key]):
+                if self.has_old_files:
+                    yield name, ()
+            elif layout.is_sharded:
+                yield name, self._encode_shard(values[key], position)
             else:
-                file.write(self._encode_chunk(values))
+                yield name, [self._encode_chunk(values[key], layout.get_file_shape(position))]
 
-    def _write_shard(self, file: IO[bytes], values: NDArray[Any]) -> None:
-        index = np.full(self.layout.shard_index_shape, ABSENT_CHUNK, SHARD_INDEX_DTYPE)
+    def _is_omitted(self, values: NDArray[Any]) -> bool:
+        if self.writes_empty_chunks:
+            return False
+        fill_value = np.asarray(self.layout.fill_value, values.dtype)
+        return all(_equals_fill_value(part, fill_value) for part in (values.flat[:1], values))
+
+    def _encode_shard(self, values: NDArray[Any], position: tuple[int, ...]) -> Iterator[Any]:
+        index = np.full(self.layout.get_shard_index_shape(position), ABSENT_CHUNK, SHARD_INDEX_DTYPE)
         offset = 0
-        for position, _, key in iterate_cells(make_full_region(values.shape), self.layout.chunk_shape):
-            length = file.write(self._encode_chunk(values[key]))
-            index[position] = offset, length
-            offset += length
-        file.write(SHARD_INDEX_CHECKSUM.encode(index))
+        for chunk_position, _, key in iterate_cells(tuple(map(range, values.shape)), self.layout.chunk_shape):
+            if not self._is_omitted(values[key]):
+                data = memoryview(self._encode_chunk(values[key], self.layout.chunk_shape))
+                index[chunk_position] = offset, data.nbytes
+                offset += data.nbytes
+                yield data
+        yield SHARD_INDEX_CHECKSUM.encode(index)
 
-    def _encode_chunk(self, values: NDArray[Any]) -> Any:
-        if values.shape != self.layout.chunk_shape:
-            padded = np.full(self.layout.chunk_shape, self.layout.fill_value, self.layout.dtype)
+    def _encode_chunk(self, values: NDArray[Any], shape: tuple[int, ...]) -> Any:
+        if values.shape != shape:
+            padded = np.full(shape, self.layout.fill_value, self.layout.dtype)
             padded[tuple(map(slice, values.shape))] = values
             values = padded
         return self.layout.codec.encode(values)
+
+
+def _equals_fill_value(values: NDArray[Any], fill_value: NDArray[Any]) -> bool:
+    """Every NaN equals a NaN fill value. Otherwise the bits are compared, which keeps the sign of a zero."""
+    if values.dtype.kind == "f" and np.isnan(fill_value):
+        return bool(np.isnan(values).all())
+    bits = np.dtype(f"u{values.itemsize}" if values.itemsize in (1, 2, 4, 8) else f"V{values.itemsize}")
+    return bool((values.view(bits) == fill_value.view(bits)).all())

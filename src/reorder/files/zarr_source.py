@@ -1,95 +1,130 @@
-"""Reads regions of a Zarr array from its chunk files, synchronously, inside a task."""
+"""Reads selections of a Zarr array from its chunk files, synchronously, inside a task."""
 
-import os
-from dataclasses import dataclass
-from io import FileIO
+import re
+from dataclasses import dataclass, replace
+from functools import partial
 from math import prod
-from typing import Any
+from typing import Any, Self
 
 import numpy as np
 from numpy.typing import NDArray
 
 from reorder.errors import CorruptSourceError
-from reorder.files.posix.fingerprints import FileFingerprint, check_unchanged_since
+from reorder.files.chunk_files import ChunkFile, Snapshot
+from reorder.files.zarr_keys import is_metadata_key
 from reorder.files.zarr_layout import (
     ABSENT_CHUNK,
     SHARD_INDEX_CHECKSUM,
     SHARD_INDEX_CHECKSUM_BYTES,
     SHARD_INDEX_DTYPE,
+    Cell,
     DirectCodec,
+    Selection,
     ZarrLayout,
     iterate_cells,
+    make_selection,
 )
-from reorder.protocol.grid import Region, get_region_shape
+from reorder.protocol.grid import Region
+
+MAX_SHARD_READ_BYTES = 16 << 20
+"""Adjacent chunks of a shard are read with one call, up to this size."""
 
 
 @dataclass(frozen=True)
 class ZarrSource:
-    """The contents that the array in directory path had when it was opened."""
+    """The contents that an array had when it was opened."""
 
-    path: str
+    snapshot: Snapshot
     layout: ZarrLayout
-    fingerprint: FileFingerprint
-    """Of the metadata file. It detects that the array was resized, replaced or removed."""
-    change_threshold: int
-    """Detects that a chunk file was written or removed."""
+    allows_absent_chunks: bool = True
+
+    @property
+    def path(self) -> str:
+        return self.snapshot.path
 
     def __getitem__(self, slices: tuple[slice, ...]) -> NDArray[Any]:
-        region = tuple([(part.start, part.stop) for part in slices])
-        out = np.empty(get_region_shape(region), self.layout.dtype)
-        self.read_into(region, out)
+        selection = tuple(range(length)[part] for length, part in zip(self.layout.shape, slices, strict=True))
+        out = np.empty([len(indices) for indices in selection], self.layout.dtype)
+        self._read_selection(selection, out)
         return out
 
     def read_into(self, region: Region, out: NDArray[Any]) -> None:
-        try:
-            for position, inner_region, key in iterate_cells(region, self.layout.file_shape):
-                file_path = f"{self.path}/{self.layout.key_format.format(*position)}"
-                try:
-                    self._read_file(file_path, inner_region, out[key])
-                finally:
-                    check_unchanged_since(file_path, self.change_threshold)
-        finally:
-            self.fingerprint.check()
+        self._read_selection(make_selection(region), out)
 
-    def _read_file(self, file_path: str, region: Region, out: NDArray[Any]) -> None:
-        try:
-            with open(file_path, "rb", buffering=0) as file:
-                if self.layout.is_sharded:
-                    self._read_shard(file.fileno(), region, out)
-                elif not self._read_verbatim(file, out):
-                    self._decode_chunk(file.readall(), region, out)
-        except FileNotFoundError:
+    def allow_changes(self, names: list[str]) -> tuple[Self, Region | None]:
+        """See dependents.PartlyChangeableSource."""
+        layout, region = self.layout, None
+        pattern = re.compile(re.escape(layout.key_format).replace(re.escape("{}"), r"(\d+)"))
+        matches = [
+            match for name in names if not is_metadata_key(name) and (match := pattern.fullmatch(name))
+        ]
+        if matches:
+            positions = np.array([match.groups() for match in matches]).astype(np.int64)
+            bounds = zip(positions.min(0).tolist(), positions.max(0).tolist(), strict=True)
+            region = tuple(layout.get_file_range(axis, *indices) for axis, indices in enumerate(bounds))
+        snapshot = self.snapshot.allow_changes(names)
+        return self if snapshot is self.snapshot else replace(self, snapshot=snapshot), region
+
+    def _read_selection(self, selection: Selection, out: NDArray[Any]) -> None:
+        self.snapshot.read_files(
+            (name := self.layout.key_format.format(*cell.position), partial(self._read_file, name, cell, out))
+            for cell in iterate_cells(selection, self.layout.file_shape)
+        )
+
+    def _read_file(self, name: str, cell: Cell, out: NDArray[Any], file: ChunkFile | None) -> None:
+        layout, out = self.layout, out[cell.outer_key]
+        if file is None:
+            if not self.allows_absent_chunks:
+                raise FileNotFoundError(
+                    f"the chunk {self.path}/{name} is absent, and zarr's array.read_missing_chunks was False"
+                )
             # The format omits the file of a chunk that holds only the fill value.
-            out[...] = self.layout.fill_value
+            out[...] = layout.fill_value
+            return
+        try:
+            if layout.is_sharded:
+                self._read_shard(file, cell, out)
+                return
+            shape = layout.get_file_shape(cell.position)
+            is_raw = (
+                out.shape == shape and out.flags.c_contiguous and layout.codec == DirectCodec(out.dtype, ())
+            )
+            if not (is_raw and file.read_into(out.reshape(-1).view(np.uint8).data)):
+                layout.codec.decode_into(file.read_all(), shape, cell.inner_selection, out)
         except MemoryError:
             raise
         except Exception as error:
             if isinstance(error, OSError) and error.errno is not None:
-                raise OSError(error.errno, error.strerror, file_path) from error
-            raise CorruptSourceError(f"cannot decode {file_path}: {error}") from error
+                raise OSError(error.errno, error.strerror, f"{self.path}/{name}") from error
+            raise CorruptSourceError(f"cannot decode {self.path}/{name}: {error}") from error
 
-    def _read_verbatim(self, file: FileIO, out: NDArray[Any]) -> bool:
-        """Read a whole uncompressed chunk straight into out. Return False if it needs a codec after all."""
-        is_whole = out.flags.c_contiguous and out.shape == self.layout.chunk_shape
-        if not is_whole or self.layout.codec != DirectCodec(out.dtype, ()):
-            return False
-        # The second buffer detects a file that is too long.
-        return os.preadv(file.fileno(), [out.reshape(-1).view(np.uint8).data, bytearray(1)], 0) == out.nbytes
-
-    def _read_shard(self, descriptor: int, region: Region, out: NDArray[Any]) -> None:
-        index_shape = self.layout.shard_index_shape
+    def _read_shard(self, file: ChunkFile, shard: Cell, out: NDArray[Any]) -> None:
+        layout = self.layout
+        index_shape = layout.get_shard_index_shape(shard.position)
         index_length = prod(index_shape) * SHARD_INDEX_DTYPE.itemsize + SHARD_INDEX_CHECKSUM_BYTES
-        index_offset = os.fstat(descriptor).st_size - index_length
-        if index_offset < 0:
+        index_bytes = file.read_range(-index_length, index_length)
+        if len(index_bytes) != index_length:
             raise ValueError(f"the file is shorter than its index of {index_length} bytes")
-        index_bytes = SHARD_INDEX_CHECKSUM.decode(os.pread(descriptor, index_length, index_offset))
-        index = np.frombuffer(index_bytes, SHARD_INDEX_DTYPE).reshape(index_shape)
-        for position, inner_region, key in iterate_cells(region, self.layout.chunk_shape):
-            offset, length = index[position].tolist()
+        index = np.frombuffer(SHARD_INDEX_CHECKSUM.decode(index_bytes), SHARD_INDEX_DTYPE).reshape(
+            index_shape
+        )
+        runs: list[list[tuple[int, int, Cell]]] = []
+        for cell in iterate_cells(shard.inner_selection, layout.chunk_shape):
+            offset, length = index[cell.position].tolist()
             if offset == ABSENT_CHUNK:
-                out[key] = self.layout.fill_value
+                out[cell.outer_key] = layout.fill_value
+            elif (
+                runs
+                and runs[-1][-1][1] == offset
+                and offset + length - runs[-1][0][0] <= MAX_SHARD_READ_BYTES
+            ):
+                runs[-1].append((offset, offset + length, cell))
             else:
-                self._decode_chunk(os.pread(descriptor, length, offset), inner_region, out[key])
-
-    def _decode_chunk(self, data: bytes, region: Region, out: NDArray[Any]) -> None:
-        self.layout.codec.decode_into(data, self.layout.chunk_shape, region, out)
+                runs.append([(offset, offset + length, cell)])
+        for run in runs:
+            origin = run[0][0]
+            data: Any = memoryview(file.read_range(origin, run[-1][1] - origin))
+            for start, stop, (_, selection, key) in run:
+                layout.codec.decode_into(
+                    data[start - origin : stop - origin], layout.chunk_shape, selection, out[key]
+                )

@@ -6,8 +6,9 @@ from typing import Any
 
 import xarray as xr
 
+from reorder.driver.frontend.session import get_session
 from reorder.xarray.blocks import map_blocks
-from reorder.xarray.writers import write_netcdf, write_zarr
+from reorder.xarray.writers import write_zarr
 
 
 @xr.register_dataarray_accessor("reorder")  # type: ignore[no-untyped-call]
@@ -18,27 +19,18 @@ class ReorderAccessor:
     def __init__(self, data: xr.Dataset | xr.DataArray) -> None:
         self._data = data
 
-    def to_zarr(
-        self,
-        path: str | os.PathLike[str],
-        mode: str | None = None,
-        *,
-        overwrite: bool = False,
-        **options: Any,
-    ) -> None:
-        """Like Dataset.to_zarr, but after an error or a crash path holds either the old or the new store.
+    def to_zarr(self, path: Any, mode: str | None = None, *, overwrite: bool = False, **options: Any) -> Any:
+        """Like Dataset.to_zarr, but new variables get the chunks and codecs that reorder writes fastest.
 
-        overwrite=True is mode="w". options are those of Dataset.to_zarr, such as append_dim and region. The
-        tiles may be irregular, and need not be aligned with the stored chunks. This is a sync point.
+        overwrite=True is mode="w". options are those of Dataset.to_zarr, such as append_dim and region. After
+        an error or a crash path holds either the old or the new store. This is a sync point.
         """
-        write_zarr(self._data, path, mode, overwrite, options)
+        return write_zarr(self._data, path, mode, overwrite, options)
 
-    def to_netcdf(self, path: str | os.PathLike[str], mode: str = "w", **options: Any) -> None:
-        """Like Dataset.to_netcdf, but after an error or a crash path holds either the old or the new file.
-
-        The data passes through the driver in slabs. This is a sync point.
-        """
-        write_netcdf(self._data, path, mode, options)
+    def to_netcdf(self, path: str | os.PathLike[str], mode: Any = "w", **options: Any) -> Any:
+        """Dataset.to_netcdf, but raises if no client is connected, without which that is not atomic."""
+        get_session()
+        return self._data.to_netcdf(path, mode=mode, **options)
 
     def map_blocks(
         self,

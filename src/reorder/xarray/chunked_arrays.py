@@ -10,7 +10,6 @@ import numpy as np
 import xarray as xr
 from numpy.lib.array_utils import normalize_axis_tuple
 from numpy.typing import NDArray
-from xarray.backends.common import BackendArray
 
 from reorder.array.core import creation
 from reorder.array.core.array import Array
@@ -19,12 +18,14 @@ from reorder.array.core.chunking import normalize_chunks
 from reorder.array.core.lowering import create_array
 from reorder.driver.frontend.session import get_session
 from reorder.errors import ClusterError
+from reorder.files.object_store.credentials import pack_source
+from reorder.files.posix.fingerprints import combine_clock_waits
 from reorder.primitives.expressions import Source
 from reorder.primitives.payload import pack_object
 from reorder.protocol.grid import decode_chunks, get_bounds
 from reorder.protocol.version import encode_dtype
-from reorder.xarray.sources import get_wrapper_chain, make_reader_source
-from reorder.xarray.storing import PendingWrite
+from reorder.xarray.compat.readers import is_file_reader, make_reader_source
+from reorder.xarray.storing import ArrayWrite, PendingWrite, write_through_client
 
 
 def normalize_chunk_sizes(
@@ -48,18 +49,18 @@ def create_from_array(data: Any, chunks: Any) -> Any:
         )
     if data.dtype.hasobject:
         return np.asarray(data)
-    chain = get_wrapper_chain(data)
-    if not isinstance(chain[-1], BackendArray):
-        return creation.asarray(data, chunks=chunks)
     try:
         session = get_session()
     except ClusterError:
         if _is_default_open_zarr():
             return data.array
         raise
+    if not is_file_reader(data):
+        return creation.asarray(data if isinstance(data, Array) else np.asarray(data), chunks=chunks)
     dtype = data.dtype.newbyteorder("=")
     tiles = normalize_chunks(chunks, data.shape, dtype)
-    source = Source(tuple(data.shape), encode_dtype(dtype), pack_object(make_reader_source(chain)))
+    with combine_clock_waits():
+        source = Source(tuple(data.shape), encode_dtype(dtype), pack_source(make_reader_source(data)))
     with session.begin_launch("open") as launch:
         return create_array(launch, source, tiles)
 
@@ -118,7 +119,10 @@ def reduce_whole_axes(
 def store_arrays(sources: Any, targets: Any, **options: Any) -> PendingWrite | None:
     if isinstance(sources, Array):
         sources, targets = [sources], [targets]
-    write = PendingWrite(sources, targets, options.get("regions") or [None] * len(sources))
+    regions = options.get("regions") or [None] * len(sources)
+    # The copies share their blocks, and keep later assignments out of the file.
+    writes = list(map(ArrayWrite, [array.copy() for array in sources], targets, regions))
+    write = PendingWrite(partial(write_through_client, writes))
     if not options.get("compute", True):
         return write
     write.compute()

@@ -1,55 +1,86 @@
-"""Writes arrays into the variables that xarray has created in a Zarr store or a NetCDF file."""
+"""The chunked arrays that a call of to_zarr or to_netcdf has to write, and the result of compute=False."""
 
-from collections.abc import Sequence
-from math import prod
-from typing import Any
+import uuid
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
+from contextvars import ContextVar
+from typing import Any, NamedTuple
 
-import zarr
+from xarray.namedarray.parallelcompat import get_chunked_array_type
 
 from reorder.array.core.array import Array
-from reorder.array.core.chunking import fit_tiles
-from reorder.files.zarr_metadata import get_local_directory
-from reorder.files.zarr_writing import write_region
-from reorder.protocol.grid import get_cell_region, get_chunk_counts, get_region_slices
+from reorder.files.streaming import stream_array
 
-MAX_SLAB_BYTES = 128 << 20
-"""How much of an array the driver holds at a time for a target that tasks cannot write."""
+
+class ArrayWrite(NamedTuple):
+    """An Array or another library's chunked array, and the variable that xarray has created for it."""
+
+    array: Any
+    target: Any
+    region: Sequence[slice] | None
+
+    def get_starts(self) -> tuple[int, ...]:
+        if not self.region:
+            return (0,) * int(self.array.ndim)
+        return tuple(
+            range(length)[part].start for part, length in zip(self.region, self.target.shape, strict=True)
+        )
+
+
+WriteHandler = Callable[[list[ArrayWrite]], None]
+
+write_handler: ContextVar[WriteHandler | None] = ContextVar("reorder_write_handler", default=None)
+"""Set while xarray writes to a staged file. It receives the chunked arrays in place of their manager."""
+
+
+@contextmanager
+def handle_writes(handler: WriteHandler) -> Iterator[None]:
+    token = write_handler.set(handler)
+    try:
+        yield
+    finally:
+        write_handler.reset(token)
+
+
+def write_through_client(writes: Sequence[ArrayWrite], options: dict[str, Any] | None = None) -> None:
+    """Assign each array to its target. options are for another library's chunk manager."""
+    for write in writes:
+        if isinstance(write.array, Array):
+            stream_array(write.array, write.target, write.get_starts())
+    if other_writes := [write for write in writes if not isinstance(write.array, Array)]:
+        arrays, targets, regions = map(list, zip(*other_writes, strict=True))
+        manager: Any = get_chunked_array_type(*arrays)
+        manager.store(arrays, targets, regions=regions, **{"lock": None, **(options or {})})
 
 
 class PendingWrite:
-    """The data that a call of to_zarr or to_netcdf has yet to write. It is the result of compute=False."""
+    """The result of compute=False. It is also a Dask collection, so that dask.compute performs the write."""
 
-    def __init__(self, arrays: Sequence[Array], targets: Sequence[Any], regions: Sequence[Any]) -> None:
-        # The copies share their blocks, and keep later assignments out of the file.
-        self._writes = list(zip([array.copy() for array in arrays], targets, regions, strict=True))
-        self.store: Any = None
-        """Closed after the write."""
+    def __init__(self, write: Callable[[], None]) -> None:
+        self._write = write
+        self._key = f"reorder-write-{uuid.uuid4().hex}"
 
-    def compute(self) -> None:
-        """Write the values that the arrays had when this object was created."""
-        for array, target, region in self._writes:
-            starts = (0,) * array.ndim if not region else tuple(_get_starts(region, target.shape))
-            directory = get_local_directory(target) if isinstance(target, zarr.Array) else None
-            if directory is None or array.dtype.hasobject or target.dtype.hasobject:
-                _stream_array(array, target, starts)
-            else:
-                write_region(array, target, directory, starts)
-        if self.store is not None:
-            self.store.close()
+    def compute(self, **scheduler_options: Any) -> None:
+        """Write, as one atomic update, the values that the arrays had when this object was created."""
+        self._write()
 
+    def __dask_graph__(self) -> dict[str, None]:
+        return {self._key: None}
 
-def _get_starts(region: Sequence[slice], shape: Sequence[int]) -> list[int]:
-    return [range(length)[part].start for part, length in zip(region, shape, strict=True)]
+    def __dask_keys__(self) -> list[str]:
+        return [self._key]
 
+    def __dask_tokenize__(self) -> str:
+        return self._key
 
-def _stream_array(array: Array, target: Any, starts: tuple[int, ...]) -> None:
-    """Write through the driver, one slab at a time."""
-    if not array.size:
-        return
-    slabs = fit_tiles(array.shape, min(MAX_SLAB_BYTES, array.session.max_gather_bytes) // array.itemsize)
-    for index in range(prod(get_chunk_counts(slabs))):
-        region = get_cell_region(slabs, index)
-        key = tuple(
-            slice(start + low, start + high) for start, (low, high) in zip(starts, region, strict=True)
-        )
-        target[key or ...] = array[(*get_region_slices(region), ...)].persist().compute()
+    def __dask_postcompute__(self) -> tuple[Callable[..., None], tuple[()]]:
+        return lambda results: self.compute(), ()
+
+    __dask_postpersist__ = __dask_postcompute__
+    __dask_optimize__ = None
+
+    @staticmethod
+    def __dask_scheduler__(graph: Any, keys: Any, **options: Any) -> Any:
+        from dask.threaded import get
+
+        return get(graph, keys, **options)

@@ -1,14 +1,14 @@
-"""File system calls that the standard library lacks."""
+"""File system operations that the standard library lacks."""
 
-import ctypes
 import os
-import shutil
+import re
+import stat
+from contextlib import suppress
+from pathlib import Path
 
 from reorder.durability import sync_path
 
-_AT_FDCWD = -100
-_RENAME_EXCHANGE = 2
-_libc = ctypes.CDLL(None, use_errno=True)
+_ACL_ATTRIBUTES = ("system.posix_acl_access", "system.posix_acl_default", "system.nfs4_acl")
 
 
 def sync_tree(path: str) -> None:
@@ -19,21 +19,23 @@ def sync_tree(path: str) -> None:
     sync_path(path)
 
 
-def link_tree(source: str, destination: str) -> None:
-    """Copy a directory with hard links. The copy may be changed only by replacing or removing its files."""
-    shutil.copytree(source, destination, copy_function=_link_file)
-
-
-def _link_file(source: str, destination: str) -> None:
+def get_mount_id(path: str) -> str:
+    """Identify the mount of path. A rename cannot leave it, even for a bind mount of the same device."""
+    descriptor = os.open(path, os.O_PATH)
     try:
-        os.link(source, destination)
-    except OSError:
-        # The file belongs to another user, or is reached by a symbolic link to another file system.
-        shutil.copy2(source, destination)
+        return str(re.findall(r"mnt_id:\s*(\d+)", Path(f"/proc/self/fdinfo/{descriptor}").read_text()))
+    finally:
+        os.close(descriptor)
 
 
-def exchange_paths(first: str, second: str) -> None:
-    """Swap two paths atomically. Raises OSError with EINVAL on a file system that cannot, such as NFS."""
-    if _libc.renameat2(_AT_FDCWD, os.fsencode(first), _AT_FDCWD, os.fsencode(second), _RENAME_EXCHANGE):
-        error_number = ctypes.get_errno()
-        raise OSError(error_number, os.strerror(error_number), first, None, second)
+def copy_permissions(source: str, destination: str) -> None:
+    """Copy the owner, group, mode and access control lists, as far as this user may set them."""
+    status = os.stat(source)
+    for owner in ((-1, status.st_gid), (status.st_uid, -1)):
+        with suppress(OSError):
+            os.chown(destination, *owner)
+    for name in _ACL_ATTRIBUTES:
+        with suppress(OSError):
+            os.setxattr(destination, name, os.getxattr(source, name))
+    with suppress(PermissionError):
+        os.chmod(destination, stat.S_IMODE(status.st_mode))

@@ -1,8 +1,16 @@
-"""Detects that a file changed after it was opened, so that a lazy array never changes its values."""
+"""Detects that a file changed after it was opened, so that a lazy array never changes its values.
+
+A file time has the resolution of a scheduler tick, or of a second on some file systems such as Lustre.
+Opening returns only once the clock has advanced far enough for a later change to get a later time.
+"""
 
 import os
+import stat
 import time
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from contextvars import ContextVar
+from pathlib import Path
 from typing import NamedTuple
 
 from reorder.errors import SourceChangedError
@@ -10,32 +18,66 @@ from reorder.errors import SourceChangedError
 _CLOCK_REALTIME_COARSE = 5
 """The Linux clock that sets file times. It lags the precise clock by up to one scheduler tick."""
 
+_SECOND_NANOSECONDS = 10**9
+
+_pending_deadlines: ContextVar[list[int] | None] = ContextVar("reorder_clock_deadlines", default=None)
+
 
 class FileFingerprint(NamedTuple):
     """The identity of one file at the time when it was opened."""
 
     path: str
     state: tuple[int, int, int]
+    """The inode number, size and mtime."""
+    opening_time: int = 0
 
     def check(self) -> None:
-        """Raise unless the file is unchanged. Call this after reading, so that no change can go unnoticed."""
+        """Raise unless the file is unchanged. Call this after reading, so that no change can go unnoticed.
+
+        A host may read its own copy, with another inode, if that was already in place at opening.
+        """
         with suppress(FileNotFoundError, NotADirectoryError):
-            if _get_file_state(self.path) == self.state:
+            state = get_file_state(self.path)
+            if state == self.state or (state[1:] == self.state[1:] and not self._was_moved()):
                 return
-        raise _make_change_error(self.path)
+        raise make_change_error(self.path, os.path.exists(self.path))
+
+    def _was_moved(self) -> bool:
+        paths = (Path(self.path), *Path(self.path).parents)
+        return any(was_moved_after(os.lstat(path), self.opening_time) for path in paths)
 
 
-def _get_file_state(path: str) -> tuple[int, int, int]:
-    status = os.stat(path)
+def was_moved_after(status: os.stat_result, time_ns: int) -> bool:
+    """Moving a directory sets its ctime, and none of its files'. A new entry sets its mtime as well."""
+    is_new_entry = stat.S_ISDIR(status.st_mode) and status.st_ctime_ns == status.st_mtime_ns
+    return status.st_ctime_ns > time_ns and not is_new_entry
+
+
+def read_status(path: str) -> os.stat_result:
+    """Like os.stat, but bypass the attribute cache of NFS, which only opening a file revalidates."""
+    try:
+        descriptor = os.open(path, os.O_RDONLY | os.O_NONBLOCK)
+    except PermissionError:
+        return os.stat(path)
+    try:
+        return os.fstat(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+def get_file_state(path: str) -> tuple[int, int, int]:
+    status = read_status(path)
     return status.st_ino, status.st_size, status.st_mtime_ns
 
 
 def take_fingerprint(path: str) -> FileFingerprint:
-    return FileFingerprint(path, _get_file_state(path))
+    state, now = get_file_state(path), time.time_ns()
+    _wait_for_later_time(min(state[2], now), state[2])
+    return FileFingerprint(path, state, now)
 
 
-def _make_change_error(path: str) -> SourceChangedError:
-    change = "was modified" if os.path.exists(path) else "was removed, or is not visible on this host,"
+def make_change_error(path: str, exists: bool) -> SourceChangedError:
+    change = "was modified" if exists else "was removed, or is not visible on this host,"
     return SourceChangedError(f"{path} {change} after it was opened; open it again")
 
 
@@ -45,16 +87,30 @@ def get_change_threshold(directory: str) -> int:
     One number then fingerprints any number of files below directory. The ctime of directory is a lower bound
     for the clock of a file server that is ahead of this host.
     """
-    now = time.time_ns()
-    while time.clock_gettime_ns(_CLOCK_REALTIME_COARSE) <= now:
-        time.sleep(0.0002)
-    return max(now, os.stat(directory).st_ctime_ns)
+    now, directory_time = time.time_ns(), read_status(directory).st_ctime_ns
+    _wait_for_later_time(now, directory_time)
+    return max(now, directory_time)
 
 
-def check_unchanged_since(path: str, threshold: int) -> None:
-    """Raise if path, or for an absent path its nearest existing ancestor, has a ctime after threshold."""
-    existing_path = path
-    while not os.path.exists(existing_path):
-        existing_path = os.path.dirname(existing_path)
-    if os.stat(existing_path).st_ctime_ns > threshold:
-        raise _make_change_error(path)
+def _wait_for_later_time(time_ns: int, sample_file_time: int) -> None:
+    """Wait until the file system from which sample_file_time was read gives times after time_ns."""
+    if sample_file_time % _SECOND_NANOSECONDS == 0:
+        time_ns += _SECOND_NANOSECONDS - time_ns % _SECOND_NANOSECONDS
+    with combine_clock_waits() as deadlines:
+        deadlines.append(time_ns)
+
+
+@contextmanager
+def combine_clock_waits() -> Iterator[list[int]]:
+    """Wait for the clock once, at the end of the outermost block, for all the files opened in it."""
+    if (deadlines := _pending_deadlines.get()) is not None:
+        yield deadlines
+        return
+    deadlines = [0]
+    token = _pending_deadlines.set(deadlines)
+    try:
+        yield deadlines
+    finally:
+        _pending_deadlines.reset(token)
+    while (remaining := max(deadlines) - time.clock_gettime_ns(_CLOCK_REALTIME_COARSE)) >= 0:
+        time.sleep(max(0.0002, remaining / _SECOND_NANOSECONDS - 0.01))

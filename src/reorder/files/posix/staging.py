@@ -1,121 +1,254 @@
-"""Builds a file or directory beside its target, and publishes it with one rename.
+"""Builds the new files of a target in a staging directory, and moves them into the target as one update.
 
-An attempt owns the directory .NAME.reorder-TOKEN beside the target NAME:
+An attempt to write the target NAME owns .NAME.reorder-OWNER/OWNER beside it, or .reorder-OWNER/OWNER inside a
+directory that cannot be renamed, such as a mount point:
 
-    lock        held with flock while the attempt is alive
     temporary/  files that are still being written
-    staged      the new contents
-    previous    the old contents, between the two renames of a file system without an atomic exchange
+    staged      the new file, or the new and changed files of a directory. An empty file marks a removal
 """
 
 import errno
-import fcntl
 import glob
 import os
 import secrets
 import shutil
-from collections.abc import Iterator
+import stat
+from collections.abc import Callable, Collection, Iterable, Iterator
 from contextlib import contextmanager, suppress
+from pathlib import Path
+from typing import NamedTuple
+
+import xxhash
 
 from reorder.durability import sync_ancestors, sync_path
-from reorder.files.posix.filesystem import exchange_paths
+from reorder.files.chunk_files import FileWrite, make_conflict_error
+from reorder.files.owners import STAGING_IDLE_TIMEOUT, make_owner_name
+from reorder.files.posix.filesystem import copy_permissions, get_mount_id
+from reorder.files.posix.publication import (
+    LOCK_SUFFIX,
+    Rename,
+    acquire_lock,
+    is_abandoned,
+    publish_renames,
+    release_lock,
+    wait_for_lock,
+)
+from reorder.files.zarr_keys import STAGING_PREFIX, get_publication_rank, is_foreign_entry
 
-_DISCARDED_SUFFIX = ".discarded"
+_MAX_NAME_BYTES = 128
+_WRITE_BUFFER_BYTES = 1 << 18
+
+
+class StagedFileWriter(NamedTuple):
+    """See chunk_files.FileWriter.
+
+    An open descriptor would follow its file through publication, so a file enters directory only once it is
+    complete. Publication begins by renaming both directories, and that rename then fails.
+    """
+
+    directory: str
+    temporary_directory: str
+
+    def write_files(self, writes: Iterable[FileWrite]) -> None:
+        prefix = f"{self.temporary_directory}/{secrets.token_hex(8)}"
+        names: dict[str, str] = {}
+        for name, buffers in writes:
+            names[temporary_path := f"{prefix}-{len(names)}"] = name
+            with open(temporary_path, "xb", buffering=_WRITE_BUFFER_BYTES) as file:
+                file.writelines(buffers)
+        for temporary_path in names:
+            sync_path(temporary_path)
+        subdirectories = {
+            name[:end] for name in names.values() for end in range(len(name)) if name[end] == "/"
+        }
+        # os.makedirs would recreate the staging directory of an attempt that has ended.
+        for subdirectory in sorted(subdirectories):
+            with suppress(FileExistsError):
+                os.mkdir(f"{self.directory}/{subdirectory}")
+        for temporary_path, name in names.items():
+            os.rename(temporary_path, f"{self.directory}/{name}")
+        for subdirectory in ("", *subdirectories):
+            sync_path(f"{self.directory}/{subdirectory}")
 
 
 class Attempt:
-    """One try at writing target."""
+    """One try at writing target. Use begin_attempt."""
 
-    def __init__(self, target: str, directory: str) -> None:
+    def __init__(self, target: str) -> None:
         self.target = target
-        self.directory = directory
-        self.staged_path = os.path.join(directory, "staged")
-        self.temporary_directory = os.path.join(directory, "temporary")
-        self.lock_path = os.path.join(directory, "lock")
-        self._previous_path = os.path.join(directory, "previous")
+        self._is_inside = os.path.isdir(target) and not _is_renamable(target)
+        prefix = _get_prefixes(target)[self._is_inside]
+        self._owner_name = make_owner_name()
+        self._staging_directory = prefix + self._owner_name
+        self._lock_path = prefix + LOCK_SUFFIX
+        self._directory = os.path.join(self._staging_directory, self._owner_name)
         self._target_identity = _get_identity(target)
 
-    def publish(self) -> None:
-        """Replace target with staged_path, whose contents the caller has made durable."""
-        if _get_identity(self.target) != self._target_identity:
-            raise FileExistsError(
-                f"another writer changed {self.target} during this write, which was discarded"
-            )
-        if self._target_identity is not None:
-            shutil.copymode(self.target, self.staged_path)
+    @property
+    def staged_path(self) -> str:
+        return os.path.join(self._directory, "staged")
+
+    @property
+    def temporary_directory(self) -> str:
+        return os.path.join(self._directory, "temporary")
+
+    def create_directories(self) -> None:
+        if os.path.exists(self.target):
+            if not os.access(self.target, os.W_OK, effective_ids=True):
+                raise PermissionError(errno.EACCES, "the target is not writable", self.target)
+            if not self._is_inside and not _is_renamable(self.target):
+                raise PermissionError(
+                    f"{self.target} cannot be replaced atomically, because it is a mount point or its "
+                    "directory does not let this user rename it"
+                )
+        os.makedirs(self._directory)
         if os.path.isdir(self.target):
-            self._exchange_directories()
+            # New files inherit the group and the default access control list of the target.
+            copy_permissions(self.target, self._directory)
+            status = os.stat(self._directory)
+            if status.st_uid != os.geteuid():
+                os.chown(self._directory, os.geteuid(), -1)
+            group_bit = stat.S_ISGID if status.st_gid != os.getegid() else 0
+            os.chmod(self._directory, stat.S_IMODE(status.st_mode) | stat.S_IRWXU | group_bit)
+        elif os.path.exists(self.target):
+            os.chmod(self._directory, stat.S_IMODE(os.stat(self._directory).st_mode) & ~0o077)
+        os.mkdir(self.temporary_directory)
+
+    def publish(self, replaced: Collection[str] = ("",), validate: Callable[[], None] | None = None) -> None:
+        """Move the staged files, which the caller has made durable, into the target.
+
+        The paths in replaced, relative to the target, lose their old contents. validate runs while other
+        writers are excluded, and may raise to leave the target unchanged.
+        """
+        if not os.path.isdir(self.temporary_directory):
+            raise FileNotFoundError(f"the staging directory of {self.target} was removed during the write")
+        os.utime(self._directory)
+        acquire_lock(self._staging_directory, self._lock_path)
+        self._directory = os.path.join(self._lock_path, self._owner_name)
+        if _get_identity(self.target) != self._target_identity:
+            raise make_conflict_error(self.target)
+        if validate is not None:
+            validate()
+        for path in replaced:
+            os.makedirs(os.path.dirname(os.path.join(self.staged_path, path).rstrip("/")), exist_ok=True)
+        steps = sorted(self._plan_renames("", replaced), key=lambda step: get_publication_rank(step[1]))
+        self._check_destinations(steps)
+        for source, destination in steps:
+            if source and os.path.exists(destination) and os.path.isdir(source) == os.path.isdir(destination):
+                copy_permissions(destination, source)
+        if steps:
+            publish_renames(self._directory, steps)
+        if self._target_identity is None:
+            sync_ancestors(self.target)
+
+    def _plan_renames(self, path: str, replaced: Collection[str]) -> Iterator[Rename]:
+        source, destination = (
+            os.path.join(root, path).rstrip("/") for root in (self.staged_path, self.target)
+        )
+        if path in replaced and not (self._is_inside and not path):
+            if os.path.exists(source) or os.path.lexists(destination):
+                yield source if os.path.exists(source) else None, destination
+        elif not os.path.isdir(source):
+            if os.path.getsize(source):
+                yield source, destination
+            elif os.path.lexists(destination):
+                yield None, destination
+        elif os.path.isdir(destination):
+            os.utime(self._directory)
+            names = set(os.listdir(source))
+            if path in replaced:
+                replaced = names | {name for name in os.listdir(destination) if not is_foreign_entry(name)}
+            names.update(os.path.basename(item) for item in replaced if os.path.dirname(item) == path)
+            for name in sorted(names):
+                yield from self._plan_renames(os.path.join(path, name), replaced)
         else:
-            os.rename(self.staged_path, self.target)
-        sync_ancestors(self.target)
+            _remove_empty_files(source)
+            yield source, destination
 
-    def _exchange_directories(self) -> None:
-        try:
-            exchange_paths(self.staged_path, self.target)
-        except OSError as error:
-            if error.errno not in (errno.EINVAL, errno.ENOSYS, errno.EOPNOTSUPP):
-                raise
-            os.rename(self.target, self._previous_path)
-            os.rename(self.staged_path, self.target)
+    def _check_destinations(self, steps: list[Rename]) -> None:
+        """Raise for a rename that would fail, while the target is still unchanged."""
+        mount_id = get_mount_id(self._directory)
+        for parent in {os.path.dirname(destination) for _, destination in steps}:
+            if not os.access(parent, os.W_OK, effective_ids=True):
+                raise PermissionError(errno.EACCES, "the directory is not writable", parent)
+            if get_mount_id(parent) != mount_id:
+                raise OSError(errno.EXDEV, f"the directory is on another mount than {self.target}", parent)
+        for _, destination in steps:
+            if (
+                os.path.isdir(destination)
+                and not os.path.islink(destination)
+                and not _is_renamable(destination)
+            ):
+                raise PermissionError(errno.EACCES, "the directory cannot be renamed", destination)
 
-    def discard(self) -> None:
-        """Undo a publication that stopped between its two renames, and remove the directory."""
-        is_interrupted = os.path.exists(self._previous_path) and os.path.exists(self.staged_path)
-        if is_interrupted and not os.path.exists(self.target):
-            os.rename(self._previous_path, self.target)
-            sync_path(os.path.dirname(self.target))
-        # After this rename, neither a late task nor a live writer can use a partly removed tree.
+    def close(self) -> None:
+        """Complete a publication that was interrupted, and remove the staging directory."""
         with suppress(FileNotFoundError):
-            os.rename(self.directory, self.directory + _DISCARDED_SUFFIX)
-        shutil.rmtree(self.directory + _DISCARDED_SUFFIX, ignore_errors=True)
+            release_lock(os.path.join(self._lock_path, self._owner_name))
+        _remove_staging_directory(self._staging_directory)
 
 
-def _get_identity(path: str) -> int | None:
-    return os.stat(path).st_ino if os.path.exists(path) else None
+def _remove_empty_files(directory: str) -> None:
+    for parent, _, names in os.walk(directory):
+        if paths := [f"{parent}/{name}" for name in names if not os.path.getsize(f"{parent}/{name}")]:
+            for path in paths:
+                os.remove(path)
+            sync_path(parent)
 
 
-def _get_attempt_prefix(target: str) -> str:
+def _remove_staging_directory(directory: str) -> None:
+    # After this rename, neither a late task nor a live writer can use a partly removed tree.
+    discarded_path = directory.rpartition(STAGING_PREFIX)[0] + STAGING_PREFIX + make_owner_name()
+    with suppress(FileNotFoundError):
+        os.rename(directory, discarded_path)
+        shutil.rmtree(discarded_path, ignore_errors=True)
+
+
+def _is_renamable(path: str) -> bool:
+    parent = os.path.dirname(path)
+    parent_status = os.stat(parent)
+    owner_ids = (0, parent_status.st_uid, os.lstat(path).st_uid)
+    is_protected = bool(parent_status.st_mode & stat.S_ISVTX) and os.geteuid() not in owner_ids
+    is_writable = os.access(parent, os.W_OK, effective_ids=True)
+    return is_writable and not is_protected and get_mount_id(path) == get_mount_id(parent)
+
+
+def _get_identity(path: str) -> tuple[int, ...] | None:
+    with suppress(FileNotFoundError):
+        status = os.stat(path)
+        return (status.st_ino,) if stat.S_ISDIR(status.st_mode) else (status.st_ino, status.st_mtime_ns)
+    return None
+
+
+def _get_prefixes(target: str) -> tuple[str, str]:
+    """Return the beginning of the paths of staging directories beside target, and of those inside it."""
     parent, name = os.path.split(target)
-    return os.path.join(parent, f".{name}.reorder-")
+    if len(encoded_name := os.fsencode(name)) > _MAX_NAME_BYTES:
+        name = xxhash.xxh3_128_hexdigest(encoded_name)
+    return os.path.join(parent, f".{name}{STAGING_PREFIX}"), os.path.join(target, STAGING_PREFIX)
 
 
-def resolve_path(path: str | os.PathLike[str]) -> str:
-    """Return the absolute path without symbolic links, which names the same file for every process."""
-    if not isinstance(path, str | os.PathLike):
-        raise TypeError(f"path must be a str or os.PathLike, not {type(path).__name__}")
-    if "://" in os.fspath(path):
-        raise ValueError(f"path={path!r} is a URL; a path on a file system that all nodes share is required")
-    if not os.fspath(path):
-        raise ValueError("path is empty")
-    return os.path.realpath(os.path.expanduser(path))
-
-
-def recover_target(target: str) -> None:
-    """Discard the attempts whose writers have died, and restore target if one of them moved it aside."""
-    for directory in glob.glob(glob.escape(_get_attempt_prefix(target)) + "*"):
-        if directory.endswith(_DISCARDED_SUFFIX):
-            shutil.rmtree(directory, ignore_errors=True)
-            continue
-        attempt = Attempt(target, directory)
-        # An OSError means that the writer is alive, or that this process cannot tell.
-        with suppress(OSError), open(attempt.lock_path, "r+b") as lock_file:
-            fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
-            attempt.discard()
+def wait_for_publications(path: str) -> None:
+    """Return once no update of path, or of a store that contains it, is partly published."""
+    for target in (path, *map(str, Path(path).parents)):
+        for prefix in _get_prefixes(target):
+            wait_for_lock(prefix + LOCK_SUFFIX)
 
 
 @contextmanager
 def begin_attempt(target: str) -> Iterator[Attempt]:
     """Yield a new attempt. target is unchanged unless the block calls its publish method."""
-    recover_target(target)
-    attempt = Attempt(target, _get_attempt_prefix(target) + secrets.token_hex(8))
-    os.makedirs(attempt.temporary_directory)
-    try:
-        unlocked_path = os.path.join(attempt.temporary_directory, "lock")
-        with open(unlocked_path, "xb") as lock_file:
-            # Without flock (some Lustre mounts), lock_path is absent, so recovery skips this.
+    wait_for_publications(target)
+    for prefix in _get_prefixes(target):
+        for directory in glob.glob(glob.escape(prefix) + "*"):
             with suppress(OSError):
-                fcntl.flock(lock_file, fcntl.LOCK_EX)
-                os.rename(unlocked_path, attempt.lock_path)
-            yield attempt
+                if is_abandoned(directory, STAGING_IDLE_TIMEOUT):
+                    _remove_staging_directory(directory)
+        with suppress(OSError):
+            os.rmdir(prefix + LOCK_SUFFIX)
+    attempt = Attempt(target)
+    try:
+        attempt.create_directories()
+        yield attempt
     finally:
-        attempt.discard()
+        attempt.close()

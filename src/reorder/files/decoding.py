@@ -1,0 +1,53 @@
+"""Applies elementwise decoding, such as unpacking, to the values that another source reads."""
+
+from collections.abc import Callable
+from dataclasses import dataclass, replace
+from typing import Any, Self
+
+import numpy as np
+from numpy.typing import DTypeLike, NDArray
+
+from reorder.protocol.grid import Region
+
+Decoder = Callable[[NDArray[Any]], Any]
+
+
+@dataclass(frozen=True)
+class DecodedSource:
+    source: Any
+    decoders: tuple[Decoder, ...]
+    """Applied in order. Each may modify its argument."""
+
+    @property
+    def path(self) -> str:
+        return str(self.source.path)
+
+    def __getitem__(self, slices: tuple[slice, ...]) -> NDArray[Any]:
+        values: NDArray[Any] = self.source[slices]
+        for decode in self.decoders:
+            values = np.asarray(decode(values))
+        return values
+
+    def allow_changes(self, names: list[str]) -> tuple[Self, Region | None]:
+        """See dependents.PartlyChangeableSource."""
+        source, region = self.source.allow_changes(names)
+        return self if source is self.source else replace(self, source=source), region
+
+
+def mask_values(
+    values: NDArray[Any], encoded_fill_values: Any, decoded_fill_value: Any, dtype: DTypeLike
+) -> NDArray[Any]:
+    """Replace the elements that equal a _FillValue or a missing_value of the CF conventions."""
+    values = np.asarray(values, dtype)
+    for fill_value in encoded_fill_values:
+        values[values == fill_value] = decoded_fill_value
+    return values
+
+
+def unpack_values(values: NDArray[Any], scale_factor: Any, add_offset: Any, dtype: DTypeLike) -> NDArray[Any]:
+    """Apply the packing attributes of the CF conventions, in the precision of dtype."""
+    values = np.asarray(values, dtype)
+    for operation, operand in ((np.multiply, scale_factor), (np.add, add_offset)):
+        if operand is not None:
+            operation(values, operand, out=values)
+    return values

@@ -1,0 +1,67 @@
+"""Resolves the ways to name a file or a Zarr store, so that two names of one place compare equal."""
+
+import os
+import re
+from collections.abc import Mapping
+from typing import Any
+
+from zarr.abc.store import Store
+from zarr.storage import FsspecStore, LocalStore, MemoryStore, StorePath
+
+Location = str | Store
+"""The resolved path of a directory, or any other store."""
+
+_FILE_URL_PATTERN = re.compile(r"^(file|local)://")
+
+
+def resolve_path(path: str | os.PathLike[str]) -> str:
+    """Return the absolute path without symbolic links, which names the same file for every process."""
+    if not isinstance(path, str | os.PathLike):
+        raise TypeError(f"path must be a str or os.PathLike, not {type(path).__name__}")
+    if is_remote_url(path):
+        raise ValueError(f"path={remove_credentials(str(path))!r} is a URL; a local path is required")
+    if not (path := _FILE_URL_PATTERN.sub("", os.fspath(path))):
+        raise ValueError("path is empty")
+    return os.path.realpath(os.path.expanduser(path))
+
+
+def is_remote_url(path: Any) -> bool:
+    return isinstance(path, str) and "://" in _FILE_URL_PATTERN.sub("", path)
+
+
+def remove_credentials(url: str) -> str:
+    return re.sub(r"(?<=://)[^/]*:[^/]*@|\?[^/]*", "", url)
+
+
+def resolve_location(store: Any, storage_options: Mapping[str, Any] | None = None) -> tuple[Location, str]:
+    """Return the location of anything that zarr-python accepts as a store, and the path of a node in it."""
+    if isinstance(store, os.PathLike) and is_remote_url(os.fspath(store)):
+        store = os.fspath(store)
+    if is_remote_url(store):
+        store = FsspecStore.from_url(store, storage_options=dict(storage_options or {}))
+    elif storage_options and not (isinstance(store, str) and "://" in store):
+        raise TypeError("storage_options applies only to a store that is given as a URL")
+    if isinstance(store, str | os.PathLike):
+        return resolve_path(store), ""
+    if isinstance(store, StorePath):
+        return resolve_location(store.store)[0], store.path
+    if isinstance(store, dict):
+        return MemoryStore(store), ""
+    if hasattr(store, "fs") and hasattr(store, "root"):
+        store = FsspecStore.from_mapper(store)
+    if not isinstance(store, Store):
+        raise TypeError(f"a store must be a path, a URL or a zarr Store, not {type(store).__name__}")
+    if type(store) is LocalStore:
+        return resolve_path(store.root), ""
+    if isinstance(store, FsspecStore) and "file" in get_protocols(store):
+        return resolve_path(store.path), ""
+    return store, ""
+
+
+def get_protocols(store: FsspecStore) -> tuple[str, ...]:
+    protocol = store.fs.protocol
+    return (protocol,) if isinstance(protocol, str) else tuple(protocol)
+
+
+def join_key(prefix: str, name: str) -> str:
+    return f"{prefix}/{name}" if prefix and name else prefix or name

@@ -1,0 +1,74 @@
+"""Reads one variable of a NetCDF file inside a task, without importing xarray."""
+
+import fcntl
+import os
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from reorder.errors import CorruptSourceError
+from reorder.files.posix.fingerprints import FileFingerprint
+from reorder.primitives.source_io import open_file_cache, read_counter
+
+
+@contextmanager
+def check_file_read(fingerprint: FileFingerprint) -> Iterator[None]:
+    """Name the file in the errors of a library that reads it, and raise afterwards if it has changed."""
+    try:
+        yield
+    except (RuntimeError, OSError, KeyError, IndexError) as error:
+        if isinstance(error, OSError) and (error.errno or 0) > 0:
+            raise
+        raise CorruptSourceError(f"cannot decode {fingerprint.path}: {error}") from error
+    finally:
+        fingerprint.check()
+
+
+@dataclass(frozen=True)
+class NetcdfSource:
+    """The stored values that a variable had when its file was opened."""
+
+    fingerprint: FileFingerprint
+    variable_path: str
+    is_auto_complex: bool
+
+    @property
+    def path(self) -> str:
+        return self.fingerprint.path
+
+    def __getitem__(self, slices: tuple[slice, ...]) -> NDArray[Any]:
+        with (
+            check_file_read(self.fingerprint),
+            open_file_cache.use_file(self.fingerprint[:2], self._open_file) as file,
+        ):
+            variable = file[self.variable_path]
+            variable.set_auto_maskandscale(False)
+            variable.set_auto_chartostring(False)
+            values = np.asarray(variable[slices or ...])
+        read_counter.add_bytes(values.nbytes)
+        return values
+
+    def _open_file(self) -> Any:
+        import netCDF4  # The import takes 0.1 s, which executors that read only Zarr do not pay.
+
+        file = netCDF4.Dataset(self.path, auto_complex=self.is_auto_complex)
+        try:
+            self.fingerprint.check()
+        except BaseException:
+            file.close()
+            raise
+        if open_file_cache.is_enabled:
+            _release_file_lock(self.path)
+        return file
+
+
+def _release_file_lock(path: str) -> None:
+    """Release HDF5's shared lock, which would make other programs' writes fail while the file is cached."""
+    for name in os.listdir("/proc/self/fd"):
+        with suppress(OSError):
+            if os.readlink(f"/proc/self/fd/{name}") == path:
+                fcntl.flock(int(name), fcntl.LOCK_UN)

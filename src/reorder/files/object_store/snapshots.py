@@ -1,0 +1,114 @@
+"""Reads the objects of an array concurrently, and compares their versions with a listing taken at opening."""
+
+from collections.abc import Collection, Iterable
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from typing import NamedTuple, Self
+
+import numpy as np
+import xxhash
+from numpy.typing import NDArray
+from zarr.abc.store import ByteRequest, RangeByteRequest, SuffixByteRequest
+
+from reorder.errors import SourceChangedError
+from reorder.files.chunk_files import FileRead
+from reorder.files.locations import join_key
+from reorder.files.object_store.clients import MAX_CONCURRENT_REQUESTS, StoreClient, wait_for
+from reorder.primitives.source_io import read_counter
+
+MAX_BYTES_IN_FLIGHT = 128 << 20
+
+
+class StoredObject(NamedTuple):
+    """See chunk_files.ChunkFile."""
+
+    client: StoreClient
+    key: str
+
+    def read_all(self, byte_range: ByteRequest | None = None) -> bytes:
+        if (data := wait_for(self.client.read_object(self.key, byte_range))) is None:
+            raise AbsentObjectError
+        read_counter.add_bytes(len(data))
+        return data
+
+    def read_range(self, offset: int, length: int) -> bytes:
+        return self.read_all(
+            SuffixByteRequest(length) if offset < 0 else RangeByteRequest(offset, offset + length)
+        )
+
+    def read_into(self, buffer: memoryview) -> bool:
+        return False
+
+
+class AbsentObjectError(BaseException):
+    """Passes through the decoder of a file, which reports any Exception as a corrupt file."""
+
+
+def _hash_text(text: str) -> int:
+    return xxhash.xxh3_64_intdigest(text.encode())
+
+
+@dataclass(frozen=True)
+class ObjectSnapshot:
+    """See chunk_files.Snapshot."""
+
+    client: StoreClient
+    prefix: str
+    path: str
+    versions: NDArray[np.uint64] | None
+    """The sorted hashes of the names, and those of their versions. None if the store cannot be listed."""
+    concurrency: int
+
+    def read_files(self, reads: Iterable[FileRead]) -> None:
+        with ThreadPoolExecutor(self.concurrency) as pool:
+            for _ in pool.map(self._read_file, reads):
+                pass
+
+    def _read_file(self, file_read: FileRead) -> None:
+        name, read = file_read
+        key, expected_version = join_key(self.prefix, name), None
+        if self.versions is not None:
+            name_hash = np.uint64(_hash_text(name))
+            index = self.versions[0].searchsorted(name_hash)
+            if index == self.versions.shape[1] or self.versions[0, index] != name_hash:
+                read(None)
+                return
+            expected_version = int(self.versions[1, index])
+        try:
+            read(StoredObject(self.client, key))
+        except AbsentObjectError:
+            if expected_version is not None:
+                raise self._make_change_error(name, "removed") from None
+            read(None)
+        finally:
+            if expected_version is not None:
+                self._check_version(name, expected_version)
+
+    def _check_version(self, name: str, expected_version: int) -> None:
+        try:
+            version = wait_for(self.client.read_version(join_key(self.prefix, name)))
+        except FileNotFoundError:
+            raise self._make_change_error(name, "removed") from None
+        if _hash_text(version) != expected_version:
+            raise self._make_change_error(name, "modified")
+
+    def _make_change_error(self, name: str, change: str) -> SourceChangedError:
+        return SourceChangedError(f"{self.path}/{name} was {change} after it was opened; open it again")
+
+    def allow_changes(self, names: Collection[str]) -> Self:
+        return self
+
+
+def take_object_snapshot(client: StoreClient, prefix: str, file_bytes: int) -> ObjectSnapshot:
+    versions = None
+    # A session of Icechunk reads one immutable snapshot.
+    if client.store.supports_listing and not hasattr(client.store, "session"):
+        try:
+            objects = wait_for(client.list_objects(prefix))
+        except (NotImplementedError, PermissionError):
+            pass
+        else:
+            rows = sorted((_hash_text(name), _hash_text(info.version)) for name, info in objects.items())
+            versions = np.array(rows, np.uint64).reshape(-1, 2).T.copy()
+    concurrency = max(2, min(MAX_CONCURRENT_REQUESTS, MAX_BYTES_IN_FLIGHT // max(1, file_bytes)))
+    return ObjectSnapshot(client, prefix, client.get_url(prefix), versions, concurrency)

@@ -1,0 +1,147 @@
+"""Stages an update of a store that is not a directory. See zarr_transaction.StagingArea."""
+
+import os
+import tempfile
+import time
+from collections.abc import Callable, Collection, Iterable, Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import contextmanager
+from pathlib import Path
+from typing import NamedTuple
+
+from zarr.abc.store import Store
+from zarr.storage import LocalStore, StorePath
+
+from reorder.files.chunk_files import FileWrite
+from reorder.files.locations import join_key
+from reorder.files.object_store import publication
+from reorder.files.object_store.clients import MAX_CONCURRENT_REQUESTS, StoreClient, wait_for
+from reorder.files.object_store.publication import STAGING_ROOT
+from reorder.files.object_store.snapshots import MAX_BYTES_IN_FLIGHT
+from reorder.files.owners import STAGING_IDLE_TIMEOUT, has_owner_ended, make_owner_name
+
+_STAGING_TIMEOUT = 7 * STAGING_IDLE_TIMEOUT
+"""Seconds from the beginning of a write on another host to the removal of its objects."""
+
+
+class ObjectWriter(NamedTuple):
+    """See chunk_files.FileWriter. A late call leaves objects under prefix, which the next write removes."""
+
+    client: StoreClient
+    prefix: str
+
+    def write_files(self, writes: Iterable[FileWrite]) -> None:
+        pending: list[tuple[Future[None], int]] = []
+        with ThreadPoolExecutor(MAX_CONCURRENT_REQUESTS) as pool:
+            for name, buffers in writes:
+                data = b"".join(buffers)
+                while pending and sum(size for _, size in pending) + len(data) > MAX_BYTES_IN_FLIGHT:
+                    pending.pop(0)[0].result()
+                request = self.client.write_object(join_key(self.prefix, name), data)
+                pending.append((pool.submit(wait_for, request), max(len(data), 1 << 20)))
+            for future, _ in pending:
+                future.result()
+
+
+class ObjectStagingArea:
+    """Tasks write below a prefix of the target, and the server copies their objects into place."""
+
+    def __init__(self, client: StoreClient) -> None:
+        self._client = client
+        self._owner_name = make_owner_name()
+        self._prefix = f"{STAGING_ROOT}/{int(time.time())}-{self._owner_name}"
+        self.target = client.store
+        self.staged = StorePath(client.store, f"{self._prefix}/staged")
+
+    def get_path(self, key: str) -> str:
+        return self._client.get_url(key)
+
+    def create_writer(self, prefix: str) -> ObjectWriter:
+        return ObjectWriter(self._client, join_key(self.staged.path, prefix))
+
+    def sync_files(self) -> None:
+        pass
+
+    def begin(self) -> None:
+        publication.wait_for_publication(self._client)
+        for name in {key.partition("/")[0] for key in wait_for(self._client.list_objects(STAGING_ROOT))}:
+            start_time = name.partition("-")[0]
+            if start_time.isdigit() and (
+                has_owner_ended(name) or time.time() - int(start_time) > _STAGING_TIMEOUT
+            ):
+                self._remove_objects(f"{STAGING_ROOT}/{name}")
+        wait_for(self._client.write_object(f"{self._prefix}/active", b"1"))
+
+    def publish(self, replaced: Collection[str], validate: Callable[[], None]) -> None:
+        client = self._client
+        objects = wait_for(client.list_objects(self.staged.path))
+        if wait_for(client.read_object(f"{self._prefix}/active")) is None:
+            raise FileNotFoundError(f"the staged objects of {client.get_url()} were removed during the write")
+        while not (plan := wait_for(publication.acquire_lock(client, self._owner_name, self.staged.path))):
+            publication.wait_for_publication(client)
+        validate()
+        sizes = {key: info.size for key, info in objects.items()}
+        plan.steps = wait_for(publication.plan_steps(client, sizes, replaced))
+        wait_for(publication.run_plan(client, plan))
+
+    def close(self) -> None:
+        """Complete a publication that was interrupted, and remove the staged objects."""
+        plan = wait_for(publication.read_plan(self._client))
+        if plan is not None and plan.staged_prefix == self.staged.path:
+            publication.wait_for_publication(self._client)
+        self._remove_objects(self._prefix)
+
+    def _remove_objects(self, prefix: str) -> None:
+        plan = wait_for(publication.read_plan(self._client))
+        if plan is None or not plan.staged_prefix.startswith(prefix):
+            wait_for(self.target.delete(f"{prefix}/active"))
+            wait_for(self.target.delete_dir(prefix))
+
+
+class ClientStagingArea:
+    """For a store that only this process can write. The values pass through a temporary directory."""
+
+    def __init__(self, client: StoreClient, directory: str) -> None:
+        self._client = client
+        self._directory = directory
+        self.target: Store = client.store
+        self.staged = StorePath(LocalStore(directory))
+
+    def get_path(self, key: str) -> str:
+        return self._client.get_url(key)
+
+    def create_writer(self, prefix: str) -> None:
+        return None
+
+    def sync_files(self) -> None:
+        pass
+
+    def publish(self, replaced: Collection[str], validate: Callable[[], None]) -> None:
+        async def copy_object(key: str) -> None:
+            await self._client.write_object(key, Path(self._directory, key).read_bytes())
+
+        validate()
+        paths = (path for path in Path(self._directory).rglob("*") if path.is_file())
+        sizes = {os.path.relpath(path, self._directory): path.stat().st_size for path in paths}
+        steps = wait_for(publication.plan_steps(self._client, sizes, replaced))
+        if (steps.removed_metadata or steps.removed_chunks) and not self.target.supports_deletes:
+            raise ValueError(f"{self._client.get_url()} does not support the deletions that this write needs")
+        try:
+            wait_for(publication.apply_steps(self._client, steps, copy_object))
+        except KeyboardInterrupt:
+            wait_for(publication.apply_steps(self._client, steps, copy_object))
+            raise
+
+
+@contextmanager
+def begin_object_staging(client: StoreClient) -> Iterator[ObjectStagingArea | ClientStagingArea]:
+    if not client.is_writable_by_tasks:
+        with tempfile.TemporaryDirectory(prefix="reorder-staging-") as directory:
+            yield ClientStagingArea(client, directory)
+        return
+    area = ObjectStagingArea(client)
+    area.begin()
+    try:
+        yield area
+    finally:
+        area.close()

@@ -1,0 +1,35 @@
+"""Orders a write after the launches that precede it."""
+
+from collections.abc import Collection, Iterable
+from contextlib import suppress
+
+from reorder.driver.frontend.session import Session, get_session
+from reorder.errors import ClusterError
+from reorder.files.dependents import materialize_dependents
+
+
+class WriteBarrier:
+    """The sessions that one write depends on. A fork of the client writes without any."""
+
+    def __init__(self, sessions: Iterable[Session] = ()) -> None:
+        """Raise the error of an earlier launch, before any file is touched."""
+        self._sessions = set(sessions)
+        with suppress(ClusterError):
+            (session := get_session()).check_open()
+            self._sessions.add(session)
+        for session in self._sessions:
+            session.wait_until_observable()
+
+    def protect_readers(self, replaced_paths: Collection[str], changed_files: Collection[str] = ()) -> None:
+        for session in self._sessions:
+            materialize_dependents(session, replaced_paths, changed_files)
+
+    def start_commits(self) -> None:
+        """Begin the copies that commit_launches waits for, so that they overlap the write."""
+        for session in self._sessions:
+            session.start_commit()
+
+    def commit_launches(self) -> None:
+        """Call this before publishing: a replay would read the changed files, or write to staged ones."""
+        for session in self._sessions:
+            session.sync()

@@ -1,0 +1,95 @@
+"""Turns an opened Zarr array into a source that tasks can read."""
+
+import json
+import os
+import pickle
+from dataclasses import replace
+from math import prod
+from pathlib import Path
+from typing import Any
+
+import zarr
+from zarr.core.buffer import default_buffer_prototype
+from zarr.storage import LocalStore, StorePath
+
+from reorder.errors import SourceChangedError
+from reorder.files.chunk_files import Snapshot
+from reorder.files.locations import Location, join_key, resolve_location
+from reorder.files.object_store.clients import make_client, wait_for
+from reorder.files.object_store.publication import wait_for_publication
+from reorder.files.object_store.snapshots import take_object_snapshot
+from reorder.files.posix.snapshots import take_directory_snapshot
+from reorder.files.posix.staging import wait_for_publications
+from reorder.files.zarr_keys import NODE_METADATA_NAMES
+from reorder.files.zarr_metadata import get_layout
+from reorder.files.zarr_source import ZarrSource
+
+
+def wait_for_writers(location: Location, node_path: str) -> None:
+    """Return once no update of the node is partly published. Call this before reading its metadata."""
+    if isinstance(location, str):
+        wait_for_publications(os.path.join(location, node_path).rstrip("/"))
+    else:
+        wait_for_publication(make_client(location))
+
+
+def find_zarr_format(location: Location, node_path: str) -> int | None:
+    """Return the format of a node, or None if there is none."""
+    if isinstance(location, str) and not os.path.isdir(location):
+        return None
+    node = StorePath(
+        LocalStore(location, read_only=True) if isinstance(location, str) else location, node_path
+    )
+    name = next((name for name in NODE_METADATA_NAMES if wait_for((node / name).exists())), None)
+    return None if name is None else 3 if name == "zarr.json" else 2
+
+
+def is_readable_by_tasks(array: zarr.Array[Any]) -> bool:
+    """Return False if the values are Python objects, or exist only in this process."""
+    location = resolve_location(array.store)[0]
+    if array.dtype.hasobject or isinstance(location, str):
+        return not array.dtype.hasobject
+    try:
+        return make_client(location).is_readable_by_tasks and bool(pickle.dumps(location))
+    except (pickle.PicklingError, TypeError, ValueError):
+        return False
+
+
+def make_source(array: zarr.Array[Any]) -> ZarrSource:
+    """Return a reader for the present contents of array, for which is_readable_by_tasks must hold."""
+    location, layout = resolve_location(array.store)[0], get_layout(array)
+    metadata_name = ".zarray" if array.metadata.zarr_format == 2 else "zarr.json"
+    snapshot: Snapshot
+    if isinstance(location, str):
+        directory = os.path.realpath(os.path.join(location, array.path))
+        snapshot = take_directory_snapshot(directory, metadata_name)
+        document: bytes | None = Path(directory, metadata_name).read_bytes()
+    else:
+        client, file_bytes = (
+            make_client(location),
+            prod(layout.get_file_shape((0,) * array.ndim)) * array.dtype.itemsize,
+        )
+        snapshot = take_object_snapshot(client, array.path, file_bytes)
+        document = wait_for(client.read_object(join_key(array.path, metadata_name)))
+    if document is None or not holds_same_chunks(
+        type(array.metadata).from_dict(json.loads(document)), array.metadata
+    ):
+        raise SourceChangedError(
+            f"{snapshot.path}/{metadata_name} differs from the metadata that was opened; open the store "
+            "again, with consolidated=False if its consolidated metadata is out of date"
+        )
+    return ZarrSource(snapshot, layout, getattr(array.config, "read_missing_chunks", True))
+
+
+def holds_same_chunks(current: Any, opened: Any) -> bool:
+    """Compare the metadata of an array at two times. An append and a change of attributes do not count."""
+    if len(current.shape) != len(opened.shape) or any(map(int.__lt__, current.shape, opened.shape)):
+        return False
+
+    def encode_metadata(metadata: Any) -> list[Any]:
+        buffers = replace(metadata, shape=opened.shape, attributes={}).to_buffer_dict(
+            default_buffer_prototype()
+        )
+        return [json.loads(buffer.to_bytes()) for buffer in buffers.values()]
+
+    return encode_metadata(current) == encode_metadata(opened)

@@ -1,0 +1,147 @@
+"""A zarr Store that shows a target with staged changes on top, and never writes to the target."""
+
+import copy
+from collections.abc import AsyncIterator, Iterable
+from typing import Self
+
+import xxhash
+from zarr.abc.store import ByteRequest, Store
+from zarr.core.buffer import Buffer, BufferPrototype, default_buffer_prototype
+from zarr.storage import StorePath
+
+from reorder.files.locations import join_key
+from reorder.files.object_store.clients import run_concurrently
+from reorder.files.zarr_keys import is_at_or_below, is_foreign_entry
+
+
+def _get_digest(value: Buffer | None) -> bytes | None:
+    return None if value is None else xxhash.xxh3_128_digest(value.to_bytes())
+
+
+class OverlayStore(Store):
+    """An empty staged value marks a removal, so that another process can stage one too."""
+
+    supports_writes = supports_deletes = supports_listing = True
+
+    def __init__(self, target: Store, staged: StorePath) -> None:
+        super().__init__()
+        self._target = target
+        self._staged = staged
+        self.replaced_prefixes: set[str] = set()
+        """Nothing of the target remains at or below these."""
+        self.changed_keys: set[str] = set()
+        self._read_digests: dict[tuple[str, ByteRequest | None], bytes | None] = {}
+
+    def __eq__(self, other: object) -> bool:
+        return isinstance(other, OverlayStore) and other._staged == self._staged
+
+    def __repr__(self) -> str:
+        return "the target store"
+
+    def with_read_only(self, read_only: bool = False) -> Self:
+        store = copy.copy(self)
+        store._read_only, store._is_open = read_only, False
+        return store
+
+    @property
+    def supports_consolidated_metadata(self) -> bool:
+        return self._target.supports_consolidated_metadata
+
+    def is_replaced(self, key: str) -> bool:
+        return any(is_at_or_below(key, prefix) for prefix in self.replaced_prefixes)
+
+    async def _read_target(self, key: str, byte_range: ByteRequest | None = None) -> Buffer | None:
+        return (
+            None
+            if self.is_replaced(key)
+            else await self._target.get(key, default_buffer_prototype(), byte_range)
+        )
+
+    async def get(
+        self, key: str, prototype: BufferPrototype, byte_range: ByteRequest | None = None
+    ) -> Buffer | None:
+        if (value := await (self._staged / key).get(prototype, byte_range)) is not None:
+            return value if len(value) else None
+        value = await self._read_target(key, byte_range)
+        if not self.is_replaced(key):
+            self._read_digests.setdefault((key, byte_range), _get_digest(value))
+        return value
+
+    async def find_changed_reads(self) -> list[str]:
+        """Return the keys whose values in the target are no longer those that were read."""
+        changed_keys = []
+
+        async def compare_value(read: tuple[str, ByteRequest | None]) -> None:
+            value = await self._target.get(read[0], default_buffer_prototype(), read[1])
+            if _get_digest(value) != self._read_digests[read]:
+                changed_keys.append(read[0])
+
+        await run_concurrently(compare_value, self._read_digests)
+        return changed_keys
+
+    async def get_partial_values(
+        self, prototype: BufferPrototype, key_ranges: Iterable[tuple[str, ByteRequest | None]]
+    ) -> list[Buffer | None]:
+        return [await self.get(key, prototype, byte_range) for key, byte_range in key_ranges]
+
+    async def exists(self, key: str) -> bool:
+        return await self.get(key, default_buffer_prototype()) is not None
+
+    async def set(self, key: str, value: Buffer) -> None:
+        await self._stage_value(key, value)
+
+    async def delete(self, key: str) -> None:
+        await self._stage_value(key, None)
+
+    async def _stage_value(self, key: str, value: Buffer | None) -> None:
+        """A value that the target already has is not staged, so that its readers stay valid."""
+        self._check_writable()
+        if (value is None or not self.is_replaced(key)) and _get_digest(
+            await self._read_target(key)
+        ) == _get_digest(value):
+            if await (self._staged / key).exists():
+                await (self._staged / key).delete()
+            self.changed_keys.discard(key)
+        else:
+            empty_value = default_buffer_prototype().buffer.create_zero_length()
+            await (self._staged / key).set(empty_value if value is None else value)
+            self.changed_keys.add(key)
+
+    async def delete_dir(self, prefix: str) -> None:
+        self._check_writable()
+        prefix = prefix.strip("/")
+        for key in [key for key in self.changed_keys if is_at_or_below(key, prefix)]:
+            await (self._staged / key).delete()
+            self.changed_keys.remove(key)
+        if not self.is_replaced(prefix):
+            self.replaced_prefixes -= {
+                item for item in self.replaced_prefixes if is_at_or_below(item, prefix)
+            }
+            self.replaced_prefixes.add(prefix)
+
+    def list(self) -> AsyncIterator[str]:
+        return self.list_prefix("")
+
+    async def list_prefix(self, prefix: str) -> AsyncIterator[str]:
+        prefix = prefix.strip("/")
+        keys = {key for key in self.changed_keys if is_at_or_below(key, prefix)}
+        for key in keys:
+            if await self.exists(key):
+                yield key
+        if not self.is_replaced(prefix):
+            async for key in self._target.list_prefix(prefix and prefix + "/"):
+                if key not in keys and not self.is_replaced(key) and not is_foreign_entry(key):
+                    yield key
+
+    async def list_dir(self, prefix: str) -> AsyncIterator[str]:
+        prefix = prefix.strip("/")
+        keys = (
+            key.removeprefix(prefix).lstrip("/") for key in self.changed_keys if is_at_or_below(key, prefix)
+        )
+        names = {key.partition("/")[0] for key in keys}
+        if not self.is_replaced(prefix):
+            async for name in self._target.list_dir(prefix):
+                if not self.is_replaced(key := join_key(prefix, name)) and not is_foreign_entry(key):
+                    names.add(name)
+        for name in sorted(names):
+            yield name

@@ -1,0 +1,213 @@
+"""The one way to change a Zarr store: stage everything, keep the readers' values, commit, and publish.
+
+Until publication the target is only read. A write task is therefore idempotent, even if it reads the target.
+"""
+
+from collections.abc import Callable, Collection, Iterator
+from contextlib import AbstractContextManager, contextmanager
+from functools import partial
+from typing import Any, NamedTuple, Protocol
+
+import zarr
+from zarr.abc.store import Store
+from zarr.storage import StorePath
+
+from reorder.array.core.array import Array
+from reorder.errors import SourceChangedError
+from reorder.files.chunk_files import FileWriter, Snapshot, make_conflict_error
+from reorder.files.locations import Location, join_key
+from reorder.files.object_store.clients import make_client, wait_for
+from reorder.files.object_store.credentials import pack_source
+from reorder.files.object_store.staging import begin_object_staging
+from reorder.files.patching import surround_patch
+from reorder.files.posix.zarr_staging import begin_directory_staging
+from reorder.files.sessions import WriteBarrier
+from reorder.files.streaming import stream_array
+from reorder.files.zarr_keys import NODE_METADATA_NAMES
+from reorder.files.zarr_layout import ZarrLayout, iterate_cells, make_selection
+from reorder.files.zarr_metadata import get_file_grid, get_layout
+from reorder.files.zarr_opening import make_source
+from reorder.files.zarr_overlay import OverlayStore
+from reorder.files.zarr_sink import ZarrSink
+from reorder.files.zarr_source import ZarrSource
+from reorder.primitives.expressions import Expression, Source
+from reorder.primitives.payload import pack_object
+from reorder.primitives.stage import Operand, make_identity_axes
+from reorder.protocol.grid import Region, get_region_shape
+from reorder.protocol.version import encode_dtype
+
+
+class StagingArea(Protocol):
+    """Where the new files of a target wait for publication."""
+
+    target: Store
+    staged: StorePath
+
+    def get_path(self, key: str) -> str:
+        """Return the name by which a source knows a key of the target."""
+
+    def create_writer(self, prefix: str) -> FileWriter | None:
+        """Return the writer of the array at prefix, or None if tasks cannot write to this area."""
+
+    def sync_files(self) -> None:
+        """Make what has been written to staged durable."""
+
+    def publish(self, replaced: Collection[str], validate: Callable[[], None]) -> None:
+        """Apply the staged files to the target, unless validate raises while other writers are excluded."""
+
+
+class _TaskWrite(NamedTuple):
+    array: Array
+    region: Region
+    aligned_region: Region
+    sink: ZarrSink
+    old_values: Source | None
+    """Supplies the rest of the files that region covers in part."""
+
+    def get_expression(self) -> Expression:
+        expression = self.array.get_expression()
+        if self.old_values is None:
+            return expression
+        return surround_patch(expression, self.region, self.old_values, self.aligned_region)
+
+
+class ZarrTransaction:
+    """Write metadata and small arrays to store with zarr-python, add the large ones, and call commit."""
+
+    def __init__(self, area: StagingArea, barrier: WriteBarrier) -> None:
+        self._area = area
+        self._barrier = barrier
+        self.store = OverlayStore(area.target, area.staged)
+        self._task_writes: list[_TaskWrite] = []
+        self._client_writes: list[Callable[[], None]] = []
+        self._written_keys: set[str] = set()
+        self._partly_written_files: list[tuple[Snapshot, list[str]]] = []
+        self.is_new = not self.has_entries("")
+        if self.is_new:
+            self.store.replaced_prefixes.add("")
+
+    def get_path(self, key: str = "") -> str:
+        return self._area.get_path(key)
+
+    def has_entries(self, prefix: str) -> bool:
+        return wait_for(_has_item(self.store.list_dir(prefix)))
+
+    def is_node(self, prefix: str) -> bool:
+        return any(wait_for(self.store.exists(join_key(prefix, name))) for name in NODE_METADATA_NAMES)
+
+    def check_replaceable(self, prefix: str) -> None:
+        """Raise if prefix holds anything other than a Zarr array or group."""
+        if self.has_entries(prefix) and not self.is_node(prefix):
+            raise FileExistsError(
+                f"{self.get_path(prefix)} exists and is not a Zarr store, so it is not overwritten"
+            )
+
+    def add_write(self, array: Array, target: zarr.Array[Any], starts: tuple[int, ...]) -> None:
+        """Have commit write array into target, which is an array of store, at element starts."""
+        region = _make_region(starts, array.shape)
+        writer = (
+            None if array.dtype.hasobject or target.dtype.hasobject else self._area.create_writer(target.path)
+        )
+        if writer is None or not array.size:
+            self.declare_write(target, starts, array.shape)
+            self.add_client_write(partial(stream_array, array, target, starts))
+            return
+        layout = get_layout(target)
+        aligned_region = tuple(layout.align_range(axis, *span) for axis, span in enumerate(region))
+        has_old_files = self._record_keys(target.path, layout, region)
+        writes_empty_chunks = target.config.write_empty_chunks or target.fill_value is None
+        origin = tuple(start for start, _ in aligned_region)
+        sink = ZarrSink(writer, layout, origin, writes_empty_chunks, has_old_files)
+        old_values = None if aligned_region == region else self._open_old_values(target, layout, region)
+        self._task_writes.append(_TaskWrite(array, region, aligned_region, sink, old_values))
+
+    def add_client_write(self, write: Callable[[], None]) -> None:
+        """Have commit call write, which assigns to declared regions of arrays of store."""
+        self._client_writes.append(write)
+
+    def declare_write(self, target: zarr.Array[Any], starts: tuple[int, ...], shape: tuple[int, ...]) -> None:
+        self._record_keys(target.path, get_layout(target), _make_region(starts, shape))
+
+    def _record_keys(self, prefix: str, layout: ZarrLayout, region: Region) -> bool:
+        """Return whether the array at prefix may have files in the target."""
+        if self.store.is_replaced(prefix):
+            return False
+        cells = iterate_cells(make_selection(region), layout.file_shape)
+        self._written_keys.update(
+            join_key(prefix, layout.key_format.format(*cell.position)) for cell in cells
+        )
+        return True
+
+    def _open_old_values(self, target: zarr.Array[Any], layout: ZarrLayout, region: Region) -> Source:
+        snapshot = make_source(zarr.open_array(self._area.target, path=target.path, mode="r")).snapshot
+        names = [
+            layout.key_format.format(*position)
+            for position, inner, _ in iterate_cells(make_selection(region), layout.file_shape)
+            if tuple(map(len, inner))
+            != get_region_shape(
+                tuple(layout.get_file_range(axis, index, index) for axis, index in enumerate(position))
+            )
+        ]
+        self._partly_written_files.append((snapshot, names))
+        return Source(layout.shape, encode_dtype(layout.dtype), pack_source(ZarrSource(snapshot, layout)))
+
+    def commit(self) -> None:
+        """Write the added arrays and publish. After an error the target is unchanged."""
+        if not self.is_new:
+            replaced_paths = list(map(self.get_path, self.store.replaced_prefixes))
+            keys = (
+                key for key in self.store.changed_keys | self._written_keys if not self.store.is_replaced(key)
+            )
+            self._barrier.protect_readers(replaced_paths, list(map(self.get_path, keys)))
+        for write in self._client_writes:
+            write()
+        self._area.sync_files()
+        if self._task_writes:
+            self._barrier.start_commits()
+            self._launch_writes()
+        self._barrier.commit_launches()
+        self._area.publish(self.store.replaced_prefixes, self._check_conflicts)
+
+    def _launch_writes(self) -> None:
+        session = self._task_writes[0].array.session
+        with session.begin_launch("to_zarr", is_staging=True, wait=True) as launch:
+            for write in self._task_writes:
+                operands = [Operand(write.get_expression(), make_identity_axes(write.array.ndim))]
+                loop = launch.plan_loop(get_file_grid(write.sink.layout, write.aligned_region), operands)
+                launch.add_stage(loop, pack_object(write.sink), operands, (), takes_context=True)
+
+    def _check_conflicts(self) -> None:
+        """Raise if another writer has changed a file from which the staged files were derived."""
+        if changed_keys := wait_for(self.store.find_changed_reads()):
+            raise make_conflict_error(self.get_path(min(changed_keys)))
+        for snapshot, names in self._partly_written_files:
+            try:
+                snapshot.read_files((name, lambda file: None) for name in names)
+            except SourceChangedError as error:
+                raise make_conflict_error(snapshot.path) from error
+
+
+def _make_region(starts: tuple[int, ...], shape: tuple[int, ...]) -> Region:
+    return tuple((start, start + length) for start, length in zip(starts, shape, strict=True))
+
+
+async def _has_item(iterator: Any) -> bool:
+    return await anext(iterator, None) is not None
+
+
+@contextmanager
+def begin_transaction(location: Location, barrier: WriteBarrier) -> Iterator[ZarrTransaction]:
+    """Yield a new transaction. The store is unchanged unless the block calls its commit method."""
+    staging: AbstractContextManager[StagingArea]
+    if isinstance(location, str):
+        staging = begin_directory_staging(location)
+    else:
+        staging = begin_object_staging(make_client(location))
+    with staging as area:
+        yield ZarrTransaction(area, barrier)
+
+
+def check_writable(store: Any) -> None:
+    """Raise for a store object that is read-only. Resolving its location would lose that flag."""
+    if getattr(store, "read_only", False):
+        raise ValueError("the store was opened in read-only mode and does not support writing")

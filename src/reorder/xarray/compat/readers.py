@@ -1,0 +1,164 @@
+"""Turns the lazy reader of an opened variable into a source for tasks, which detects changed files.
+
+Stored array descriptions name the classes of this module, and their attributes.
+"""
+
+import copy
+import os
+from dataclasses import dataclass
+from functools import partial
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+from xarray.backends import CachingFileManager
+from xarray.backends.common import BackendArray
+from xarray.core import indexing
+
+from reorder.errors import SourceChangedError
+from reorder.files.decoding import DecodedSource, Decoder, mask_values, unpack_values
+from reorder.files.netcdf_source import NetcdfSource, check_file_read
+from reorder.files.posix.fingerprints import FileFingerprint, take_fingerprint
+from reorder.files.zarr_opening import is_readable_by_tasks, make_source
+from reorder.files.zarr_source import ZarrSource
+from reorder.primitives.source_io import read_counter
+
+FINGERPRINT_ATTRIBUTE = "_reorder_fingerprint"
+"""Of a file manager that was created while a client was connected."""
+
+# Private classes and functions are recognized by name. One that xarray renames takes the general path.
+_TRANSPARENT_WRAPPERS = ("ImplicitToExplicitIndexingAdapter", "CopyOnWriteArray", "MemoryCachedArray")
+_CASTING_WRAPPERS = ("NativeEndiannessArray", "BooleanTypeArray")
+_DECODERS: dict[tuple[str, frozenset[str]], Any] = {
+    ("_apply_mask", frozenset(["encoded_fill_values", "decoded_fill_value", "dtype"])): mask_values,
+    ("_scale_offset_decoding", frozenset(["scale_factor", "add_offset", "dtype"])): unpack_values,
+}
+
+
+class DirectZarrArray(BackendArray):
+    """Takes the place of a backend below xarray's lazy indexing and decoding."""
+
+    def __init__(
+        self, source: ZarrSource | NetcdfSource, shape: tuple[int, ...], dtype: np.dtype[Any]
+    ) -> None:
+        self.source = source
+        self.shape = shape
+        self.dtype = dtype
+
+    def __getitem__(self, key: indexing.ExplicitIndexer) -> Any:
+        return indexing.explicit_indexing_adapter(key, self.shape, indexing.IndexingSupport.BASIC, self._read)
+
+    def _read(self, key: tuple[int | slice, ...]) -> Any:
+        slices = tuple(item if isinstance(item, slice) else slice(item, item + 1 or None) for item in key)
+        kept_axes: Any = [slice(None) if isinstance(item, slice) else 0 for item in key]
+        return self.source[slices][(*kept_axes, ...)]
+
+
+@dataclass(frozen=True)
+class ReaderSource:
+    """A reader that decodes as it reads. path is empty if it is unknown."""
+
+    reader: Any
+    path: str = ""
+
+    def __getitem__(self, slices: tuple[slice, ...]) -> NDArray[Any]:
+        return np.asarray(self.reader[slices])
+
+
+@dataclass(frozen=True)
+class FileSource:
+    """A reader of one local file through one of xarray's backends. The file is open only during a read."""
+
+    reader: Any
+    path: str
+    datastore: Any
+    """Closes the file."""
+    fingerprint: FileFingerprint
+
+    def __getitem__(self, slices: tuple[slice, ...]) -> NDArray[Any]:
+        with check_file_read(self.fingerprint):
+            try:
+                values = np.asarray(self.reader[slices])
+            finally:
+                # An open HDF5 file holds a lock that would make the user's next write to it fail.
+                self.datastore.close()
+        read_counter.add_bytes(values.nbytes)
+        return values
+
+
+def is_file_reader(reader: Any) -> bool:
+    """Return whether reader is lazy, and tasks can read what it wraps."""
+    backend = _get_wrapper_chain(reader)[-1]
+    if type(backend).__name__ == "ZarrArrayWrapper":
+        return is_readable_by_tasks(backend.get_array())
+    return isinstance(backend, BackendArray)
+
+
+def _get_wrapper_chain(reader: Any) -> list[Any]:
+    """Return reader and each array that it wraps, outermost first. The last one holds the data."""
+    chain = [reader]
+    while type(chain[-1]).__module__.startswith("xarray.") and not isinstance(chain[-1], BackendArray):
+        if not hasattr(chain[-1], "array"):
+            break
+        chain.append(chain[-1].array)
+    return chain
+
+
+def make_reader_source(reader: Any) -> object:
+    """Return the source for a reader for which is_file_reader holds."""
+    *wrappers, backend = _get_wrapper_chain(reader)
+    if type(backend).__name__ == "ZarrArrayWrapper":
+        return _wrap_source(make_source(backend.get_array()), wrappers, backend)
+    datastore = getattr(backend, "datastore", None)
+    manager = getattr(datastore, "_manager", None) or getattr(backend, "manager", None)
+    # All of xarray's NetCDF backends pass the path as the first argument of a CachingFileManager.
+    path, *_ = (manager._args if isinstance(manager, CachingFileManager) else None) or [None]
+    if not isinstance(path, str) or not os.path.isabs(path) or os.path.isdir(path):
+        return ReaderSource(reader)
+    fingerprint = _take_opened_fingerprint(manager, path)
+    if type(backend).__name__ != "NetCDF4ArrayWrapper":
+        # The backend opens the path that it was given, so the fingerprint must follow the same links.
+        return FileSource(reader, fingerprint.path, datastore or manager, fingerprint._replace(path=path))
+    variable_path = os.path.join("/", backend.datastore._group or "", backend.variable_name)
+    is_auto_complex = bool(getattr(manager, "_kwargs", {}).get("auto_complex"))
+    return _wrap_source(NetcdfSource(fingerprint, variable_path, is_auto_complex), wrappers, backend)
+
+
+def _take_opened_fingerprint(manager: Any, path: str) -> FileFingerprint:
+    if not os.path.isfile(path):
+        raise SourceChangedError(f"{path} was removed after it was opened; open it again")
+    fingerprint: FileFingerprint | None = vars(manager).get(FINGERPRINT_ATTRIBUTE)
+    return fingerprint or take_fingerprint(os.path.realpath(path))
+
+
+def _wrap_source(source: ZarrSource | NetcdfSource, wrappers: list[Any], backend: Any) -> object:
+    """Reproduce wrappers over source. The common ones spare the executors the import of xarray."""
+    decoders = [_get_decoder(wrapper) for wrapper in reversed(wrappers) if not _is_transparent(wrapper)]
+    if None not in decoders:
+        return DecodedSource(source, tuple(filter(None, decoders))) if decoders else source
+    reader: Any = DirectZarrArray(source, backend.shape, backend.dtype)
+    for wrapper in map(copy.copy, reversed(wrappers)):
+        wrapper.array, reader = reader, wrapper
+    return ReaderSource(reader, source.path)
+
+
+def _get_decoder(wrapper: Any) -> Decoder | None:
+    """Return the elementwise function that wrapper applies, or None if it does something else."""
+    if type(wrapper).__name__ in _CASTING_WRAPPERS:
+        return partial(np.asarray, dtype=wrapper.dtype)
+    if type(wrapper).__name__ != "_ElementwiseFunctionArray":
+        return None
+    function: Decoder = wrapper.func
+    if isinstance(function, partial) and not function.args:
+        key = (getattr(function.func, "__name__", ""), frozenset(function.keywords))
+        return partial(_DECODERS.get(key, function.func), **function.keywords)
+    return function
+
+
+def _is_transparent(wrapper: Any) -> bool:
+    if type(wrapper) is not indexing.LazilyIndexedArray:
+        return type(wrapper).__name__ in _TRANSPARENT_WRAPPERS
+    return all(
+        isinstance(entry, slice) and range(length)[entry] == range(length)
+        for entry, length in zip(wrapper.key.tuple, wrapper.array.shape, strict=True)
+    )

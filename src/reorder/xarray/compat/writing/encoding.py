@@ -1,0 +1,189 @@
+"""Encodes variables by the CF conventions as xarray does, but raises where a value would be lost.
+
+Rounding to the stored precision is no loss. Overflow is, and so are a missing value that becomes a number, a
+number that becomes a missing value, and a time that is not a whole number of an integer variable's units.
+"""
+
+import warnings
+from collections.abc import Hashable, Mapping
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+import xarray as xr
+from numpy.typing import NDArray
+from xarray import conventions
+from xarray.coding.times import _numpy_dtype_to_netcdf_timeunit
+from xarray.core.common import contains_cftime_datetimes
+from xarray.namedarray.parallelcompat import get_chunked_array_type
+
+from reorder.array.core.array import Array
+from reorder.array.core.lowering import create_array
+from reorder.primitives.expressions import Map
+from reorder.primitives.payload import pack_object
+from reorder.protocol.version import encode_dtype
+
+_PACKING_KEYS = ("scale_factor", "add_offset", "_Unsigned")
+_FILL_KEYS = ("_FillValue", "missing_value")
+_TIME_KEYS = ("units", "calendar")
+_NAT_INTEGER = np.iinfo(np.int64).min
+
+_encode_unchecked = getattr(conventions.encode_cf_variable, "__wrapped__", conventions.encode_cf_variable)
+
+
+def holds_times(variable: xr.Variable) -> bool:
+    return variable.dtype.kind in "mM" or contains_cftime_datetimes(variable)
+
+
+def _can_lose_values(variable: xr.Variable) -> bool:
+    if variable.dtype.kind not in "biufc":
+        return holds_times(variable) and not (variable.dtype.hasobject and variable.chunks)
+    encoding = variable.encoding
+    return (
+        any(key in encoding for key in _PACKING_KEYS)
+        or encoding.get("dtype", variable.dtype) != variable.dtype
+    )
+
+
+def encode_variable(variable: xr.Variable, name: Hashable, coders: Any = None) -> xr.Variable:
+    """Like xarray's encode_cf_variable. The tasks that write a chunked variable encode and check it."""
+    if not variable.size or not _can_lose_values(variable):
+        return _encode_unchecked(variable, name=name, coders=coders)
+    if variable.chunks is None:
+        with np.errstate(invalid="ignore", over="ignore"):
+            encoded = _encode_unchecked(variable, name=name, coders=coders)
+        _check_values(name, variable.values, encoded.values, _get_encoding_attributes(variable, encoded))
+        return encoded
+    encoder, template = _make_encoder(variable, name, coders)
+    array = variable.data
+    if isinstance(array, Array):
+        with array.session.begin_launch("encode") as launch:
+            operands = (array.get_expression(),)
+            expression = Map(array.shape, encode_dtype(encoder.dtype), operands, pack_object(encoder))
+            array = create_array(launch, expression, array.tiles)
+    else:
+        array = get_chunked_array_type(array).map_blocks(encoder, array, dtype=encoder.dtype)
+    return xr.Variable(variable.dims, array, template.attrs, template.encoding)
+
+
+def encode_like(variable: xr.Variable, name: Hashable, stored: xr.Variable) -> NDArray[Any]:
+    """Return the values that variable has in the encoding of stored, which is decoded, or raise."""
+    variable = xr.Variable(variable.dims, variable.values, encoding=stored.encoding)
+    if variable.dtype.kind in "OSUT" and stored.dtype.kind in "SU":
+        values = variable.values.astype(stored.dtype)
+        if (values != variable.values.astype(stored.dtype.kind)).any():
+            raise ValueError(
+                f"variable {name!r} has strings that are longer than the stored dtype={stored.dtype}"
+            )
+        return values
+    if not variable.size or not _can_lose_values(variable):
+        return variable.values
+    with warnings.catch_warnings(action="ignore"):
+        return _make_encoder(variable, name, None)[0](variable.values)
+
+
+@dataclass(frozen=True)
+class BlockEncoder:
+    """Encodes any part of a variable to one dtype and one set of attributes."""
+
+    name: Hashable
+    encoding: dict[Any, Any]
+    coders: Any
+    dtype: np.dtype[Any]
+    attributes: dict[str, Any]
+
+    def __call__(self, values: NDArray[Any]) -> NDArray[Any]:
+        flat_values = np.asarray(values).reshape(-1)
+        variable = xr.Variable("element", flat_values, encoding=self.encoding)
+        with warnings.catch_warnings(action="ignore"), np.errstate(all="ignore"):
+            stored = _encode_unchecked(variable, name=self.name, coders=self.coders).values.astype(
+                self.dtype, copy=False
+            )
+        _check_values(self.name, flat_values, stored, self.attributes)
+        return stored.reshape(np.shape(values))
+
+
+def _make_encoder(variable: xr.Variable, name: Hashable, coders: Any) -> tuple[BlockEncoder, xr.Variable]:
+    """Return the encoder of variable, and an encoded sample, without reading a chunked variable."""
+    encoding, is_time = dict(variable.encoding), holds_times(variable)
+    if is_time and "units" not in encoding:
+        epoch = " since 1970-01-01" if variable.dtype.kind == "M" else ""
+        encoding["units"] = _numpy_dtype_to_netcdf_timeunit(variable.dtype) + epoch
+    if is_time:
+        encoding.setdefault("dtype", np.dtype(np.int64))
+    sample_values = (
+        variable.values.reshape(-1)[:1] if variable.dtype.hasobject else np.zeros(1, variable.dtype)
+    )
+    sample = xr.Variable("element", sample_values, variable.attrs, encoding)
+    with warnings.catch_warnings(), np.errstate(all="ignore"):
+        warnings.filterwarnings("ignore", "Time(delta)?s can't be serialized")
+        template = _encode_unchecked(sample, name=name, coders=coders)
+    if is_time:
+        # xarray refines the units to suit the sample.
+        template.attrs["units"] = encoding["units"]
+    dtype = np.dtype(encoding["dtype"]) if is_time else template.dtype
+    encoding = {
+        key: encoding[key] for key in ("dtype", *_PACKING_KEYS, *_FILL_KEYS, *_TIME_KEYS) if key in encoding
+    }
+    return BlockEncoder(name, encoding, coders, dtype, _get_encoding_attributes(sample, template)), template
+
+
+def _get_encoding_attributes(variable: xr.Variable, encoded: xr.Variable) -> dict[str, Any]:
+    """Return the attributes that say how the stored values stand for those of variable."""
+    keys = [key for key in (*_PACKING_KEYS, *_TIME_KEYS) if key not in variable.attrs]
+    return {key: encoded.attrs[key] for key in (*keys, *_FILL_KEYS) if key in encoded.attrs}
+
+
+def _check_values(
+    name: Hashable, values: NDArray[Any], stored: NDArray[Any], attributes: Mapping[str, Any]
+) -> None:
+    if stored.dtype.kind not in "biufc":
+        return
+    is_time, is_missing = values.dtype.kind in "mMO", np.asarray(values != values)
+    fill_values = [item for key in _FILL_KEYS if key in attributes for item in np.ravel(attributes[key])]
+    is_stored_missing = np.isnan(stored) if stored.dtype.kind in "fc" else is_time & (stored == _NAT_INTEGER)
+    for fill_value in fill_values:
+        is_stored_missing = is_stored_missing | (stored == fill_value)
+    if "_Unsigned" in attributes and stored.dtype.kind in "iu":
+        stored = stored.astype(f"{'u' if attributes['_Unsigned'] == 'true' else 'i'}{stored.itemsize}")
+    numbers = _convert_times(values, attributes) if is_time else values
+    is_lost = is_stored_missing | ~_is_rounded(numbers, stored, attributes, is_time)
+    if is_lost.any():
+        # A program may put the fill value into the data itself.
+        is_lost = np.where(
+            is_missing, ~is_stored_missing, is_lost & ~(np.isin(numbers, fill_values) & is_stored_missing)
+        )
+    else:
+        is_lost = is_missing
+    if is_lost.any():
+        description = ", ".join(
+            [f"dtype={stored.dtype}", *[f"{key}={value!r}" for key, value in attributes.items()]]
+        )
+        raise ValueError(
+            f"variable {name!r} has the value {np.asarray(values)[is_lost][0]}, which cannot be stored with "
+            f"{description}; change the encoding, or write a new store after .drop_encoding()"
+        )
+
+
+def _convert_times(values: NDArray[Any], attributes: Mapping[str, Any]) -> NDArray[Any]:
+    encoding = {key: attributes[key] for key in _TIME_KEYS if key in attributes}
+    variable = xr.Variable(
+        "element", values.reshape(-1), encoding={**encoding, "dtype": np.dtype(np.float64)}
+    )
+    return _encode_unchecked(variable).values.reshape(values.shape)
+
+
+def _is_rounded(
+    numbers: NDArray[Any], stored: NDArray[Any], attributes: Mapping[str, Any], is_time: bool
+) -> Any:
+    """Return for each element whether stored is the packed number, within the precision of the arithmetic."""
+    scale, offset = (
+        np.ravel(attributes.get(key, default))[0] for key, default in (("scale_factor", 1), ("add_offset", 0))
+    )
+    dtypes = [np.asarray(item).dtype for item in (numbers, stored, scale, offset)]
+    epsilon = 4 * max([np.finfo(dtype).eps for dtype in dtypes if dtype.kind in "fc"], default=2.0**-52)
+    is_exact = stored.dtype.kind == "b" or (is_time and scale == 1)
+    step = np.finfo(stored.dtype).tiny if stored.dtype.kind in "fc" else 0 if is_exact else 1
+    with np.errstate(all="ignore"):
+        expected = (numbers.astype(np.result_type(numbers, np.float64)) - offset) / scale
+        return np.isclose(stored, expected, epsilon, step + epsilon * abs(offset / scale))

@@ -1,0 +1,165 @@
+"""to_zarr of a Dataset or a DataTree as one transaction: xarray writes to the staged view of the store."""
+
+from collections.abc import Callable, Sequence
+from functools import partial
+from typing import Any, NamedTuple
+
+import xarray as xr
+import zarr
+from zarr.storage import LocalStore, MemoryStore
+
+from reorder.array.core.array import Array
+from reorder.errors import SourceChangedError
+from reorder.files.locations import Location, join_key, resolve_location
+from reorder.files.sessions import WriteBarrier
+from reorder.files.zarr_opening import holds_same_chunks
+from reorder.files.zarr_options import choose_storage_options
+from reorder.files.zarr_transaction import ZarrTransaction, begin_transaction, check_writable
+from reorder.xarray.compat.writing.groups import (
+    Tree,
+    copy_arrays,
+    get_chunked_arrays,
+    get_groups,
+    get_sessions,
+)
+from reorder.xarray.compat.writing.update_checks import check_zarr_update
+from reorder.xarray.storing import ArrayWrite, PendingWrite, handle_writes, write_through_client
+
+
+def write_zarr(write: Callable[..., Any], data: Tree, store: Any, options: dict[str, Any]) -> Any:
+    """write is xarray's implementation of data.to_zarr, and options are its arguments."""
+    check_writable(store)
+    storage_options = options.pop("storage_options", None)
+    location, root_path = resolve_location(MemoryStore() if store is None else store, storage_options)
+    group = join_key(root_path, (options.get("group") or "").strip("/"))
+    is_computed, store_options = options.pop("compute", True), options.get("chunkmanager_store_kwargs")
+    barrier = WriteBarrier(get_sessions(data))
+    if all(isinstance(array, Array) for array in get_chunked_arrays(data)):
+        # A task writes whole files, and concurrent writers of one file are detected.
+        options.update(safe_chunks=False, align_chunks=False)
+        data = _choose_missing_chunks(data, options)
+    writes: list[ArrayWrite] = []
+    with begin_transaction(location, barrier) as transaction:
+        _check_target(transaction, data, group, options)
+        with handle_writes(writes.extend):
+            write(
+                data if is_computed else copy_arrays(data),
+                transaction.store,
+                **{**options, "group": group or None},
+            )
+        if is_computed:
+            _add_writes(transaction, writes, store_options)
+        transaction.commit()
+    if not is_computed:
+        deferred_writes = [_DeferredWrite.capture(item) for item in writes]
+        return PendingWrite(partial(_write_deferred, location, deferred_writes, store_options))
+    target = LocalStore(location) if isinstance(location, str) else location
+    return xr.backends.ZarrStore.open_group(target, mode="r+", group=group or None, cache_members=False)
+
+
+def _choose_missing_chunks(data: Tree, options: dict[str, Any]) -> Tree:
+    """Give a regular chunk shape to each Array that has none, because xarray rejects irregular tiles."""
+    data = data.copy(deep=False)
+    is_tree, encoding = isinstance(data, xr.DataTree), options.get("encoding") or {}
+    new_encoding: dict[Any, Any] = {}
+    for path, dataset in get_groups(data).items():
+        given = dict(encoding.get("/" + path, {}) if is_tree else encoding)
+        for name, variable in dataset.variables.items():
+            if variable.chunks is not None and variable.ndim:
+                chunks = choose_storage_options(variable.data, 2)["chunks"]
+                if name in given:
+                    given[name] = {"chunks": chunks, **given[name]}
+                elif not _is_chunk_shape(variable.encoding.get("chunks"), variable.ndim):
+                    variable.encoding = {**variable.encoding, "chunks": chunks, "shards": None}
+        new_encoding.update({"/" + path: given} if is_tree and given else {} if is_tree else given)
+    options["encoding"] = {**encoding, **new_encoding}
+    return data
+
+
+def _is_chunk_shape(chunks: Any, ndim: int) -> bool:
+    return isinstance(chunks, int) or (
+        bool(chunks) and len(chunks) == ndim and all(type(size) is int for size in chunks)
+    )
+
+
+def _check_target(transaction: ZarrTransaction, data: Tree, group: str, options: dict[str, Any]) -> None:
+    mode, append_dim, region = (options.get(name) for name in ("mode", "append_dim", "region"))
+    is_update = append_dim is not None or region is not None
+    if mode == "w":
+        transaction.check_replaceable(group)
+    elif not transaction.is_node(group):
+        if mode == "r+" or append_dim is not None or (region is not None and mode is None):
+            raise FileNotFoundError(
+                f"{transaction.get_path(group)} does not exist, so it cannot be appended to or updated"
+            )
+        if mode in (None, "w-"):
+            transaction.check_replaceable(group)
+    elif mode == "w-" or (mode is None and not is_update):
+        raise FileExistsError(
+            f"{transaction.get_path(group)} exists; pass mode='w' (or overwrite=True) to replace it"
+        )
+    else:
+        for path, dataset in get_groups(data).items():
+            if transaction.is_node(path := join_key(group, path)):
+                with xr.open_zarr(
+                    transaction.store,
+                    path or None,
+                    chunks=None,
+                    consolidated=False,
+                    decode_cf=False,
+                    create_default_indexes=False,
+                ) as stored:
+                    check_zarr_update(dataset, stored, append_dim, region)
+
+
+def _add_writes(
+    transaction: ZarrTransaction, writes: Sequence[ArrayWrite], store_options: dict[str, Any] | None
+) -> None:
+    other_writes = [write for write in writes if not isinstance(write.array, Array)]
+    for write in writes:
+        if isinstance(write.array, Array):
+            transaction.add_write(write.array, write.target, write.get_starts())
+        else:
+            transaction.declare_write(write.target, write.get_starts(), write.array.shape)
+    transaction.add_client_write(partial(write_through_client, other_writes, store_options))
+
+
+class _DeferredWrite(NamedTuple):
+    """An ArrayWrite that outlives the transaction in which its target was created."""
+
+    array: Any
+    path: str
+    metadata: Any
+    config: Any
+    region: tuple[slice, ...]
+
+    @classmethod
+    def capture(cls, write: ArrayWrite) -> "_DeferredWrite":
+        region = tuple(
+            slice(start, start + length)
+            for start, length in zip(write.get_starts(), write.array.shape, strict=True)
+        )
+        return cls(write.array, write.target.path, write.target.metadata, write.target.config, region)
+
+    def reopen(self, transaction: ZarrTransaction) -> ArrayWrite:
+        target = zarr.open_array(transaction.store, path=self.path, mode="r+").with_config(self.config)
+        if not holds_same_chunks(target.metadata, self.metadata) or _get_encoding(
+            target.metadata
+        ) != _get_encoding(self.metadata):
+            raise SourceChangedError(
+                f"{transaction.get_path(self.path)} was replaced after the call with compute=False"
+            )
+        return ArrayWrite(self.array, target, self.region)
+
+
+def _get_encoding(metadata: Any) -> list[str]:
+    return [str(metadata.attributes.get(key)) for key in ("scale_factor", "add_offset", "units", "calendar")]
+
+
+def _write_deferred(
+    location: Location, writes: list[_DeferredWrite], store_options: dict[str, Any] | None
+) -> None:
+    barrier = WriteBarrier(write.array.session for write in writes if isinstance(write.array, Array))
+    with begin_transaction(location, barrier) as transaction:
+        _add_writes(transaction, [write.reopen(transaction) for write in writes], store_options)
+        transaction.commit()

@@ -1,0 +1,127 @@
+"""The stored format of array descriptions, and the migration from format 1."""
+
+import json
+import os
+import shutil
+from pathlib import Path
+
+import msgspec
+import numpy as np
+import pytest
+
+from reorder.driver.core.descriptions import PAYLOAD_KEY_PREFIX, DescriptionTable
+from reorder.driver.launch import Origin, Value
+from reorder.errors import ClusterError, SourceChangedError
+from reorder.files.posix import fingerprints
+from reorder.primitives.expressions import Source, Strided, evaluate_region
+from reorder.primitives.payload import pack_importable
+from reorder.primitives.remote import RemotePayload
+from reorder.protocol.cluster import Binding, Catalog, Cut
+from reorder.protocol.grid import get_region_slices, make_full_region
+
+FIXTURE_PATH = Path(__file__).parents[1] / "fixtures/descriptions/version_1.zip"
+
+
+def commit_values(table, catalog, values):
+    cut = Cut(catalog.cut_number + 1, bindings=table.encode_cut(values, ()))
+    catalog.apply_cut(cut)
+    table.commit_cut(values)
+    return cut
+
+
+def make_value(payload, filename="script.py"):
+    view = Strided(Source((1000,), "<f8", payload), (2,), (3,), ((2,),))
+    return Value(view, (((2, 1),),), Origin(1, "open", filename, 7))
+
+
+def evaluate_value(value, versions=None):
+    def read_version(version, region):
+        return versions[str(version.id)][get_region_slices(region)]
+
+    return evaluate_region(value.expression, make_full_region(value.expression.shape), read_version)
+
+
+@pytest.fixture
+def version_1_catalog(tmp_path, monkeypatch):
+    """The pickles hold absolute paths, so a relative directory of the same length replaces theirs."""
+    shutil.unpack_archive(FIXTURE_PATH, tmp_path)
+    files = json.loads((tmp_path / "files.json").read_text())
+    old_directory = files["directory"]
+    new_directory = "d" * len(old_directory)
+    monkeypatch.chdir(tmp_path)
+    os.symlink(".", new_directory)
+    states = {
+        path.replace(old_directory, new_directory): tuple(state) for path, state in files["states"].items()
+    }
+    monkeypatch.setattr(fingerprints, "get_file_state", states.__getitem__)
+    data = (tmp_path / "catalog.msgpack").read_bytes().replace(old_directory.encode(), new_directory.encode())
+    return msgspec.msgpack.decode(data, type=Catalog)
+
+
+@pytest.mark.parametrize("is_rewritten", [False, True])
+def test_every_array_of_format_1_keeps_its_values(version_1_catalog, is_rewritten):
+    values = (table := DescriptionTable()).decode_catalog(version_1_catalog)
+    if is_rewritten:
+        commit_values(table, version_1_catalog, values)
+        values = DescriptionTable().decode_catalog(version_1_catalog)
+    with np.load("expected.npz", allow_pickle=True) as expected, np.load("versions.npz") as versions:
+        assert set(values) == {f"published/{name}" for name in expected}
+        for name in expected:
+            value = values[f"published/{name}"]
+            np.testing.assert_array_equal(evaluate_value(value, versions), expected[name], name, strict=True)
+            assert value.origin.filename.endswith("write_version_1.py")
+
+
+@pytest.mark.parametrize("name", ["zarr", "packed_zarr", "netcdf"])
+def test_migrated_source_still_detects_a_change(version_1_catalog, monkeypatch, name):
+    monkeypatch.setattr(fingerprints, "get_file_state", lambda path: (0, 0, 0))
+    with pytest.raises(SourceChangedError):
+        evaluate_value(DescriptionTable().decode_catalog(version_1_catalog)[f"published/{name}"])
+
+
+def test_shared_source_is_recorded_once_and_removed_with_its_last_user():
+    table, catalog, payload = DescriptionTable(), Catalog(), pack_importable(np.arange(1000.0))
+    commit_values(table, catalog, {"a": make_value(payload)})
+    assert list(
+        commit_values(
+            table, catalog, {"a": None, "b": make_value(payload), "c": make_value(payload)}
+        ).bindings
+    ) == list("abc")
+    values = (table := DescriptionTable()).decode_catalog(catalog)
+    assert {key: evaluate_value(value).tolist() for key, value in values.items()} == {
+        "b": [3, 5],
+        "c": [3, 5],
+    }
+    commit_values(table, catalog, {"b": None})
+    assert sum(key.startswith(PAYLOAD_KEY_PREFIX) for key in catalog.bindings) == 1
+    commit_values(table, catalog, {"c": None})
+    assert not catalog.bindings
+
+
+def test_cut_that_does_not_commit_leaves_no_trace():
+    table, catalog, value = DescriptionTable(), Catalog(), make_value(pack_importable(np.arange(1000.0)))
+    table.encode_cut({"a": value}, ())
+    commit_values(table, catalog, {"b": value})
+    assert evaluate_value(DescriptionTable().decode_catalog(catalog)["b"]).tolist() == [3, 5]
+
+
+@pytest.mark.parametrize("padding_length", [0, 500])
+def test_only_the_public_form_of_a_remote_source_is_stored(padding_length):
+    private, public = (pack_importable(text + " " * padding_length).data for text in ("password", "public"))
+    commit_values(DescriptionTable(), catalog := Catalog(), {"a": make_value(RemotePayload(private, public))})
+    assert b"password" not in msgspec.msgpack.encode(catalog)
+    payload = DescriptionTable().decode_catalog(catalog)["a"].expression.base.source
+    assert (type(payload), payload.data) == (RemotePayload, public)
+
+
+def test_file_name_need_not_be_unicode():
+    filename = os.fsdecode(b"caf\xe9.py")
+    commit_values(DescriptionTable(), catalog := Catalog(), {"a": make_value(pack_importable(0), filename)})
+    catalog = msgspec.msgpack.decode(msgspec.msgpack.encode(catalog), type=Catalog)
+    assert DescriptionTable().decode_catalog(catalog)["a"].origin.filename.startswith("caf")
+
+
+def test_later_format_is_refused():
+    catalog = Catalog(bindings={"a": Binding("script.py:7", msgspec.msgpack.encode([3, None]))})
+    with pytest.raises(ClusterError, match="format=3"):
+        DescriptionTable().decode_catalog(catalog)
