@@ -187,6 +187,9 @@ class SimulatedStore:
     def get_keys(self):
         return list(self.blocks)
 
+    def get_unbacked_bytes(self):
+        return 0
+
     def get_memory(self, buffer):
         return memoryview(self.slots[buffer.location.offset])
 

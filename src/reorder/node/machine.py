@@ -18,6 +18,7 @@ from reorder.node.scheduling.actions import (
     Tick,
 )
 from reorder.node.scheduling.scheduler import Scheduler
+from reorder.node.traffic import TrafficCounter
 from reorder.node.transfer.engine import ShardsRepaired, TransferEngine
 from reorder.protocol.cluster import Member, Notice, Rejected, ShardsReleased, Shutdown, View
 from reorder.protocol.link import CoordinatorLink, LinkMessage
@@ -65,6 +66,7 @@ class NodeMachine:
         self._store = store
         self._executors = executors
         self._scheduler = Scheduler(member, store)
+        self.traffic = TrafficCounter(member)
         self._restored_keys = set(store.get_keys())
         self._epoch: _EpochState | None = None
         self._early_messages: list[tuple[str, Message]] = []
@@ -95,7 +97,10 @@ class NodeMachine:
         match message:
             case Dispatch() if message.targets is not None and context.index not in message.targets:
                 context.tree.launches.finish_command(message.sequence)
-            case Dispatch() | Squash() | DefinePayloads() | Upload():
+            case Dispatch() | Squash() | DefinePayloads():
+                self._perform_actions(self._scheduler.handle_event(message))
+            case Upload():
+                self.traffic.add_bytes(peer, len(message.data))
                 self._perform_actions(self._scheduler.handle_event(message))
             case Report():
                 context.tree.handle_report(peer, message)
@@ -148,6 +153,8 @@ class NodeMachine:
             if not epoch.transfers.events:
                 break
         if epoch.parent is not None:
+            if byte_count := self.traffic.take_bytes():
+                epoch.context.tree.statistics["bytes_transferred"] += byte_count
             epoch.context.tree.send_report(epoch.parent, self._is_progress_due)
         self._is_progress_due = False
 
@@ -182,6 +189,7 @@ class NodeMachine:
 
     def _install_view(self, view: View) -> None:
         self._store.set_epoch(view.epoch)
+        self.traffic.handle_view(view)
         if self._epoch is not None:
             self._epoch.context.is_current = False
             self._perform_actions(self._scheduler.end_epoch())

@@ -49,6 +49,7 @@ class NodeServer:
             DataMessage | StealingMessage | LinkMessage,
             self._handle_message,
             self._handle_link_failure,
+            on_bytes_sent=lambda peer, byte_count: self._machine.traffic.add_bytes(peer, byte_count),
         )
 
     async def serve(self) -> None:

@@ -48,6 +48,8 @@ class MemoryArena(Arena):
         self._recent_chunks: set[int] = set()
         self._idle_chunks: set[int] = set()
         self._trimmable_chunks: set[int] = set()
+        self._trimmed_chunks: set[int] = set()
+        self._max_frontier = self.allocator.frontier
         self._next_scan_time = TRIM_PERIOD_SECONDS
 
     def allocate(self, size: int) -> int | None:
@@ -55,9 +57,16 @@ class MemoryArena(Arena):
         if offset is not None:
             if self.allocator.used_bytes > self.peak_bytes:
                 self.peak_bytes = self.allocator.used_bytes
-            if self._trimmable_chunks:
+            if offset + size > self._max_frontier:
+                self._max_frontier = offset + size
+            if self._trimmable_chunks or self._trimmed_chunks:
                 self._trimmable_chunks.difference_update(get_chunks(offset, size))
+                self._trimmed_chunks.difference_update(get_chunks(offset, size))
         return offset
+
+    def get_unbacked_bytes(self) -> int:
+        untouched_bytes = self.allocator.limit - self._max_frontier
+        return min(self.capacity, untouched_bytes + len(self._trimmed_chunks) * HUGE_PAGE_BYTES)
 
     def free(self, offset: int, size: int) -> None:
         self.allocator.free(offset, size)
@@ -76,6 +85,7 @@ class MemoryArena(Arena):
             chunk = self._trimmable_chunks.pop()
             punch_hole(self.descriptor, chunk * HUGE_PAGE_BYTES, HUGE_PAGE_BYTES)
             self.mapping.reset_chunk(chunk)
+            self._trimmed_chunks.add(chunk)
 
 
 class OverflowArena(Arena):

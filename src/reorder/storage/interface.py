@@ -105,6 +105,9 @@ class Store(Protocol):
     def handle_tick(self, now: float) -> None:
         """Start write-behind and return idle memory to the system. now is monotonic, in seconds."""
 
+    def get_unbacked_bytes(self) -> int:
+        """Return the bytes of the memory arena that take no memory: never used, or returned to the system."""
+
     def get_metrics(self) -> dict[str, float]:
         """Return memory_used_bytes, memory_peak_bytes, disk_used_bytes, spilled_bytes and block_count."""
 

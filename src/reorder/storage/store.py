@@ -175,6 +175,9 @@ class BlockStore:
         self._persistence.handle_tick(now - self._first_tick_time)
         self._memory.trim(now - self._first_tick_time)
 
+    def get_unbacked_bytes(self) -> int:
+        return self._memory.get_unbacked_bytes()
+
     def get_metrics(self) -> dict[str, float]:
         return {
             "memory_used_bytes": self._memory.allocator.used_bytes,

@@ -3,6 +3,7 @@
 from heapq import heapify, heappop, heappush
 
 from reorder.node.scheduling.actions import KillTask, Tick
+from reorder.node.scheduling.scratch import ScratchBudget
 from reorder.node.scheduling.task import BlockTask, TaskProgress
 
 USER_KILL_DELAY = 0.04
@@ -22,7 +23,8 @@ _LAST_PRIORITY = (1 << 62, 0, 0)
 
 
 class IssueQueue:
-    def __init__(self, slot_count: int) -> None:
+    def __init__(self, slot_count: int, budget: ScratchBudget) -> None:
+        self._budget = budget
         self._slot_count = slot_count
         self._idle_slots = dict.fromkeys(range(slot_count))
         self.ready: list[BlockTask] = []
@@ -47,10 +49,12 @@ class IssueQueue:
         return self.ready[0] if self.ready else None
 
     def pop_issuable_task(self) -> BlockTask | None:
-        """Remove and return the oldest ready task, if a slot is idle."""
-        if not self._idle_slots or self.get_oldest_task() is None:
-            return None
-        return heappop(self.ready)
+        """Remove and return the oldest ready task, if there is a slot and memory for it."""
+        task = self.get_oldest_task()
+        return heappop(self.ready) if task is not None and self._can_start(task) else None
+
+    def _can_start(self, task: BlockTask) -> bool:
+        return bool(self._idle_slots) and self._budget.can_start(task, self.running.values())
 
     def assign_slot(self, task: BlockTask, now: float) -> int:
         # The executor that last ran this block probably has its inputs in cache and in its page table.
@@ -85,8 +89,8 @@ class IssueQueue:
             if task.is_cancelled and not task.is_killed and _is_overdue(task, tick.now):
                 victims.append(slot)
         oldest = self.get_oldest_task()
-        is_slot_due = victims or self._idle_slots or any(task.is_killed for task in self.running.values())
-        if oldest is not None and not is_slot_due:
+        is_slot_due = victims or any(task.is_killed for task in self.running.values())
+        if oldest is not None and not is_slot_due and not self._can_start(oldest):
             slot, youngest = max(self.running.items(), key=lambda item: item[1].priority)
             is_same_stage = oldest.priority[:2] == youngest.priority[:2]
             if (

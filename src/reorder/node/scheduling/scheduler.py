@@ -31,6 +31,7 @@ from reorder.node.scheduling.outcomes import (
 from reorder.node.scheduling.pieces import can_split_block
 from reorder.node.scheduling.requests import build_request, pin_inputs
 from reorder.node.scheduling.reuse import ResultCache, can_reuse_task
+from reorder.node.scheduling.scratch import ScratchBudget
 from reorder.node.scheduling.stealing import WorkDonor, WorkThief
 from reorder.node.scheduling.table import TaskTable
 from reorder.node.scheduling.task import BlockTask, NodeLaunch
@@ -79,7 +80,7 @@ class Scheduler:
 
     def __init__(self, member: Member, store: Store) -> None:
         self._store = store
-        self.issue = IssueQueue(member.executor_count)
+        self.issue = IssueQueue(member.executor_count, ScratchBudget(member.memory_bytes, store))
         self.finished_count = 0
         self._cache = ResultCache(store)
         self._table = TaskTable(store, self.issue, self._cache)

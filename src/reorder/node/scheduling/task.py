@@ -43,6 +43,7 @@ class NodeLaunch:
         "open_count",
         "payloads",
         "resolver",
+        "scratch_bytes",
         "sequence",
     )
 
@@ -61,6 +62,7 @@ class NodeLaunch:
         """Tasks that start after this key are cancelled."""
         self.costs: dict[int, StageCost] = {}
         """By stage index: the latest measurement of a per-tile stage that has proved slow."""
+        self.scratch_bytes: dict[int, int] = {}
         self._stage_bytes: dict[int, bytes] = {}
         self._signatures: dict[int, bytes] = {}
 
