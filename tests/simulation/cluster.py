@@ -22,6 +22,23 @@ def iterate_block_keys(versions):
                 yield (version.id, block), version.placement.get_shard(block)
 
 
+class DrainableNode(SimulatedNode):
+    """Exits when its drain has ended, as the server does."""
+
+    is_draining = has_exited = False
+
+    def start_drain(self):
+        self.is_draining = True
+        self.process.run_callback(self.run_callback, self.machine.link.request_drain)
+
+    def _advance(self):
+        if self.is_draining and (self.machine.stop_notice or self.machine.link.is_drain_abandoned):
+            self.has_exited = True
+            self.process.kill()
+        else:
+            super()._advance()
+
+
 class SimulatedCluster:
     def __init__(self, seed):
         self.scheduler = Scheduler(seed)
@@ -40,6 +57,8 @@ class SimulatedCluster:
         """The data message that takes this from 1 to 0 is lost, together with its connection."""
         self.backend = None
         self.nodes = {}
+        self.drained_members = set()
+        """Those whose drain has started."""
         self._memory_bytes = random.choice([1 << 10, 1 << 20, 1 << 20])
         self._numbers = count(1)
         self._deadline = PROGRESS_TIMEOUT
@@ -66,7 +85,7 @@ class SimulatedCluster:
             executor_count,
             self._memory_bytes,
         )
-        self.nodes[node_id] = SimulatedNode(self, member, disk)
+        self.nodes[node_id] = DrainableNode(self, member, disk)
 
     def start_driver(self, settings):
         self.backend = SimulatedBackend(self, f"driver-{next(self._numbers)}", settings)
@@ -84,9 +103,8 @@ class SimulatedCluster:
 
     def _check_copies(self, cut):
         """P4: a cut is proposed only after its blocks have reached two nodes, on two hosts if possible."""
-        host_count = min(
-            2, len({member.host for member in driver_adapter.get_view(self.backend.core).members})
-        )
+        members = driver_adapter.get_view(self.backend.core).members
+        host_count = min(2, len({member.host for member in members if member not in self.drained_members}))
         for key, _ in iterate_block_keys(cut.added_versions):
             owners = self.storage.owners.get(key, ())
             if len(owners) < 2 or len({host for _, host in owners}) < host_count:

@@ -5,6 +5,9 @@ from enum import IntEnum
 from tests.simulation import node_adapter
 from tests.simulation.block_stores import NodeDisk
 
+PREEMPTION_SECONDS = 15.0
+"""A drain that other faults delay for this long is cut short."""
+
 
 class Profile(IntEnum):
     """Which faults may overlap, and therefore what the system still promises."""
@@ -40,7 +43,7 @@ class FaultInjector:
         if profile != Profile.SINGLE:
             faults += [self._partition_randomly, self._lose_messages]
         if profile != Profile.TRANSIENT:
-            faults += [*[self._restart_node] * 4, self._lose_host]
+            faults += [*[self._restart_node] * 4, self._lose_host, self._drain_nodes, self._drain_nodes]
         if profile >= Profile.CRASHES:
             faults += [self._lose_power, self._restart_all_nodes]
         if profile in (Profile.SINGLE, Profile.DESTRUCTIVE):
@@ -210,6 +213,31 @@ class FaultInjector:
             node.process.kill(is_silent=self._random.random() < 0.25)
             del self._cluster.nodes[node.member.node_id]
             self._call_later(self._draw_duration(), self._cluster.add_node)
+
+    def _drain_nodes(self):
+        """Up to half of the nodes leave at once."""
+        nodes = [
+            node for node in self._cluster.nodes.values() if node.process.is_alive and not node.is_draining
+        ]
+        if len(nodes) < 3:
+            self._add_node()
+            return
+        for node in self._random.sample(nodes, self._random.randint(1, len(nodes) // 2)):
+            self._trace("node", node.member.node_id)
+            self._cluster.drained_members.add(node.member)
+            node.start_drain()
+            self._call_later(0.1, self._wait_for_drain, node, self._scheduler.now + PREEMPTION_SECONDS)
+
+    def _wait_for_drain(self, node, deadline):
+        node_id = node.member.node_id
+        if node.process.is_alive and (self._profile == Profile.SINGLE or self._scheduler.now < deadline):
+            self._call_later(0.1, self._wait_for_drain, node, deadline)
+        elif node.process.is_alive or node.has_exited:
+            node.process.kill()
+            if self._profile == Profile.SINGLE:
+                del self._cluster.nodes[node_id]
+            else:
+                self._call_later(self._draw_duration(), self._start_node, node_id)
 
     def _lose_host(self):
         nodes = list(self._cluster.nodes.values())

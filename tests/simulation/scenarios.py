@@ -47,6 +47,22 @@ SCENARIOS = {
         ("retry", "retry", "upload", "map", "fill"),
         ("restart_node", "add_node", "kill_executor"),
     ),
+    "drains": Scenario(
+        Profile.SINGLE,
+        (
+            "slow_map",
+            "map",
+            "noise",
+            "hidden_noise",
+            "reduction",
+            "retry",
+            "read",
+            "save",
+            "settle",
+            "settle",
+        ),
+        ("drain_nodes", "drain_nodes", "add_node"),
+    ),
     "lost_message": Scenario(Profile.TRANSIENT, ("failure", "failure", "map", "read"), ("lose_one_message",)),
     "staggered_epoch": Scenario(
         Profile.TRANSIENT, ("chain", "accumulation", "reduction", "failure", "read"), ("stagger_epoch",)
