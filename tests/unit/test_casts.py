@@ -34,6 +34,7 @@ def test_a_value_that_does_not_fit_raises(values, dtype):
         (np.array(["2001-01-01", "NaT"], "M8[D]"), "M8[ns]"),
         (np.array(["ab"], "U8"), "U3"),
         (np.array(5), "m8[s]"),
+        (np.array([3.0, -0.0]), "uint8"),
         (np.array(True), "uint8"),
     ],
 )
@@ -41,3 +42,9 @@ def test_other_values_are_cast_as_in_numpy(values, dtype):
     output = np.empty(values.shape, dtype)
     copy_checked(output, values)
     np.testing.assert_array_equal(output, values.astype(dtype))
+
+
+@pytest.mark.parametrize("value", [0.5, np.nan, 2.0**63])
+def test_a_float_that_is_not_an_integer_of_the_declared_dtype_raises(value):
+    with pytest.raises(TypeError, match="same_kind"):
+        copy_checked(np.empty(1, "int64"), np.array([value]))

@@ -1,6 +1,5 @@
 """Detects and undoes a user function's use of the state that belongs to the whole process."""
 
-import ctypes
 import os
 import posix
 import random
@@ -11,9 +10,7 @@ from types import ModuleType
 from typing import Any
 
 import numpy as np
-from numpy.random.mtrand import get_bit_generator, set_bit_generator
 
-_MT19937_STATE_BYTES = 625 * 4
 _ABSENT = object()
 
 
@@ -45,7 +42,10 @@ class ProcessState:
 
     def finish_task(self) -> bool:
         """Restore the state, and return whether the task drew unseeded random numbers or changed a module."""
-        has_drawn = self._get_generator_states() != self._generator_states
+        has_drawn = (random.random(), np.random.random()) != (
+            self._python_replica.random(),
+            self._numpy_replica.random(),
+        )
         is_irreproducible = self._restore_modules() or has_drawn or self._has_used_entropy
         if has_drawn:
             self._reseed_generators()
@@ -71,15 +71,14 @@ class ProcessState:
 
     def _reseed_generators(self) -> None:
         """Forks would otherwise all draw the same numbers, and a task would inherit another's seed."""
-        self._bit_generator = np.random.MT19937()
-        set_bit_generator(self._bit_generator)
-        self._state_address = self._bit_generator.ctypes.state_address
-        random.seed()
-        self._generator_states = self._get_generator_states()
-
-    def _get_generator_states(self) -> tuple[Any, ...]:
-        numpy_state = ctypes.string_at(self._state_address, _MT19937_STATE_BYTES)
-        return get_bit_generator(), numpy_state, random.getstate()
+        python_seed, numpy_seed = os.urandom(16), np.frombuffer(os.urandom(16), np.uint32)
+        random.seed(python_seed)
+        np.random.seed(numpy_seed)
+        # These stay in step with the global generators until a task uses one.
+        self._python_replica, self._numpy_replica = (
+            random.Random(python_seed),
+            np.random.RandomState(numpy_seed),
+        )
 
     def _wrap_entropy_source(self, function: Callable[..., Any]) -> Callable[..., Any]:
         @wraps(function)

@@ -37,6 +37,7 @@ from reorder.primitives.execution import (
     CURRENT_TILE,
     KEYS_REQUESTED,
     BlockRun,
+    DtypeMismatchError,
     PartReader,
     get_user_manifest,
     load_kernel,
@@ -74,6 +75,7 @@ class TaskRunner:
         self._monitor = monitor
         self._capture = capture
         self._progress = progress
+        self._has_unwritten_tiles = False
         self._payloads: dict[bytes, bytes] = {}
         self._decode_stage = make_decoder(Stage, self._payloads)
 
@@ -108,7 +110,9 @@ class TaskRunner:
             monitor.check_tiles_released(blocks)
             if request.is_predicted and monitor.properties & TaskProperties.READS_FILES:
                 return TaskResult(TaskStatus.PREMATURE_READ, 0, b"", [])
-            result.summary = TaskSummary(result.summary.digest, monitor.properties)
+            result.summary = TaskSummary(
+                result.summary.digest, result.summary.properties | monitor.properties
+            )
         return result
 
     def _run_on_blocks(
@@ -158,7 +162,8 @@ class TaskRunner:
         except OSError:
             os.chdir(_FALLBACK_DIRECTORY)
         failures: list[tuple[int, bytes]] = []
-        on_failure = partial(self._record_failure, failures) if request.collects_faults else None
+        on_failure = partial(self._collect_failure, failures) if request.collects_faults else None
+        self._has_unwritten_tiles = False
         sent_results.clear()
         self._capture.begin(request.environment)
         try:
@@ -179,15 +184,21 @@ class TaskRunner:
             return TaskResult(TaskStatus.EXCEPTION, *failures[0], [])
         records = self._capture.finish() + sent_results
         sent_results.clear()
+        properties = TaskProperties.IRREPRODUCIBLE if self._has_unwritten_tiles else TaskProperties.NONE
         if not is_complete:
-            return TaskResult(
-                TaskStatus.STOPPED, self._progress[CURRENT_TILE], b"", records, failures=failures
-            )
-        if failures:
-            return TaskResult(TaskStatus.EXCEPTION, *failures[0], records, failures=failures)
-        return TaskResult(
-            TaskStatus.SUCCESS, 0, b"", records, TaskSummary(compute_digest(outputs, request.block))
-        )
+            status, tile, detail, digest = TaskStatus.STOPPED, self._progress[CURRENT_TILE], b"", 0
+        elif failures:
+            status, (tile, detail), digest = TaskStatus.EXCEPTION, failures[0], 0
+        else:
+            status, tile, detail, digest = TaskStatus.SUCCESS, 0, b"", compute_digest(outputs, request.block)
+        return TaskResult(status, tile, detail, records, TaskSummary(digest, properties), failures=failures)
+
+    def _collect_failure(self, failures: list[tuple[int, bytes]], error: Exception) -> None:
+        """A wrong prediction of the dtype is no failure of the tile, but its block must not be reused."""
+        if isinstance(error, DtypeMismatchError):
+            self._has_unwritten_tiles = True
+        else:
+            self._record_failure(failures, error)
 
     def _record_failure(self, failures: list[tuple[int, bytes]], error: BaseException) -> None:
         output = self._capture.get_tile_output() if self._monitor is not None else ""

@@ -11,7 +11,11 @@ def copy_checked(output: NDArray[Any], values: NDArray[Any]) -> None:
     if values.dtype == output.dtype:
         output[...] = values
         return
-    with np.errstate(over="ignore"):
+    is_integral = output.dtype.kind in "iu" and values.dtype.kind in "fi"  # Checked element by element.
+    with np.errstate(over="ignore", invalid="ignore"):
+        if is_integral and np.array_equal(cast := values.astype(output.dtype), values):
+            output[...] = cast
+            return
         np.copyto(output, values, casting="same_kind")
     _check_cast(output, values)
 

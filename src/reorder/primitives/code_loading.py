@@ -3,14 +3,17 @@
 Stored array descriptions can name the public functions of this module, so their names must not change.
 """
 
+import builtins
+import marshal
 import sys
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
-from functools import cache, lru_cache, partial
+from functools import lru_cache, partial
 from importlib import import_module
 from importlib.abc import Loader, MetaPathFinder
 from importlib.machinery import ModuleSpec
-from types import ModuleType
+from itertools import takewhile
+from types import CellType, FunctionType, ModuleType
 from typing import Any
 from weakref import WeakKeyDictionary, WeakSet
 
@@ -52,9 +55,9 @@ _active_finders: list[_SourceFinder] = []
 def isolate_modules(sources: dict[str, ModuleSource]) -> Iterator[None]:
     """Make sources and the modules that are unpickled importable, and remove the user's modules on exit."""
     finder = _SourceFinder(sources)
-    for name in sources.keys() & sys.modules.keys():
+    for name in sources.keys() & sys.modules.keys() if sources else ():
         finder.replaced_modules[name] = sys.modules.pop(name)
-    module_count = len(sys.modules)
+    last_name = next(reversed(sys.modules))
     _active_finders.append(finder)
     sys.meta_path.insert(0, finder)
     try:
@@ -62,32 +65,34 @@ def isolate_modules(sources: dict[str, ModuleSource]) -> Iterator[None]:
     finally:
         sys.meta_path.remove(finder)
         _active_finders.pop()
-        # A dictionary keeps its order, so these are the modules that have been imported meanwhile.
-        new_names = list(sys.modules)[module_count:] if len(sys.modules) > module_count else []
-        for name in {*filter(is_user_module, new_names), *finder.replaced_modules}:
-            sys.modules.pop(name, None)
+        for name, module in finder.replaced_modules.items():
+            if module is None:
+                sys.modules.pop(name, None)
+        if next(reversed(sys.modules)) != last_name:
+            # A dictionary keeps its order, so these are the modules that have been imported meanwhile.
+            new_names = list(takewhile(last_name.__ne__, reversed(list(sys.modules))))
+            for name in filter(is_user_module, new_names):
+                del sys.modules[name]
         sys.modules.update({name: module for name, module in finder.replaced_modules.items() if module})
 
 
-def create_module(attributes: dict[str, Any], installed_imports: list[str]) -> ModuleType:
+def create_module(attributes: dict[str, Any], installed_imports: str) -> ModuleType:
     """Return a module to which the pickle then adds the globals that its function can reach."""
     # Importing a library can have effects that the function relies on, such as adding an xarray accessor.
-    for name in installed_imports:
-        if name not in sys.modules:
-            _import_if_available(name)
-    module = ModuleType(attributes["__name__"])
+    _import_available_modules(installed_imports)
+    module = ModuleType(name := attributes["__name__"])
     vars(module).update(attributes, __getattr__=partial(_get_missing_attribute, module, {}))
     if _active_finders:
-        finder = _active_finders[-1]
-        finder.replaced_modules.setdefault(module.__name__, sys.modules.get(module.__name__))
-        sys.modules[module.__name__] = module
+        _active_finders[-1].replaced_modules.setdefault(name, sys.modules.get(name))
+        sys.modules[name] = module
     return module
 
 
-@cache
-def _import_if_available(name: str) -> None:
-    with suppress(ImportError):
-        import_module(name)
+@lru_cache(maxsize=1024)
+def _import_available_modules(names: str) -> None:
+    for name in names.split():
+        with suppress(ImportError):
+            import_module(name)
 
 
 def _get_missing_attribute(module: ModuleType, namespace: dict[str, Any], name: str) -> Any:
@@ -117,6 +122,28 @@ def set_module_attributes(attributes: list[tuple[ModuleType, str, Any]], *_later
 
 def select_value(value: Any, _module_attributes: None) -> Any:
     return value
+
+
+_load_code = lru_cache(maxsize=1024)(marshal.loads)
+"""Code is immutable, and one object keeps what the interpreter has specialized in earlier tasks."""
+
+
+def create_function(code_data: bytes, owner: ModuleType | dict[str, Any]) -> FunctionType:
+    """Return a function with empty cells, so that its state can refer to it."""
+    code = _load_code(code_data)
+    namespace = owner if isinstance(owner, dict) else vars(owner)
+    namespace["__builtins__"] = builtins
+    return FunctionType(code, namespace, None, None, tuple([CellType() for _ in code.co_freevars]))
+
+
+def set_function_state(function: FunctionType, state: tuple[Any, ...]) -> None:
+    """The last item of state holds the submodules that the function uses, which unpickling has imported."""
+    attributes, global_values, cell_values, _ = state
+    function.__globals__.update(global_values)
+    for index, value in cell_values.items():
+        (function.__closure__ or ())[index].cell_contents = value
+    for name, value in attributes.items():
+        setattr(function, name, value)
 
 
 def create_cached_function(function: Callable[..., Any], parameters: dict[str, Any]) -> Any:

@@ -5,7 +5,6 @@ Every task therefore starts from the code and state that the driver had at the l
 is unpicklable or very large, the modules travel as source text instead. See journal/user-modules.md.
 """
 
-import dis
 import io
 import os
 import pickle
@@ -14,18 +13,26 @@ import re
 import sys
 import threading
 from collections.abc import Callable
+from contextlib import suppress
 from functools import lru_cache, wraps
+from importlib import import_module
 from pathlib import PurePath
-from types import CodeType, FunctionType, ModuleType
-from typing import Any, NamedTuple, ParamSpec, TypeVar
+from types import FunctionType, ModuleType
+from typing import Any, ParamSpec, TypeVar
 
 import cloudpickle
 import numpy as np
-from cloudpickle.cloudpickle import _class_reduce, _class_setstate, _dynamic_class_reduce
+from cloudpickle.cloudpickle import (
+    _class_reduce,
+    _class_setstate,
+    _dynamic_class_reduce,
+    _should_pickle_by_reference,
+)
 from msgspec import Struct
 from xxhash import xxh3_64
 
 from reorder.primitives import code_loading
+from reorder.primitives.code_facts import CodeFacts, analyze_code
 from reorder.primitives.user_modules import (
     PACKAGE_DIRECTORY,
     ModuleSource,
@@ -34,8 +41,6 @@ from reorder.primitives.user_modules import (
     get_filename,
     import_user_modules,
     is_user_module,
-    iterate_code,
-    list_ancestors,
     read_source,
 )
 
@@ -55,6 +60,16 @@ _GENERATOR_TYPES = (np.random.Generator, np.random.RandomState, np.random.BitGen
 _LOCK_CONSTRUCTORS = {type(threading.Lock()): threading.Lock, type(threading.RLock()): threading.RLock}
 _CACHED_FUNCTION_TYPE = type(lru_cache(print))
 _MODULE_ATTRIBUTES = ("__name__", "__package__", "__file__")
+_FUNCTION_ATTRIBUTES = (
+    "__name__",
+    "__qualname__",
+    "__module__",
+    "__doc__",
+    "__defaults__",
+    "__kwdefaults__",
+    "__annotations__",
+    "__dict__",
+)
 _POSSIBLE_PATH = re.compile(r"[^\0\n\ud800-\udc7f\udd00-\udfff]{1,4095}")
 _REGISTERING_DECORATOR = re.compile(r"^@[\w.]*register", re.MULTILINE)
 
@@ -88,25 +103,18 @@ def declare_irreproducible(function: Callable[_Parameters, _Result]) -> Callable
     return call_function
 
 
-class _CodeFacts(NamedTuple):
-    names: frozenset[str]
-    has_attribute_store: bool
-    digest: bytes
-
-
-@lru_cache(maxsize=4096)
-def _analyze_code(code: CodeType) -> _CodeFacts:
-    parts = list(iterate_code(code))
-    names = frozenset(name for part in parts for name in part.co_names)
-    has_store = any(item.opname == "STORE_ATTR" for part in parts for item in dis.get_instructions(part))
-    return _CodeFacts(names, has_store, hash(code).to_bytes(8, signed=True))
-
-
 @lru_cache(maxsize=256)
 def _find_registering_source(filename: str, _spec_id: int) -> ModuleSource | None:
     """Return the source if a top-level decorator registers something. A reload changes _spec_id."""
     source = read_source(filename)
     return source if source and _REGISTERING_DECORATOR.search(source.text) else None
+
+
+@lru_cache(maxsize=64)
+def _list_installed_imports(name: str, _spec_id: int, _global_count: int) -> str:
+    """Return the names, separated by spaces. The other arguments change when the result may have."""
+    modules = [item for item in list(vars(sys.modules[name]).values()) if type(item) is ModuleType]
+    return " ".join(item.__name__ for item in modules if not is_user_module(item.__name__))
 
 
 class _Call:
@@ -134,6 +142,7 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         self._definitions: list[tuple[ModuleType, str]] = []
         self._saved_attributes: set[tuple[ModuleType, str]] = set()
         self._module_references: dict[ModuleType, _Call] = {}
+        self._namespaces: dict[int, dict[str, Any]] = {}
         self._installed_module_names: dict[str, None] = {}
         self._names: set[str] = set()
         self._strings: dict[str, None] = {}
@@ -173,8 +182,6 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         value_type = type(value)
         if value_type is FunctionType:
             return self._reduce_function(value)
-        if value_type is CodeType:
-            return self._reduce_code(value)
         if issubclass(value_type, type):
             return self._reduce_class(value)
         if issubclass(value_type, ModuleType):
@@ -207,46 +214,54 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         return is_local or self._is_captured(function)
 
     def _reduce_function(self, function: FunctionType) -> Any:
+        if function.__globals__ is vars(code_loading):
+            return NotImplemented
         self._is_irreproducible |= getattr(function, _IRREPRODUCIBLE_ATTRIBUTE, False)
-        if self._is_captured(function):
-            reduction = self._dynamic_function_reduce(function)
-        elif (reduction := self._function_reduce(function)) is NotImplemented:
+        if not self._is_captured(function) and _should_pickle_by_reference(function):
             self._hasher.update(f"{function.__module__}:{function.__qualname__}".encode())
             return NotImplemented
-        constructor, (code, namespace, *arguments), *rest = reduction
-        self._record_code(code, namespace.get("__package__"))
-        self._internal_strings.update(map(str, (function.__qualname__, namespace.get("__file__"))))
-        module = sys.modules.get(namespace.get("__name__"))
-        if module is not None and vars(module) is function.__globals__ and is_user_module(module.__name__):
+        facts = analyze_code(function.__code__, function.__code__.co_filename)
+        self._record_code(function, facts)
+        arguments = (facts.data, self._get_namespace(function, facts))
+        state = _get_function_state(function, facts)
+        return code_loading.create_function, arguments, state, None, None, code_loading.set_function_state
+
+    def _get_namespace(self, function: FunctionType, facts: CodeFacts) -> object:
+        """Return the object that pickles as the globals, which the functions of one module share."""
+        namespace = function.__globals__
+        module = sys.modules.get(namespace.get("__name__", ""))
+        if module is not None and vars(module) is namespace and is_user_module(module.__name__):
             self.user_module_names[module.__name__] = None
             if self._captures_modules:
-                if _analyze_code(code).names & _GLOBAL_REFLECTION_NAMES:
+                if facts.names & _GLOBAL_REFLECTION_NAMES:
                     raise pickle.PicklingError(f"{function.__qualname__} looks up globals by computed names")
-                namespace = _Call(vars, self._get_module_reference(module))
-        return constructor, (code, namespace, *arguments), *rest
+                return self._get_module_reference(module)
+        return self._namespaces.setdefault(id(namespace), self._get_module_attributes(namespace))
 
-    def _record_code(self, code: CodeType, package: str | None) -> None:
-        facts = _analyze_code(code)
-        self._hasher.update(facts.digest)
-        if code.co_filename.startswith(PACKAGE_DIRECTORY):
+    def _get_module_attributes(self, namespace: dict[str, Any]) -> dict[str, Any]:
+        attributes = {name: namespace[name] for name in _MODULE_ATTRIBUTES if name in namespace}
+        if "__path__" in namespace:
+            attributes["__path__"] = list(namespace["__path__"])
+        self._internal_strings.update([str(attributes.get("__file__")), *attributes.get("__path__", ())])
+        return attributes
+
+    def _record_code(self, function: FunctionType, facts: CodeFacts) -> None:
+        self._hasher.update(facts.data)
+        self._internal_strings.update((function.__qualname__, function.__doc__ or ""))
+        if function.__code__.co_filename.startswith(PACKAGE_DIRECTORY):
             return
         self._has_user_code = True
         self._names |= facts.names
         self._has_attribute_store |= facts.has_attribute_store
-        imported_names = find_imported_names(code, package)
+        for text in facts.strings:
+            self.persistent_id(text)
+        imported_names = find_imported_names(function.__code__, function.__globals__.get("__package__"))
         for module in import_user_modules(imported_names):
             self.user_module_names[module.__name__] = None
             self._exposed_modules[module] = None
         self._installed_module_names.update(
             (name, None) for name in imported_names if name not in self.user_module_names
         )
-
-    def _reduce_code(self, code: CodeType) -> Any:
-        """Keep co_filename, which cloudpickle 3.1.3 replaces, so that a remote traceback shows the source."""
-        self._internal_strings.update((code.co_filename, code.co_qualname))
-        constructor, arguments = cloudpickle.Pickler.dispatch_table[CodeType](code)
-        filename = code.co_filename
-        return constructor, tuple(filename if item == "<dynamic-code>" else item for item in arguments)
 
     def _reduce_class(self, class_object: type) -> Any:
         reduction = (_dynamic_class_reduce if self._is_captured(class_object) else _class_reduce)(
@@ -263,7 +278,7 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
             return NotImplemented
         self.user_module_names[module.__name__] = None
         if not self._captures_modules:
-            return cloudpickle.cloudpickle.subimport, (module.__name__,)
+            return import_module, (module.__name__,)
         self._exposed_modules[module] = None
         return code_loading.select_value, (self._get_module_reference(module), None)
 
@@ -271,19 +286,12 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         """Return the one object that pickles as the rebuilt module."""
         if module not in self._module_references:
             namespace = vars(module)
-            attributes = {name: namespace[name] for name in _MODULE_ATTRIBUTES if name in namespace}
-            if "__path__" in namespace:
-                attributes["__path__"] = list(namespace["__path__"])
-            self._internal_strings.update([str(attributes.get("__file__")), *attributes.get("__path__", ())])
-            installed_imports = [
-                item.__name__
-                for item in list(namespace.values())
-                if type(item) is ModuleType and not is_user_module(item.__name__)
-            ]
+            attributes = self._get_module_attributes(namespace)
+            installed_imports = _list_installed_imports(module.__name__, id(module.__spec__), len(namespace))
             self._module_references[module] = _Call(code_loading.create_module, attributes, installed_imports)
-            for name in list_ancestors(module.__name__)[:-1]:
-                if is_user_module(name):
-                    self._definitions.append((sys.modules[name], "__name__"))
+            # Pickling a function by name, as multiprocessing does, imports its top-level package.
+            if is_user_module(package_name := module.__name__.partition(".")[0]):
+                self._definitions.append((sys.modules[package_name], "__name__"))
         return self._module_references[module]
 
     def _reduce_pending_attributes(self) -> Any:
@@ -307,6 +315,35 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
             if (source := _find_registering_source(get_filename(module), id(module.__spec__)))
         ]
         return code_loading.set_module_attributes, ([], *registrations)
+
+
+def _get_function_state(function: FunctionType, facts: CodeFacts) -> tuple[Any, ...]:
+    """cloudpickle's equivalent scans all of sys.modules for submodules, which is most of a small launch."""
+    namespace, code = function.__globals__, function.__code__
+    global_values = {name: namespace[name] for name in facts.global_names if name in namespace}
+    cell_values = {}
+    for index, cell in enumerate(function.__closure__ or ()):
+        with suppress(ValueError):  # The cell is empty.
+            cell_values[index] = cell.cell_contents
+    defaults = {
+        "__name__": code.co_name,
+        "__qualname__": code.co_qualname,
+        "__module__": namespace.get("__name__"),
+    }
+    attributes = {
+        name: value
+        for name in _FUNCTION_ATTRIBUTES
+        if (value := getattr(function, name)) and (name not in defaults or value != defaults[name])
+    }
+    modules = [item for item in (*global_values.values(), *cell_values.values()) if type(item) is ModuleType]
+    submodules: list[ModuleType] = []
+    while modules:
+        package_name = modules.pop().__name__
+        for name in sorted(facts.names):
+            if (child := sys.modules.get(f"{package_name}.{name}")) and child not in submodules:
+                submodules.append(child)
+                modules.append(child)
+    return attributes, global_values, cell_values, submodules
 
 
 def pickle_with_modules(value: object) -> tuple[bytes, CodeManifest]:
