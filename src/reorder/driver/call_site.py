@@ -6,9 +6,9 @@ import re
 import sys
 import warnings
 from collections.abc import Iterable
-from functools import lru_cache, reduce
+from functools import reduce
 from types import FrameType
-from typing import Any, NamedTuple
+from typing import Any
 
 import numpy as np
 
@@ -31,7 +31,7 @@ def find_user_call() -> tuple[FrameType, FrameType]:
         filename = frame.f_code.co_filename
         is_library = _is_library_file.get(filename)
         if is_library is None:
-            module = str(frame.f_globals.get("__name__"))
+            module = get_module_name(frame)
             is_library = module.partition(".")[0] in LIBRARY_MODULES and not module.startswith("reorder.demo")
             _is_library_file[filename] = is_library
         if not is_library:
@@ -65,14 +65,9 @@ def _matches_pattern(pattern: re.Pattern[str] | str | None, text: str) -> bool:
 class WarningState:
     """The warning filters at the time of a launch. They, not the later ones, apply to its warnings."""
 
-    def __init__(self, filters: list[Any], location_filters: list[Any] | None = None) -> None:
-        """filters are resolved for the caller's location. location_filters are the originals."""
+    def __init__(self, filters: list[Any]) -> None:
+        """filters must be resolved for the caller's module and line."""
         self.filters = filters
-        self.pickled_filters = _pickle_filters(filters)
-        """For built-in operations, whose warnings count as issued by the caller's line."""
-        self.pickled_location_filters = _pickle_filters(location_filters or filters)
-        """For user functions, whose warnings have their own module and line."""
-        self.raises_on_floating_point = self.can_raise(RuntimeWarning)
         self._shown: set[tuple[str, str, str, int]] = set()
 
     def can_raise(self, category: type[Warning]) -> bool:
@@ -118,53 +113,47 @@ def _resolve_category(name: str) -> type[Warning]:
     return category
 
 
-class _FilterSet:
-    """One value of warnings.filters, and the WarningState that it gives to each caller."""
-
-    def __init__(self, filters: list[Any]) -> None:
-        self.filters = filters
-        self._linenos = {lineno for *_, lineno in filters}
-        self._states: dict[tuple[str, int, tuple[str, ...]], WarningState] = {}
-
-    def get_state(self, module: str, lineno: int, handled_conditions: tuple[str, ...]) -> WarningState:
-        key = (module, lineno if lineno in self._linenos else 0, handled_conditions)
-        if (state := self._states.get(key)) is None:
-            # Tasks report these conditions as warnings, which no filter may raise or drop.
-            handled = [
-                ("always", re.compile(f"{condition} encountered"), RuntimeWarning, None, 0)
-                for condition in handled_conditions
-            ]
-            resolved = [
-                (action, message, category, None, 0)
-                for action, message, category, filter_module, filter_lineno in self.filters
-                if filter_lineno in (0, lineno) and _matches_pattern(filter_module, module)
-            ]
-            state = self._states[key] = WarningState(handled + resolved, handled + self.filters)
-        return state
-
-
-class CallerState(NamedTuple):
+class CallerState:
     """How the calling line treats floating-point conditions and warnings."""
 
-    error_modes: tuple[str, ...]
-    warning_state: WarningState
-    raises_on_floating_point: bool
-    has_error_handler: bool
-    """A mode is "call" or "log". The handler runs in this process, before the launch takes effect."""
+    def __init__(
+        self, filters: list[Any], error_modes: tuple[Any, ...], module_name: str, lineno: int
+    ) -> None:
+        self._error_modes = dict(zip(_CONDITION_FLAGS, error_modes, strict=True))
+        # Tasks report these conditions as warnings, which no filter may raise or drop.
+        handled = [
+            ("always", re.compile(f"{condition} encountered"), RuntimeWarning, None, 0)
+            for condition, mode in self._error_modes.items()
+            if mode in _HANDLER_MODES
+        ]
+        resolved = [
+            (action, message, category, None, 0)
+            for action, message, category, filter_module, filter_lineno in filters
+            if filter_lineno in (0, lineno) and _matches_pattern(filter_module, module_name)
+        ]
+        self.warning_state = WarningState(handled + resolved)
+        self.has_error_handler = bool(handled)
+        """A mode is "call" or "log". The handler runs in this process, before the launch takes effect."""
+        self.raises_on_floating_point = (
+            self.has_error_handler or "raise" in error_modes or self.warning_state.can_raise(RuntimeWarning)
+        )
+        divide, over, under, invalid = ("warn" if mode in _HANDLER_MODES else mode for mode in error_modes)
+        self.environment = Environment((divide, over, under, invalid), _pickle_filters(handled + resolved))
+        """For a built-in operation, whose warnings count as issued by the calling line."""
+        self._function_filters = _pickle_filters(handled + filters)
 
     def make_environment(self, is_user_function: bool, directory: bytes) -> Environment:
-        state = self.warning_state
-        filters = state.pickled_location_filters if is_user_function else state.pickled_filters
-        return _make_environment(self.error_modes, filters, directory)
+        """The warnings of a user's function have their own module and line."""
+        filters = self._function_filters if is_user_function else self.environment.warning_filters
+        return Environment(self.environment.error_state, filters, directory)
 
     def call_error_handler(self, texts: Iterable[str]) -> set[str]:
         """Pass the handled conditions among the texts of RuntimeWarnings to np.geterrcall(). Return those."""
-        modes = dict(zip(_CONDITION_FLAGS, self.error_modes, strict=True))
         handler: Any = np.geterrcall()
         handled = set()
         for text in dict.fromkeys(texts):
             condition = text.partition(" encountered in ")[0]
-            if (mode := modes.get(condition)) not in _HANDLER_MODES:
+            if (mode := self._error_modes.get(condition)) not in _HANDLER_MODES:
                 continue
             if handler is None:
                 raise NameError(f"np.errstate has mode={mode!r} for {condition}, but no handler is set")
@@ -176,34 +165,52 @@ class CallerState(NamedTuple):
         return handled
 
 
+class _FilterSet:
+    """One value of warnings.filters, and the CallerState that it gives to each caller."""
+
+    def __init__(self, filters: list[Any]) -> None:
+        self.filters = filters
+        self.linenos = {lineno for *_, lineno in filters}
+        self.states: dict[tuple[Any, ...], CallerState] = {}
+
+
 _recent_filter_sets: list[_FilterSet] = []
 
 
-def capture_caller_state() -> CallerState:
-    """Return the state of the user's current line."""
-    frame = find_user_call()[0]
+def capture_caller_state(module_name: str, lineno: int) -> CallerState:
+    """Return the current state for a line of a module."""
     for filter_set in _recent_filter_sets:
         if filter_set.filters == warnings.filters:
             break
     else:
         filter_set = _FilterSet(list(warnings.filters))
         _recent_filter_sets[:] = [filter_set, *_recent_filter_sets[:7]]
-    modes: tuple[Any, ...] = tuple(np.geterr().values())
-    conditions = _get_handled_conditions(modes)
-    state = filter_set.get_state(str(frame.f_globals.get("__name__")), frame.f_lineno, conditions)
-    has_handler = bool(conditions)
-    return CallerState(
-        modes, state, has_handler or state.raises_on_floating_point or "raise" in modes, has_handler
-    )
+    key = (tuple(np.geterr().values()), module_name, lineno if lineno in filter_set.linenos else 0)
+    if (state := filter_set.states.get(key)) is None:
+        state = filter_set.states[key] = CallerState(filter_set.filters, *key)
+        # Stages can be fused only if they share this object.
+        for other in filter_set.states.values():
+            if other.warning_state.filters == state.warning_state.filters:
+                state.warning_state = other.warning_state
+    return state
+
+
+def get_module_name(frame: FrameType) -> str:
+    return str(frame.f_globals.get("__name__"))
+
+
+def _capture_user_state() -> CallerState:
+    frame = find_user_call()[0]
+    return capture_caller_state(get_module_name(frame), frame.f_lineno)
 
 
 def raises_on_floating_point() -> bool:
     """Return whether a floating-point condition in the user's current line would raise or call a handler."""
-    return capture_caller_state().raises_on_floating_point
+    return _capture_user_state().raises_on_floating_point
 
 
 def is_warning_ignored(category: type[Warning], text: str) -> bool:
-    return capture_caller_state().warning_state.get_action(category, text) == "ignore"
+    return _capture_user_state().warning_state.get_action(category, text) == "ignore"
 
 
 def get_working_directory() -> bytes:
@@ -211,14 +218,3 @@ def get_working_directory() -> bytes:
         return os.getcwdb()
     except FileNotFoundError:
         return b""
-
-
-@lru_cache(maxsize=64)
-def _get_handled_conditions(modes: tuple[str, ...]) -> tuple[str, ...]:
-    return tuple(name for name, mode in zip(_CONDITION_FLAGS, modes, strict=True) if mode in _HANDLER_MODES)
-
-
-@lru_cache(maxsize=64)
-def _make_environment(modes: tuple[str, ...], pickled_filters: bytes, directory: bytes) -> Environment:
-    divide, over, under, invalid = ("warn" if mode in _HANDLER_MODES else mode for mode in modes)
-    return Environment((divide, over, under, invalid), pickled_filters, directory)

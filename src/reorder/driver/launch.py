@@ -6,6 +6,7 @@ from typing import Any, NamedTuple, Protocol, Self
 from weakref import ref
 
 import numpy as np
+from msgspec import Struct
 from numpy.typing import NDArray
 
 from reorder.driver.call_site import get_source_name
@@ -31,19 +32,20 @@ class Origin(NamedTuple):
         return f"{get_source_name(self.filename)}:{self.lineno}"
 
 
-class Value:
+class Value(Struct, eq=False, gc=False):
     """What a register holds at one point in program order."""
 
-    __slots__ = ("expression", "origin", "tiles", "versions", "views")
+    expression: Expression
+    tiles: Grid
+    origin: Origin
+    """The launch that created the register."""
+    views: bytes = b""
+    """If the program holds only views of the register, their encoding. See frontend.views."""
+    versions: tuple[Version, ...] = ()
+    """Derived from expression, once per occurrence."""
 
-    def __init__(self, expression: Expression, tiles: Grid, origin: Origin, views: bytes = b"") -> None:
-        self.expression = expression
-        self.tiles = tiles
-        self.origin = origin
-        """The launch that created the register."""
-        self.versions = get_versions(expression)
-        self.views = views
-        """If the program holds only views of the register, their encoding. See frontend.views."""
+    def __post_init__(self) -> None:
+        self.versions = tuple(get_versions(self.expression))
 
 
 class Register:
@@ -96,8 +98,8 @@ class LaunchSink(Protocol):
 
     def track_view(self, register: Register, parent: Any, view: Any) -> None: ...
 
-    def enter_launch(self, operation: str, exit_reference: ref[Any]) -> Origin:
-        """Lock the session for as long as the referent of exit_reference exists."""
+    def enter_launch(self, operation: str, exit_reference: ref[Any]) -> tuple[Origin, str]:
+        """Lock the session while the referent of exit_reference exists. Also return the user's module."""
 
     def exit_launch(
         self, launch: "Launch", error_type: type[BaseException] | None, *details: Any
@@ -128,6 +130,7 @@ class Launch:
 
     __slots__ = (
         "_exit_reference",
+        "module_name",
         "operation",
         "origin",
         "properties",
@@ -139,6 +142,8 @@ class Launch:
         "writes",
     )
     origin: Origin
+    module_name: str
+    """Of the user's line, which warning filters can refer to."""
 
     def __init__(self, session: LaunchSink, operation: str, properties: LaunchProperties) -> None:
         self.session = session
@@ -158,7 +163,7 @@ class Launch:
         return self.properties.is_fallible
 
     def __enter__(self) -> Self:
-        self.origin = self.session.enter_launch(self.operation, self._exit_reference)
+        self.origin, self.module_name = self.session.enter_launch(self.operation, self._exit_reference)
         return self
 
     @property

@@ -94,9 +94,11 @@ class Admission:
         """Free what is no longer live. Raise ClusterMemoryError if the launch still does not fit."""
         queue, channel = self._queue, self._queue.channel
         nbytes = record.count_bytes_per_copy(channel.limits.replica_count)
-        self._waiter.wait_for_level(SyncLevel.COMMITTED)
-        if channel.limits.can_store(channel.stored_bytes, nbytes):
-            return
+        # Retirement frees the dead versions that are not committed, and copies nothing.
+        for level in (SyncLevel.OBSERVABLE, SyncLevel.COMMITTED):
+            self._waiter.wait_for_level(level)
+            if channel.limits.can_store(channel.stored_bytes, nbytes):
+                return
         gc.collect()  # A traceback in a reference cycle keeps the temporaries of its frames alive.
         self._waiter.wait_for_level(SyncLevel.COMMITTED)
         if channel.limits.can_store(channel.stored_bytes, nbytes):

@@ -19,20 +19,23 @@ MAX_CHAIN_LAUNCHES = 8
 
 
 class LogRecord(Struct, gc=False):
-    """One launch, drop or change of views. It names registers by key, so that it does not keep them alive."""
+    """One launch, drop or change of views. It names registers by key, so that it does not keep them alive.
+
+    Records live until they commit. They consist of tuples, which the garbage collector stops tracking.
+    """
 
     origin: Origin | None
-    stages: list[StageRecord]
-    writes: dict[str, Value | None]
-    uploads: dict[Version, NDArray[Any]]
-    load: Load
+    stages: tuple[StageRecord, ...]
+    writes: tuple[tuple[str, Value | None], ...]
+    uploads: dict[Version, NDArray[Any]] | None = None
+    load: Load = Load()
     properties: LaunchProperties = LaunchProperties()
     large_payloads: Sequence[bytes] = ()
     """The pickled functions, constants and indices above MAX_INLINE_BYTES, once per occurrence."""
 
     def count_bytes_per_copy(self, replica_count: int) -> int:
         """Return the storage that the launch needs, in which a temporary counts less: it has no backup."""
-        kept = {version for value in self.writes.values() if value for version in value.versions}
+        kept = {version for _, value in self.writes if value for version in value.versions}
         stages = [record.stage for record in self.stages]
         temporaries = [stage for stage in stages if kept.isdisjoint(item.version for item in stage.outputs)]
         temporary_bytes = sum(stage.get_allocated_bytes() for stage in temporaries)
@@ -41,50 +44,47 @@ class LogRecord(Struct, gc=False):
 
 def make_write_record(key: str, value: Value | None) -> LogRecord:
     """Return the record of a change that is not a launch. None drops the register."""
-    return LogRecord(None, [], {key: value}, {}, Load())
+    return LogRecord(None, (), ((key, value),))
 
 
 def make_log_record(launch: Launch, caller: CallerState | None) -> LogRecord:
     """Return the record of launch. caller is None if launch has no stages."""
-    writes: dict[str, Value | None] = {register.key: value for register, value in launch.writes}
-    # Object arrays are literals of any size, which a commit has to transmit.
-    payloads = [
-        value.expression.value.data for _, value in launch.writes if type(value.expression) is Literal
-    ]
-    if caller is None:
-        return LogRecord(launch.origin, [], writes, {}, Load(1, 0, 0), large_payloads=_select_large(payloads))
-    stage_inputs = []
-    task_count = nbytes = 0
-    reads_sources = False
-    for stage in launch.stages:
-        inputs = [] if stage.base is None else [stage.base]
-        reads_sources |= _scan_expressions([item.expression for item in stage.operands], inputs, payloads)
-        if stage.kernel is not None:
-            payloads.append(stage.kernel.data)
-        stage_inputs.append(inputs)
-        task_count += stage.loop.tile_count
-        nbytes += stage.get_allocated_bytes()
-    properties = launch.properties
-    if reads_sources or caller.raises_on_floating_point:
-        is_synchronous = properties.is_synchronous or caller.has_error_handler
-        properties = properties._replace(
-            is_fallible=True, reads_sources=reads_sources, is_synchronous=is_synchronous
-        )
-    # A safe launch opens no file, and asking for the directory would release the GIL in every launch.
-    directory = get_working_directory() if properties.is_fallible else b""
+    origin, writes, payloads = launch.origin, [], []
+    for register, value in launch.writes:
+        writes.append((register.key, value))
+        if type(value.expression) is Literal:  # An array of objects, of any size, which a commit transmits.
+            payloads.append(value.expression.value.data)
     records = []
-    for index, stage in enumerate(launch.stages):
-        environment = caller.make_environment(stage.per_tile, directory)
-        operands = launch.reported_operands.get(index, ())
-        records.append(
-            StageRecord(
-                stage, launch.origin, environment, caller.warning_state, stage_inputs[index], operands
+    task_count = nbytes = 0
+    properties = launch.properties
+    if caller is not None:
+        reads_sources = False
+        for index, stage in enumerate(launch.stages):
+            inputs = [] if stage.base is None else [stage.base]
+            reads_sources |= _scan_expressions([item.expression for item in stage.operands], inputs, payloads)
+            if stage.kernel is not None:
+                payloads.append(stage.kernel.data)
+            task_count += stage.loop.tile_count
+            nbytes += stage.get_allocated_bytes()
+            operands = launch.reported_operands.get(index, ())
+            records.append(
+                StageRecord(stage, origin, caller.environment, caller.warning_state, inputs, operands)
             )
-        )
-    load = Load(1, task_count, nbytes)
-    return LogRecord(
-        launch.origin, records, writes, launch.uploads, load, properties, _select_large(payloads)
-    )
+        if reads_sources or caller.raises_on_floating_point:
+            is_synchronous = properties.is_synchronous or caller.has_error_handler
+            properties = properties._replace(
+                is_fallible=True, reads_sources=reads_sources, is_synchronous=is_synchronous
+            )
+        # A safe launch opens no file, and asking for the directory would release the GIL in every launch.
+        if properties.is_fallible:
+            directory = get_working_directory()
+            for record in records:
+                record.environment = caller.make_environment(record.stage.per_tile, directory)
+    record_load, uploads = Load(1, task_count, nbytes), launch.uploads or None
+    log_record = LogRecord(origin, tuple(records), tuple(writes), uploads, record_load, properties)
+    if payloads and max(map(len, payloads)) > MAX_INLINE_BYTES:
+        log_record.large_payloads = [data for data in payloads if len(data) > MAX_INLINE_BYTES]
+    return log_record
 
 
 def _scan_expressions(nodes: list[Expression], versions: list[Version], payloads: list[bytes]) -> bool:
@@ -111,10 +111,6 @@ def _scan_expressions(nodes: list[Expression], versions: list[Version], payloads
     return has_source
 
 
-def _select_large(payloads: list[bytes]) -> list[bytes]:
-    return [data for data in payloads if len(data) > MAX_INLINE_BYTES]
-
-
 def continues_chain(batch: list[LogRecord], record: LogRecord) -> bool:
     """Return whether batch is a few launches of the line of record, which reads the last of them.
 
@@ -138,7 +134,8 @@ def build_entry(log_records: list[LogRecord]) -> Entry:
         entry.origin = entry.origin or item.origin
         entry.records += item.stages
         entry.writes.update(item.writes)
-        entry.uploads.update(item.uploads)
+        if item.uploads:
+            entry.uploads.update(item.uploads)
         launch_count += item.load.launches
         task_count += item.load.tasks
         payloads += item.large_payloads

@@ -4,12 +4,18 @@ import os
 import secrets
 import time
 from _thread import RLock
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import Any
 from weakref import ref
 
 from reorder.driver.backend import Backend
-from reorder.driver.call_site import CallerState, capture_caller_state, escape_surrogates, find_user_call
+from reorder.driver.call_site import (
+    CallerState,
+    capture_caller_state,
+    escape_surrogates,
+    find_user_call,
+    get_module_name,
+)
 from reorder.driver.channel import WAIT_SLICE_SECONDS as WAIT_SLICE_SECONDS
 from reorder.driver.channel import Channel
 from reorder.driver.core.requests import SyncLevel
@@ -134,7 +140,7 @@ class FrontEnd:
                 f"the client belongs to process {self._pid}, and cannot be used in a fork of it"
             )
 
-    def check_versions(self, versions: list[Version]) -> None:
+    def check_versions(self, versions: Sequence[Version]) -> None:
         """Refuse versions of another client, whose ids could name other data here."""
         for version in versions:
             if (
@@ -161,13 +167,14 @@ class FrontEnd:
         return Launch(self, escape_surrogates(str(operation)), properties)
 
     def begin_operation(self, operation: str) -> None:
-        """Called with the lock held, at the start of each launch and sync point."""
-        self.check_open()
+        """Called after check_open and with the lock held, at the start of each launch and sync point."""
+        if self.queue.is_closed:
+            self.check_open()
         if self._launch_reference() is not None:
             raise RuntimeError(f"operation={operation!r} began inside another launch")
         self.queue.prepare_operation()
 
-    def enter_launch(self, operation: str, exit_reference: ref[Any]) -> Origin:
+    def enter_launch(self, operation: str, exit_reference: ref[Any]) -> tuple[Origin, str]:
         self.check_open()
         with self.lock:
             if self.channel.released_outputs and not self.queue.is_predicting:
@@ -178,7 +185,7 @@ class FrontEnd:
             # No signal handler can run between the assignment and the acquisition that its callback undoes.
             self._launch_reference = ref(exit_reference(), self.lock.__exit__)  # type: ignore[arg-type]
             self.lock.acquire()
-            return origin
+            return origin, get_module_name(frame)
 
     def exit_launch(self, launch: Launch, error_type: type[BaseException] | None, *details: Any) -> None:
         if error_type is not None:
@@ -187,11 +194,12 @@ class FrontEnd:
             if register.session is not self:
                 raise ValueError("the array belongs to another client")
             self.check_versions(value.versions)
-        caller = capture_caller_state() if launch.stages else None
+        caller = capture_caller_state(launch.module_name, launch.origin.lineno) if launch.stages else None
         record = make_log_record(launch, caller)
         for stage in record.stages:
             self.check_versions(stage.inputs)
-        self.queue.log_drops()
+        if self.registers.dropped:
+            self.queue.log_drops()
         self._admission.admit_launch(launch.origin, record)
         if caller is not None and record.properties.is_fallible:
             self._run_fallible_launch(launch, record, caller)
@@ -200,7 +208,7 @@ class FrontEnd:
 
     def _run_fallible_launch(self, launch: Launch, record: LogRecord, caller: CallerState) -> None:
         queue = self.queue
-        queue.flush_batch()
+        queue.flush_batch(wakes=False)
         entry = build_entry([record])
         entry.side_effects = record.properties.has_side_effects
         entry.stages_files = record.properties.stages_files

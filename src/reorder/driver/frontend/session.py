@@ -58,6 +58,7 @@ STATISTIC_NAMES = (
     "bytes_read",
     "tasks_reused",
     "tasks_recomputed",
+    "tasks_stolen",
 )
 RUNAHEAD_OFF_STATISTICS = {
     "runahead_state": "off",
@@ -199,6 +200,7 @@ class Session(FrontEnd):
             self.sync()
 
     def unpublish(self, name: str) -> None:
+        self.check_open()
         with self.lock:
             publication.remove_name(self, name)
             self.sync()

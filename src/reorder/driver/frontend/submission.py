@@ -118,10 +118,11 @@ class LaunchQueue:
                 self._is_batch_timer_armed, self._batch_start = True, self._batch_end
                 self.backend.post_timer(BATCH_IDLE_SECONDS, self._handle_batch_timer)
 
-    def flush_batch(self) -> None:
+    def flush_batch(self, wakes: bool = True) -> None:
+        """Pass wakes=False if another command follows at once."""
         self.log_drops()
         if self.batch:
-            self._submit_entry(build_entry(self.batch), [])
+            self._submit_entry(build_entry(self.batch), [], wakes)
 
     def submit_returned_launch(self, launch: Launch, entry: Entry) -> None:
         """Submit a fallible launch whose call does not wait. The batch must be empty."""
@@ -155,7 +156,7 @@ class LaunchQueue:
         self.channel.wake()
         return bool(steps)
 
-    def _submit_entry(self, entry: Entry, steps: list[Step]) -> None:
+    def _submit_entry(self, entry: Entry, steps: list[Step], wakes: bool = True) -> None:
         entry.ordinal = self.ordinal + bool(entry.records)
         entry.end_load = self.submitted_load.add(entry.load)
         steps += plan_assignments(
@@ -168,7 +169,8 @@ class LaunchQueue:
         )
         if not self.is_predicting:
             apply_steps([*steps, self._plan_command(self.channel.make_submission(entry))])
-            self.channel.wake()
+            if wakes:
+                self.channel.wake()
             return
         apply_steps(steps)
         if entry.records and self.runahead is not None:

@@ -43,8 +43,6 @@ class Waiter:
         def can_wake() -> bool:
             return predicate() or channel.failure is not None or channel.fatal_error is not None
 
-        if channel.commands:
-            channel.wake()
         try:
             while not backend.wait_until(can_wake, WAIT_SLICE_SECONDS):
                 waited_seconds = backend.get_time() - start
@@ -78,7 +76,7 @@ class Waiter:
     def wait_for_request(self, request: SyncRequest) -> None:
         """Wait until every launch so far meets request, or raise the error of the earliest that failed."""
         queue, channel = self._queue, self._queue.channel
-        queue.flush_batch()
+        queue.flush_batch(wakes=False)
         if queue.is_predicting:
             queue.stop_runahead("sync point")
         try:
