@@ -6,14 +6,21 @@ from typing import Any
 
 import numpy as np
 
+from reorder.driver.entry import Entry, EntryState, Failure, Load
 from reorder.driver.frontend.failed_launch import FailedLaunch
+from reorder.driver.frontend.fault_errors import build_task_error, make_task_faults
+from reorder.driver.frontend.faults import Fault, describe_fault
+from reorder.driver.frontend.front_end import FrontEnd
+from reorder.errors import DiscardedArrayError
 from reorder.primitives.exceptions import load_in_client
 from reorder.primitives.execution import run_tile
 from reorder.primitives.expressions import Reader, Reads, collect_reads
 from reorder.protocol.grid import Region
+from reorder.protocol.messages import FaultKind, TaskFault
 from reorder.protocol.version import Version
 
 _ERROR_CONDITIONS = ("divide", "over", "under", "invalid")
+_EFFECTS_MESSAGE = "find_failures would repeat the external effects of the function, so it does not run it"
 
 
 def fetch_task_inputs(launch: FailedLaunch, tile: int, fetch_regions: Callable[[Reads], Reader]) -> Reader:
@@ -32,3 +39,52 @@ def rerun_task(launch: FailedLaunch, tile: int, reader: Reader) -> Any:
             warnings.filters[:] = load_in_client(environment.warning_filters)  # type: ignore[index]
         outputs = run_tile(stage, tile, reader)
     return outputs[0] if len(outputs) == 1 else tuple(outputs) or None
+
+
+def find_failures(session: FrontEnd, launch: FailedLaunch) -> list[Fault]:
+    """Run every tile of launch and then squash it. The caller is at a sync point and holds the lock."""
+    if launch.has_effects:
+        raise RuntimeError(_EFFECTS_MESSAGE)
+    tasks = sum(record.stage.loop.tile_count for record in launch.records)
+    nbytes = sum(record.stage.get_allocated_bytes() for record in launch.records)
+    entry = Entry(launch.records, {}, Load(1, tasks, nbytes), launch.records[-1].origin, launch.uploads)
+    entry.context, entry.runs_to_end = launch.arguments, True
+    registers = session.registers.get_registers()  # They keep the inputs alive until the query ends.
+    available = {version for register in registers for version in register.get_value().versions}
+    available.update(entry.get_output_versions())
+    if not all(version in available for record in launch.records for version in record.inputs):
+        raise DiscardedArrayError(
+            "an input of the launch has been overwritten or dropped; call find_failures before you change it"
+        )
+    causes, final_cause = _collect_task_faults(session, entry)
+    if final_cause is None:
+        return make_task_faults(entry, causes)
+    if final_cause.kind == FaultKind.EXTERNAL_EFFECT:
+        raise RuntimeError(_EFFECTS_MESSAGE)
+    error, fault = build_task_error(entry, final_cause)
+    error.add_note(f"{describe_fault(fault)}\nfind_failures could not run the other tiles to their end.")
+    raise error
+
+
+def _collect_task_faults(session: FrontEnd, entry: Entry) -> tuple[list[TaskFault], TaskFault | None]:
+    """Return the faults of the tiles, or the fault that stopped the launch."""
+    outcomes: list[tuple[list[TaskFault], TaskFault | None]] = []
+
+    def is_own_failure(failure: Failure) -> bool:
+        return failure.entry is entry and isinstance(failure.cause, TaskFault)
+
+    def collect_outcome() -> bool:
+        """Runs on the I/O thread, where no new epoch can reset entry meanwhile."""
+        failure = session.channel.failure
+        if failure is not None and failure.entry is entry and isinstance(failure.cause, TaskFault):
+            outcomes.append(([], failure.cause))
+        elif entry.state == EntryState.COMPLETE:
+            outcomes.append((list(entry.tile_faults), None))
+        return bool(outcomes)
+
+    try:
+        session.queue.submit_unconfirmed_entry(entry)
+        session.waiter.wait_until(collect_outcome, is_own_failure)
+    finally:
+        session.queue.withdraw_entry()
+    return outcomes[0]

@@ -7,7 +7,8 @@ from reorder.driver.frontend.failed_launch import FailedLaunch
 from reorder.driver.frontend.faults import Fault, describe_fault, make_fault
 from reorder.driver.launch import Origin
 from reorder.errors import ClusterError, ClusterMemoryError, DataLostError, ExecutorCrashError, NodeLostError
-from reorder.primitives.exceptions import decode_exception, decode_task_output
+from reorder.primitives.exceptions import break_reference_cycles, decode_exception, decode_task_output
+from reorder.primitives.execution import DtypeMismatchError
 from reorder.protocol.grid import get_region_slices
 from reorder.protocol.messages import FaultKind, TaskFault
 
@@ -18,7 +19,7 @@ _CLUSTER_ERRORS: dict[FaultKind, tuple[type[ClusterError], str]] = {
 }
 
 
-DEBUGGING_HINT = "To debug: ro.get_fault().rerun_task() and .output"
+DEBUGGING_HINT = "To debug: ro.get_fault().rerun_task(), .find_failures() and .output"
 
 
 def build_error(failure: Failure, next_origin: Origin) -> tuple[BaseException, Fault]:
@@ -56,6 +57,29 @@ def build_task_error(entry: Entry, cause: TaskFault) -> tuple[BaseException, Fau
     if origin == entry.origin:
         _locate_tile(fault, FailedLaunch(entry, stage_index), tile)
     return error, fault
+
+
+def make_task_faults(entry: Entry, causes: list[TaskFault]) -> list[Fault]:
+    """Return a Fault for each failed tile of the earliest failed stage of entry."""
+    if not causes:
+        return []
+    stage_index = min(cause.key[1] for cause in causes)
+    launch, origin = FailedLaunch(entry, stage_index), entry.records[stage_index].origin
+    templates: dict[bytes, Fault] = {
+        b"": Fault(*origin, "", "the node omitted the exception; use rerun_task")
+    }
+    faults = []
+    for tile, cause in sorted({item.key[2]: item for item in causes if item.key[1] == stage_index}.items()):
+        if cause.detail not in templates:
+            error, remote_traceback, output = _decode_cause(cause)
+            template = templates[cause.detail] = make_fault(break_reference_cycles(error), origin)
+            template.remote_traceback, template.output = remote_traceback, output
+        # The array layer corrects a wrong prediction of dtypes itself.
+        if templates[cause.detail].error_type == DtypeMismatchError.__name__:
+            continue
+        faults.append(copy.copy(templates[cause.detail]))
+        _locate_tile(faults[-1], launch, tile)
+    return faults
 
 
 def _decode_cause(cause: TaskFault) -> tuple[BaseException, str, str]:

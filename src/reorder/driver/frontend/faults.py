@@ -34,6 +34,8 @@ class FaultSession(Protocol):
 
     def prepare_rerun(self, launch: FailedLaunch, tile: int) -> Callable[[], Any]: ...
 
+    def find_failures(self, launch: FailedLaunch) -> list["Fault"]: ...
+
 
 @dataclass(eq=False)
 class Fault:
@@ -91,6 +93,14 @@ class Fault:
         except Exception as error:
             vars(error)[_FAULT_ATTRIBUTE] = self
             raise
+
+    def find_failures(self) -> list["Fault"]:
+        """Run the failed launch to its end, keep none of its effects, and return a Fault per failing task."""
+        session, launch, _ = self._get_task()
+        faults = session.find_failures(launch)
+        for fault in faults:
+            fault._session = session
+        return faults
 
     def _get_task(self) -> tuple[FaultSession, FailedLaunch, int]:
         if self._session is None or self._task is None:

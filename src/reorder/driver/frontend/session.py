@@ -193,6 +193,11 @@ class Session(FrontEnd):
         reader = diagnosis.fetch_task_inputs(launch, tile, self._fetch_regions)
         return partial(diagnosis.rerun_task, launch, tile, reader)
 
+    def find_failures(self, launch: FailedLaunch) -> list[Fault]:
+        with self.lock:
+            self.wait_until_observable()
+            return diagnosis.find_failures(self, launch)
+
     def publish(self, name: str, values: Sequence[tuple[Expression, Grid]], is_object: bool = False) -> None:
         """Commit a snapshot under name: one array, or the pickle of an object followed by its arrays."""
         with self.lock:

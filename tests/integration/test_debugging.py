@@ -1,0 +1,137 @@
+"""The queries of a Fault: output, rerun_task and find_failures."""
+
+import os
+import traceback
+import warnings
+
+import numpy as np
+import pytest
+import xarray as xr
+
+import reorder as ro
+
+BAD_INDICES = [(1, 2), (5, 0), (7, 3)]
+
+
+def check_values(values):
+    nan_count = int(np.isnan(values).sum())
+    print("checking", values.shape)
+    if nan_count:
+        warnings.warn("about to fail", stacklevel=1)
+        raise ValueError(f"found {nan_count} NaN")
+    return values
+
+
+def apply_ufunc(array, **options):
+    field = xr.DataArray(array, dims=("x", "y"))
+    return xr.apply_ufunc(check_values, field, dask="parallelized", output_dtypes=[float], **options)
+
+
+def map_labeled_blocks(array):
+    field = xr.DataArray(array, dims=("x", "y"))
+    return xr.map_blocks(check_values, field, template=field)
+
+
+@pytest.fixture
+def array(client):
+    values = np.ones((8, 4))
+    values[tuple(zip(*BAD_INDICES, strict=True))] = np.nan
+    return ro.asarray(values, chunks=2)
+
+
+def catch_fault(function, *arguments, error_type=ValueError):
+    with pytest.raises(error_type) as caught:
+        function(*arguments)
+    return ro.get_fault(caught.value)
+
+
+@pytest.mark.parametrize(
+    "launch",
+    [
+        lambda array: ro.map_blocks(check_values, array, dtype=float),
+        lambda array: ro.map_overlap(check_values, array, depth={0: 0, 1: 0}, dtype=float),
+        apply_ufunc,
+        lambda array: apply_ufunc(array, vectorize=True),
+        map_labeled_blocks,
+    ],
+    ids=["map_blocks", "map_overlap", "apply_ufunc", "vectorize", "xr.map_blocks"],
+)
+def test_queries_find_the_cause_and_leave_no_effect(client, array, launch, capsys):
+    with pytest.raises(ValueError, match=r"found 1 NaN(.|\n)*rerun_task\(\), \.find_failures") as caught:
+        launch(array)
+    fault, launch_count = ro.get_fault(caught.value), client.session.launch_count
+    assert "checking" in fault.output
+    assert "about to fail" in fault.output
+
+    failures = fault.find_failures()
+    assert [item.tile_index for item in failures] == [(row // 2, column // 2) for row, column in BAD_INDICES]
+    assert {item.message for item in failures} == {"found 1 NaN"}
+    assert all(np.isnan(item.inputs[-1]).sum() == 1 for item in failures)
+    assert (client.get_faults(), client.session.launch_count) == ([fault], launch_count)
+    client.sync()
+    assert capsys.readouterr().out == ""
+
+    with pytest.raises(ValueError, match="found 1 NaN") as rerun, pytest.warns(UserWarning, match="about to"):
+        failures[1].rerun_task()
+    *_, (frame, _) = traceback.walk_tb(rerun.value.__traceback__)
+    assert frame.f_locals["nan_count"] == 1
+
+    for item in failures:
+        array[item.tile_slices] = 1
+    assert float(launch(array).sum()) == 32
+    with pytest.raises(ro.DiscardedArrayError, match="overwritten"):
+        fault.find_failures()
+
+
+def test_queries_work_for_a_builtin_operation_on_an_uploaded_operand(client):
+    matrices = np.tile(np.eye(2), (10_000, 1, 1))
+    matrices[[700, 9000]] = 0
+    vectors = ro.ones((10_000, 2, 3), chunks=(500, 2, 3)) + 0
+    fault = catch_fault(np.linalg.solve, matrices, vectors, error_type=np.linalg.LinAlgError)
+    assert [item.tile_slices[0] for item in fault.find_failures()] == [slice(500, 1000), slice(9000, 9500)]
+    with pytest.raises(np.linalg.LinAlgError):
+        fault.rerun_task()
+
+
+def test_rerun_uses_the_error_state_of_the_launch(client):
+    zeros = ro.zeros(4, chunks=2) + 0
+    with np.errstate(divide="raise"):
+        fault = catch_fault(np.reciprocal, zeros, error_type=FloatingPointError)
+    with pytest.raises(FloatingPointError):
+        fault.rerun_task()
+
+
+def test_find_failures_lists_ten_thousand_tiles(client):
+    def reject_tile(tile):
+        raise ValueError(f"invalid value {tile[0]}")
+
+    values = ro.arange(10_000, chunks=1) + 0
+    failures = catch_fault(ro.map_blocks, reject_tile, values).find_failures()
+    assert [item.tile_index[0] for item in failures] == list(range(10_000))
+    with pytest.raises(ValueError, match="invalid value 9999"):
+        failures[-1].rerun_task()
+
+
+@pytest.mark.parametrize("is_declared", [False, True])
+def test_find_failures_refuses_effects(client, tmp_path, is_declared):
+    def write_tile(tile):
+        if tile[0] == 0:
+            raise ValueError("invalid tile")
+        if not is_declared:
+            (tmp_path / "effect").touch()
+        return tile
+
+    values = ro.arange(2.0, chunks=1) + 0
+    fault = catch_fault(lambda: ro.map_blocks(write_tile, values, dtype=float, side_effects=is_declared))
+    with pytest.raises(RuntimeError, match="external effects"):
+        fault.find_failures()
+    assert not (tmp_path / "effect").exists()
+    assert (len(client.get_faults()), values.tolist()) == (1, [0, 1])
+
+
+def test_output_has_the_stack_of_a_crashed_task(client):
+    def abort_process(tile):
+        os.abort()
+
+    fault = catch_fault(ro.map_blocks, abort_process, ro.ones(1), error_type=ro.ExecutorCrashError)
+    assert "abort_process" in fault.output
