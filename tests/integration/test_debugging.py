@@ -1,6 +1,7 @@
 """The queries of a Fault: output, rerun_task and find_failures."""
 
 import os
+import time
 import traceback
 import warnings
 
@@ -135,3 +136,13 @@ def test_output_has_the_stack_of_a_crashed_task(client):
 
     fault = catch_fault(ro.map_blocks, abort_process, ro.ones(1), error_type=ro.ExecutorCrashError)
     assert "abort_process" in fault.output
+
+
+def test_timeline_names_a_straggler(client):
+    def delay_tile(tile):
+        time.sleep(0.5 if tile[0] == 4 else 0)
+        return tile
+
+    ro.map_blocks(delay_tile, ro.arange(6.0, chunks=1), dtype=float)
+    (text,) = client.plot_timeline().axes[0].texts
+    assert text.get_text().startswith("tile 4: ")

@@ -9,7 +9,7 @@ from jupyter_client.manager import start_new_kernel
 import reorder as ro
 
 SETUP_CELL = """
-import time
+import gc, time
 import numpy as np
 import reorder as ro
 
@@ -38,8 +38,8 @@ class Kernel:
         self.manager = manager
         self.connection = connection
 
-    def run_cell(self, source, interrupt_on_progress=False):
-        result = CellResult()
+    def run_cell(self, source, interrupt_on_progress=False, input_lines=()):
+        result, remaining_lines = CellResult(), iter(input_lines)
 
         def handle_output(message):
             nonlocal interrupt_on_progress
@@ -53,7 +53,12 @@ class Kernel:
                     self.manager.interrupt_kernel()
 
         reply = self.connection.execute_interactive(
-            source, output_hook=handle_output, timeout=120, stop_on_error=False
+            source,
+            output_hook=handle_output,
+            timeout=120,
+            stop_on_error=False,
+            allow_stdin=True,
+            stdin_hook=lambda message: self.connection.input(next(remaining_lines)),
         )
         result.execution_count = reply["content"]["execution_count"]
         return result
@@ -181,7 +186,7 @@ def test_recovered_arrays_are_labeled_by_cell(connect_kernel, shared_cluster):
 
 def test_failed_cells_do_not_accumulate_temporaries(connect_kernel):
     kernel = connect_kernel()
-    kernel.run_valid_cell("import gc; gc.disable()")
+    kernel.run_valid_cell("gc.disable()")
     for _ in range(3):
         assert (
             "bad tile"
@@ -205,3 +210,43 @@ def test_restart_keeps_the_arrays_and_does_not_wait_for_launches(shared_cluster)
         manager.shutdown_kernel(restart=True)
     with ro.connect(shared_cluster.address) as client:
         assert [array.tolist() for array in client.recover_arrays().values()] == [[1, 2, 3, 4]]
+
+
+HELPER_MODULE = """
+def invert_tile(tile):
+    smallest = tile.min()
+    if smallest % 40 == 0:
+        {statement}
+    return 1 / tile
+"""
+
+
+def test_debugging_loop_with_an_edited_module(connect_kernel, shared_cluster, tmp_path):
+    kernel, path = connect_kernel(), tmp_path / "notebook_helpers.py"
+    path.write_text(HELPER_MODULE.format(statement="raise ArithmeticError('invalid tile')"))
+    kernel.run_valid_cell(
+        f"import importlib, sys; sys.path.insert(0, {str(tmp_path)!r}); import notebook_helpers\n"
+        "x = ro.arange(100.0, chunks=10)"
+    )
+    launch = "y = ro.map_blocks(notebook_helpers.invert_tile, x + 10, dtype=float)"
+    assert "To debug: ro.get_fault().rerun_task()" in kernel.run_cell(launch).traceback
+    rerun = kernel.run_cell("ro.get_fault().rerun_task()")
+    assert "in invert_tile" in rerun.traceback
+    assert "reorder/" not in rerun.traceback
+    assert (
+        "smallest is 40.0" in kernel.run_cell("%debug", input_lines=["p f'smallest is {smallest}'", "q"]).text
+    )
+    failures = kernel.run_valid_cell(
+        "gc.collect(); print([f.tile_index for f in ro.get_fault().find_failures()])"
+    )
+    assert failures.text == "[(3,), (7,)]\n"
+
+    path.write_text(HELPER_MODULE.format(statement="return 0 * tile"))
+    kernel.run_valid_cell(
+        f"client = ro.connect({shared_cluster.address!r})\nimportlib.reload(notebook_helpers)"
+    )
+    result = kernel.run_valid_cell(f"{launch}\nprint((y == 0).sum().item(), len(client.get_faults()))")
+    assert result.text == "20 1\n"
+    shown = kernel.run_valid_cell("ro.zeros(10**5) + 1")
+    names = kernel.run_valid_cell("print(client.list_arrays()[0].variable_names)")
+    assert names.text == f"('Out[{shown.execution_count}]',)\n"

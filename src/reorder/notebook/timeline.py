@@ -5,12 +5,18 @@ import math
 import os
 from collections.abc import Sequence
 
+from matplotlib.artist import Artist
+from matplotlib.axes import Axes
 from matplotlib.figure import Figure
+from matplotlib.lines import Line2D
 from matplotlib.patches import Patch
 
 from reorder.driver.entry import TimelineEvent
 
 MAX_LABELED_ROWS = 60
+STRAGGLER_FACTOR, MIN_STRAGGLER_SECONDS = 3, 0.1
+"""A block is named if it took this many times the mean of the others, and at least this long."""
+_BLOCK_COLOR = "#1a1a1a"
 _COLORS = {
     "in flight": "#2b7bba",
     "waiting for commit": "#b5d4ea",
@@ -49,6 +55,7 @@ def plot_events(events: Sequence[TimelineEvent], row_count: int) -> Figure:
             # The edge keeps a bar visible when it is narrower than a pixel.
             style = {"color": _COLORS[phase], "edgecolor": _COLORS[phase], "linewidth": 0.8}
             axes.barh(rows, widths, 0.7, [begin - start for begin in starts], **style)  # type: ignore[arg-type]
+    _draw_block_times(axes, events, start, is_labeled)
     if is_labeled:
         axes.set_yticks(range(len(events)), map(_label_event, events), fontsize=8, parse_math=False)
     else:
@@ -59,9 +66,29 @@ def plot_events(events: Sequence[TimelineEvent], row_count: int) -> Figure:
     axes.grid(axis="x", alpha=0.3)
     axes.set_axisbelow(True)
     axes.spines[["top", "right"]].set_visible(False)
-    handles = [Patch(color=color, label=phase) for phase, color in _COLORS.items()]
+    handles: list[Artist] = [Patch(color=color, label=phase) for phase, color in _COLORS.items()]
+    handles.append(Line2D([], [], color=_BLOCK_COLOR, linewidth=1, label="slowest block"))
     figure.legend(handles=handles, loc="outside upper right", ncols=len(handles), frameon=False, fontsize=9)
     return figure
+
+
+def _draw_block_times(axes: Axes, events: Sequence[TimelineEvent], start: float, is_labeled: bool) -> None:
+    """Draw the duration of each event's slowest block from its dispatch, and a tick at the others' mean."""
+    lines = []
+    for row, event in enumerate(events):
+        if (summary := event.summary).block_count < 2:
+            continue
+        begin, (seconds, _, tile) = event.dispatch_time - start, summary.slowest_block
+        mean_seconds = (summary.total_seconds - seconds) / (summary.block_count - 1)
+        lines.append((row, begin, begin + seconds, begin + mean_seconds))
+        if is_labeled and seconds >= max(STRAGGLER_FACTOR * mean_seconds, MIN_STRAGGLER_SECONDS):
+            text = f"tile {tile}: {seconds:.2g} s, others {mean_seconds:.2g} s"
+            box = {"facecolor": "white", "edgecolor": "none", "pad": 0.5}
+            axes.text(begin + seconds, row, text, fontsize=7, ha="right", va="center", bbox=box)
+    if lines:
+        rows, begins, ends, means = zip(*lines, strict=True)
+        axes.hlines(rows, begins, ends, color=_BLOCK_COLOR, linewidth=1)
+        axes.plot(means, rows, "|", color=_BLOCK_COLOR, markersize=5)
 
 
 def _get_sort_key(event: TimelineEvent) -> tuple[float, float]:
