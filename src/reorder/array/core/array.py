@@ -103,6 +103,15 @@ class Array(NDArrayOperatorsMixin):
         self.register.track_view(self, result)
         return result
 
+    @property  # type: ignore[misc]
+    def __class__(self) -> type:
+        """isinstance consults this when the type itself does not match. It cannot be patched directly."""
+        return self.get_apparent_class()
+
+    def get_apparent_class(self) -> type:
+        """reorder.xarray.interop replaces this, so that libraries take their code path for Dask arrays."""
+        return type(self)
+
     @property
     def session(self) -> Session:
         return self.register.session  # type: ignore[return-value]
