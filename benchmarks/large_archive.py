@@ -129,7 +129,7 @@ def fit_cells(field: xr.DataArray, _: Path | None) -> xr.DataArray:
 
 
 def append_step(field: xr.DataArray, output: Path | None) -> xr.DataArray:
-    """The run has linked a copy of the archive to output. It stays open while one derived step is appended."""
+    """output is a linked copy of the archive. It stays open while one derived step is appended."""
     field = field if output is None else open_field(output)
     step = (field.isel(time=[-1]) + 1).assign_coords(time=[field.sizes["time"]])
     write_field(step, output, append_dim="time")
@@ -239,7 +239,8 @@ def main(layouts: list[str], names: list[str], output: Path | None, **parameters
         if own in seconds:
             read, sent, gathered = (counters[key][own]["max"] for key in COUNTERS)
             print_line(
-                f"{variant:<22}{seconds[own]['p50']:7.2f} s ({seconds[own]['min']:.2f} to {seconds[own]['max']:.2f})"
+                f"{variant:<22}{seconds[own]['p50']:7.2f} s "
+                f"({seconds[own]['min']:.2f} to {seconds[own]['max']:.2f})"
                 f"  read {read / file_bytes[variant.split()[0]]:7.1%}  sent {sent / nbytes:6.1%}"
                 f"  gathered {gathered / nbytes:5.1%}"
                 + (f"  Dask {peer['p50']:7.2f} s, {peer['p50'] / seconds[own]['p50']:.2f}x" if peer else "")

@@ -4,10 +4,14 @@ import reorder.array.core.creation
 import reorder.array.elementwise.functions
 import reorder.array.elementwise.ufuncs
 import reorder.array.fft
+import reorder.array.indexing.indexers
 import reorder.array.indexing.selection
+import reorder.array.indexing.storing
 import reorder.array.indexing.subscripts
+import reorder.array.indexing.top_k
 import reorder.array.linalg
 import reorder.array.manipulation.assembly
+import reorder.array.manipulation.index_arrays
 import reorder.array.manipulation.joining
 import reorder.array.manipulation.rechunk
 import reorder.array.manipulation.routines

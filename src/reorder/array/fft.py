@@ -1,5 +1,6 @@
 """numpy.fft for Arrays. A transform over several axes is one launch per axis, in NumPy's order."""
 
+import operator
 from collections.abc import Callable
 from typing import Any
 
@@ -8,7 +9,7 @@ from numpy.lib.array_utils import normalize_axis_index, normalize_axis_tuple
 
 from reorder.array.core.array import Array
 from reorder.array.core.core_axes import apply_to_axes
-from reorder.array.core.creation import asarray
+from reorder.array.core.creation import arange, asarray
 from reorder.array.core.dispatch import implements
 from reorder.array.core.lowering import pack_cached
 from reorder.array.core.safety import are_numeric
@@ -17,10 +18,15 @@ from reorder.array.elementwise.functions import store_output
 Transform = Callable[..., Array]
 
 
+TRANSFORMS: dict[str, Transform] = {}
+"""By their names in numpy.fft."""
+
+
 def _register_transform(function: Any, transform: Transform) -> Transform:
     transform.__name__ = transform.__qualname__ = function.__name__
     transform.__doc__ = f"See numpy.fft.{function.__name__}."
-    return implements(function)(transform)
+    TRANSFORMS[function.__name__] = implements(function)(transform)
+    return transform
 
 
 def _make_transform(function: Any) -> Transform:
@@ -84,6 +90,23 @@ fft2 = _make_nd_transform(np.fft.fft2, fft, fft, (-2, -1))
 ifft2 = _make_nd_transform(np.fft.ifft2, ifft, ifft, (-2, -1))
 rfft2 = _make_nd_transform(np.fft.rfft2, rfft, fft, (-2, -1))
 irfft2 = _make_nd_transform(np.fft.irfft2, irfft, ifft, (-2, -1))
+
+
+def _make_frequencies(count: int, n: int, d: float, dtype: Any, chunks: Any, wraps: bool) -> Array:
+    np.fft.fftfreq(min(n, 1), d)  # NumPy checks the arguments.
+    indices: Any = arange(count, chunks=chunks)
+    indices = (indices + n // 2) % n - n // 2 if wraps else indices
+    return asarray(indices * (1.0 / (n * d)), dtype)
+
+
+def fftfreq(n: int, d: float = 1.0, chunks: Any = None, *, dtype: Any = None) -> Array:
+    """Return the frequencies of the result of fft, for n samples at distance d."""
+    return _make_frequencies(operator.index(n), n, d, dtype, chunks, wraps=True)
+
+
+def rfftfreq(n: int, d: float = 1.0, chunks: Any = None, *, dtype: Any = None) -> Array:
+    """Return the frequencies of the result of rfft, for n samples at distance d."""
+    return _make_frequencies(operator.index(n) // 2 + 1, n, d, dtype, chunks, wraps=False)
 
 
 def _roll_by_half(array: Any, axes: Any, sign: int) -> Any:

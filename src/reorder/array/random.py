@@ -4,6 +4,7 @@ They are therefore the same on any cluster and in any replay, but differ from Nu
 """
 
 import itertools
+import operator
 from collections.abc import Callable
 from typing import Any
 
@@ -12,14 +13,18 @@ from numpy.typing import NDArray
 
 from reorder.array.core.array import Array
 from reorder.array.core.chunking import normalize_chunks
-from reorder.array.core.creation import normalize_shape
+from reorder.array.core.creation import asarray, normalize_shape
 from reorder.array.core.lowering import convert_input, create_array, find_session, load_input
 from reorder.array.core.views import broadcast_expression, make_broadcast_view
 from reorder.driver.launch import OutputSpec
 from reorder.primitives.execution import TaskContext
 from reorder.primitives.payload import pack_importable
 from reorder.primitives.stage import Operand, make_identity_axes
-from reorder.protocol.grid import get_chunk_counts, ravel_index
+from reorder.primitives.tiling import make_single_tile
+from reorder.protocol.grid import get_chunk_counts, get_region_shape, ravel_index
+
+_VECTOR_METHODS = ("choice", "dirichlet", "multinomial", "multivariate_hypergeometric", "multivariate_normal")
+"""Their parameters describe one distribution, and do not broadcast against size."""
 
 
 class _TileSampler:
@@ -40,7 +45,7 @@ class _TileSampler:
         self._generator.bit_generator.state = self._state
         arrays = dict(zip(self._names, parameters, strict=True))
         return getattr(self._generator, self._method)(
-            size=context.outputs[0].shape, **self._scalars, **arrays
+            size=get_region_shape(context.region), **self._scalars, **arrays
         )
 
 
@@ -64,9 +69,21 @@ class Generator:
         self.seed(seed)
 
     def seed(self, seed: Any = None) -> None:
-        """Restart from seed: an integer, a sequence of integers, a SeedSequence, or None for entropy."""
+        """Restart from seed: an integer, a sequence of integers, a SeedSequence, or None for entropy.
+
+        A generator of NumPy or of this module supplies a seed from its next values.
+        """
+        if isinstance(seed, np.random.BitGenerator | np.random.Generator | np.random.RandomState):
+            seed = np.random.default_rng(seed).integers(1 << 32, size=4)
+        elif isinstance(seed, Generator):
+            seed = seed.get_seed_sequence()
         self._sequence = seed if isinstance(seed, np.random.SeedSequence) else np.random.SeedSequence(seed)
         self._draw_indices = itertools.count()
+
+    def get_seed_sequence(self) -> np.random.SeedSequence:
+        """Return the seed of the next draw, and count that draw."""
+        spawn_key = (*self._sequence.spawn_key, next(self._draw_indices))
+        return np.random.SeedSequence(self._sequence.entropy, spawn_key=spawn_key)
 
     def _draw(self, method: str, chunks: Any, arguments: dict[str, Any]) -> Array:
         size = arguments.pop("size", None)
@@ -75,9 +92,14 @@ class Generator:
         arrays = {
             name: convert_input(value)
             for name, value in arguments.items()
-            if isinstance(value, Array) or (name != "dtype" and np.ndim(value))
+            if method not in _VECTOR_METHODS
+            and (isinstance(value, Array) or (name != "dtype" and np.ndim(value)))
         }
-        scalars = {name: value for name, value in arguments.items() if name not in arrays}
+        scalars = {
+            name: value.compute() if isinstance(value, Array) else value
+            for name, value in arguments.items()
+            if name not in arrays
+        }
         shapes = [value.shape for value in arrays.values()]
         shape = np.broadcast_shapes(*shapes) if size is None else normalize_shape(size)
         for parameter_shape in shapes:
@@ -85,11 +107,13 @@ class Generator:
         # NumPy checks the scalar parameters and gives the dtype. Tasks check the array parameters.
         probes = {name: np.empty(0, value.dtype) for name, value in arrays.items()}
         probe_generator = np.random.Generator(np.random.Philox(0))
-        dtype = getattr(probe_generator, method)(size=0 if arrays else 1, **scalars, **probes).dtype
+        probe = getattr(probe_generator, method)(size=0 if arrays else 1, **scalars, **probes)
+        dtype, vector_shape = probe.dtype, probe.shape[1:]
+        if len(vector_shape) > (method in _VECTOR_METHODS):
+            raise ValueError(f"{method} needs the parameters of a single distribution")
         previous = next((a.tiles for a in arrays.values() if isinstance(a, Array) and a.shape == shape), None)
         tiles = normalize_chunks(chunks, shape, dtype, previous)
-        spawn_key = (*self._sequence.spawn_key, next(self._draw_indices))
-        key = np.random.SeedSequence(self._sequence.entropy, spawn_key=spawn_key).generate_state(2, np.uint64)
+        key = self.get_seed_sequence().generate_state(2, np.uint64)
         kernel = pack_importable(_TileSampler(key, method, scalars, list(arrays)))
         axes = make_identity_axes(len(shape))
         with find_session(arrays.values()).begin_launch(method, fallible=bool(arrays)) as launch:
@@ -97,32 +121,78 @@ class Generator:
                 Operand(broadcast_expression(load_input(launch, value).expression, shape), axes)
                 for value in arrays.values()
             ]
-            loop, output = launch.plan_loop(tiles, operands), OutputSpec(shape, dtype, axes)
+            loop, output = (
+                launch.plan_loop(tiles, operands),
+                OutputSpec((*shape, *vector_shape), dtype, (*axes, *[None] * len(vector_shape))),
+            )
             (stored,) = launch.add_stage(loop, kernel, operands, [output], per_tile=True, takes_context=True)
-            return create_array(launch, stored, tiles)
+            return create_array(launch, stored, (*tiles, *make_single_tile(vector_shape)))
+
+    def choice(
+        self,
+        a: Any,
+        size: Any = None,
+        replace: bool = True,
+        p: Any = None,
+        axis: int = 0,
+        *,
+        chunks: Any = None,
+    ) -> Array:
+        """Like numpy.random.Generator.choice. Without replacement, the driver draws the indices."""
+        population = convert_input(a)
+        count = population.shape[axis] if population.ndim else operator.index(population)
+        p = None if p is None else np.asarray(p)
+        if replace:
+            indices = self._draw("choice", chunks, {"a": count, "size": size, "p": p})
+        else:
+            generator = np.random.default_rng(self.get_seed_sequence())
+            indices = asarray(generator.choice(count, size, False, p), chunks=chunks)
+        return np.take(asarray(population), indices, axis) if population.ndim else indices  # type: ignore[return-value]
+
+    def permutation(self, x: Any, axis: int = 0) -> Array:
+        """Like numpy.random.Generator.permutation. The driver draws the order."""
+        population = convert_input(x)
+        count = population.shape[axis] if population.ndim else operator.index(population)
+        return self.choice(x, count, False, axis=axis)
 
     beta = _define_distribution("beta", "a", "b", "size")
     binomial = _define_distribution("binomial", "n", "p", "size")
     chisquare = _define_distribution("chisquare", "df", "size")
+    dirichlet = _define_distribution("dirichlet", "alpha", "size")
     exponential = _define_distribution("exponential", "scale", "size")
+    f = _define_distribution("f", "dfnum", "dfden", "size")
     gamma = _define_distribution("gamma", "shape", "scale", "size")
     geometric = _define_distribution("geometric", "p", "size")
     gumbel = _define_distribution("gumbel", "loc", "scale", "size")
+    hypergeometric = _define_distribution("hypergeometric", "ngood", "nbad", "nsample", "size")
     integers = _define_distribution("integers", "low", "high", "size", "dtype", "endpoint")
     laplace = _define_distribution("laplace", "loc", "scale", "size")
     logistic = _define_distribution("logistic", "loc", "scale", "size")
     lognormal = _define_distribution("lognormal", "mean", "sigma", "size")
+    logseries = _define_distribution("logseries", "p", "size")
+    multinomial = _define_distribution("multinomial", "n", "pvals", "size")
+    multivariate_hypergeometric = _define_distribution(
+        "multivariate_hypergeometric", "colors", "nsample", "size"
+    )
+    multivariate_normal = _define_distribution("multivariate_normal", "mean", "cov", "size")
+    negative_binomial = _define_distribution("negative_binomial", "n", "p", "size")
+    noncentral_chisquare = _define_distribution("noncentral_chisquare", "df", "nonc", "size")
+    noncentral_f = _define_distribution("noncentral_f", "dfnum", "dfden", "nonc", "size")
     normal = _define_distribution("normal", "loc", "scale", "size")
     pareto = _define_distribution("pareto", "a", "size")
     poisson = _define_distribution("poisson", "lam", "size")
+    power = _define_distribution("power", "a", "size")
     random = _define_distribution("random", "size", "dtype")
     rayleigh = _define_distribution("rayleigh", "scale", "size")
+    standard_cauchy = _define_distribution("standard_cauchy", "size")
     standard_exponential = _define_distribution("standard_exponential", "size", "dtype")
     standard_gamma = _define_distribution("standard_gamma", "shape", "size", "dtype")
     standard_normal = _define_distribution("standard_normal", "size", "dtype")
     standard_t = _define_distribution("standard_t", "df", "size")
     triangular = _define_distribution("triangular", "left", "mode", "right", "size")
     uniform = _define_distribution("uniform", "low", "high", "size")
+    vonmises = _define_distribution("vonmises", "mu", "kappa", "size")
+    wald = _define_distribution("wald", "mean", "scale", "size")
     weibull = _define_distribution("weibull", "a", "size")
     zipf = _define_distribution("zipf", "a", "size")
 
@@ -132,27 +202,30 @@ def default_rng(seed: Any = None) -> Generator:
     return seed if isinstance(seed, Generator) else Generator(seed)
 
 
-_global_generator = Generator()
+class RandomState(Generator):
+    """A Generator that also has the method names of numpy.random.RandomState."""
 
-seed = _global_generator.seed
-binomial = _global_generator.binomial
-exponential = _global_generator.exponential
-gamma = _global_generator.gamma
-integers = randint = _global_generator.integers
-lognormal = _global_generator.lognormal
-normal = _global_generator.normal
-poisson = _global_generator.poisson
-random = _global_generator.random
-standard_normal = _global_generator.standard_normal
-uniform = _global_generator.uniform
-zipf = _global_generator.zipf
+    randint = Generator.integers
+    random_sample = Generator.random
 
+    def rand(self, *shape: int, chunks: Any = None) -> Array:
+        """Return values that are uniform in [0, 1)."""
+        return self.random(shape, chunks=chunks)
 
-def rand(*shape: int, chunks: Any = None) -> Array:
-    """Return values that are uniform in [0, 1)."""
-    return random(shape, chunks=chunks)
+    def randn(self, *shape: int, chunks: Any = None) -> Array:
+        """Return standard normal values."""
+        return self.standard_normal(shape, chunks=chunks)
 
 
-def randn(*shape: int, chunks: Any = None) -> Array:
-    """Return standard normal values."""
-    return standard_normal(shape, chunks=chunks)
+_global_generator = RandomState()
+
+
+def __getattr__(name: str) -> Any:
+    """Each method of the global generator is a function of this module."""
+    if name.startswith("_"):
+        raise AttributeError(f"module {__name__!r} has no attribute {name!r}")
+    return getattr(_global_generator, name)
+
+
+def __dir__() -> list[str]:
+    return [*globals(), *(name for name in dir(RandomState) if not name.startswith("_"))]

@@ -5,7 +5,7 @@ from typing import Any
 
 import numpy as np
 
-from reorder.array.core import creation
+from reorder.array import fft as transforms
 from reorder.array_api.array_object import (
     Array,
     DType,
@@ -37,26 +37,22 @@ def _make_nd_transform(function: Callable[..., Any]) -> Callable[..., Array]:
     return transform
 
 
-fft = _make_transform(np.fft.fft)
-ifft = _make_transform(np.fft.ifft)
-rfft = _make_transform(np.fft.rfft)
-irfft = _make_transform(np.fft.irfft)
-hfft = _make_transform(np.fft.hfft)
-ihfft = _make_transform(np.fft.ihfft)
-fftn = _make_nd_transform(np.fft.fftn)
-ifftn = _make_nd_transform(np.fft.ifftn)
-rfftn = _make_nd_transform(np.fft.rfftn)
-irfftn = _make_nd_transform(np.fft.irfftn)
+# The standard has each transform of numpy.fft but those whose name ends in 2.
+globals().update(
+    (name, (_make_nd_transform if name.endswith("n") else _make_transform)(function))
+    for name, function in transforms.TRANSFORMS.items()
+    if not name.endswith("2")
+)
 
 
 def fftfreq(n: int, /, *, d: float = 1.0, dtype: DType = None, device: str | None = None) -> Array:
     check_device(device)
-    return compute_array(creation.asarray, np.fft.fftfreq(n, d), dtype=dtype)
+    return compute_array(transforms.fftfreq, n, d, dtype=dtype)
 
 
 def rfftfreq(n: int, /, *, d: float = 1.0, dtype: DType = None, device: str | None = None) -> Array:
     check_device(device)
-    return compute_array(creation.asarray, np.fft.rfftfreq(n, d), dtype=dtype)
+    return compute_array(transforms.rfftfreq, n, d, dtype=dtype)
 
 
 def fftshift(x: Array, /, *, axes: int | Sequence[int] | None = None) -> Array:

@@ -9,6 +9,7 @@ import numpy as np
 from numpy.lib.mixins import NDArrayOperatorsMixin
 from numpy.typing import DTypeLike, NDArray
 
+import reorder
 from reorder.array.core.chunking import count_tiles, get_max_chunk
 from reorder.array.core.dispatch import IMPLEMENTATIONS
 from reorder.array.core.reading import check_gather_size as check_gather_size
@@ -142,6 +143,11 @@ class Array(NDArrayOperatorsMixin):
     def numblocks(self) -> tuple[int, ...]:
         """The number of tiles along each axis."""
         return get_chunk_counts(self.tiles)
+
+    @property
+    def npartitions(self) -> int:
+        """The number of tiles."""
+        return count_tiles(self.tiles)
 
     @property
     def ndim(self) -> int:
@@ -341,13 +347,20 @@ class Array(NDArrayOperatorsMixin):
     def sort(self, axis: int = -1, *args: Any, **kwargs: Any) -> None:
         self[...] = IMPLEMENTATIONS[np.sort](self, operator.index(axis), *args, **kwargs)
 
+    def to_zarr(self, *args: Any, **kwargs: Any) -> None:
+        """See reorder.to_zarr."""
+        reorder.to_zarr(self, *args, **kwargs)
+
     conjugate = conj
+    blocks = property(_forward("Array.blocks"))
+    vindex = property(_forward("Array.vindex"))
     _repr_html_ = _forward("Array._repr_html_")
     all = _forward(np.all)
     any = _forward(np.any)
     argmax = _forward(np.argmax)
     argmin = _forward(np.argmin)
     argsort = _forward(np.argsort)
+    argtopk = _forward("Array.argtopk")
     astype = _forward("Array.astype")
     choose = _forward(np.choose)
     clip = _forward(np.clip)
@@ -371,9 +384,11 @@ class Array(NDArrayOperatorsMixin):
     searchsorted = _forward(np.searchsorted)
     squeeze = _forward(np.squeeze)
     std = _forward(np.std)
+    store = _forward("Array.store")
     sum = _forward(np.sum)
     swapaxes = _forward(np.swapaxes)
     take = _forward(np.take)
+    topk = _forward("Array.topk")
     trace = _forward(np.trace)
     var = _forward(np.var)
     view = _forward("Array.view")

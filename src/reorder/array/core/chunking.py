@@ -47,6 +47,8 @@ def normalize_chunks(
         entries = list(chunks)
         if len(shape) == 1 and len(entries) > 1 and not any(map(np.iterable, entries)):
             entries = [entries]
+        if not shape or (not entries and not any(shape)):
+            entries = [-1] * len(shape)
         if len(entries) != len(shape):
             raise ValueError(f"chunks={chunks} has {len(entries)} entries, but shape={shape}")
     defaults = previous or make_single_tile(shape)

@@ -14,8 +14,10 @@ Subscripts = tuple[int, ...]
 
 MIN_BLAS_MULTIPLICATIONS = 1 << 15
 
-MIN_RUN_TERMS, MAX_RUN_TERMS = 64, 4096
+MAX_SEQUENTIAL_TERMS = 4096
 """A longer single-precision sum is divided into runs, whose results are added in double precision."""
+
+MIN_RUN_TERMS, MAX_RUN_TERMS = 32, 256
 
 
 def evaluate_einsum(
@@ -31,7 +33,7 @@ def evaluate_einsum(
         optimize &= is_plain and dtype.char in "fdFD" and depth > 1 and rows * columns * depth >= 64
     term_count = prod(length for label, length in sizes.items() if label not in output)
     # The matrix products of BLAS already add in panels.
-    if dtype.char in "fF" and term_count > MAX_RUN_TERMS and not (optimize and is_matrix_product):
+    if dtype.char in "fF" and term_count > MAX_SEQUENTIAL_TERMS and not (optimize and is_matrix_product):
         result, optimize = _sum_in_runs(subscripts, output, dtype, blocks, sizes).astype(dtype), False
     else:
         result = _call_einsum(subscripts, output, dtype, blocks, optimize)

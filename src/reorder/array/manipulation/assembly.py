@@ -85,3 +85,55 @@ def rotate_quarter_turns(m: Array, k: int = 1, axes: Any = (0, 1)) -> Array:
     for _ in range(k % 4):
         m = swapaxes(flip(m, second), first, second)
     return m
+
+
+@implements(np.rollaxis)
+def roll_axis(a: Array, axis: int, start: int = 0) -> Array:
+    axis, position = normalize_axis_index(axis, a.ndim), start + a.ndim if start < 0 else start
+    if not 0 <= position <= a.ndim:
+        raise np.exceptions.AxisError(start, a.ndim, "start")
+    return moveaxis(a, axis, position - (axis < position))
+
+
+def _get_nesting_depth(arrays: Any) -> int:
+    if isinstance(arrays, tuple):
+        raise TypeError("block accepts nested lists, not tuples")
+    if not isinstance(arrays, list):
+        return 0
+    if len(depths := set(map(_get_nesting_depth, arrays))) != 1:
+        raise ValueError("the lists of block must not be empty, and must be nested equally deep")
+    return depths.pop() + 1
+
+
+def _get_max_ndim(arrays: Any) -> int:
+    return max(map(_get_max_ndim, arrays)) if isinstance(arrays, list) else np.ndim(arrays)
+
+
+@implements(np.block)
+def assemble_blocks(arrays: Any) -> Any:
+    depth = _get_nesting_depth(arrays)
+    ndim = max(depth, _get_max_ndim(arrays))
+
+    def join_level(level: Any, axis: int) -> Any:
+        if not axis:
+            return (array := asarray(level))[(*[None] * (ndim - array.ndim), ...)]
+        return np.concatenate([join_level(item, axis + 1) for item in level], axis)
+
+    return join_level(arrays, -depth) if depth else asarray(arrays, copy=True)
+
+
+@implements(np.insert)
+def insert_values(arr: Any, obj: Any, values: Any, axis: int | None = None) -> Any:
+    array = asarray(arr).reshape(-1) if axis is None else asarray(arr)
+    axis = normalize_axis_index(axis or 0, array.ndim)
+    obj = obj.compute() if isinstance(obj, Array) else obj
+    inserted = asarray(values, array.dtype)
+    inserted = inserted[(*[None] * (array.ndim - inserted.ndim), ...)]
+    if not isinstance(obj, slice) and not np.ndim(obj):
+        inserted = moveaxis(inserted, 0, axis)
+    # NumPy orders the positions of the old elements and of the new ones, which follow them here.
+    length = array.shape[axis]
+    count = len(np.insert(np.empty(length, bool), obj, np.empty(inserted.shape[axis], bool))) - length
+    order = np.insert(np.arange(length), obj, np.arange(length, length + count))
+    inserted = np.broadcast_to(inserted, (*array.shape[:axis], count, *array.shape[axis + 1 :]))  # type: ignore[assignment]
+    return np.take(np.concatenate([array, inserted], axis), order, axis)

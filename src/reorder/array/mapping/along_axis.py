@@ -5,7 +5,7 @@ from functools import partial
 from typing import Any
 
 import numpy as np
-from numpy.lib.array_utils import normalize_axis_index
+from numpy.lib.array_utils import normalize_axis_index, normalize_axis_tuple
 from numpy.typing import NDArray
 
 from reorder.array.core.array import Array
@@ -49,3 +49,14 @@ def apply_along_axis(func1d: Callable[..., Any], axis: int, arr: Array, *args: A
         per_tile=True,
         takes_context=True,
     )[0]
+
+
+@implements(np.apply_over_axes)
+def apply_over_axes(func: Callable[..., Any], a: Array, axes: Any) -> Any:
+    result: Any = a
+    for axis in normalize_axis_tuple(axes, a.ndim, allow_duplicate=True):
+        result = func(result, axis)
+        result = np.expand_dims(result, axis) if result.ndim < a.ndim else result
+        if result.ndim != a.ndim:
+            raise ValueError(f"func returned shape={result.shape}, but must keep or remove only axis={axis}")
+    return result

@@ -20,7 +20,7 @@ _ARGUMENTS = r"\((?:\w+(?:,\w+)*,?)?\)(?:,\((?:\w+(?:,\w+)*,?)?\))*"
 
 def _parse_signature(signature: str) -> tuple[list[list[str]], list[list[str]]]:
     text = re.sub(r"\s", "", signature)
-    if not re.fullmatch(f"{_ARGUMENTS}->{_ARGUMENTS}", text):
+    if not re.fullmatch(f"(?:{_ARGUMENTS})?->{_ARGUMENTS}", text):
         raise ValueError(f"signature={signature!r} is not a valid gufunc signature")
     inputs, outputs = (
         [re.findall(r"\w+", group) for group in re.findall(r"\(.*?\)", side)] for side in text.split("->")

@@ -44,6 +44,13 @@ def diff(a: Any, n: int = 1, axis: int = -1, prepend: Any = None, append: Any = 
     return result
 
 
+@implements(np.ediff1d)
+def diff_flattened(ary: Any, to_end: Any = None, to_begin: Any = None) -> Any:
+    differences = np.subtract(*_split_neighbors(asarray(ary).reshape(-1), 0))
+    parts = [convert_input(part).reshape(-1) for part in (to_begin, differences, to_end) if part is not None]
+    return differences if len(parts) == 1 else np.concatenate(parts, dtype=differences.dtype)
+
+
 def _differentiate_whole(spacing: Any, axis: int, edge_order: Any, block: NDArray[Any]) -> Any:
     return np.gradient(block, spacing, axis=axis, edge_order=edge_order)
 

@@ -20,6 +20,8 @@ def compute_covariance(
     rowvar: bool = True,
     bias: bool = False,
     ddof: int | None = None,
+    fweights: Any = None,
+    aweights: Any = None,
     *,
     dtype: Any = None,
 ) -> Any:
@@ -32,9 +34,30 @@ def compute_covariance(
         groups.append(array.reshape(1, -1) if array.ndim < 2 else array if rowvar else array.T)
     variables: Any = groups[0] if y is None else np.concatenate(groups)
     variables = variables.astype(dtype or np.result_type(variables, np.float64), copy=False)
-    centered = variables - variables.mean(axis=1, keepdims=True)
-    degrees_of_freedom = variables.shape[1] - (int(not bias) if ddof is None else ddof)
-    return (centered @ centered.conj().T / max(degrees_of_freedom, 0)).squeeze()
+    ddof, count = int(not bias) if ddof is None else ddof, variables.shape[1]
+    if fweights is None and aweights is None:
+        centered = variables - variables.mean(axis=1, keepdims=True)
+        return (centered @ centered.conj().T / max(count - ddof, 0)).squeeze()
+    frequencies, reliabilities = (
+        _load_weights("fweights", fweights, count),
+        _load_weights("aweights", aweights, count),
+    )
+    if (frequencies != frequencies.round()).any():
+        raise TypeError("fweights must be integers")
+    weights = frequencies * reliabilities
+    total = weights.sum()
+    centered = variables - (variables @ weights / total)[:, None]
+    degrees_of_freedom = max(total - ddof * (weights @ reliabilities) / total, 0)
+    return (centered @ (centered * weights).conj().T / degrees_of_freedom).squeeze()
+
+
+def _load_weights(name: str, weights: Any, count: int) -> Any:
+    values = np.ones(count) if weights is None else np.asarray(weights, float)
+    if values.shape != (count,):
+        raise RuntimeError(f"{name} of shape={values.shape} must have one entry for each of {count} samples")
+    if (values < 0).any():
+        raise ValueError(f"{name} cannot be negative")
+    return values
 
 
 @implements(np.corrcoef)
