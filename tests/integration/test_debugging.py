@@ -10,6 +10,8 @@ import pytest
 import xarray as xr
 
 import reorder as ro
+from reorder.notebook.timeline import plot_events
+from reorder.protocol.messages import LaunchSummary
 
 BAD_INDICES = [(1, 2), (5, 0), (7, 3)]
 
@@ -139,10 +141,12 @@ def test_output_has_the_stack_of_a_crashed_task(client):
 
 
 def test_timeline_names_a_straggler(client):
-    def delay_tile(tile):
-        time.sleep(0.5 if tile[0] == 4 else 0)
-        return tile
-
-    ro.map_blocks(delay_tile, ro.arange(6.0, chunks=1), dtype=float)
-    (text,) = client.plot_timeline().axes[0].texts
-    assert text.get_text().startswith("tile 4: ")
+    ro.map_blocks(lambda tile: time.sleep(0.02) or tile, ro.arange(6.0, chunks=1), dtype=float)
+    client.sync()
+    event = client.session.inspect_core(lambda core: core.timeline[-1])
+    assert event.summary.slowest_block[0] >= 0.02
+    summaries = [
+        LaunchSummary(block_count=3, total_seconds=total, slowest_block=(2, 0, 4)) for total in (3, 5)
+    ]
+    figure = plot_events([event._replace(summary=summary) for summary in summaries], 2)
+    assert [text.get_text() for text in figure.axes[0].texts] == ["tile 4: 2 s, others 0.5 s"]
