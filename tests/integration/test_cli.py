@@ -181,6 +181,15 @@ def test_slurm_tasks_meet_in_a_shared_directory(connection_file, start_command):
     assert "Connect with" in tasks[0].stdout.readline()
     check_computation(connection_file)
     assert len(get_status(read_connection_file(connection_file)).members) == 2
+
+    content = connection_file.read_bytes()
+    other_step = step | {"SLURM_JOB_ID": "8", "SLURM_STEP_NUM_TASKS": "1", "SLURM_STEP_NUM_NODES": "1"}
+    other_job = start_command("slurm", "--interface", "lo", *SMALL, SLURM_NODEID="0", **other_step)
+    other_file = other_job.stdout.readline().split("'")[1]
+    assert len(wait_for_members(read_connection_file(other_file), 1).members) == 1
+    invoke_command("down", "-c", other_file)
+    assert (other_job.wait(), connection_file.read_bytes()) == (0, content)
+
     invoke_command("down")
     assert [task.wait() for task in tasks] == [0, 0]
     assert list(connection_file.parent.iterdir()) == []

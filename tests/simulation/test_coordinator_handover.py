@@ -37,7 +37,7 @@ def get_stopped_indices(cluster):
 @pytest.mark.parametrize("has_failover", [False, True])
 def test_half_of_the_nodes_leave_only_after_their_shards_are_copied(cluster, has_failover):
     nodes = list(cluster.nodes.values())
-    for node in nodes[:3]:
+    for node in nodes[:3] * 2:  # Slurm sends SIGTERM twice.
         node.link.request_drain()
     wait_for_views(cluster, 2)
     view = nodes[0].view
@@ -75,13 +75,12 @@ def test_nodes_stop_at_once_if_all_of_them_drain(cluster):
     assert cluster.get_record().epoch == 1
 
 
-@pytest.mark.parametrize("cause", ["no coordinator", "no leader", "second request"])
+@pytest.mark.parametrize("cause", ["no coordinator", "no leader"])
 def test_drain_is_abandoned(cluster, cause):
     link, addresses = cluster.nodes[0].link, cluster.coordinators.addresses
-    for address in {"no coordinator": addresses, "no leader": addresses[:2]}.get(cause, []):
+    for address in addresses if cause == "no coordinator" else addresses[:2]:
         cluster.coordinators.kill_replica(address)
-    for _ in range(1 + (cause == "second request")):
-        link.request_drain()
+    link.request_drain()
     assert cluster.scheduler.run_until(lambda: link.is_drain_abandoned) < (9 if cause == "no leader" else 0.1)
 
 

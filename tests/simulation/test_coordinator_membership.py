@@ -6,6 +6,7 @@ import socket
 import pytest
 
 from reorder.protocol.cluster import Binding, Cut, CutCommitted, ShardsReleased, get_software_versions
+from reorder.protocol.dispatch_level import DispatchLevel
 from tests.simulation.link_clients import LinkCluster
 
 OLD_SOFTWARE = tuple(
@@ -303,3 +304,22 @@ def test_slow_node_skips_views(cluster):
     cluster.nodes[0].process.resume()
     cluster.scheduler.run_until(cluster.is_settled)
     assert [view.epoch for view in cluster.nodes[0].notices] == [1, 2, 3, 5]
+
+
+@pytest.mark.parametrize("has_data", [False, True])
+def test_dispatch_level_rises_only_for_a_new_driver_of_an_empty_catalog(has_data):
+    low, high = DispatchLevel("x86_64", ("A",), ""), DispatchLevel("x86_64", ("A", "B"), "")
+    cluster = LinkCluster(node_count=0, expected_node_count=3)
+    nodes = [cluster.start_node(index, dispatch_level=level) for index, level in enumerate([high, high, low])]
+    first = cluster.start_driver()
+    cluster.scheduler.run_until(lambda: first.view)
+    first.link.request_commit(
+        first.view.epoch, Cut(1, bindings={"x": Binding("x", b"1")} if has_data else {})
+    )
+    nodes[2].process.kill()
+    cluster.scheduler.run_for(1)
+    assert (len(first.view.members), first.view.dispatch_level) == (2, low)
+    first.link.detach()
+    second = cluster.start_driver()
+    cluster.scheduler.run_until(lambda: second.view)
+    assert second.view.dispatch_level == (low if has_data else high)

@@ -7,6 +7,7 @@ import pytest
 import reorder as ro
 from reorder.deploy import resources
 from reorder.deploy.addresses import find_advertised_host, get_bind_host, reserve_port
+from reorder.deploy.launcher import Launcher
 from reorder.deploy.slurm import SlurmTask
 
 
@@ -94,3 +95,22 @@ def test_slurm_environment_is_validated():
     environment = {f"SLURM_{name}": "1" for name in names} | {"SLURM_STEP_NUM_TASKS": "8"}
     with pytest.raises(ro.ClusterError, match="--ntasks-per-node=1"):
         SlurmTask.read_environment(environment)
+
+
+@pytest.mark.parametrize(
+    ("variables", "expected"),
+    [({}, 36), ({"SLURM_CPUS_PER_TASK": "1"}, 1), ({"SLURM_STEP_NUM_TASKS": "6"}, 1)],
+)
+def test_only_task_of_a_host_uses_the_cores_of_its_job(monkeypatch, variables, expected):
+    monkeypatch.setattr(resources.os, "sched_getaffinity", lambda pid: range(128))
+    monkeypatch.setattr(resources, "_read_cgroup_limits", lambda file_name: [])
+    step = {"SLURM_CPUS_ON_NODE": "1", "SLURM_STEP_NUM_TASKS": "3", "SLURM_STEP_NUM_NODES": "3"}
+    for name, value in (step | {"SLURM_JOB_CPUS_PER_NODE": "72(x2),36"} | variables).items():
+        monkeypatch.setenv(name, value)
+    assert resources.get_usable_core_count() == expected
+
+
+def test_home_directory_is_expanded(monkeypatch, tmp_path):
+    monkeypatch.setenv("HOME", str(tmp_path))
+    with Launcher("~/data") as launcher:
+        assert launcher.data_directory == tmp_path / "data"

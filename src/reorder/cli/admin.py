@@ -12,14 +12,14 @@ from prometheus_client import CollectorRegistry, start_http_server
 from reorder.cli import options
 from reorder.cli.foreground import stop_on_signal
 from reorder.cli.report import StatusCollector, format_status
-from reorder.coordinator.admin import get_status, request_shutdown
+from reorder.coordinator.admin import drain_nodes, get_status, request_shutdown
 from reorder.deploy.directories import is_directory_locked
 from reorder.deploy.launcher import STOP_GRACE_SECONDS
 from reorder.errors import ClusterError
 from reorder.transport.credentials import ConnectionInfo, read_connection_file
 
 WATCH_INTERVAL_SECONDS = 1.0
-_SUMMARY_LINE_COUNT = 13
+_SUMMARY_LINE_COUNT = 14
 
 
 @click.command("status")
@@ -54,7 +54,7 @@ def _fetch_report(connection: ConnectionInfo, timeout: float, as_json: bool, nod
     members = [
         msgspec.structs.asdict(entry.member)
         | {"software": dict(entry.member.software), "heartbeat_age": entry.heartbeat_age}
-        | {"epoch": entry.epoch, "metrics": entry.metrics}
+        | {"epoch": entry.epoch, "metrics": entry.metrics, "is_draining": entry.is_draining}
         for entry in status.members
     ]
     return msgspec.json.encode(msgspec.structs.asdict(status) | {"members": members}).decode()
@@ -74,6 +74,28 @@ def stop_cluster(connection_file: Path, timeout: float) -> None:
             raise ClusterError(f"the cluster in {data_directory} accepted the request but is still running")
         time.sleep(0.05)
     click.echo("Stopped the cluster.")
+
+
+@click.command("drain")
+@click.argument("names", metavar="NAME...", nargs=-1, required=True)
+@options.connection_file_option
+@click.option(
+    "--timeout", type=click.FloatRange(min=0, min_open=True), default=3600.0, help="Seconds to wait."
+)
+def drain_members(names: tuple[str, ...], connection_file: Path, timeout: float) -> None:
+    """Move the data of some nodes to the others, and return once they may be killed. They then exit.
+
+    NAME is a node id, or a host label for all of its nodes. Name every node that is to leave in one call.
+    """
+    connection = read_connection_file(connection_file)
+    members = [entry.member for entry in get_status(connection).members]
+    node_ids = [
+        node_id
+        for name in names
+        for node_id in [member.node_id for member in members if member.host == name] or [name]
+    ]
+    drain_nodes(connection, node_ids, timeout)
+    click.echo(f"Drained {', '.join(node_ids)}.")
 
 
 @click.command("metrics")

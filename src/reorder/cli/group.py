@@ -10,6 +10,8 @@ from reorder.errors import ClusterError
 _COMMANDS = {
     "up": ("up:start_cluster", "Start a cluster on this host."),
     "status": ("admin:show_status", "Show the state of a cluster."),
+    "logs": ("logs:show_logs", "Print the logs of a cluster's servers."),
+    "drain": ("admin:drain_members", "Move the data of some nodes to the others, and stop them."),
     "down": ("admin:stop_cluster", "Stop a cluster."),
     "demo": ("demo:demo", "Run a climate analysis that recovers from two task failures."),
     "init": ("multi_host:create_connection_file", "Create the connection file of a multi-host cluster."),

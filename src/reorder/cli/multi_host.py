@@ -53,7 +53,10 @@ def create_connection_file(coordinators: tuple[str, ...], connection_file: Path)
 def run_nodes(
     connection_file: Path, count: int, data_directory: Path | None, preload: list[str], **node_options: Any
 ) -> None:
-    """Run nodes on this host until Ctrl-C or `reorder down`. They wait for the coordinators to start."""
+    """Run nodes on this host until Ctrl-C or `reorder down`. They wait for the coordinators to start.
+
+    On Ctrl-C or SIGTERM they first hand their data to the other nodes.
+    """
     connection = read_connection_file(connection_file)
     with stop_on_signal(), Launcher(data_directory, preload) as launcher:
         start_nodes(launcher, connection, count, NodeOptions(**node_options))
@@ -162,12 +165,14 @@ def run_slurm_task(
     with (
         stop_on_signal(),
         Launcher(None, preload) as launcher,
-        join_rendezvous(task, launcher, connection_file, advertised_host) as connection,
+        join_rendezvous(task, launcher, connection_file, advertised_host) as (connection, path),
     ):
         for index in task.get_coordinator_indices():
             address = connection.coordinators[index]
             start_coordinator(launcher, f"coordinator-{index}", connection, address, settings, bootstrap=True)
         start_nodes(launcher, connection, count, NodeOptions(advertised_host=advertised_host, **node_options))
         if task.host_index == 0:
-            click.echo(f"Connect with: reorder.connect({str(connection_file.absolute())!r})")
+            click.echo(f"Connect with: reorder.connect({str(path)!r})")
+            if path != connection_file.absolute():
+                click.echo(f"{connection_file} belongs to another cluster, and was left as it is.", err=True)
         wait_for_servers(launcher)

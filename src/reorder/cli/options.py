@@ -45,6 +45,7 @@ timeout_option = click.option(
 data_directory_option = click.option(
     "--data-directory",
     type=click.Path(file_okay=False, path_type=Path),
+    callback=lambda context, parameter, path: path and path.expanduser(),
     help="Keeps data and logs across restarts.  [default: a temporary directory]",
 )
 

@@ -8,7 +8,8 @@ from prometheus_client.registry import Collector
 
 from reorder.errors import ClusterError
 from reorder.notebook.markup import format_bytes
-from reorder.protocol.coordination import ClusterStatus, ReplicaStatus
+from reorder.protocol.cluster import Member
+from reorder.protocol.coordination import ClusterStatus, MemberStatus, ReplicaStatus
 
 
 def format_status(status: ClusterStatus, node_limit: int | None = None) -> str:
@@ -23,10 +24,17 @@ def format_status(status: ClusterStatus, node_limit: int | None = None) -> str:
         ("Coordinators", replicas),
         ("Nodes", f"{len(members)} on {len({member.host for member in members})} host(s)"),
         ("Executors", str(sum(member.executor_count for member in members))),
-        ("Block memory", format_bytes(sum(member.memory_bytes for member in members))),
+        (
+            "Block memory",
+            _format_usage(status.members, "memory_used_bytes", lambda member: member.memory_bytes),
+        ),
         ("Committed", f"{format_bytes(status.catalog_bytes)} in {status.version_count} version(s)"),
         ("Replicas", str(status.replica_count)),
-        ("Driver", status.driver or "none"),
+        (
+            "Driver",
+            f"{status.driver} ({status.driver_process or 'not connected'})" if status.driver else "none",
+        ),
+        ("Tasks", _describe_tasks(status)),
     ]
     if not members:
         return _format_table(summary)
@@ -36,10 +44,10 @@ def format_status(status: ClusterStatus, node_limit: int | None = None) -> str:
             entry.member.node_id,
             entry.member.host,
             entry.member.address,
-            str(entry.member.executor_count),
-            format_bytes(entry.member.memory_bytes),
-            format_bytes(entry.member.disk_bytes),
-            f"{entry.heartbeat_age:.1f} s ago",
+            f"{entry.metrics.get('running_tasks', 0):.0f} of {entry.member.executor_count} busy",
+            _format_usage([entry], "memory_used_bytes", lambda member: member.memory_bytes),
+            _format_usage([entry], "disk_used_bytes", lambda member: member.disk_bytes),
+            f"{entry.heartbeat_age:.1f} s ago" + (", draining" if entry.is_draining else ""),
         )
         for entry in status.members[:node_limit]
     ]
@@ -108,12 +116,32 @@ def _make_metric_name(source: str, key: str) -> str:
     return f"reorder_{source}_{re.sub(r'[^0-9A-Za-z]', '_', key)}"
 
 
+def _format_usage(entries: list[MemberStatus], metric: str, get_capacity: Callable[[Member], int]) -> str:
+    used_bytes = int(sum(entry.metrics.get(metric, 0) for entry in entries))
+    return (
+        f"{format_bytes(used_bytes)} of {format_bytes(sum(get_capacity(entry.member) for entry in entries))}"
+    )
+
+
+def _describe_tasks(status: ClusterStatus) -> str:
+    metrics = status.driver_metrics
+    if not metrics.get("total_tasks"):
+        return "none running"
+    text = f"{metrics.get('finished_tasks', 0):,.0f} of {metrics['total_tasks']:,.0f} finished"
+    return (
+        f"{text}, about {seconds:,.0f} s remaining" if (seconds := metrics.get("remaining_seconds")) else text
+    )
+
+
 def _describe_state(status: ClusterStatus) -> str:
     if status.is_forming:
         return f"waiting for nodes ({len(status.joining_nodes)} joined)"
+    state = "running" if status.members else "no nodes"
     if status.repairing_shard_count:
-        return f"repairing {status.repairing_shard_count} of {status.shard_count} shards"
-    return "running" if status.members else "no nodes"
+        state = f"repairing {status.repairing_shard_count} of {status.shard_count} shards"
+    if status.unreachable_nodes:
+        state += f"; cannot join, because members cannot reach them: {', '.join(status.unreachable_nodes)}"
+    return state
 
 
 def _describe_replica(replica: ReplicaStatus, leader: str) -> str:

@@ -66,6 +66,8 @@ class Leader:
         self._membership.check_timeouts(now)
         self._propose_epoch()
         if shards := self._repair.take_releasable_shards():
+            if not self._repair.count_repairing():
+                logger.info("Epoch %d: every shard has all of its copies again", self._record.epoch)
             self._propose(ReleaseShards(self._record.epoch, shards))
 
     def handle_link_failure(self, peer: str, now: float) -> None:
@@ -108,7 +110,8 @@ class Leader:
         """Announce a command that has committed."""
         record = self._record
         if isinstance(command, StartEpoch):
-            logger.info("Epoch %d: %s", record.epoch, record.reason)
+            level = logging.WARNING if "evicted" in record.reason else logging.INFO
+            logger.log(level, "Epoch %d: %s", record.epoch, record.reason)
             self._is_epoch_pending = False
             self._repair.handle_epoch()
             self._handover.handle_epoch(self._now)

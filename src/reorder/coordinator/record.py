@@ -1,5 +1,7 @@
 """The replicated record, and the compare-and-set commands that change it."""
 
+from functools import reduce
+
 from msgspec import Struct, field
 from msgspec.structs import replace
 
@@ -9,6 +11,7 @@ from reorder.coordinator.shard_map import (
     update_shard_map,
 )
 from reorder.protocol.cluster import Catalog, Cut, Member, Shard, View
+from reorder.protocol.dispatch_level import DispatchLevel, intersect_levels
 
 
 class StartEpoch(Struct, tag=0, array_like=True):
@@ -72,6 +75,7 @@ class Record(Struct):
     shards_per_executor: int = 1
     draining_ids: list[str] = field(default_factory=list)
     """Members that hold no shard, and only serve their blocks to the new holders."""
+    dispatch_level: DispatchLevel | None = None
 
     def apply_command(self, command: RecordCommand) -> bool:
         """Return whether the command's condition held."""
@@ -153,6 +157,7 @@ class Record(Struct):
             catalog,
             self.reason,
             self.shards_per_executor,
+            self.dispatch_level,
         )
 
     def _get_next_members(self, evicted_ids: list[str], joined: list[Member]) -> dict[str, Member]:
@@ -163,6 +168,10 @@ class Record(Struct):
         return members
 
     def _start_epoch(self, command: StartEpoch) -> None:
+        if command.driver not in (None, self.last_driver) and not (
+            self.catalog.versions or self.catalog.bindings
+        ):
+            self.dispatch_level = None
         self.epoch = command.epoch
         self.reason = command.reason
         self.driver = command.driver
@@ -172,5 +181,7 @@ class Record(Struct):
         self.shards_per_executor = command.shards_per_executor
         self.draining_ids = command.draining_ids
         self.members = self._get_next_members(command.evicted_ids, command.joined_members)
+        levels = dict.fromkeys(member.dispatch_level for member in self.members.values())
+        self.dispatch_level = reduce(intersect_levels, levels, self.dispatch_level)
         for number, shard in sorted(command.changed_shards.items()):
             self.shards[number : number + 1] = [shard]

@@ -12,6 +12,7 @@ from reorder.coordinator.config import CoordinatorConfig
 from reorder.coordinator.coordinator import TICK_INTERVAL, Coordinator, CoordinatorMessage
 from reorder.transport.address import parse_address
 from reorder.transport.endpoint import Endpoint
+from reorder.transport.process_log import LogRequest, read_log_tail
 from reorder.transport.runtime import run_server
 
 __all__ = ["CoordinatorConfig", "run_coordinator"]
@@ -28,10 +29,17 @@ async def _serve(config: CoordinatorConfig) -> None:
     stop_signal = asyncio.Event()
     for signal_number in (signal.SIGTERM, signal.SIGINT):
         loop.add_signal_handler(signal_number, stop_signal.set)
+
+    def handle_message(peer: str, message: CoordinatorMessage | LogRequest) -> None:
+        if isinstance(message, LogRequest):
+            endpoint.send(peer, read_log_tail(config.data_directory, message.line_count))
+        else:
+            coordinator.handle_message(peer, message, time.monotonic())
+
     endpoint = Endpoint(
         config.connection.credentials,
-        CoordinatorMessage,
-        lambda peer, message: coordinator.handle_message(peer, message, time.monotonic()),
+        CoordinatorMessage | LogRequest,
+        handle_message,
         lambda peer: coordinator.handle_link_failure(peer, time.monotonic()),
     )
     with closing(FileDisk(config.data_directory, config.trust_disk)) as disk, closing(endpoint):

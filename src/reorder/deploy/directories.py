@@ -1,5 +1,6 @@
-"""The files that deployment keeps in a data directory: a lock, a log, a cluster id and a node id."""
+"""The files that deployment keeps in a data directory: a lock, a cluster id and a node id."""
 
+import errno
 import fcntl
 import hashlib
 import os
@@ -14,7 +15,6 @@ from reorder.errors import ClusterError
 from reorder.transport.credentials import Credentials
 
 CONNECTION_FILE_NAME = "connection.json"
-LOG_FILE_NAME = "process.log"
 LOCK_FILE_NAME = "process.lock"
 NODE_ID_FILE_NAME = "node-id"
 CLUSTER_ID_FILE_NAME = "cluster-id"
@@ -46,8 +46,9 @@ def is_directory_locked(directory: Path) -> bool:
             os.lockf(file.fileno(), os.F_TEST, 0)
     except (BlockingIOError, PermissionError):
         return True
-    except FileNotFoundError:
-        pass
+    except OSError as error:
+        if error.errno not in (errno.ENOENT, errno.ENOLCK, errno.ENOSYS):
+            raise
     return False
 
 
@@ -77,15 +78,6 @@ def _load_value(path: Path, initial_value: str) -> str:
     return path.read_text().strip()
 
 
-def read_log_tail(directory: Path, line_count: int = 15) -> str:
-    path = directory / LOG_FILE_NAME
-    if not path.exists():
-        return ""
-    with path.open("rb") as file:
-        file.seek(max(0, path.stat().st_size - 8192))
-        return "\n".join(file.read().decode(errors="replace").splitlines()[-line_count:])
-
-
 def check_link_available(link: Path) -> None:
     """Raise if link is a connection file, or leads to that of a running cluster."""
     if link.is_symlink():
@@ -106,8 +98,12 @@ def link_connection_file(link: Path, target: Path) -> Iterator[None]:
     if not (link.is_symlink() and link.readlink() == target):
         check_link_available(link)
     create_private_directory(link.parent)
-    link.unlink(missing_ok=True)
-    link.symlink_to(target)
+    if link.is_symlink() and (link.readlink() == target or not is_directory_locked(link.resolve().parent)):
+        link.unlink(missing_ok=True)
+    try:
+        link.symlink_to(target)
+    except FileExistsError:
+        raise ClusterError(f"another cluster has just created {link}") from None
     try:
         yield
     finally:

@@ -15,14 +15,14 @@ from pathlib import Path
 from typing import Any
 
 from reorder.coordinator.config import CoordinatorConfig
-from reorder.deploy.directories import read_log_tail
 from reorder.deploy.temporary import create_temporary_directory, set_temporary_marker
 from reorder.errors import ClusterError
 from reorder.node.config import NodeConfig
+from reorder.transport.process_log import read_log_tail
 
 MAX_PACKET_BYTES = 1 << 18
 STOP_GRACE_SECONDS = 600.0
-"""Time between SIGTERM and SIGKILL for servers whose data directory is kept, in which nodes save blocks."""
+"""Time between SIGTERM and SIGKILL, in which nodes hand over or save their blocks."""
 
 PRELOADED_MODULES = (
     "numpy.fft",
@@ -51,16 +51,19 @@ class Launcher:
     """
 
     def __init__(self, data_directory: str | os.PathLike[str] | None, preload: Sequence[str] = ()) -> None:
-        self._is_temporary = data_directory is None
-        self.data_directory = Path(
-            create_temporary_directory() if data_directory is None else data_directory
-        ).absolute()
+        self.is_temporary = data_directory is None
+        self.data_directory = (
+            Path(create_temporary_directory() if data_directory is None else data_directory)
+            .expanduser()
+            .absolute()
+        )
         self._owner_pid = os.getpid()
         self._lock = threading.Lock()
         self._request_ids = count()
         self._directories: dict[str, Path] = {}
         self._is_closed = False
         environment = os.environ | dict.fromkeys(_THREAD_COUNT_VARIABLES, "1")
+        environment.setdefault("PYTHONHASHSEED", "0")  # A task must iterate over a set alike on every node.
         environment["PYTHONPATH"] = os.pathsep.join(map(os.path.abspath, sys.path))
         self._error_output = tempfile.TemporaryFile()  # noqa: SIM115
         self._control, child_control = socket.socketpair(type=socket.SOCK_SEQPACKET)
@@ -70,7 +73,7 @@ class Launcher:
             self._process = subprocess.Popen(
                 [
                     *(sys.executable, "-P", "-m", "reorder.deploy.launcher_process"),
-                    *(str(self._owner_pid), str(self.data_directory) if self._is_temporary else ""),
+                    *(str(self._owner_pid), str(self.data_directory) if self.is_temporary else ""),
                 ],
                 stdin=child_control.fileno(),
                 stdout=self._error_output,
@@ -82,7 +85,7 @@ class Launcher:
         atexit.register(self.close)
         try:
             self._call_service("lock_directory", self.data_directory)
-            set_temporary_marker(self.data_directory, self._is_temporary)
+            set_temporary_marker(self.data_directory, self.is_temporary)
             self._call_service("import_modules", [*PRELOADED_MODULES, *preload])
         except BaseException:
             self.close()
@@ -112,7 +115,8 @@ class Launcher:
         return dict(self._call_service("reap_processes"))
 
     def describe_exit(self, name: str, exit_code: int) -> str:
-        return f"{name} exited with code {exit_code}. Its log ends:\n{read_log_tail(self._directories[name])}"
+        lines = read_log_tail(self._directories[name], line_count=15).lines
+        return "\n".join([f"{name} exited with code {exit_code}. Its log ends:", *lines])
 
     def close(self) -> None:
         """Stop every server and wait for it. Has no effect in a fork of the process that owns them."""
@@ -124,7 +128,7 @@ class Launcher:
         atexit.unregister(self.close)
         self._control.close()
         self._error_output.close()
-        if self._is_temporary:
+        if self.is_temporary:
             shutil.rmtree(self.data_directory, ignore_errors=True)  # In case the launcher was killed.
 
     def __enter__(self) -> "Launcher":

@@ -17,6 +17,7 @@ from contextlib import suppress
 from functools import partial
 from pathlib import Path
 
+from reorder.coordinator.config import MAX_COORDINATOR_COUNT
 from reorder.coordinator.server import CoordinatorConfig, run_coordinator
 from reorder.deploy.addresses import reserve_port
 from reorder.deploy.directories import claim_directory, lock_directory
@@ -34,7 +35,7 @@ class LauncherService(Supervisor):
 
     def __init__(self, control: socket.socket) -> None:
         super().__init__([control.fileno()])
-        self._coordinator_names: list[str] = []
+        self._coordinator_names: set[str] = set()
 
     def import_modules(self, module_names: list[str]) -> None:
         for module_name in module_names:
@@ -54,12 +55,15 @@ class LauncherService(Supervisor):
 
     def start_server(self, name: str, config: NodeConfig | CoordinatorConfig) -> int:
         if isinstance(config, CoordinatorConfig):
-            self._coordinator_names.append(name)
+            self._coordinator_names.add(name)
         return self.start_process(name, config.data_directory, partial(_run_server, config))
 
-    def stop_servers(self, grace_seconds: float) -> None:
+    def stop_servers(self, is_temporary: bool) -> None:
+        """Nodes get time to drain or to save their blocks, unless the cluster ends together with its data."""
+        has_quorum = len(self._coordinator_names) > MAX_COORDINATOR_COUNT // 2
+        grace_seconds = 0 if is_temporary and has_quorum else STOP_GRACE_SECONDS
         # Coordinators stop first, so that they do not record the exit of the nodes as a series of failures.
-        self.stop_processes(self._coordinator_names, grace_seconds)
+        self.stop_processes(list(self._coordinator_names), grace_seconds)
         self.stop_all_processes(grace_seconds)
 
 
@@ -103,7 +107,7 @@ def run_launcher(parent_pid: int, temporary_directory: str) -> None:
         with suppress(ConnectionError):
             serve_requests(control, service, parent_pid)
     finally:
-        service.stop_servers(0 if temporary_directory else STOP_GRACE_SECONDS)
+        service.stop_servers(bool(temporary_directory))
         if temporary_directory:
             shutil.rmtree(temporary_directory, ignore_errors=True)
 

@@ -78,8 +78,22 @@ def get_usable_core_count() -> int:
     """Return the least of the CPU affinity mask's size, the control group's quota and Slurm's allocation."""
     quotas = [max(1, int(quota) // int(period)) for quota, period in _read_cgroup_limits("cpu.max")]
     if "SLURM_CPUS_ON_NODE" in os.environ:
-        quotas.append(int(os.environ["SLURM_CPUS_ON_NODE"]))
+        quotas.append(_get_slurm_core_count())
     return min([len(os.sched_getaffinity(0)), *quotas])
+
+
+def _get_slurm_core_count() -> int:
+    """Inside an allocation, `srun --exclusive` gives a step one core, although it is the host's only task."""
+    environment = os.environ
+    step_count = int(environment["SLURM_CPUS_ON_NODE"])
+    is_only_task = environment.get("SLURM_STEP_NUM_TASKS", "") == environment.get("SLURM_STEP_NUM_NODES")
+    if not is_only_task or "SLURM_CPUS_PER_TASK" in environment:
+        return step_count
+    # The format is "72(x2),36". A step does not know the index of its host in that list.
+    job_counts = [
+        int(item.partition("(")[0]) for item in environment.get("SLURM_JOB_CPUS_PER_NODE", "0").split(",")
+    ]
+    return max(step_count, min(job_counts))
 
 
 def get_usable_memory() -> int:
@@ -102,7 +116,7 @@ def _get_usable_disk(data_directory: str | os.PathLike[str] | None) -> int:
     """Return the free space plus what an earlier run of the same nodes already occupies."""
     if data_directory is None:
         return shutil.disk_usage(get_temporary_root()).free
-    data_directory = Path(data_directory).absolute()
+    data_directory = Path(data_directory).expanduser().absolute()
     if not data_directory.exists():
         return shutil.disk_usage(next(path for path in data_directory.parents if path.exists())).free
     used_bytes = sum(path.lstat().st_blocks * 512 for path in data_directory.glob("node-*/**/*"))

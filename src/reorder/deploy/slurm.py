@@ -4,13 +4,19 @@ import os
 import shutil
 import time
 from collections.abc import Iterator, Mapping
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
+from reorder.coordinator.admin import get_status
 from reorder.coordinator.config import MAX_COORDINATOR_COUNT
 from reorder.deploy.addresses import get_bind_host
-from reorder.deploy.directories import CONNECTION_FILE_NAME, create_private_directory, link_connection_file
+from reorder.deploy.directories import (
+    CONNECTION_FILE_NAME,
+    create_private_directory,
+    link_connection_file,
+    lock_directory,
+)
 from reorder.deploy.launcher import Launcher
 from reorder.errors import ClusterError
 from reorder.transport.address import format_address
@@ -22,6 +28,7 @@ from reorder.transport.credentials import (
 )
 
 RENDEZVOUS_TIMEOUT_SECONDS = 300.0
+PROBE_TIMEOUT_SECONDS = 3.0
 
 
 @dataclass(frozen=True)
@@ -55,10 +62,11 @@ class SlurmTask:
 @contextmanager
 def join_rendezvous(
     task: SlurmTask, launcher: Launcher, connection_file: Path, advertised_host: str
-) -> Iterator[ConnectionInfo]:
-    """Reserve the ports of this host's coordinators, and yield the connection once all are known.
+) -> Iterator[tuple[ConnectionInfo, Path]]:
+    """Reserve the ports of this host's coordinators, and yield the connection and the path of its file.
 
-    The directory is named after the job step, so that no task can read the file of an earlier cluster.
+    The directory is named after the job step, so that no task can read the file of an earlier cluster. If
+    another job uses connection_file, it keeps that, and this one yields the file in the step's directory.
     """
     directory = connection_file.absolute().with_name(f"{connection_file.name}.{task.step_id}")
     create_private_directory(directory)
@@ -69,7 +77,7 @@ def join_rendezvous(
         temporary_path.replace(temporary_path.with_suffix(""))
     step_file = directory / CONNECTION_FILE_NAME
     if task.host_index != 0:
-        yield read_connection_file(_wait_for_file(step_file))
+        yield read_connection_file(_wait_for_file(step_file)), step_file
         return
     try:
         paths = [directory / f"coordinator-{index}" for index in range(MAX_COORDINATOR_COUNT)]
@@ -77,10 +85,26 @@ def join_rendezvous(
             [_wait_for_file(path).read_text() for path in paths], Credentials.generate()
         )
         write_connection_file(step_file, connection)
-        with link_connection_file(connection_file, step_file):
-            yield connection
+        with ExitStack() as stack:
+            path = step_file
+            with suppress(OSError):  # Lustre has no locks unless it is mounted with them.
+                stack.callback(os.close, lock_directory(directory))
+            with suppress(ClusterError):
+                if not _is_cluster_running(connection_file):
+                    stack.enter_context(link_connection_file(connection_file, step_file))
+                    path = connection_file.absolute()
+            yield connection, path
     finally:
         shutil.rmtree(directory, ignore_errors=True)
+
+
+def _is_cluster_running(connection_file: Path) -> bool:
+    """Ask the coordinators, because a lock on a shared file system may be invisible to other hosts."""
+    try:
+        get_status(read_connection_file(connection_file), PROBE_TIMEOUT_SECONDS)
+    except (ClusterError, OSError, ValueError):
+        return False
+    return True
 
 
 def _wait_for_file(path: Path) -> Path:

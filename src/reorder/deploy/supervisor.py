@@ -12,9 +12,10 @@ from typing import NoReturn
 
 import psutil
 
-from reorder.deploy.directories import LOG_FILE_NAME, create_private_directory, lock_directory
+from reorder.deploy.directories import create_private_directory, lock_directory
 from reorder.errors import ClusterError
 from reorder.linux import become_subreaper, request_kill_on_parent_exit
+from reorder.transport.process_log import LOG_FILE_NAME
 
 logger = logging.getLogger(__name__)
 

@@ -8,6 +8,7 @@ from importlib import metadata
 
 from msgspec import Struct, field
 
+from reorder.protocol.dispatch_level import DispatchLevel
 from reorder.protocol.version import Version
 
 MAX_BINDING_BYTES = 1 << 27
@@ -45,6 +46,7 @@ class Member(Struct, frozen=True, array_like=True, gc=False):
     disk_bytes: int
     software: tuple[tuple[str, str], ...]
     """(name, major.minor version) of Python, NumPy and reorder."""
+    dispatch_level: DispatchLevel | None = None
 
 
 class Shard(Struct, frozen=True, array_like=True, gc=False):
@@ -119,6 +121,8 @@ class View(Struct, tag=True, array_like=True):
     shards_per_executor: int = 1
     """Constant for the life of a cluster. Any placement of a multiple of len(shards) // shards_per_executor
     blocks gives each executor an equal share. More blocks spread a lost node's share over more nodes."""
+    dispatch_level: DispatchLevel | None = None
+    """One that every member can run. It rises only when a new driver attaches to an empty catalog."""
 
     def get_primary_index(self, shard: int) -> int:
         return self.shards[shard].holders[0]

@@ -148,8 +148,8 @@ class CoordinatorLink:
             self._heartbeat_deadline = -inf
 
     def request_drain(self) -> None:
-        """Hand this node's shards over. Shutdown follows when it may stop. A second call abandons that."""
-        self._stop_deadline = -inf if self._stop_deadline != inf else self._now + DRAIN_TIMEOUT
+        """Hand this node's shards over. Shutdown follows when it may stop."""
+        self._stop_deadline = min(self._stop_deadline, self._now + DRAIN_TIMEOUT)
         self._start_drain()
 
     def detach(self) -> None:

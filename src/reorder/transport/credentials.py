@@ -94,8 +94,9 @@ def write_connection_file(path: str | os.PathLike[str], info: ConnectionInfo) ->
 
 def read_connection_file(path: str | os.PathLike[str]) -> ConnectionInfo:
     """Raise FileNotFoundError, PermissionError if other users have access, or ValueError if malformed."""
+    path = Path(path).expanduser()
     try:
-        content = Path(path).read_bytes()
+        content = path.read_bytes()
     except FileNotFoundError:
         raise FileNotFoundError(
             f"connection file {path} does not exist; an address is the path of the file that "

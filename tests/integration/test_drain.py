@@ -1,0 +1,79 @@
+"""Nodes that leave in an orderly way, and the commands that show it."""
+
+import os
+import signal
+import subprocess
+import sys
+
+import numpy as np
+import pytest
+from click.testing import CliRunner
+
+import reorder as ro
+from reorder.cli import main
+from reorder.cli.logs import merge_logs
+from reorder.coordinator.admin import wait_for_members
+from tests.support import wait_until
+
+SMALL = {"executors_per_node": 1, "memory_limit": "128MiB"}
+VALUES = np.arange(4096.0).reshape(64, 64)
+
+
+def invoke_command(cluster, *arguments, exit_code=0):
+    result = CliRunner().invoke(main, [*arguments, "-c", cluster.address], catch_exceptions=False)
+    assert result.exit_code == exit_code, result.output
+    return result.output
+
+
+def test_drained_nodes_take_no_data_with_them():
+    # With one copy, any block that was not handed over is lost.
+    with (
+        ro.LocalCluster(6, replicas=1, hosts=6, **SMALL) as cluster,
+        ro.connect(cluster, min_block_elements=1) as client,
+    ):
+        array = ro.map_blocks(np.negative, ro.asarray(VALUES, chunks=4), dtype=float)
+        cluster.drain_node(0, 1, 2)
+        for index in range(3):
+            cluster.kill_node(index)
+        np.testing.assert_array_equal(array.compute(), -VALUES)
+
+        os.kill(cluster.node_pids[3], signal.SIGTERM)
+        assert "Drained node-4" in invoke_command(cluster, "drain", "host-4")
+        wait_until(lambda: [cluster.launcher.get_exit_codes().get(f"node-{i}") for i in (3, 4)] == [0, 0])
+        np.testing.assert_array_equal(array.compute(), -VALUES)
+        assert client.get_stats().get("tasks_recomputed", 0) == cluster.get_status().eviction_count == 0
+
+        assert "would leave 0 node(s)" in invoke_command(cluster, "drain", "node-5", exit_code=1)
+        with pytest.raises(ro.ClusterError, match="not members"):
+            cluster.drain_node(0)
+        status = invoke_command(cluster, "status")
+        assert f"process {os.getpid()} on" in status
+        assert "0 of 1 busy" in status
+        logs = invoke_command(cluster, "logs")
+        assert "drained node-" in logs
+        assert logs.count("Starting node-0") == logs.count("Starting node-5") == 1
+
+
+def test_node_command_drains_on_sigterm_and_serves_its_log():
+    with ro.LocalCluster(1, **SMALL) as cluster:
+        command = ["node", "-c", cluster.address, "--executors-per-node", "1", "--memory-limit", "128MiB"]
+        with subprocess.Popen([sys.executable, "-m", "reorder", *command]) as process:
+            try:
+                node_id = wait_for_members(cluster.connection, 2).members[1].member.node_id
+                assert "Starting node-0" in invoke_command(cluster, "logs", node_id)
+                assert "neither members" in invoke_command(cluster, "logs", "absent", exit_code=2)
+                with ro.connect(cluster, min_block_elements=1):
+                    array = ro.asarray(VALUES, chunks=4) + 1
+                    assert array.sum().item() == (VALUES + 1).sum()
+                    process.terminate()
+                    assert process.wait() == 0
+                    assert cluster.get_status().epoch_reason == f"drained {node_id}"
+                    np.testing.assert_array_equal(array.compute(), VALUES + 1)
+            finally:
+                process.kill()
+
+
+def test_logs_are_merged_by_time_with_tracebacks_intact():
+    early, middle, late = (f"2026-01-01 00:00:0{second},000" for second in range(3))
+    lines = merge_logs({"a": [early, "Traceback", "  File", late], "bb": [middle]})
+    assert lines == [f"a  | {early}", "a  | Traceback", "a  |   File", f"bb | {middle}", f"a  | {late}"]
