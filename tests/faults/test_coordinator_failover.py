@@ -179,7 +179,7 @@ async def test_rejections_status_and_shutdown(cluster):
         assert text in client.notices[0].reason
     status = await asyncio.to_thread(admin.wait_for_members, cluster.connection, 2)
     assert status.members[0].metrics == {"memory_bytes": 5}
-    assert (status.driver, status.shard_count) == (cluster.driver.identity.name, 4)
+    assert (status.driver, status.shard_count) == (cluster.driver.identity.name, 16)
     with pytest.raises(ClusterError, match="member_count=3"):
         await asyncio.to_thread(admin.wait_for_members, cluster.connection, 3, 1)
     await asyncio.to_thread(admin.request_shutdown, cluster.connection)

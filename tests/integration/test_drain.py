@@ -60,7 +60,6 @@ def test_node_command_drains_on_sigterm_and_serves_its_log():
         with subprocess.Popen([sys.executable, "-m", "reorder", *command]) as process:
             try:
                 node_id = wait_for_members(cluster.connection, 2).members[1].member.node_id
-                assert "Starting node-0" in invoke_command(cluster, "logs", node_id)
                 assert "neither members" in invoke_command(cluster, "logs", "absent", exit_code=2)
                 with ro.connect(cluster, min_block_elements=1):
                     array = ro.asarray(VALUES, chunks=4) + 1

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from reorder.coordinator.shard_map import (
     ShardRecord,
+    choose_shards_per_executor,
     sort_members,
     update_shard_map,
 )
@@ -114,6 +115,8 @@ class Record(Struct):
         draining_ids = (members.keys() - joined_ids) & {*self.draining_ids, *plan.draining_ids}
         holders = [member for node_id, member in members.items() if node_id not in draining_ids]
         layer_count = self.shards_per_executor
+        if joined and not self.shards:
+            layer_count = choose_shards_per_executor(joined)
         shards = self.shards
         if plan.rebalanced_shards is not None:
             shards, joined_ids = plan.rebalanced_shards, {member.node_id for member in holders}
