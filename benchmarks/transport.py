@@ -6,6 +6,7 @@ Usage: python benchmarks/transport.py
 import asyncio
 import json
 import multiprocessing
+import os
 import time
 
 import psutil
@@ -15,7 +16,7 @@ from msgspec import Struct
 from reorder.transport.credentials import Credentials
 from reorder.transport.endpoint import Endpoint
 
-FRAGMENT = memoryview(bytes(1 << 20))
+FRAGMENT = memoryview(os.urandom(1 << 20))
 
 
 class Control(Struct, tag=True, array_like=True):
