@@ -1,14 +1,26 @@
-"""What can be told about a function from its bytecode alone."""
+"""Finds what a function's bytecode uses, and the values that it refers to."""
 
 import dis
 import marshal
+import sys
+from contextlib import suppress
 from functools import lru_cache
-from types import CodeType
-from typing import NamedTuple
+from types import CodeType, FunctionType, ModuleType
+from typing import Any, NamedTuple
 
 from reorder.primitives.user_modules import iterate_code
 
 _GLOBAL_OPERATIONS = frozenset(["LOAD_GLOBAL", "STORE_GLOBAL", "DELETE_GLOBAL", "LOAD_NAME"])
+_FUNCTION_ATTRIBUTES = (
+    "__name__",
+    "__qualname__",
+    "__module__",
+    "__doc__",
+    "__defaults__",
+    "__kwdefaults__",
+    "__annotations__",
+    "__dict__",
+)
 _MARSHAL_VERSION = 2
 """Later versions encode reference counts, so that equal code could give different bytes."""
 
@@ -38,3 +50,35 @@ def analyze_code(code: CodeType, _filename: str) -> CodeFacts:
         tuple(item for item in items if isinstance(item, str)),
         any(item.opname == "STORE_ATTR" for item in instructions),
     )
+
+
+def get_function_state(function: FunctionType, facts: CodeFacts) -> tuple[Any, ...]:
+    """Return the attributes, globals, cell contents and used submodules of function.
+
+    cloudpickle's equivalent scans all of sys.modules for the submodules, which is most of a small launch.
+    """
+    namespace, code = function.__globals__, function.__code__
+    global_values = {name: namespace[name] for name in facts.global_names if name in namespace}
+    cell_values = {}
+    for index, cell in enumerate(function.__closure__ or ()):
+        with suppress(ValueError):  # The cell is empty.
+            cell_values[index] = cell.cell_contents
+    defaults = {
+        "__name__": code.co_name,
+        "__qualname__": code.co_qualname,
+        "__module__": namespace.get("__name__"),
+    }
+    attributes = {
+        name: value
+        for name in _FUNCTION_ATTRIBUTES
+        if (value := getattr(function, name)) and (name not in defaults or value != defaults[name])
+    }
+    modules = [item for item in (*global_values.values(), *cell_values.values()) if type(item) is ModuleType]
+    submodules: list[ModuleType] = []
+    while modules:
+        package_name = modules.pop().__name__
+        for name in sorted(facts.names):
+            if (child := sys.modules.get(f"{package_name}.{name}")) and child not in submodules:
+                submodules.append(child)
+                modules.append(child)
+    return attributes, global_values, cell_values, submodules

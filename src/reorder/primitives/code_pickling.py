@@ -13,7 +13,6 @@ import re
 import sys
 import threading
 from collections.abc import Callable
-from contextlib import suppress
 from functools import lru_cache, wraps
 from importlib import import_module
 from pathlib import PurePath
@@ -32,7 +31,7 @@ from msgspec import Struct
 from xxhash import xxh3_64
 
 from reorder.primitives import code_loading
-from reorder.primitives.code_facts import CodeFacts, analyze_code
+from reorder.primitives.code_facts import CodeFacts, analyze_code, get_function_state
 from reorder.primitives.user_modules import (
     PACKAGE_DIRECTORY,
     ModuleSource,
@@ -60,16 +59,6 @@ _GENERATOR_TYPES = (np.random.Generator, np.random.RandomState, np.random.BitGen
 _LOCK_CONSTRUCTORS = {type(threading.Lock()): threading.Lock, type(threading.RLock()): threading.RLock}
 _CACHED_FUNCTION_TYPE = type(lru_cache(print))
 _MODULE_ATTRIBUTES = ("__name__", "__package__", "__file__")
-_FUNCTION_ATTRIBUTES = (
-    "__name__",
-    "__qualname__",
-    "__module__",
-    "__doc__",
-    "__defaults__",
-    "__kwdefaults__",
-    "__annotations__",
-    "__dict__",
-)
 _POSSIBLE_PATH = re.compile(r"[^\0\n\ud800-\udc7f\udd00-\udfff]{1,4095}")
 _REGISTERING_DECORATOR = re.compile(r"^@[\w.]*register", re.MULTILINE)
 
@@ -223,7 +212,7 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         facts = analyze_code(function.__code__, function.__code__.co_filename)
         self._record_code(function, facts)
         arguments = (facts.data, self._get_namespace(function, facts))
-        state = _get_function_state(function, facts)
+        state = get_function_state(function, facts)
         return code_loading.create_function, arguments, state, None, None, code_loading.set_function_state
 
     def _get_namespace(self, function: FunctionType, facts: CodeFacts) -> object:
@@ -315,35 +304,6 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
             if (source := _find_registering_source(get_filename(module), id(module.__spec__)))
         ]
         return code_loading.set_module_attributes, ([], *registrations)
-
-
-def _get_function_state(function: FunctionType, facts: CodeFacts) -> tuple[Any, ...]:
-    """cloudpickle's equivalent scans all of sys.modules for submodules, which is most of a small launch."""
-    namespace, code = function.__globals__, function.__code__
-    global_values = {name: namespace[name] for name in facts.global_names if name in namespace}
-    cell_values = {}
-    for index, cell in enumerate(function.__closure__ or ()):
-        with suppress(ValueError):  # The cell is empty.
-            cell_values[index] = cell.cell_contents
-    defaults = {
-        "__name__": code.co_name,
-        "__qualname__": code.co_qualname,
-        "__module__": namespace.get("__name__"),
-    }
-    attributes = {
-        name: value
-        for name in _FUNCTION_ATTRIBUTES
-        if (value := getattr(function, name)) and (name not in defaults or value != defaults[name])
-    }
-    modules = [item for item in (*global_values.values(), *cell_values.values()) if type(item) is ModuleType]
-    submodules: list[ModuleType] = []
-    while modules:
-        package_name = modules.pop().__name__
-        for name in sorted(facts.names):
-            if (child := sys.modules.get(f"{package_name}.{name}")) and child not in submodules:
-                submodules.append(child)
-                modules.append(child)
-    return attributes, global_values, cell_values, submodules
 
 
 def pickle_with_modules(value: object) -> tuple[bytes, CodeManifest]:

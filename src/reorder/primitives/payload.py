@@ -2,6 +2,7 @@
 
 import pickle
 import struct
+from collections.abc import Hashable
 from functools import lru_cache
 from hashlib import blake2b
 from typing import Any
@@ -9,8 +10,10 @@ from typing import Any
 from msgspec import msgpack
 
 from reorder.primitives.code_pickling import CodeManifest, pickle_with_modules
+from reorder.primitives.function_keys import make_function_key
 
 MAX_INLINE_BYTES = 4096
+MAX_PACKED_FUNCTIONS = 256
 REFERENCE_PREFIX = b"#"
 
 _TRAILER = struct.Struct("<Ic")
@@ -45,12 +48,23 @@ class Payload:
         return _load_small(self.data) if len(self.data) <= MAX_INLINE_BYTES else _load_large(self.data)
 
 
+_packed_functions: dict[Hashable, Payload] = {}
 _load_small = lru_cache(maxsize=4096)(pickle.loads)
 _load_large = lru_cache(maxsize=8)(pickle.loads)
 
 
 def pack_object(value: object) -> Payload:
     """Capture any object, including a lambda or a function of a notebook or of the user's own modules."""
+    if (key := make_function_key(value)) is None:
+        return _pickle_object(value)
+    if (payload := _packed_functions.get(key)) is None:
+        if len(_packed_functions) >= MAX_PACKED_FUNCTIONS:
+            _packed_functions.clear()
+        payload = _packed_functions[key] = _pickle_object(value)
+    return payload
+
+
+def _pickle_object(value: object) -> Payload:
     data, manifest = pickle_with_modules(value)
     manifest_data = msgpack.encode(manifest)
     return Payload(b"".join([data, manifest_data, _TRAILER.pack(len(manifest_data), _MANIFEST_MARKER)]))
