@@ -82,7 +82,7 @@ def record_peak_memory(cluster):
 
 @pytest.mark.parametrize("frequency", ["D", "MS"])
 def test_climatology_of_three_times_the_memory(tmp_path, frequency):
-    """The disks cannot hold the data either: the climatology must stream, and the anomaly must fail."""
+    """The disks cannot hold the data either: reductions must stream, and storing the anomaly must fail."""
     step_count, pattern = 1536, np.arange(256 * 256, dtype=np.float32).reshape(256, 256) % 100
     time = pd.date_range("1900-01-01", periods=step_count, freq=frequency)
     offsets = xr.DataArray(np.arange(step_count, dtype=np.float32) % 17, {"time": time})
@@ -101,9 +101,12 @@ def test_climatology_of_three_times_the_memory(tmp_path, frequency):
             climatology = t.groupby("time.month").mean()
             expected = offsets.groupby("time.month").mean().values[:, None, None] + pattern
             np.testing.assert_allclose(climatology, expected, rtol=1e-5)
+            anomaly = t.groupby("time.month") - climatology
+            expected_anomaly = offsets.groupby("time.month") - offsets.groupby("time.month").mean()
+            np.testing.assert_allclose(anomaly.max(), expected_anomaly.max(), rtol=1e-4)
             with pytest.raises(MemoryError) as caught:
                 lineno = get_next_lineno()
-                (t.groupby("time.month") - climatology).mean()
+                anomaly.persist()
         assert max(samples) - samples[0] < 64 * MEBIBYTE
         assert ro.get_fault(caught.value).lineno == lineno
         np.testing.assert_allclose(climatology + 1, expected + 1, rtol=1e-5)

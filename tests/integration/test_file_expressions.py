@@ -179,3 +179,23 @@ def test_consumer_of_a_large_rechunk_runs_in_passes(client, archive, small_clust
 
 def test_gather_of_more_than_fits_is_read_in_slabs(archive, small_cluster):
     assert_same(archive.rechunk((-1, 2, 3)) * 2, VALUES * 2)
+
+
+def test_large_rechunk_is_written_in_passes(client, archive, small_cluster, tmp_path):
+    ro.to_zarr(archive.rechunk((-1, 2, 3)) - 1, tmp_path / "series")
+    assert client.get_stats()["launches_dispatched"] >= 3
+    stored = zarr.open_array(tmp_path / "series")
+    assert stored.chunks == (24, 2, 3)
+    np.testing.assert_array_equal(stored[...], VALUES - 1)
+
+
+def test_selection_of_an_opened_variable_is_a_copy_until_the_variable_is_written(client, archive):
+    archive.is_opened_variable = True
+    selection, transposed = archive[:2][1], archive.T
+    selection += 1
+    archive[0] = 5
+    assert_same(archive[1], VALUES[1])
+    assert_same(transposed, VALUES.T)
+    view = archive[2]
+    view[...] = 7
+    assert_same(archive[2], np.full(VALUES.shape[1:], 7.0))

@@ -41,3 +41,7 @@ def test_auto_chunks_respect_the_limit_and_previous_chunks():
 def test_invalid_chunks_are_rejected(chunks):
     with pytest.raises(ValueError):
         normalize_chunks(chunks, (4, 4), np.dtype("f8"))
+
+
+def test_size_in_bytes_limits_automatic_axes():
+    assert normalize_chunks(("1KiB", 8), (100, 16), np.dtype("f8")) == (((16, 6), (4, 1)), ((8, 2),))

@@ -1,6 +1,6 @@
 """Lowers a kernel over labelled axes, as in einsum notation, to one stage."""
 
-from collections.abc import Callable, Collection, Hashable, Mapping, Sequence
+from collections.abc import Collection, Hashable, Mapping, Sequence
 from functools import partial
 from math import prod
 from typing import Any
@@ -10,6 +10,8 @@ from numpy.typing import NDArray
 
 from reorder.array.core.array import Array
 from reorder.array.core.chunking import count_tiles, make_single_tile, subdivide_tiles
+from reorder.array.core.file_stages import StagePlan, launch_stage
+from reorder.array.core.file_stages import plan_file_reads as plan_file_reads
 from reorder.array.core.lowering import (
     Input,
     Tiled,
@@ -19,15 +21,12 @@ from reorder.array.core.lowering import (
     load_input,
     make_literal,
 )
-from reorder.array.core.materialization import get_nbytes
-from reorder.array.core.passes import add_pass, find_amplified_operands, join_passes, plan_passes
 from reorder.array.core.passes import is_operand_amplified as is_operand_amplified
 from reorder.array.core.reading import check_gather_size
-from reorder.array.core.redistribution import get_policy, store_file_chunks
 from reorder.driver.frontend.session import Session
-from reorder.driver.launch import Launch, OutputSpec, Register
+from reorder.driver.launch import Launch, OutputSpec
 from reorder.primitives.execution import PROGRESS_BYTES, PartReader, run_block
-from reorder.primitives.expressions import Expression, Stored
+from reorder.primitives.expressions import Stored
 from reorder.primitives.payload import Payload
 from reorder.primitives.stage import AxisMap, Loop, Operand, Output, Stage
 from reorder.protocol.grid import Chunks, Grid, get_chunk_counts, get_grid_shape
@@ -35,9 +34,6 @@ from reorder.protocol.version import Placement, Version, encode_dtype
 
 Labels = Sequence[Hashable]
 """One label per axis: a string of letters, or any sequence of hashable values."""
-
-StagePlan = tuple[Grid, Sequence[Operand], Sequence[OutputSpec], Sequence[Grid]]
-"""The tiles of the loop, the operands, the outputs, and the tiles of each output."""
 
 
 def get_label_sizes(inputs: Sequence[tuple[Tiled | Input, Labels]]) -> dict[Hashable, int]:
@@ -118,68 +114,6 @@ def get_output_tiles(loop_tiles: Grid, output: OutputSpec) -> Grid:
         ((length, 1),) if axis is None else axis.chunks or loop_tiles[axis.loop_axis]
         for axis, length in zip(output.axes, output.shape, strict=True)
     )
-
-
-def plan_file_reads(
-    launch: Launch, tiles: Grid, operands: Sequence[Operand], per_tile: bool = False
-) -> tuple[Loop, list[Operand]]:
-    """Plan the loop, after buffering each file-backed operand whose chunks several blocks would decode."""
-    loop = launch.plan_loop(tiles, operands, per_tile)
-    return loop, _buffer_operands(launch, loop, operands)
-
-
-def _buffer_operands(launch: Launch, loop: Loop, operands: Sequence[Operand]) -> list[Operand]:
-    policy, planned = get_policy(launch), list(operands)
-    amplified = find_amplified_operands(policy, loop, operands)
-    if (
-        amplified
-        and sum(get_nbytes(operands[index].expression) for index in amplified) <= policy.get_buffer_bytes()
-    ):
-        for index in amplified:
-            planned[index] = Operand(
-                store_file_chunks(launch, operands[index].expression, loop.tiles), operands[index].axes
-            )
-        launch.reported_operands[len(launch.stages)] = tuple(operands)
-    return planned
-
-
-def launch_stage(
-    begin_launch: Callable[..., Launch],
-    plan_stage: Callable[[Launch], StagePlan],
-    kernel: Payload,
-    **stage_options: Any,
-) -> list[Array]:
-    """Run one stage as a launch, or in passes if it has to, and return its results.
-
-    begin_launch accepts wait=, and plan_stage loads the operands.
-    """
-    with begin_launch() as launch:
-        tiles, operands, outputs, output_tiles = plan_stage(launch)
-        loop = launch.plan_loop(tiles, operands, stage_options.get("per_tile", False))
-        if not (boxes := plan_passes(get_policy(launch), loop, operands, outputs)):
-            results = launch.add_stage(
-                loop, kernel, _buffer_operands(launch, loop, operands), outputs, **stage_options
-            )
-            return [create_array(launch, *item) for item in zip(results, output_tiles, strict=True)]
-        # The registers keep uploaded operands and finished passes alive, and die with this call.
-        registers = [_hold_expression(launch, operand.expression) for operand in operands]
-    try:
-        passes = []
-        for box in boxes:
-            with begin_launch(wait=True) as launch:
-                passes.append(add_pass(launch, loop, box, kernel, operands, outputs, **stage_options))
-                registers += [_hold_expression(launch, result) for result in passes[-1]]
-        with begin_launch() as launch:
-            return [
-                create_array(launch, join_passes(list(zip(boxes, parts, strict=True)), output), grid)
-                for parts, output, grid in zip(zip(*passes, strict=True), outputs, output_tiles, strict=True)
-            ]
-    finally:
-        registers.clear()
-
-
-def _hold_expression(launch: Launch, expression: Expression) -> Register:
-    return launch.create_register(expression, make_single_tile(expression.shape))
 
 
 def add_blockwise(

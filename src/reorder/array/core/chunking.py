@@ -18,6 +18,7 @@ from reorder.primitives.tiling import reshape_tiles as reshape_tiles
 from reorder.primitives.tiling import slice_chunks as slice_chunks
 from reorder.primitives.tiling import subdivide_tiles as subdivide_tiles
 from reorder.protocol.grid import Chunks, Grid, encode_chunks, make_regular_chunks
+from reorder.protocol.sizes import parse_byte_count
 
 AUTO_TILE_BYTES = 16 << 20
 """Upper bound on the size of a tile chosen by chunks="auto"."""
@@ -28,13 +29,14 @@ def normalize_chunks(
     shape: tuple[int, ...],
     dtype: np.dtype[Any],
     previous: Grid | None = None,
-    limit: int | None = None,
+    limit: int | str | None = None,
 ) -> Grid:
     """Return the grid for a chunks= argument.
 
     chunks is one entry for all axes, a sequence with one entry per axis, or a dict keyed by axis. An entry is
     a size, -1 (the whole axis), a sequence of sizes, "auto", or None (as in previous, else the whole axis).
     "auto" chooses tiles of at most limit bytes, which are multiples of previous where those are smaller.
+    A size such as "64MiB" is "auto" with that limit.
     """
     if chunks is None:
         chunks = "auto" if previous is None else None
@@ -53,6 +55,12 @@ def normalize_chunks(
             raise ValueError(f"chunks={chunks} has {len(entries)} entries, but shape={shape}")
     defaults = previous or make_single_tile(shape)
     grid = [_normalize_entry(*arguments) for arguments in zip(entries, shape, defaults, strict=True)]
+    limits = {
+        parse_byte_count(entry, "chunks") for entry in entries if isinstance(entry, str) and entry != "auto"
+    }
+    if len(limits) > 1:
+        raise ValueError(f"chunks={chunks} names different sizes in bytes")
+    limit = limits.pop() if limits else parse_byte_count(limit, "limit") if isinstance(limit, str) else limit
     element_limit = (limit or AUTO_TILE_BYTES) // max(1, dtype.itemsize)
     return fill_auto_axes(grid, shape, previous, element_limit)
 
@@ -66,8 +74,6 @@ def _normalize_entry(entry: Any, length: int, default: Chunks) -> Chunks | None:
     if entry is None:
         return default
     if isinstance(entry, str):
-        if entry != "auto":
-            raise ValueError(f"the only string accepted in chunks is 'auto', not {entry!r}")
         return None
     if np.iterable(entry):
         sizes = list(map(_convert_size, entry))

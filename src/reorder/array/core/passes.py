@@ -5,21 +5,20 @@ whole chunks, from which the tasks then read. Slabs follow the C order of tiles,
 the least failing tile.
 """
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from math import prod
 from typing import Any
 
 from msgspec.structs import replace
 
-from reorder.array.core.array import Array
 from reorder.array.core.materialization import MaterializationPolicy, get_nbytes
-from reorder.array.core.redistribution import get_policy, iterate_slabs, store_file_chunks
-from reorder.array.core.views import make_region_view, select_region_expression
+from reorder.array.core.redistribution import iterate_slabs, store_file_chunks
+from reorder.array.core.views import select_region_expression
 from reorder.driver.launch import Launch, OutputSpec
 from reorder.primitives.expressions import Concatenate, Expression, Overlay, Stored, has_source
 from reorder.primitives.payload import Payload
-from reorder.primitives.planning import plan_loop
-from reorder.primitives.stage import AxisMap, Loop, Operand, make_identity_axes, map_tile_ranges
+from reorder.primitives.remote import reads_remote_source
+from reorder.primitives.stage import AxisMap, Loop, Operand, map_tile_ranges
 from reorder.primitives.tiling import get_box_region, slice_grid
 from reorder.protocol.grid import (
     Grid,
@@ -29,7 +28,6 @@ from reorder.protocol.grid import (
     get_grid_shape,
     get_region_shape,
     group_chunks,
-    make_full_region,
     select_chunks,
 )
 from reorder.protocol.version import encode_dtype
@@ -48,33 +46,27 @@ def is_operand_amplified(policy: MaterializationPolicy, loop: Loop, operand: Ope
     return policy.is_amplified(operand.expression, tuple(blocks))
 
 
-def find_amplified_operands(
-    policy: MaterializationPolicy, loop: Loop, operands: Sequence[Operand]
+def find_buffered_operands(
+    policy: MaterializationPolicy, loop: Loop, operands: Sequence[Operand], per_tile: bool
 ) -> list[int]:
-    return [index for index, operand in enumerate(operands) if is_operand_amplified(policy, loop, operand)]
+    """Return the indices of the operands that an earlier stage should read. User code has no network."""
+    return [
+        index
+        for index, operand in enumerate(operands)
+        if is_operand_amplified(policy, loop, operand)
+        or (per_tile and reads_remote_source(operand.expression))
+    ]
 
 
 def plan_passes(
-    policy: MaterializationPolicy, loop: Loop, operands: Sequence[Operand], outputs: Sequence[OutputSpec] = ()
+    policy: MaterializationPolicy, tiles: Grid, buffered: Sequence[Operand], outputs: Sequence[OutputSpec]
 ) -> list[Region]:
     """Return the box of tiles of each pass, or nothing if one launch should do all the work."""
-    amplified = find_amplified_operands(policy, loop, operands)
-    if not amplified:
-        return []
-    nbytes = sum(get_nbytes(operands[index].expression) for index in amplified)
+    nbytes = sum(get_nbytes(operand.expression) for operand in buffered)
     buffer_bytes = policy.get_buffer_bytes(sum(prod(spec.shape) * spec.dtype.itemsize for spec in outputs))
     if not 0 < buffer_bytes < nbytes:
         return []
-    return list(iterate_slabs(loop.tiles, prod(get_grid_shape(loop.tiles)) * buffer_bytes // nbytes))
-
-
-def iterate_passes(array: Array, tiles: Grid) -> Iterator[tuple[Region, Array]]:
-    """Yield (region, view) for slabs of whole tiles, each of which plan_file_reads can buffer."""
-    operands = [Operand(array.get_expression(), make_identity_axes(array.ndim))]
-    loop = plan_loop(tiles, operands, False, array.session.cluster_shape, 0)
-    boxes = plan_passes(MaterializationPolicy(array.session), loop, operands)
-    for region in [get_box_region(tiles, box) for box in boxes] or [make_full_region(array.shape)]:
-        yield region, array.make_view(make_region_view(region))
+    return list(iterate_slabs(tiles, prod(get_grid_shape(tiles)) * buffer_bytes // nbytes))
 
 
 def add_pass(
@@ -83,6 +75,7 @@ def add_pass(
     box: Region,
     kernel: Payload,
     operands: Sequence[Operand],
+    buffered: Sequence[int],
     outputs: Sequence[OutputSpec],
     **stage_options: Any,
 ) -> list[Stored]:
@@ -90,7 +83,7 @@ def add_pass(
     tiles = whole_loop.tiles
     slab_tiles = slice_grid(tiles, get_box_region(tiles, box))
     planned, buffers = list(operands), []
-    for index in find_amplified_operands(get_policy(launch), whole_loop, operands):
+    for index in buffered:
         expression, axes = operands[index].expression, operands[index].axes
         region, ndim = operands[index].get_region(whole_loop, box), len(axes)
         buffer = store_file_chunks(launch, select_region_expression(expression, region), slab_tiles)

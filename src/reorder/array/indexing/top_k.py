@@ -8,9 +8,10 @@ from numpy.lib.array_utils import normalize_axis_index
 from numpy.typing import NDArray
 
 from reorder.array.core.array import Array
-from reorder.array.core.blockwise import add_blockwise, get_output_tiles, plan_file_reads
+from reorder.array.core.blockwise import add_blockwise, get_output_tiles
 from reorder.array.core.creation import asarray
 from reorder.array.core.dispatch import implements
+from reorder.array.core.file_stages import plan_file_reads
 from reorder.array.core.lowering import Tiled, create_array, pack_cached
 from reorder.array.core.safety import are_numeric
 from reorder.driver.launch import OutputSpec

@@ -9,13 +9,12 @@ import numpy as np
 
 from reorder.array.core.array import Array
 from reorder.array.core.blockwise import (
-    StagePlan,
     gather_literal,
     get_output_tiles,
-    launch_stage,
     run_stage_on_driver,
 )
 from reorder.array.core.chunking import merge_runs
+from reorder.array.core.file_stages import StagePlan, launch_stage
 from reorder.array.core.lowering import Input, Tiled, create_array, find_session, load_input
 from reorder.driver.frontend.faults import Fault
 from reorder.driver.frontend.session import Session
