@@ -81,7 +81,7 @@ class _Execution:
         self.is_killed = self.is_stop_requested = self.are_keys_requested = False
 
 
-class _Progress(list):
+class StoppableProgress(list):
     """The words that an executor shares with its node. A stop takes effect after tiles_until_stop tiles."""
 
     tiles_until_stop = inf
@@ -116,7 +116,7 @@ class SimulatedNode(_Shell):
         )
         self.machine = NodeMachine(member, cluster.coordinators.addresses, self.process, self.store, self)
         self.executions = {}
-        self._progress = _Progress([0] * 4)
+        self._progress = StoppableProgress([0] * 4)
         mapper = SimulatedMapper(cluster.storage, self.store)
         self._runner = _RecordingRunner(mapper, TaskCapture(), self._progress)
         self._mean_task_time = cluster.mean_task_time * self._random.choice([1, 1, 1, 8])

@@ -1,0 +1,295 @@
+"""Scripted sequences of events for the node's scheduler."""
+
+import signal
+from math import prod
+
+import numpy as np
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+from reorder.executor.digests import compute_digest
+from reorder.node.scheduling.actions import ExecutorExited, PeerMessage
+from reorder.node.scheduling.pieces import find_piece_ranges
+from reorder.protocol.grid import get_region_slices
+from reorder.protocol.messages import FaultKind, Free, Squash
+from reorder.protocol.stealing import WorkOffer, WorkResult
+from reorder.storage.interface import CACHE_VERSION_ID, StorageFullError
+from tests.unit.scripted_node import ScriptedNode, calls, make_dispatch, make_version
+from tests.unit.storage_harness import MIB, StoreHarness
+
+VALUES = np.arange(8)
+EXPECTED = (VALUES + 1).tolist()
+
+
+@pytest.fixture
+def make_node(tmp_path):
+    harnesses = []
+
+    def create_node(**options):
+        harnesses.append(StoreHarness(tmp_path / str(len(harnesses)), MIB, 0))
+        return ScriptedNode(harnesses[-1].store, **options)
+
+    calls.clear()
+    yield create_node
+    for harness in harnesses:
+        harness.store.close()
+
+
+@pytest.fixture
+def node(make_node):
+    return make_node()
+
+
+def start_launch(node, sequence, source, output_id, **options):
+    dispatch, output = make_dispatch(sequence, source, output_id, **options)
+    node.handle_event(dispatch)
+    return output
+
+
+def squash_after(node, key):
+    node.handle_event(Squash(1, None, 2, key))
+
+
+def exit_executor(node, signal_number, tile):
+    del node.requests[0]
+    node.handle_event(ExecutorExited(0, -signal_number, tile))
+
+
+def get_printed_text(node, sequence):
+    return "".join(output.text for output in node.tree.outputs if output.key[0] == sequence)
+
+
+def get_cached_keys(node):
+    return [key for key in node.store.get_keys() if key[0] == CACHE_VERSION_ID]
+
+
+def fail_slow_launch(node):
+    """Tile 5 of 8 fails, and the driver squashes and frees the launch."""
+    start_launch(node, 1, node.add_version(1, np.where(VALUES == 5, -1, VALUES), (8,)), 2)
+    node.split_first_task()
+    node.finish_all_tasks()
+    assert (node.tree.launches.fault.key, calls) == ((1, 0, 5), [0, 1, 2, 3, 4, -1])
+    assert (2, 0) not in node.store
+    squash_after(node, (1, 0, 5))
+    squash_after(node, (0, 0, 0))
+    node.handle_event(Free(1, None, 2, [2]))
+    calls.clear()
+
+
+def test_tasks_issue_in_program_order_once_their_inputs_exist(node):
+    late_source = make_version(1, (2,), (2,))
+    start_launch(node, 1, late_source, 3)
+    start_launch(node, 2, node.add_version(2, VALUES[4:], (2,)), 4)
+    node.add_blocks(late_source, VALUES[:2])
+    assert node.tree.launches.value == 0
+    node.finish_all_tasks()
+    assert calls == [4, 5, 0, 1, 6, 7]
+    assert node.tree.launches.value == 2
+    assert node.tree.summaries[2].tile_count == 4
+
+
+def test_fault_cancels_later_tasks_without_waiting_for_the_squash(node):
+    source = node.add_version(1, np.array([0, -1, 2, 3]), (1,))
+    start_launch(node, 1, source, 2)
+    start_launch(node, 2, source, 3)
+    node.finish_all_tasks()
+    assert calls == [0, -1]
+    assert (node.tree.launches.fault.key, node.tree.launches.value) == ((1, 0, 1), 2)
+
+
+def test_squashed_task_is_stopped_and_then_killed(node):
+    start_launch(node, 1, node.add_version(1, VALUES, (8,)), 2)
+    squash_after(node, (1, -1, -1))
+    node.pass_time(0.01, 0)
+    assert (node.stopped, node.killed) == ({0}, set())
+    node.pass_time(0.05, 0)
+    assert node.killed == {0}
+    exit_executor(node, signal.SIGKILL, 0)
+    assert (node.requests, node.tree.launches.fault) == ({}, None)
+
+
+def test_third_crash_is_a_fault(node):
+    start_launch(node, 1, node.add_version(1, VALUES, (8,)), 2)
+    for _ in range(3):
+        assert node.tree.launches.fault is None
+        exit_executor(node, signal.SIGSEGV, 3)
+    fault = node.tree.launches.fault
+    assert (fault.key, fault.kind) == ((1, 0, 3), FaultKind.EXECUTOR_CRASH)
+
+
+@pytest.mark.parametrize("max_admitted", [1, 64])
+def test_endless_tile_does_not_hide_a_lower_failing_tile_of_another_block(make_node, monkeypatch, max_admitted):
+    monkeypatch.setattr("reorder.node.scheduling.scheduler.ADMITTED_TASKS_PER_EXECUTOR", max_admitted)
+    node = make_node()
+    start_launch(node, 1, node.add_version(1, np.array([[0, -1], [2, 3]]), (2, 1)), 2)
+    for seconds in (0.01, 1, 0.6):
+        node.pass_time(seconds, 2)
+    assert not node.killed
+    for seconds in (1, 0.01, 0.6):
+        node.pass_time(seconds, 2)
+    assert node.killed == {0}
+    exit_executor(node, signal.SIGKILL, 2)
+    node.finish_all_tasks()
+    assert (node.tree.launches.fault.key, node.tree.launches.value, calls) == ((1, 0, 1), 1, [-1])
+
+
+@pytest.mark.parametrize(("memory_bytes", "running_count"), [(1 << 20, 2), (600, 1)])
+def test_tasks_run_together_only_if_their_temporaries_fit(make_node, monkeypatch, memory_bytes, running_count):
+    node = make_node(executor_count=2, memory_bytes=memory_bytes)
+    monkeypatch.setattr(node.store, "get_unbacked_bytes", lambda: 0)
+    start_launch(node, 1, node.add_version(1, np.arange(16), (8,)), 2)
+    assert len(node.requests) == running_count
+    node.finish_all_tasks()
+    assert node.tree.launches.value == 1
+
+
+@given(st.lists(st.integers(1, 4), min_size=1, max_size=3), st.integers(1, 70))
+def test_pieces_cover_a_block_in_order_of_rank(shape, max_tile_count):
+    ranks, covered = np.arange(prod(shape)).reshape(shape), []
+    while len(covered) < ranks.size:
+        ranges = find_piece_ranges(tuple((0, length) for length in shape), len(covered), max_tile_count)
+        piece = ranks[get_region_slices(ranges)]
+        assert 0 < piece.size <= max_tile_count
+        covered += piece.ravel().tolist()
+    assert covered == list(range(ranks.size))
+
+
+def test_split_block_has_the_values_digest_and_output_of_an_unsplit_one(node):
+    output = start_launch(node, 1, node.add_version(1, VALUES.reshape(2, 4), (2, 4)), 2)
+    node.split_first_task()
+    node.finish_all_tasks()
+    summary = node.tree.summaries[1]
+    assert (node.read_block(output), calls) == (EXPECTED, VALUES.tolist())
+    assert (summary.digest, summary.tile_count) == (compute_digest([VALUES + 1], 0), 8)
+    assert get_printed_text(node, 1) == "0 1 2 3 4 5 6 7 "
+
+
+def test_retry_runs_only_the_tiles_that_changed_or_had_not_finished(node):
+    fail_slow_launch(node)
+    values = np.where(VALUES == 3, 30, VALUES)
+    output = start_launch(node, 2, node.add_version(3, values, (8,)), 4)
+    node.finish_all_tasks()
+    assert (calls, node.read_block(output)) == ([30, 5, 6, 7], (values + 1).tolist())
+    assert get_printed_text(node, 2) == "0 1 2 30 4 5 6 7 "
+    assert (node.tree.summaries[2].reused_tile_count, node.tree.summaries[2].tile_count) == (4, 8)
+    assert not get_cached_keys(node)
+
+
+def test_tiles_that_printed_in_one_task_run_again_together(node):
+    fail_slow_launch(node)
+    start_launch(node, 2, node.add_version(3, np.where(VALUES == 1, 10, VALUES), (8,)), 4)
+    node.finish_all_tasks()
+    assert (calls, get_printed_text(node, 2)) == ([0, 10, 5, 6, 7], "0 10 2 3 4 5 6 7 ")
+
+
+@pytest.mark.parametrize("cause", ["full store", "expiry", "other driver"])
+def test_retained_results_are_discarded(node, cause):
+    fail_slow_launch(node)
+    assert get_cached_keys(node)
+    if cause == "full store":
+        with pytest.raises(StorageFullError):
+            node.store.allocate(2 * MIB)
+    elif cause == "expiry":
+        node.pass_time(1)
+        node.pass_time(3601)
+    else:
+        node.begin_epoch("other driver")
+    assert not get_cached_keys(node)
+    start_launch(node, 2, node.add_version(3, VALUES, (8,)), 4)
+    node.finish_all_tasks()
+    assert calls == VALUES.tolist()
+
+
+def test_only_the_replay_adopts_a_launch_that_did_not_fail(node):
+    source = node.add_version(1, VALUES, (8,))
+    start_launch(node, 1, source, 2)
+    node.split_first_task()
+    node.finish_all_tasks()
+    node.begin_epoch()
+    calls.clear()
+    start_launch(node, 1, source, 3)
+    node.finish_all_tasks()
+    assert calls == VALUES.tolist()
+    output = start_launch(node, 2, source, 4, serial=2)
+    node.finish_all_tasks()
+    assert (calls, node.read_block(output)) == (VALUES.tolist(), EXPECTED)
+
+
+def test_running_tile_survives_an_epoch(node):
+    source = node.add_version(1, VALUES, (8,))
+    start_launch(node, 1, source, 2)
+    node.split_first_task()
+    node.begin_epoch()
+    output = start_launch(node, 1, source, 3, serial=2)
+    node.pass_time(0.01, 2)
+    node.pass_time(100, 2)
+    assert not node.killed
+    node.finish_all_tasks()
+    assert (calls, node.read_block(output)) == (VALUES.tolist(), EXPECTED)
+
+
+@pytest.mark.parametrize("is_replayed", [False, True])
+def test_task_of_an_earlier_epoch_is_killed_if_no_replay_needs_it(node, is_replayed):
+    source = node.add_version(1, VALUES, (8,))
+    start_launch(node, 1, source, 2)
+    node.begin_epoch()
+    if is_replayed:
+        start_launch(node, 1, source, 3, serial=2)
+        squash_after(node, (1, -1, -1))
+    node.pass_time(0.01, 0)
+    node.pass_time(0.1 if is_replayed else 11, 0)
+    assert node.killed == {0}
+
+
+def test_launch_that_runs_to_its_end_reports_every_tile_and_keeps_the_others(node, monkeypatch):
+    monkeypatch.setattr("tests.simulation.kernels.TaskCapture.finish", lambda capture: [])
+    start_launch(node, 1, node.add_version(1, np.where(VALUES % 3, VALUES, -1), (8,)), 2, runs_to_end=True)
+    node.split_first_task()
+    node.finish_all_tasks()
+    assert [fault.key[2] for fault in node.tree.tile_faults] == [0, 3, 6]
+    assert (node.tree.launches.fault, node.tree.launches.value) == (None, 1)
+    calls.clear()
+    output = start_launch(node, 2, node.add_version(3, VALUES, (8,)), 4)
+    node.finish_all_tasks()
+    assert (calls, node.read_block(output)) == ([0, 3, 6], EXPECTED)
+
+
+@pytest.fixture
+def busy_and_idle_nodes(make_node):
+    primary, thief = make_node(), make_node(index=1)
+    thief.add_version(1, VALUES, (8,))
+    output = start_launch(primary, 1, primary.add_version(1, VALUES, (8,)), 2)
+    primary.split_first_task()
+    primary.pass_time(0.01, 2)
+    assert primary.sent == [WorkOffer(1)]
+    return primary, thief, output
+
+
+def deliver_messages(sender, receiver):
+    messages, sender.sent = sender.sent, []
+    for message in messages:
+        receiver.handle_event(PeerMessage(sender.members[sender.index].address, message))
+
+
+def test_idle_node_runs_pieces_and_only_the_primary_names_the_block(busy_and_idle_nodes):
+    primary, thief, output = busy_and_idle_nodes
+    while primary.sent:
+        deliver_messages(primary, thief)
+        thief.finish_all_tasks()
+        deliver_messages(thief, primary)
+    assert (calls, primary.tree.statistics["tasks_stolen"]) == ([0, 1, 3, 4, 5, 6, 7], 5)
+    primary.finish_all_tasks()
+    assert (primary.read_block(output), get_printed_text(primary, 1)) == (EXPECTED, "0 1 2 3 4 5 6 7 ")
+    assert thief.store.get_keys() == [(1, 0)]
+
+
+def test_thief_returns_a_piece_if_it_has_seen_another_number_of_squashes(busy_and_idle_nodes):
+    primary, thief, output = busy_and_idle_nodes
+    squash_after(thief, (2, -1, -1))
+    for sender, receiver in [(primary, thief), (thief, primary), (primary, thief)]:
+        deliver_messages(sender, receiver)
+    assert (thief.sent, thief.requests) == ([WorkResult(1, 1)], {})
+    deliver_messages(thief, primary)
+    primary.finish_all_tasks()
+    assert (calls, primary.read_block(output)) == (VALUES.tolist(), EXPECTED)
