@@ -39,7 +39,7 @@ def add_random_number(tile):
 
 
 def fail_and_repair(function):
-    array = ro.asarray(np.where(VALUES == VALUES[-1], -1, VALUES), chunks=1)
+    array = ro.asarray(np.where(VALUES[-1] == VALUES, -1, VALUES), chunks=1)
     with pytest.raises(ValueError, match="negative") as caught:
         ro.map_blocks(function, array, dtype=float)
     array[ro.get_fault(caught.value).tile_slices] = VALUES[-1]

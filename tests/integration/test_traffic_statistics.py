@@ -12,7 +12,7 @@ from tests.support import wait_until
 
 subprocess.run("ip link set lo up".split(), check=True)
 values = np.random.default_rng(0).random((8, 1 << 18))
-with ro.LocalCluster(nodes=2, executors_per_node=1, hosts=2) as cluster, ro.connect(cluster.address) as client:
+with ro.LocalCluster(2, executors_per_node=1, hosts=2) as cluster, ro.connect(cluster.address) as client:
     initial_bytes = psutil.net_io_counters().bytes_sent
     array = ro.asarray(values, chunks=(1, -1))
     client.sync()

@@ -26,7 +26,7 @@ from reorder.primitives.stage import (
     make_identity_axes,
 )
 from reorder.protocol.cluster import Catalog, Member, Shard, View
-from reorder.protocol.grid import get_region_slices, make_regular_grid
+from reorder.protocol.grid import get_region_slices, make_regular_chunks
 from reorder.protocol.messages import Command, Dispatch
 from reorder.protocol.version import Placement, Version
 from reorder.storage.mapper import LocationMapper
@@ -46,14 +46,14 @@ def increment_tile(tile):
 
 
 def make_version(version_id, shape, block_shape, serial=None):
-    blocks = make_regular_grid(shape, block_shape)
+    blocks = tuple(map(make_regular_chunks, shape, block_shape))
     block_count = int(np.prod([-(-length // size) for length, size in zip(shape, block_shape, strict=True)]))
     return Version(serial or version_id, "<i8", blocks, Placement(block_count, 1, 0), version_id)
 
 
 def make_dispatch(sequence, source, output_id, serial=None, **options):
     """Return a launch of increment_tile on tiles of one element, with the blocks of source."""
-    loop = Loop(make_regular_grid(source.shape, (1,) * len(source.shape)), source.blocks, source.placement)
+    loop = Loop(tuple(((1, length),) for length in source.shape), source.blocks, source.placement)
     axes = make_identity_axes(len(source.shape))
     blocks = get_output_blocks(loop, axes, source.shape)
     output = Output(Version(serial or output_id, "<i8", blocks, source.placement, output_id), axes)
@@ -77,7 +77,9 @@ class ScriptedNode:
         """By slot, as are the three sets below."""
         self.stopped, self.keyed, self.killed = set(), set(), set()
         self._progress = StoppableProgress([0] * 4)
-        self._runner = TaskRunner(LocationMapper(store.get_arena_descriptors()), TaskCapture(), self._progress)
+        self._runner = TaskRunner(
+            LocationMapper(store.get_arena_descriptors()), TaskCapture(), self._progress
+        )
         self.context = None
         self.begin_epoch()
 

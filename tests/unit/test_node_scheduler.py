@@ -119,7 +119,9 @@ def test_third_crash_is_a_fault(node):
 
 
 @pytest.mark.parametrize("max_admitted", [1, 64])
-def test_endless_tile_does_not_hide_a_lower_failing_tile_of_another_block(make_node, monkeypatch, max_admitted):
+def test_endless_tile_does_not_hide_a_lower_failing_tile_of_another_block(
+    make_node, monkeypatch, max_admitted
+):
     monkeypatch.setattr("reorder.node.scheduling.scheduler.ADMITTED_TASKS_PER_EXECUTOR", max_admitted)
     node = make_node()
     start_launch(node, 1, node.add_version(1, np.array([[0, -1], [2, 3]]), (2, 1)), 2)
@@ -135,7 +137,9 @@ def test_endless_tile_does_not_hide_a_lower_failing_tile_of_another_block(make_n
 
 
 @pytest.mark.parametrize(("memory_bytes", "running_count"), [(1 << 20, 2), (600, 1)])
-def test_tasks_run_together_only_if_their_temporaries_fit(make_node, monkeypatch, memory_bytes, running_count):
+def test_tasks_run_together_only_if_their_temporaries_fit(
+    make_node, monkeypatch, memory_bytes, running_count
+):
     node = make_node(executor_count=2, memory_bytes=memory_bytes)
     monkeypatch.setattr(node.store, "get_unbacked_bytes", lambda: 0)
     start_launch(node, 1, node.add_version(1, np.arange(16), (8,)), 2)

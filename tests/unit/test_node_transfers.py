@@ -35,7 +35,11 @@ def answer_pull(node, pull):
 def test_background_copies_keep_to_their_budget_until_a_foreground_command_needs_them(backup):
     (first,) = send_message(backup, Replicate(1, None, 2, 1, [VERSION], False, True))
     others = send_message(backup, Replicate(1, None, 2, 2, [VERSION], False))
-    assert [(pull.key[1], pull.is_background) for pull in (first, *others)] == [(0, True), (1, False), (2, False)]
+    assert [(pull.key[1], pull.is_background) for pull in (first, *others)] == [
+        (0, True),
+        (1, False),
+        (2, False),
+    ]
     for pull in (first, *others):
         assert backup.tree.replicas.value == 0
         answer_pull(backup, pull)
@@ -61,7 +65,9 @@ def test_background_part_pauses_while_a_foreground_part_waits(tmp_path):
         node, streams, request_ids = ScriptedNode(harness.store), [], []
         node.send_bulk = lambda peer, messages, on_done: streams.append((messages, on_done))
         version = node.add_version(1, np.arange(2 * MIB // 8), (2 * MIB // 8,))
-        pulls: list[Pull] = [make_pull(1, index, version, 0, version.get_block_region(0)) for index in range(3)]
+        pulls: list[Pull] = [
+            make_pull(1, index, version, 0, version.get_block_region(0)) for index in range(3)
+        ]
         pulls[0].is_background = True
         for pull in pulls:
             send_message(node, pull)
