@@ -4,6 +4,7 @@ import copy
 from unittest.mock import patch
 
 from reorder.node import machine
+from reorder.node.scheduling import results, stealing
 from reorder.node.transfer import engine, repair, replication, resolver, serving
 from reorder.protocol import messages
 from reorder.protocol.cluster import Catalog
@@ -65,6 +66,38 @@ def never_retry_repair():
     return patch.object(repair.Repair, "handle_tick", lambda *arguments: None)
 
 
+def reuse_after_changed_input():
+    return patch.object(results.BlockResult, "match_units", lambda result, _: result.is_reusable.copy())
+
+
+def drop_output_of_adopted_tiles():
+    def select_without_outputs(result, matches):
+        selection = select_units(result, matches)
+        selection.outputs = {}
+        return selection
+
+    select_units = results.BlockResult.select_units
+    return patch.object(results.BlockResult, "select_units", select_without_outputs)
+
+
+def adopt_cached_block_from_before_restart():
+    """Cache keys start from 0 in each run of a node, so a restored one names another block."""
+    discard_version = SimulatedStore.discard_version
+    return patch.object(
+        SimulatedStore, "discard_version", lambda store, version_id: version_id and discard_version(store, version_id)
+    )
+
+
+def name_result_on_thief():
+    def name_and_return_result(thief, piece, result):
+        for key, buffer in zip(piece.get_output_keys(), piece.output_buffers, strict=True):
+            piece.launch.resolver.add_block(key, buffer)
+        return_result(thief, piece, result)
+
+    return_result = stealing.WorkThief.return_result
+    return patch.object(stealing.WorkThief, "return_result", name_and_return_result)
+
+
 PLANTED_BUGS = {
     commit_with_one_copy: None,
     omit_epoch_check_in_node: "staggered_epoch",
@@ -74,5 +107,9 @@ PLANTED_BUGS = {
     repair_into_memory_only: "moving_shards",
     read_copy_of_former_holder: "released_shards",
     never_retry_repair: "full_disk",
+    reuse_after_changed_input: "retries",
+    drop_output_of_adopted_tiles: "retries",
+    adopt_cached_block_from_before_restart: "retries",
+    name_result_on_thief: "retries",
 }
 """The scenario in which each is searched for."""
