@@ -80,14 +80,6 @@ def drop_output_of_adopted_tiles():
     return patch.object(results.BlockResult, "select_units", select_without_outputs)
 
 
-def adopt_cached_block_from_before_restart():
-    """Cache keys start from 0 in each run of a node, so a restored one names another block."""
-    discard_version = SimulatedStore.discard_version
-    return patch.object(
-        SimulatedStore, "discard_version", lambda store, version_id: version_id and discard_version(store, version_id)
-    )
-
-
 def name_result_on_thief():
     def name_and_return_result(thief, piece, result):
         for key, buffer in zip(piece.get_output_keys(), piece.output_buffers, strict=True):
@@ -109,7 +101,6 @@ PLANTED_BUGS = {
     never_retry_repair: "full_disk",
     reuse_after_changed_input: "retries",
     drop_output_of_adopted_tiles: "retries",
-    adopt_cached_block_from_before_restart: "retries",
     name_result_on_thief: "retries",
 }
 """The scenario in which each is searched for."""

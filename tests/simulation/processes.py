@@ -165,6 +165,9 @@ class SimulatedNode(_Shell):
         delay = self._random.expovariate(1000)
         self.process.call_later(delay, self._report_exit, slot, execution, -signal.SIGKILL)
 
+    def set_dispatch_level(self, level):
+        """Integer kernels give the same bits on every processor."""
+
     def get_current_tile(self, slot):
         execution = self.executions[slot]
         if execution.tile < 0:

@@ -205,6 +205,15 @@ def test_retained_results_are_discarded(node, cause):
     assert calls == VALUES.tolist()
 
 
+def test_returning_node_discards_the_cached_blocks_on_its_disk(tmp_path):
+    with StoreHarness(tmp_path) as harness:
+        harness.put((CACHE_VERSION_ID, 0), 64)
+        assert harness.persist([(CACHE_VERSION_ID, 0)]) is None
+        harness.restart()
+        assert harness.store.get_keys() == [(CACHE_VERSION_ID, 0)]
+        assert not get_cached_keys(ScriptedNode(harness.store))
+
+
 def test_only_the_replay_adopts_a_launch_that_did_not_fail(node):
     source = node.add_version(1, VALUES, (8,))
     start_launch(node, 1, source, 2)

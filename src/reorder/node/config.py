@@ -24,6 +24,7 @@ class NodeConfig:
     bind_host: str = "127.0.0.1"
     advertised_host: str = "127.0.0.1"
     port: int = 0
+    is_directory_temporary: bool = False
 
     @property
     def arena_bytes(self) -> int:

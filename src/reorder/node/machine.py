@@ -21,6 +21,7 @@ from reorder.node.scheduling.scheduler import Scheduler
 from reorder.node.traffic import TrafficCounter
 from reorder.node.transfer.engine import ShardsRepaired, TransferEngine
 from reorder.protocol.cluster import Member, Notice, Rejected, ShardsReleased, Shutdown, View
+from reorder.protocol.dispatch_level import DispatchLevel
 from reorder.protocol.link import CoordinatorLink, LinkMessage
 from reorder.protocol.messages import Command, DefinePayloads, Dispatch, Free, Message, Report, Squash, Upload
 from reorder.protocol.network import Network
@@ -40,6 +41,8 @@ class Executors(Protocol):
     def request_keys(self, slot: int) -> None: ...
 
     def kill_task(self, slot: int) -> None: ...
+
+    def set_dispatch_level(self, level: DispatchLevel | None) -> None: ...
 
     def get_current_tile(self, slot: int) -> int: ...
 
@@ -190,6 +193,7 @@ class NodeMachine:
     def _install_view(self, view: View) -> None:
         self._store.set_epoch(view.epoch)
         self.traffic.handle_view(view)
+        self._executors.set_dispatch_level(view.dispatch_level)
         if self._epoch is not None:
             self._epoch.context.is_current = False
             self._perform_actions(self._scheduler.end_epoch())

@@ -10,6 +10,7 @@ from collections.abc import Callable
 from typing import Any
 
 from reorder.errors import ClusterError
+from reorder.executor.dispatch_level import get_dispatch_level
 from reorder.executor.messages import TaskResult
 from reorder.node.config import NodeConfig
 from reorder.node.machine import NodeMachine
@@ -22,6 +23,7 @@ from reorder.protocol.stealing import StealingMessage
 from reorder.storage.interface import CACHE_VERSION_ID
 from reorder.storage.store import BlockStore
 from reorder.transport.endpoint import Endpoint
+from reorder.transport.process_log import LogRequest, read_log_tail
 from reorder.transport.runtime import run_server
 
 IDLE_TICK_INTERVAL = 0.25
@@ -46,7 +48,7 @@ class NodeServer:
         )
         self._endpoint = Endpoint(
             config.connection.credentials,
-            DataMessage | StealingMessage | LinkMessage,
+            DataMessage | StealingMessage | LinkMessage | LogRequest,
             self._handle_message,
             self._handle_link_failure,
             on_bytes_sent=lambda peer, byte_count: self._machine.traffic.add_bytes(peer, byte_count),
@@ -67,6 +69,7 @@ class NodeServer:
             config.arena_bytes,
             config.disk_limit,
             get_software_versions(),
+            dispatch_level=get_dispatch_level(),
         )
         self._machine = NodeMachine(
             member, config.connection.coordinators, self._endpoint, self._store, self._pool
@@ -78,7 +81,8 @@ class NodeServer:
         await self._stopped.wait()
         self._endpoint.close()
         self._pool.close()
-        await self._save_blocks()
+        if not config.is_directory_temporary:
+            await self._save_blocks()
         self._store.close()
         if isinstance(self._machine.stop_notice, Rejected):
             raise ClusterError(self._machine.stop_notice.reason)
@@ -96,6 +100,9 @@ class NodeServer:
             logging.getLogger(__name__).error("Not every block could be saved: %s", disk_error)
 
     def _handle_message(self, peer: str, message: Any) -> None:
+        if type(message) is LogRequest:
+            self._endpoint.send(peer, read_log_tail(self._config.data_directory, message.line_count))
+            return
         view = self._machine.view
         self._machine.handle_message(peer, message, time.monotonic())
         if view is not None and self._machine.view is not None and self._machine.view is not view:
