@@ -40,13 +40,13 @@ class DrainableNode(SimulatedNode):
 
 
 class SimulatedCluster:
-    def __init__(self, seed):
+    def __init__(self, seed, node_count=None, mean_task_time=None):
         self.scheduler = Scheduler(seed)
         random = self._random = self.scheduler.random
         self.network = SimulatedNetwork(self.scheduler, random.choice([0.0001, 0.0003, 0.003]))
         self.storage = StorageRegistry(self.scheduler)
         self.batch_delay = random.choice([0, 0.0001, 0.002])
-        self.mean_task_time = random.choice([0.00005, 0.0005, 0.0005, 0.003, 0.02])
+        self.mean_task_time = mean_task_time or random.choice([0.00005, 0.0005, 0.0005, 0.003, 0.02])
         self.mean_disk_time = random.choice([0.0002, 0.002, 0.02])
         self.write_behind_probability = random.choice([0, 0.3, 1])
         self.on_task = None
@@ -62,7 +62,7 @@ class SimulatedCluster:
         self._memory_bytes = random.choice([1 << 10, 1 << 20, 1 << 20])
         self._numbers = count(1)
         self._deadline = PROGRESS_TIMEOUT
-        node_count = random.choice([2, 3, 3, 4, 4, 5, 7])
+        node_count = node_count or random.choice([2, 3, 3, 4, 4, 5, 7])
         self._host_count = random.choice([1, 2, 3, node_count])
         settings = membership_adapter.make_cluster_settings(node_count)
         self.coordinators = SimulatedCoordinators(self.network, settings, tick_interval=0.1)

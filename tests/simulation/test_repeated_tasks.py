@@ -1,0 +1,91 @@
+"""P10 in the simulator: a fault repeats about the tiles that it affected, and not the launch."""
+
+from collections import Counter
+
+import numpy as np
+import pytest
+
+import reorder as ro
+from reorder.driver.settings import Settings
+from tests.simulation import driver_adapter, front_end_adapter, kernels, node_adapter
+from tests.simulation.cluster import SimulatedCluster
+
+NODE_COUNT = 7
+SHAPE = (14, 8)
+"""Each element is a tile."""
+TILE_COUNT = SHAPE[0] * SHAPE[1]
+NODE_TILE_COUNT = 2 * TILE_COUNT // NODE_COUNT
+"""The most tiles of a launch that one node runs: some nodes have twice the executors of others."""
+FAULT_DELAY = 0.25
+"""After the start of a launch. Every task takes the simulator's maximum of 0.4 s."""
+
+
+class CountedRun:
+    def __init__(self, seed, mode):
+        self.cluster = SimulatedCluster(seed, NODE_COUNT, mean_task_time=100)
+        self.run_counts = Counter()
+        self.cluster.on_task = lambda state: self.run_counts.update(state.tile_runs)
+        self.backend = self.cluster.start_driver(Settings(mode=mode, runahead=False, min_block_elements=1))
+        self.session = front_end_adapter.open_session(self.backend)
+
+    def call_after_tiles(self, tile_count, function):
+        if self.run_counts.total() >= tile_count:
+            self.cluster.scheduler.call_later(FAULT_DELAY, function, self.cluster)
+        else:
+            self.cluster.scheduler.call_later(0.01, self.call_after_tiles, tile_count, function)
+
+    def count_repeated_tiles(self):
+        return self.run_counts.total() - len(self.run_counts)
+
+
+@pytest.fixture(params=[(0, "precise"), (1, "deferred"), (2, "precise"), (3, "deferred")], ids=str)
+def run(request):
+    run = CountedRun(*request.param)
+    yield run
+    front_end_adapter.abandon_session(run.session)
+
+
+def apply_slow_function(array, step):
+    return ro.map_blocks(kernels.check_tile, array, step=step, dtype=np.int64)
+
+
+def kill_node(cluster):
+    cluster.nodes.pop("node-2").process.kill()
+
+
+def add_node(cluster):
+    cluster.add_node()
+
+
+def drain_node(cluster):
+    cluster.nodes["node-2"].start_drain()
+
+
+def start_epoch(cluster):
+    node_adapter.request_epoch(cluster.nodes["node-2"])
+
+
+@pytest.mark.parametrize(
+    ("inject_fault", "max_repeated_count"),
+    [(kill_node, 2 * NODE_TILE_COUNT), (add_node, 0), (drain_node, 0), (start_epoch, 0)],
+)
+def test_fault_late_in_a_chain_repeats_few_tiles(run, inject_fault, max_repeated_count):
+    expected = np.arange(TILE_COUNT).reshape(SHAPE)
+    array = ro.asarray(expected, chunks=1)
+    run.call_after_tiles(2 * TILE_COUNT, inject_fault)
+    for step in range(5):
+        array, expected = apply_slow_function(array, step), 3 * expected + step
+    np.testing.assert_array_equal(array, expected)
+    assert driver_adapter.get_statistics(run.backend.core)["recoveries"]
+    assert run.count_repeated_tiles() <= max_repeated_count
+
+
+def test_retry_repeats_only_the_block_of_the_repaired_tile(run):
+    expected = np.arange(TILE_COUNT).reshape(SHAPE)
+    array = ro.asarray(expected, chunks=1)
+    array[-1, -1] = kernels.INVALID_VALUE
+    with pytest.raises(kernels.TileError):
+        apply_slow_function(array, 0).compute()
+    array[-1, -1] = expected[-1, -1]
+    np.testing.assert_array_equal(apply_slow_function(array, 0), 3 * expected)
+    assert run.count_repeated_tiles() <= NODE_TILE_COUNT
