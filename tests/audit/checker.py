@@ -313,7 +313,15 @@ class Checker:
             raise ViolationError("P7", f"window_peak_launches exceeds {self.window}: {values}")
 
     def accumulate_statistics(self):
-        for name in ("tasks_committed", "launches_committed", "runahead_hits", "recoveries"):
+        for name in (
+            "tasks_committed",
+            "launches_committed",
+            "runahead_hits",
+            "recoveries",
+            "tasks_reused",
+            "tasks_recomputed",
+            "tasks_stolen",
+        ):
             self.report.counts[name] += self.statistics.get(name, 0)
         self.statistics = {}
 

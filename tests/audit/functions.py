@@ -62,7 +62,8 @@ def add_neighbors(values):
     return values + 3 * np.roll(values, 1, axis=0) + 5 * np.roll(values, -1, axis=1)
 
 
-def make_noise_tile(tile):
+def make_noise_tile(tile, delay=0.0):
+    time.sleep(delay)
     return np.full_like(tile, np.random.default_rng().integers(2**62))
 
 
@@ -116,10 +117,10 @@ def add_executor_state(tile):
     return tile + getattr(sys, "audit_offset", 0)
 
 
-def check_tile(tile, label, block_id=None):
+def check_tile(tile, label, delay, block_id=None):
+    time.sleep(delay)
     print(f"output {label} task {block_id}")
     if (tile == INVALID_VALUE).any():
-        time.sleep(0.05)
         raise ValueError(f"line {label} tile {block_id}")
     return mix_values(tile, label)
 

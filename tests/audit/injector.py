@@ -13,6 +13,12 @@ from tests.audit.driver_process import PROGRESS_TIMEOUT, HangError
 from tests.support import wait_until
 
 
+def is_running(process):
+    with contextlib.suppress(psutil.NoSuchProcess):
+        return process.status() != psutil.STATUS_ZOMBIE
+    return False
+
+
 class Injector:
     def __init__(self, cluster, driver, history, seed, directory, memory_limit):
         self.memory_limit = memory_limit
@@ -102,6 +108,35 @@ class Injector:
 
     def pause_node(self):
         self.pause_server("node", self.choose_node())
+
+    def drain_nodes(self):
+        """Drain up to half of the nodes, by the API or by SIGTERM, and replace them with empty ones."""
+        count = self.random.randint(1, self.cluster.node_count // 2)
+        indices = self.random.sample(range(self.cluster.node_count), count)
+        if self.random.random() < 0.5:
+            self.record_fault("drain_nodes", indices)
+            self.cluster.drain_node(*indices, timeout=PROGRESS_TIMEOUT)
+        else:
+            self.record_fault("terminate_nodes", indices)
+            processes = [psutil.Process(self.cluster.node_pids[index]) for index in indices]
+            for process in processes:
+                process.terminate()
+            wait_until(lambda: not any(map(is_running, processes)), PROGRESS_TIMEOUT)
+        for index in indices:
+            self.cluster.kill_node(index)
+        self.driver.wait_for_batch()
+        for index in indices:
+            self.restart_server("node", index, "empty")
+
+    def slow_down_node(self):
+        """For three seconds, the node and its executors run a quarter of the time."""
+        index = self.choose_node()
+        self.record_fault("slow_down_node", index)
+        for _ in range(15):
+            self.cluster.pause_node(index)
+            time.sleep(0.15)
+            self.cluster.resume_node(index)
+            time.sleep(0.05)
 
     def crash_coordinator(self):
         self.crash_server("coordinator", self.choose_coordinator())

@@ -15,6 +15,8 @@ FILENAME = "<audit>"
 MUTABLE_VARIABLES = ("a0", "a1", "b0", "b1")
 REBOUND_VARIABLES = ("b0", "b1")
 ERROR_TYPES = ("ValueError", "ZeroDivisionError", "KeyError", "OSError", "FloatingPointError")
+SLOW_GRID = 10
+SLOW_TILE_SECONDS = 0.06
 PROFILES = {
     "mixed": {
         "mixed": 12,
@@ -32,6 +34,7 @@ PROFILES = {
     "observation": {"observation": 2, "hidden_noise": 1, "changing_source": 1},
     "user_file": {"user_file": 1},
     "retry": {"retry": 1},
+    "slow": {"slow_chain": 2, "slow_retry": 1},
     "executor_state": {"executor_state": 1},
     "commit": {"commit": 1},
     "squash": {"younger_first": 1},
@@ -127,11 +130,11 @@ class ProgramGenerator:
             "upload", f"ro.asarray({values}, chunks={chunks or self.choose_chunks()})", values, target
         )
 
-    def add_noise(self, is_detectable=True):
+    def add_noise(self, is_detectable=True, delay=0.0):
         tile_size = self.size // NOISE_GRID
         zeros = f"ro.zeros({(self.size,) * 2}, dtype='int64', chunks={tile_size})"
-        function = "make_noise_tile" if is_detectable else "make_clock_tile"
-        source = f"ro.map_blocks({function}, {zeros}, dtype='int64')"
+        arguments = f"make_noise_tile, {zeros}, {delay}" if is_detectable else f"make_clock_tile, {zeros}"
+        source = f"ro.map_blocks({arguments}, dtype='int64')"
         fields = {"is_irreproducible": is_detectable, "is_unrepeatable": not is_detectable}
         self.add_binding("noise", source, f"get_observed_noise({self.lineno})", "noise", **fields)
 
@@ -248,17 +251,34 @@ class ProgramGenerator:
             self.add_safe_write()
             self.add_read("b0")
 
-    def add_repairable_failure(self):
+    def add_checked_map(self, target, label, grid_size, delay):
+        source = f"ro.map_blocks(check_tile, b0, {label}, {delay}, dtype='int64')"
+        output = [f"output {label} task {divmod(index, grid_size)}" for index in range(grid_size**2)]
+        self.add_binding("task_output", source, f"mix_values(b0, {label})", target, output=output)
+
+    def add_slow_chain(self):
+        """Launches that are slow enough to be split, stolen by other nodes, and adopted by a replay."""
+        self.add_upload("b0", (self.size // SLOW_GRID,) * 2)
+        for _ in range(2):
+            self.add_checked_map("b0", self.lineno, SLOW_GRID, SLOW_TILE_SECONDS)
+        self.add_read("noise", "noise_read")
+        self.add_noise(delay=0.2)
+        self.add_statement("in_place", "b0 += noise", target="b0")
+        self.add_read("b0")
+
+    def add_repairable_failure(self, grid_size, delay):
         """The next batch repairs b0 and repeats the launch, because a deferred error ends this one."""
-        half, label = self.size // 2, self.lineno
+        tile_size, label = self.size // grid_size, self.lineno
         row, column = self.random.choices(range(self.size), k=2)
-        self.add_upload("b0", (half, half))
+        self.add_upload("b0", (tile_size, tile_size))
         self.add_statement("partial_write", f"b0[{row}, {column}] = INVALID_VALUE", target="b0")
-        source, tile = f"ro.map_blocks(check_tile, b0, {label}, dtype='int64')", (row // half, column // half)
+        source = f"ro.map_blocks(check_tile, b0, {label}, {delay}, dtype='int64')"
+        tile = (row // tile_size, column // tile_size)
         error = {"type": "ValueError", "message": f"line {label} tile {tile}", "tile_index": list(tile)}
         self.add_binding("tile_failure", source, target="b1", error=error)
         self.add_read("b0")
-        self.pending_retry = (source, label, self.random.choice([f"{row}, {column}", f"{row}"]))
+        index = self.random.choice([f"{row}, {column}", f"{row}", f":, {column}"])
+        self.pending_retry = (index, label, grid_size, delay)
 
     def record_rollback(self, lineno):
         """An older deferred error has discarded the array that the pending retry would repair."""
@@ -266,10 +286,9 @@ class ProgramGenerator:
             self.pending_retry = None
 
     def add_retry(self):
-        (source, label, index), self.pending_retry = self.pending_retry, None
+        (index, label, *arguments), self.pending_retry = self.pending_retry, None
         self.add_statement("partial_write", f"b0[{index}] = {label}", target="b0")
-        output = [f"output {label} task {(row, column)}" for row in range(2) for column in range(2)]
-        self.add_binding("task_output", source, f"mix_values(b0, {label})", "b1", output=output)
+        self.add_checked_map("b1", label, *arguments)
         self.add_read("b1")
 
     def add_discarded_state(self):
@@ -436,7 +455,11 @@ class ProgramGenerator:
             for _ in range(150):
                 self.add_safe_write()
         elif kind == "retry":
-            self.add_repairable_failure()
+            self.add_repairable_failure(2, 0.02)
+        elif kind == "slow_retry":
+            self.add_repairable_failure(SLOW_GRID, SLOW_TILE_SECONDS)
+        elif kind == "slow_chain":
+            self.add_slow_chain()
         elif kind == "executor_state":
             self.add_discarded_state()
         elif kind == "user_file":

@@ -206,6 +206,12 @@ SCHEDULES = {
     "user_files": Schedule(make_sweep_round("user_file", 0.15, ["node"]), "user_file", options=RARE_COMMITS),
     "executor_state": Schedule(make_random_round("signal_executor", "crash_node"), "executor_state"),
     "retries": Schedule(make_sweep_round("retry", 0.3), "retry"),
+    "slow_launches": Schedule(
+        make_random_round("crash_node", "crash_node", "slow_down_node", "signal_executor"), "slow"
+    ),
+    "slow_drains": Schedule(make_random_round("drain_nodes"), "slow", nodes=5),
+    "slow_joins": Schedule(replace_node, "slow", nodes=3),
+    "drains": Schedule(make_random_round("drain_nodes"), nodes=6),
     "rare_commits": Schedule(inject_single_failure, options=RARE_COMMITS),
     "repair_sweep": Schedule(interrupt_repair),
     "predictions": Schedule(crash_during_runahead, "loop"),

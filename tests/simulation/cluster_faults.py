@@ -35,6 +35,7 @@ class FaultInjector:
         faults = [
             *[self._pause_process, self._partition_process, self._reset_link] * 2,
             *[self._lose_one_message, self._stagger_epoch] * 3,
+            self._block_inbound_connections,
             self._kill_executor,
             self._restart_coordinator,
             self._kill_driver,
@@ -137,6 +138,11 @@ class FaultInjector:
         first, *others = self._random.sample(self._get_names(), self._random.choice([2, 2, 4]))
         self._trace("sides", first, others)
         self._network.partition(*self._random.sample([[first], others], 2), self._random.random() < 0.5)
+
+    def _block_inbound_connections(self):
+        node = self._choose_node()
+        self._network.block_inbound_connections(node.member.address)
+        self._call_later(self._draw_duration(), self._network.heal)
 
     def _reset_link(self):
         process = self._choose_node().process

@@ -67,7 +67,12 @@ def start_epoch(cluster):
 
 @pytest.mark.parametrize(
     ("inject_fault", "max_repeated_count"),
-    [(kill_node, 2 * NODE_TILE_COUNT), (add_node, 0), (drain_node, 0), (start_epoch, 0)],
+    [
+        (kill_node, 2 * NODE_TILE_COUNT),
+        (add_node, NODE_TILE_COUNT),
+        (drain_node, NODE_TILE_COUNT),
+        (start_epoch, 0),
+    ],
 )
 def test_fault_late_in_a_chain_repeats_few_tiles(run, inject_fault, max_repeated_count):
     expected = np.arange(TILE_COUNT).reshape(SHAPE)
