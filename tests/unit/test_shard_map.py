@@ -176,7 +176,7 @@ def test_capacity_is_about_the_sum_and_a_join_never_lowers_it(storage_bytes):
     assert storage_bytes > 130 or not any("node-4" in shard.holders for shard in shards[::8])
 
 
-@pytest.mark.parametrize("seed", range(10))
+@pytest.mark.parametrize("seed", range(30))
 def test_map_of_unequal_nodes_is_complete_and_stable(seed):
     random = Random(seed)
     host_count, replica_count = random.choice([1, 2, 3, 9]), random.randint(1, 3)
@@ -187,6 +187,11 @@ def test_map_of_unequal_nodes_is_complete_and_stable(seed):
         members = random.sample(nodes, random.randint(1, len(nodes)))
         joined = [member for member in members if member not in previous_members]
         shards = update_map(shards, members, joined, replica_count, 4)
+        if random.random() < 0.5:
+            shards = spread_old_shards(shards, members, 4 * random.randint(1, len(shards) // 4), 4)
+            shards = update_map(shards, members, members, replica_count, 4)
+        layers = [Counter(shard.preferred_primary_id for shard in shards[layer::4]) for layer in range(4)]
+        assert layers == layers[:1] * 4
         assert update_map(shards, members, (), replica_count, 4) == shards
         assert {len(set(shard.holders)) for shard in shards} == {min(replica_count, len(members))}
         for before, after in zip(previous_shards, shards, strict=False):

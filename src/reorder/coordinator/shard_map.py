@@ -119,26 +119,28 @@ def _add_preferred_primaries(
 ) -> list[ShardRecord]:
     """Give each executor of joined_ids one shard per layer: that of an absent node, or else a new one."""
     result = list(shards)
+    if not joined_ids:
+        return result
     member_ids = {member.node_id for member in members}
-    # Every node has equally many shards in each layer, so layer 0 stands for all.
-    shard_counts = Counter(shard.preferred_primary_id for shard in shards[::layer_count])
-    vacancies = [
-        [
-            number
-            for number in reversed(range(layer, len(shards), layer_count))
-            if shards[number].preferred_primary_id not in member_ids
-        ]
-        for layer in range(layer_count if joined_ids else 0)
-    ]
+    vacancies: defaultdict[tuple[str, int], list[int]] = defaultdict(list)
+    for number, shard in reversed(list(enumerate(shards))):
+        if shard.preferred_primary_id not in member_ids:
+            vacancies[shard.preferred_primary_id, number % layer_count].append(number)
+    # Every node, present or absent, keeps equally many shards in each layer, so layer 0 stands for all.
+    first_layer = [shard.preferred_primary_id for shard in shards[::layer_count]]
+    shard_counts = Counter(first_layer)
+    absent_ids = [node_id for node_id in reversed(first_layer) if node_id not in member_ids]
     for member in members:
         if member.node_id not in joined_ids:
             continue
         for _ in range(member.executor_count - shard_counts[member.node_id]):
-            if vacancies[0]:
-                for number in map(list.pop, vacancies):
-                    result[number] = replace(shards[number], preferred_primary_id=member.node_id)
-            else:
+            if not absent_ids:
                 result += [ShardRecord(member.node_id)] * layer_count
+                continue
+            absent_id = absent_ids.pop()
+            for layer in range(layer_count):
+                number = vacancies[absent_id, layer].pop()
+                result[number] = replace(shards[number], preferred_primary_id=member.node_id)
     return result
 
 

@@ -1,7 +1,6 @@
 """The share of this host's cores, memory and disk that each node gets."""
 
 import os
-import re
 import shutil
 from dataclasses import dataclass
 from operator import index
@@ -11,6 +10,7 @@ import psutil
 
 from reorder.deploy.temporary import get_temporary_root
 from reorder.linux import read_boot_id
+from reorder.protocol.sizes import parse_byte_count
 
 MEMORY_FRACTION = 0.5
 """The rest is for the driver, the interpreters, the temporaries of tasks and the page cache."""
@@ -18,11 +18,6 @@ DISK_FRACTION = 0.8
 DISK_TO_MEMORY_RATIO = 20
 MIN_LIMIT_BYTES = 1 << 20
 
-_UNIT_BYTES = {"": 1, "b": 1} | {
-    f"{prefix}{suffix}": base**exponent
-    for exponent, prefix in enumerate("kmgt", start=1)
-    for suffix, base in (("b", 1000), ("ib", 1024))
-}
 _CGROUP_ROOT = Path("/sys/fs/cgroup")
 
 
@@ -36,10 +31,7 @@ class NodeResources:
 def parse_size(size: int | str, parameter: str) -> int:
     """Convert a byte count, or a string such as "4GiB" or "1.5 GB", to bytes."""
     if isinstance(size, str):
-        match = re.fullmatch(r"\s*(\d+(?:\.\d+)?)\s*([a-z]*)\s*", size.lower())
-        if match is None or match[2] not in _UNIT_BYTES:
-            raise ValueError(f"{parameter}={size!r} is not a size such as '512MiB', '4GiB' or '1.5GB'")
-        byte_count = int(float(match[1]) * _UNIT_BYTES[match[2]])
+        byte_count = parse_byte_count(size, parameter)
     else:
         byte_count = index(int(size) if isinstance(size, float) else size)
     if byte_count < MIN_LIMIT_BYTES:
