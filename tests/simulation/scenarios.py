@@ -14,6 +14,7 @@ class Scenario(NamedTuple):
     settings: tuple = ()
     """(name, value) pairs of Settings."""
     has_faults: bool = True
+    mean_task_time: float | None = None
 
 
 MIXED_SCENARIOS = tuple(
@@ -46,6 +47,15 @@ SCENARIOS = {
         Profile.SINGLE,
         ("retry", "retry", "upload", "map", "fill"),
         ("restart_node", "add_node", "kill_executor"),
+    ),
+    "slow_tasks": Scenario(
+        Profile.SINGLE,
+        ("map", "map", "noise", "hidden_noise", "retry", "failure", "upload", "read", "settle"),
+        ("restart_node", "restart_node", "add_node", "stagger_epoch", "drain_nodes", "lose_one_message"),
+        mean_task_time=0.05,
+    ),
+    "returning_nodes": Scenario(
+        Profile.CRASHES, ("retry", "retry", "map", "save"), ("restart_node",), mean_task_time=0.05
     ),
     "drains": Scenario(
         Profile.SINGLE,

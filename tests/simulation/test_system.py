@@ -23,6 +23,8 @@ def test_random_programs_under_random_faults(first_seed):
         "recoveries",
         "runahead_hits",
         "predictions_squashed",
+        "tasks_reused",
+        "tasks_stolen",
     )
     assert [name for name in covered if not totals[name]] == []
 
