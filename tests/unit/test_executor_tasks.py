@@ -151,6 +151,19 @@ def test_a_tile_that_an_installed_library_retains_reaches_no_later_task(executor
         assert (executor.values == np.arange(4) + 2 * start).all()
 
 
+def test_an_exception_that_a_library_keeps_does_not_retain_the_tile(executor):
+    def keep_exception(tile):
+        import installed_cache
+
+        try:
+            raise KeyError
+        except KeyError as error:
+            installed_cache.retained["error"] = error
+        return tile
+
+    assert executor.run_task(keep_exception).summary.properties == TaskProperties.NONE
+
+
 def make_counter():
     calls = []
     return lambda tile: (calls.append(1), time.sleep(0.03), tile + len(calls))[-1]

@@ -35,6 +35,9 @@ _SYSTEM_PREFIXES = (
 )
 
 
+_access = os.access
+
+
 class IoCounters(NamedTuple):
     read_count: int = 0
     write_count: int = 0
@@ -194,6 +197,9 @@ def _record_read(accesses: FileAccesses, argument: object, is_listed: bool) -> b
     if path is None or _is_system_path(path):
         return False
     if path not in accesses.read_paths and _is_called_by_library():
+        # Libraries look for configuration files, such as .numba_config.yaml, that rarely exist.
+        if os.path.basename(path).startswith(".") and not _access(path, os.F_OK):
+            return False
         accesses.library_paths.add(path)
     accesses.read_paths[path] = is_listed or accesses.read_paths.get(path, False)
     return True
@@ -205,7 +211,8 @@ def _make_absolute_path(argument: object) -> str | None:
 
 def _is_system_path(path: str) -> bool:
     """Source files count too: formatting a warning or compiling with Numba reads them."""
-    return (path + os.sep).startswith(_SYSTEM_PREFIXES) or path.endswith(".py") or is_installed_path(path)
+    is_code = path.endswith(".py") or "/__pycache__" in path
+    return is_code or (path + os.sep).startswith(_SYSTEM_PREFIXES) or is_installed_path(path)
 
 
 def _is_called_by_library() -> bool:

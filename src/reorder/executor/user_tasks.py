@@ -4,10 +4,13 @@ See journal/reproducible-tasks.md.
 """
 
 import gc
+import inspect
 import pickle
 import time
 from collections.abc import Sequence
 from contextlib import suppress
+from functools import partial
+from types import FrameType
 from typing import Any
 from weakref import ref
 
@@ -31,6 +34,20 @@ RERUN_FRACTION = 0.02
 """A tile runs twice only if it takes less than RERUN_SECONDS, or less than this fraction of its task."""
 MAX_COMPARED_KERNEL_BYTES = 1 << 20
 MAX_KNOWN_FUNCTIONS = 4096
+_RESUMABLE_FLAGS = inspect.CO_GENERATOR | inspect.CO_COROUTINE | inspect.CO_ASYNC_GENERATOR
+
+
+def _clear_finished_frames() -> None:
+    """A library that keeps an exception, as Numba does, keeps the variables of all its callers too."""
+    for item in gc.get_objects():
+        if type(item) is FrameType and not item.f_code.co_flags & _RESUMABLE_FLAGS:
+            with suppress(RuntimeError):  # The frame is still executing.
+                item.clear()
+    gc.collect()
+
+
+_RELEASE_STEPS = (partial(gc.collect, 0), partial(gc.collect, 1), gc.collect, _clear_finished_frames)
+"""In order of cost."""
 
 
 class UserTaskMonitor:
@@ -138,10 +155,10 @@ class UserTaskMonitor:
 
     def check_tiles_released(self, blocks: Sequence[ref[Any]]) -> None:
         """The memory of blocks is about to be reused, so no later function may see a view of it."""
-        for generation in range(3):
+        for release_references in _RELEASE_STEPS:
             if not any(block() is not None for block in blocks):
                 return
-            gc.collect(generation)
+            release_references()
         if any(block() is not None for block in blocks):
             self._has_retained_tile = True
             self.properties |= TaskProperties.IRREPRODUCIBLE
