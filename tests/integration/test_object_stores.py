@@ -1,0 +1,174 @@
+"""Reads and writes against an S3 server on the loopback interface, and against Icechunk."""
+
+import logging
+import threading
+import uuid
+from pathlib import Path
+
+import numpy as np
+import pytest
+import xarray as xr
+import zarr
+
+import reorder as ro
+from reorder.errors import CorruptSourceError, SourceChangedError
+from reorder.files.object_store import clients, staging
+
+s3fs = pytest.importorskip("s3fs")
+moto_server = pytest.importorskip("moto.server")
+
+pytestmark = pytest.mark.filterwarnings("ignore::zarr.errors.ZarrUserWarning")
+
+SECRET = "dummy-secret-key"
+VALUES = np.arange(1.0, 49).reshape(8, 6)
+
+
+@pytest.fixture(scope="module")
+def options():
+    logging.getLogger("werkzeug").setLevel(logging.ERROR)
+    server = moto_server.ThreadedMotoServer("127.0.0.1", 0, verbose=False)
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("AWS_EC2_METADATA_DISABLED", "true")
+        server.start()
+        endpoint_url = f"http://127.0.0.1:{server.get_host_and_port()[1]}"
+        options = {
+            "key": "dummy",
+            "secret": SECRET,
+            "endpoint_url": endpoint_url,
+            "use_listings_cache": False,
+        }
+        s3fs.S3FileSystem(**options).mkdir("bucket")
+        yield options
+        server.stop()
+
+
+@pytest.fixture(scope="module")
+def cluster(options):
+    """Its nodes inherit the environment in which the lookup of instance metadata is disabled."""
+    with ro.LocalCluster(nodes=2, executors_per_node=1, memory_limit="256MiB") as cluster:
+        yield cluster
+
+
+@pytest.fixture(autouse=True)
+def client(cluster):
+    with ro.connect(cluster.address, min_block_elements=1) as client:
+        yield client
+
+
+@pytest.fixture
+def url():
+    return f"s3://bucket/{uuid.uuid4().hex}/store.zarr"
+
+
+def read_objects(url, options):
+    file_system = s3fs.S3FileSystem(**options)
+    return {path: file_system.cat(path) for path in file_system.find(url)}
+
+
+def test_nodes_read_and_write_and_no_credential_is_stored(client, cluster, url, options):
+    ro.to_zarr(ro.asarray(VALUES, chunks=(4, 3)), url, storage_options=options)
+    array = ro.from_zarr(url, storage_options=options)
+    assert array.sum().item() == VALUES.sum()
+    ro.to_zarr(array[:4] * 2, url, overwrite=True, storage_options=options)
+    np.testing.assert_array_equal(array.compute(), VALUES)
+    assert len(read_objects(url, options)) == 3
+    array = ro.from_zarr(url, storage_options=options)
+    np.testing.assert_array_equal(array.persist().compute(), VALUES[:4] * 2)
+    array = ro.from_zarr(url, storage_options=options)
+    client.sync()
+    assert client.get_stats()["effect_reissues"] == 0
+    catalog_keys = client.session.inspect_core(lambda core: list(core.tables.descriptions._use_counts))
+    assert catalog_keys
+    assert SECRET.encode() in array.get_expression().source.data
+    assert SECRET.encode() not in array.get_expression().source.public_payload.data
+    public_source = array.get_expression().source.public_payload.load()
+    assert public_source.snapshot.client.store.fs.storage_options["endpoint_url"] == options["endpoint_url"]
+    for directory in cluster.coordinator_directories:
+        assert SECRET.encode() not in Path(directory, "record.log").read_bytes()
+
+
+@pytest.mark.parametrize("change", ["modified", "removed"])
+def test_changed_object_is_named(url, options, change):
+    stored = zarr.create_array(url, data=VALUES, chunks=(4, 6), storage_options=options)
+    array = ro.from_zarr(url, storage_options=options)
+    stored[4:] = 0 if change == "removed" else 7
+    assert array[:4].sum().item() == VALUES[:4].sum()
+    with pytest.raises(SourceChangedError, match=f"{url}/c/1/0 was {change}"):
+        array.sum()
+
+
+def test_failed_append_changes_nothing_and_readers_survive_the_retry(tmp_path, url, options):
+    dataset = xr.Dataset({"t": (("time", "x"), VALUES)})
+    dataset.isel(time=slice(5)).chunk(time=2).to_zarr(url, storage_options=options)
+    dataset.isel(time=slice(5, 8)).to_zarr(tmp_path, encoding={"t": {"chunks": (1, 6)}})
+    (tmp_path / "t/c/2/0").write_bytes(b"garbage")
+    opened, before = xr.open_zarr(url, storage_options=options), read_objects(url, options)
+    with pytest.raises(CorruptSourceError):
+        xr.open_zarr(tmp_path).to_zarr(url, append_dim="time", storage_options=options)
+    assert read_objects(url, options) == before
+    dataset.isel(time=slice(5, 8)).chunk().to_zarr(url, append_dim="time", storage_options=options)
+    np.testing.assert_array_equal(opened.t, VALUES[:5])
+    np.testing.assert_array_equal(xr.open_zarr(url, storage_options=options).t, VALUES)
+
+
+def test_next_reader_completes_an_abandoned_publication(url, options, monkeypatch):
+    zarr.create_array(url, data=VALUES, chunks=(2, 6), storage_options=options)
+    copy_object = clients.FsspecClient.copy_object
+
+    async def copy_or_fail(client, source_key, destination_key):
+        if destination_key == "c/1/0":
+            raise ConnectionError
+        await copy_object(client, source_key, destination_key)
+
+    def write_and_vanish():
+        with pytest.raises(ConnectionError):
+            ro.to_zarr(ro.asarray(-VALUES, chunks=(4, 6)), url, overwrite=True, storage_options=options)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(clients.FsspecClient, "copy_object", copy_or_fail)
+        patch.setattr(staging.ObjectStagingArea, "close", lambda area: None)
+        (thread := threading.Thread(target=write_and_vanish)).start()
+        thread.join()
+    with pytest.raises(FileNotFoundError):
+        zarr.open_array(url, mode="r", storage_options=options)
+    np.testing.assert_array_equal(ro.from_zarr(url, storage_options=options).compute(), -VALUES)
+
+
+def test_obstore_store_is_written_and_checked(url, options):
+    obstore = pytest.importorskip("obstore.store")
+    backend = obstore.from_url(
+        url,
+        endpoint=options["endpoint_url"],
+        access_key_id="dummy",
+        secret_access_key=SECRET,
+        client_options={"allow_http": True},
+    )
+    store = zarr.storage.ObjectStore(backend)
+    ro.to_zarr(ro.asarray(VALUES, chunks=(4, 6)), store)
+    array = ro.from_zarr(store)
+    ro.to_zarr(array + 1, url, overwrite=True, storage_options=options)
+    np.testing.assert_array_equal(array.compute(), VALUES)
+    array = ro.from_zarr(store)
+    assert array.sum().item() == (VALUES + 1).sum()
+    assert SECRET.encode() not in array.get_expression().source.public_payload.data
+    zarr.open_array(store)[0] = 5
+    with pytest.raises(SourceChangedError):
+        array.sum()
+
+
+def test_icechunk_session_gets_a_whole_write_or_nothing(tmp_path):
+    icechunk = pytest.importorskip("icechunk")
+    repository = icechunk.Repository.create(icechunk.local_filesystem_storage(str(tmp_path / "repository")))
+    dataset = xr.Dataset({"t": (("time", "x"), VALUES)})
+    dataset.chunk(time=3).to_zarr((session := repository.writable_session("main")).store)
+    session.commit("first")
+    opened = xr.open_zarr(repository.readonly_session("main").store)
+    session = repository.writable_session("main")
+    with pytest.raises(ValueError, match="cannot be stored"):
+        (opened * 10).to_zarr(session.store, mode="w", encoding={"t": {"dtype": "int8", "_FillValue": -1}})
+    assert not session.has_uncommitted_changes
+    (opened + 1).to_zarr(session.store, append_dim="time")
+    session.commit("second")
+    assert opened.t.sum().item() == VALUES.sum()
+    actual = xr.open_zarr(repository.readonly_session("main").store).t
+    np.testing.assert_array_equal(actual, np.concatenate([VALUES, VALUES + 1]))
