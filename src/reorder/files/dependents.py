@@ -11,12 +11,13 @@ from typing import Any, NamedTuple, Protocol, runtime_checkable
 from msgspec.structs import replace
 
 from reorder.array.core.chunking import normalize_chunks
-from reorder.array.core.views import StridedView, get_unit_steps, get_view_tiles
+from reorder.array.core.redistribution import store_tiles
+from reorder.array.core.views import StridedView, get_unit_steps, get_view_tiles, select_region_expression
 from reorder.driver.frontend.session import Session
 from reorder.driver.launch import Launch, Register, Value
 from reorder.errors import ClusterMemoryError, CorruptSourceError, SourceChangedError
 from reorder.files.object_store.credentials import pack_source
-from reorder.files.patching import select_box, surround_patch
+from reorder.files.patching import surround_patch
 from reorder.files.zarr_keys import is_at_or_below
 from reorder.primitives.expressions import Expression, Source, Stored, iterate_leaves
 from reorder.primitives.payload import Payload
@@ -93,7 +94,7 @@ class _Rewriter:
         patches = dict(self._patches)
         with session.begin_launch("materialize", wait=bool(regions)) as launch:
             if patch_bytes >= prod(value.expression.shape) * value.expression.dtype.itemsize:
-                expression: Expression = launch.evaluate(value.expression, value.tiles)
+                expression: Expression = store_tiles(launch, value.expression, value.tiles)
                 if type(value.expression) is Source and isinstance(expression, Stored) and regions:
                     patches[next(iter(regions.items()))] = expression
             else:
@@ -153,7 +154,7 @@ def _store_patch(launch: Launch, leaf: Source, region: Region, value: Value) -> 
         tiles = get_view_tiles(value.tiles, view)
     else:
         tiles = normalize_chunks("auto", shape, leaf.dtype)
-    return launch.evaluate(select_box(leaf, region), tiles)
+    return store_tiles(launch, select_region_expression(leaf, region), tiles)
 
 
 def _replace_sources(

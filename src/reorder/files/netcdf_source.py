@@ -5,6 +5,7 @@ import os
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
+from math import prod
 from typing import Any
 
 import numpy as np
@@ -13,6 +14,11 @@ from numpy.typing import NDArray
 from reorder.errors import CorruptSourceError
 from reorder.files.posix.fingerprints import FileFingerprint
 from reorder.primitives.source_io import open_file_cache, read_counter
+from reorder.protocol.grid import Grid, make_regular_chunks
+
+
+CONTIGUOUS_READ_ELEMENTS = 1 << 16
+"""A shorter read from a variable without chunks costs mainly the call and the seek."""
 
 
 @contextmanager
@@ -64,6 +70,13 @@ class NetcdfSource:
         if open_file_cache.is_enabled:
             _release_file_lock(self.path)
         return file
+
+
+def get_netcdf_chunks(shape: tuple[int, ...], chunk_shape: Any) -> Grid:
+    """Return the units in which a variable is read. chunk_shape is the result of its method chunking."""
+    if not isinstance(chunk_shape, list):
+        chunk_shape = [max(1, CONTIGUOUS_READ_ELEMENTS // max(1, prod(shape[axis + 1 :]))) for axis in range(len(shape))]
+    return tuple(map(make_regular_chunks, shape, chunk_shape))
 
 
 def _release_file_lock(path: str) -> None:

@@ -1,14 +1,9 @@
 """Combines a box of new values with the old values around it, in an expression that reads only the rest."""
 
-from reorder.array.core.views import get_unit_steps
+from reorder.array.core.views import select_region_expression
 from reorder.primitives.expressions import Concatenate, Expression, Strided
 from reorder.protocol.grid import Region, get_region_shape, is_empty_region, replace_range
 from reorder.protocol.version import encode_dtype
-
-
-def select_box(expression: Expression, region: Region) -> Expression:
-    offsets = tuple(start for start, _ in region)
-    return Strided(expression, get_region_shape(region), offsets, get_unit_steps(len(region)))
 
 
 def surround_patch(patch: Expression, region: Region, base: Expression, outer_region: Region) -> Expression:
@@ -18,7 +13,7 @@ def surround_patch(patch: Expression, region: Region, base: Expression, outer_re
         if (start, stop) == (low, high):
             continue
         before, after = (
-            [] if is_empty_region(margin) else [select_box(base, margin)]
+            [] if is_empty_region(margin) else [select_region_expression(base, margin)]
             for margin in (replace_range(region, axis, low, start), replace_range(region, axis, stop, high))
         )
         parts, region = (*before, patch, *after), replace_range(region, axis, low, high)

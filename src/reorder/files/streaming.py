@@ -1,24 +1,59 @@
 """Writes an array through the client, for a target that tasks cannot write."""
 
+from collections.abc import Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
 from math import prod
 from typing import Any
 
+from numpy.typing import NDArray
+
 from reorder.array.core.array import Array
 from reorder.array.core.chunking import fit_tiles
-from reorder.protocol.grid import get_cell_region, get_chunk_counts, get_region_slices
+from reorder.array.core.lowering import create_array
+from reorder.array.core.redistribution import choose_read_tiles, iterate_slabs, store_tiles
+from reorder.primitives.expressions import Map, has_source, iterate_nodes
+from reorder.primitives.tiling import get_box_region
+from reorder.protocol.grid import Region, get_cell_region, get_chunk_counts, get_region_slices
 
-MAX_SLAB_BYTES = 128 << 20
-"""How much of an array the client holds at a time."""
+MAX_SLAB_BYTES = 64 << 20
+"""The client holds two slabs: one that it receives, and one that it writes."""
 
 
 def stream_array(array: Array, target: Any, starts: tuple[int, ...]) -> None:
     """Assign array to target at element starts, one slab at a time."""
     if not array.size:
         return
-    slabs = fit_tiles(array.shape, min(MAX_SLAB_BYTES, array.session.max_gather_bytes) // array.itemsize)
-    for index in range(prod(get_chunk_counts(slabs))):
-        region = get_cell_region(slabs, index)
-        key = tuple(
-            slice(start + low, start + high) for start, (low, high) in zip(starts, region, strict=True)
-        )
-        target[key or ...] = array[(*get_region_slices(region), ...)].persist().compute()
+    with ThreadPoolExecutor(1) as pool:
+        write: Future[None] | None = None
+        for region in _iterate_regions(array):
+            values = _gather_slab(array[(*get_region_slices(region), ...)])
+            key = tuple(slice(start + low, start + high) for start, (low, high) in zip(starts, region, strict=True))
+            if write is not None:
+                write.result()
+            write = pool.submit(target.__setitem__, key or ..., values)
+        if write is not None:
+            write.result()
+
+
+def _iterate_regions(array: Array) -> Iterator[Region]:
+    """Yield slabs in C order. Those of a file-backed array consist of whole chunks, if a chunk fits."""
+    session, expression = array.session, array.get_expression()
+    max_bytes = min(MAX_SLAB_BYTES, session.max_gather_bytes, session.get_free_bytes() // 4)
+    max_elements = max(1, max_bytes // array.itemsize)
+    if has_source(expression):
+        tiles = choose_read_tiles(expression, array.tiles)
+        tile_elements = prod(max(size for size, _ in chunks) for chunks in tiles)
+        if tile_elements * array.itemsize <= min(session.max_gather_bytes, 4 * max_bytes):
+            return (get_box_region(tiles, box) for box in iterate_slabs(tiles, max_elements))
+    slabs = fit_tiles(array.shape, max_elements)
+    return (get_cell_region(slabs, index) for index in range(prod(get_chunk_counts(slabs))))
+
+
+def _gather_slab(slab: Array) -> NDArray[Any]:
+    """Evaluate a function, such as an encoding that may raise, in a fallible launch."""
+    expression = slab.get_expression()
+    is_function = any(type(node) is Map for node in iterate_nodes(expression))
+    if is_function and not has_source(expression) and not slab.dtype.hasobject:
+        with slab.session.begin_launch("encode", fallible=True) as launch:
+            slab = create_array(launch, store_tiles(launch, expression, slab.tiles), slab.tiles)
+    return slab.compute()

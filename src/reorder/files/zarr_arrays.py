@@ -51,11 +51,12 @@ def from_zarr(
     if stored.dtype.hasobject:
         return asarray(np.asarray(stored[...], object), chunks=chunks)
     dtype = stored.dtype.newbyteorder("=")
-    tiles = normalize_chunks(chunks, stored.shape, dtype, get_chunk_grid(stored))
+    stored_chunks = get_chunk_grid(stored)
+    tiles = normalize_chunks(chunks, stored.shape, dtype, stored_chunks)
     if not is_readable_by_tasks(stored):
         return asarray(np.asarray(stored[...], dtype), chunks=tuple(map(decode_chunks, tiles)))
     with combine_clock_waits():
-        source = Source(stored.shape, encode_dtype(dtype), pack_source(make_source(stored)))
+        source = Source(stored.shape, encode_dtype(dtype), pack_source(make_source(stored)), stored_chunks)
     with get_session().begin_launch("from_zarr") as launch:
         return create_array(launch, source, tiles)
 

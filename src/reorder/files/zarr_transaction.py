@@ -23,9 +23,10 @@ from reorder.files.patching import surround_patch
 from reorder.files.posix.zarr_staging import begin_directory_staging
 from reorder.files.sessions import WriteBarrier
 from reorder.files.streaming import stream_array
+from reorder.files.zarr_launches import TaskWrite, launch_writes
 from reorder.files.zarr_keys import NODE_METADATA_NAMES
 from reorder.files.zarr_layout import ZarrLayout, iterate_cells, make_selection
-from reorder.files.zarr_metadata import get_file_grid, get_layout
+from reorder.files.zarr_metadata import get_chunk_grid, get_layout
 from reorder.files.zarr_opening import make_source
 from reorder.files.zarr_overlay import OverlayStore
 from reorder.files.zarr_sink import ZarrSink
@@ -56,21 +57,6 @@ class StagingArea(Protocol):
         """Apply the staged files to the target, unless validate raises while other writers are excluded."""
 
 
-class _TaskWrite(NamedTuple):
-    array: Array
-    region: Region
-    aligned_region: Region
-    sink: ZarrSink
-    old_values: Source | None
-    """Supplies the rest of the files that region covers in part."""
-
-    def get_expression(self) -> Expression:
-        expression = self.array.get_expression()
-        if self.old_values is None:
-            return expression
-        return surround_patch(expression, self.region, self.old_values, self.aligned_region)
-
-
 class ZarrTransaction:
     """Write metadata and small arrays to store with zarr-python, add the large ones, and call commit."""
 
@@ -78,7 +64,7 @@ class ZarrTransaction:
         self._area = area
         self._barrier = barrier
         self.store = OverlayStore(area.target, area.staged)
-        self._task_writes: list[_TaskWrite] = []
+        self._task_writes: list[TaskWrite] = []
         self._client_writes: list[Callable[[], None]] = []
         self._written_keys: set[str] = set()
         self._partly_written_files: list[tuple[Snapshot, list[str]]] = []
@@ -119,7 +105,7 @@ class ZarrTransaction:
         origin = tuple(start for start, _ in aligned_region)
         sink = ZarrSink(writer, layout, origin, writes_empty_chunks, has_old_files)
         old_values = None if aligned_region == region else self._open_old_values(target, layout, region)
-        self._task_writes.append(_TaskWrite(array, region, aligned_region, sink, old_values))
+        self._task_writes.append(TaskWrite(array, region, aligned_region, sink, old_values))
 
     def add_client_write(self, write: Callable[[], None]) -> None:
         """Have commit call write, which assigns to declared regions of arrays of store."""
@@ -149,7 +135,8 @@ class ZarrTransaction:
             )
         ]
         self._partly_written_files.append((snapshot, names))
-        return Source(layout.shape, encode_dtype(layout.dtype), pack_source(ZarrSource(snapshot, layout)))
+        payload = pack_source(ZarrSource(snapshot, layout))
+        return Source(layout.shape, encode_dtype(layout.dtype), payload, get_chunk_grid(target))
 
     def commit(self) -> None:
         """Write the added arrays and publish. After an error the target is unchanged."""
@@ -164,17 +151,9 @@ class ZarrTransaction:
         self._area.sync_files()
         if self._task_writes:
             self._barrier.start_commits()
-            self._launch_writes()
+            launch_writes(self._task_writes)
         self._barrier.commit_launches()
         self._area.publish(self.store.replaced_prefixes, self._check_conflicts)
-
-    def _launch_writes(self) -> None:
-        session = self._task_writes[0].array.session
-        with session.begin_launch("to_zarr", is_staging=True, wait=True) as launch:
-            for write in self._task_writes:
-                operands = [Operand(write.get_expression(), make_identity_axes(write.array.ndim))]
-                loop = launch.plan_loop(get_file_grid(write.sink.layout, write.aligned_region), operands)
-                launch.add_stage(loop, pack_object(write.sink), operands, (), takes_context=True)
 
     def _check_conflicts(self) -> None:
         """Raise if another writer has changed a file from which the staged files were derived."""

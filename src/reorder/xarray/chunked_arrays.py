@@ -60,7 +60,8 @@ def create_from_array(data: Any, chunks: Any) -> Any:
     dtype = data.dtype.newbyteorder("=")
     tiles = normalize_chunks(chunks, data.shape, dtype)
     with combine_clock_waits():
-        source = Source(tuple(data.shape), encode_dtype(dtype), pack_source(make_reader_source(data)))
+        reader, stored_chunks = make_reader_source(data)
+    source = Source(tuple(data.shape), encode_dtype(dtype), pack_source(reader), stored_chunks or tiles)
     with session.begin_launch("open") as launch:
         return create_array(launch, source, tiles)
 

@@ -17,8 +17,10 @@ from xarray.core import indexing
 
 from reorder.errors import SourceChangedError
 from reorder.files.decoding import DecodedSource, Decoder, mask_values, unpack_values
-from reorder.files.netcdf_source import NetcdfSource, check_file_read
+from reorder.files.netcdf_source import NetcdfSource, check_file_read, get_netcdf_chunks
 from reorder.files.posix.fingerprints import FileFingerprint, take_fingerprint
+from reorder.files.zarr_metadata import get_chunk_grid
+from reorder.protocol.grid import Grid
 from reorder.files.zarr_opening import is_readable_by_tasks, make_source
 from reorder.files.zarr_source import ZarrSource
 from reorder.primitives.source_io import read_counter
@@ -104,24 +106,27 @@ def _get_wrapper_chain(reader: Any) -> list[Any]:
     return chain
 
 
-def make_reader_source(reader: Any) -> object:
-    """Return the source for a reader for which is_file_reader holds."""
+def make_reader_source(reader: Any) -> tuple[object, Grid | None]:
+    """Return the source for a reader for which is_file_reader holds, and its stored chunks if known."""
     *wrappers, backend = _get_wrapper_chain(reader)
     if type(backend).__name__ == "ZarrArrayWrapper":
-        return _wrap_source(make_source(backend.get_array()), wrappers, backend)
+        return _wrap_source(make_source(stored := backend.get_array()), get_chunk_grid(stored), wrappers, backend)
     datastore = getattr(backend, "datastore", None)
     manager = getattr(datastore, "_manager", None) or getattr(backend, "manager", None)
     # All of xarray's NetCDF backends pass the path as the first argument of a CachingFileManager.
     path, *_ = (manager._args if isinstance(manager, CachingFileManager) else None) or [None]
     if not isinstance(path, str) or not os.path.isabs(path) or os.path.isdir(path):
-        return ReaderSource(reader)
+        return ReaderSource(reader), None
     fingerprint = _take_opened_fingerprint(manager, path)
     if type(backend).__name__ != "NetCDF4ArrayWrapper":
         # The backend opens the path that it was given, so the fingerprint must follow the same links.
-        return FileSource(reader, fingerprint.path, datastore or manager, fingerprint._replace(path=path))
+        return FileSource(reader, fingerprint.path, datastore or manager, fingerprint._replace(path=path)), None
     variable_path = os.path.join("/", backend.datastore._group or "", backend.variable_name)
     is_auto_complex = bool(getattr(manager, "_kwargs", {}).get("auto_complex"))
-    return _wrap_source(NetcdfSource(fingerprint, variable_path, is_auto_complex), wrappers, backend)
+    source = NetcdfSource(fingerprint, variable_path, is_auto_complex)
+    with backend.datastore.lock:
+        chunk_shape = backend.get_array(needs_lock=False).chunking()
+    return _wrap_source(source, get_netcdf_chunks(backend.shape, chunk_shape), wrappers, backend)
 
 
 def _take_opened_fingerprint(manager: Any, path: str) -> FileFingerprint:
@@ -131,15 +136,15 @@ def _take_opened_fingerprint(manager: Any, path: str) -> FileFingerprint:
     return fingerprint or take_fingerprint(os.path.realpath(path))
 
 
-def _wrap_source(source: ZarrSource | NetcdfSource, wrappers: list[Any], backend: Any) -> object:
+def _wrap_source(source: ZarrSource | NetcdfSource, chunks: Grid, wrappers: list[Any], backend: Any) -> tuple[object, Grid | None]:
     """Reproduce wrappers over source. The common ones spare the executors the import of xarray."""
     decoders = [_get_decoder(wrapper) for wrapper in reversed(wrappers) if not _is_transparent(wrapper)]
     if None not in decoders:
-        return DecodedSource(source, tuple(filter(None, decoders))) if decoders else source
+        return DecodedSource(source, tuple(filter(None, decoders))) if decoders else source, chunks
     reader: Any = DirectZarrArray(source, backend.shape, backend.dtype)
     for wrapper in map(copy.copy, reversed(wrappers)):
         wrapper.array, reader = reader, wrapper
-    return ReaderSource(reader, source.path)
+    return ReaderSource(reader, source.path), None
 
 
 def _get_decoder(wrapper: Any) -> Decoder | None:

@@ -13,13 +13,14 @@ import numpy as np
 import xarray as xr
 from numpy.typing import NDArray
 from xarray import conventions
+from xarray.backends.netcdf3 import _nc3_dtype_coercions
 from xarray.coding.times import _numpy_dtype_to_netcdf_timeunit
 from xarray.core.common import contains_cftime_datetimes
 from xarray.namedarray.parallelcompat import get_chunked_array_type
 
 from reorder.array.core.array import Array
-from reorder.array.core.lowering import create_array
-from reorder.primitives.expressions import Map
+from reorder.array.core.lowering import create_array, evaluate_array
+from reorder.primitives.expressions import Map, has_source
 from reorder.primitives.payload import pack_object
 from reorder.protocol.version import encode_dtype
 
@@ -57,10 +58,12 @@ def encode_variable(variable: xr.Variable, name: Hashable, coders: Any = None) -
     encoder, template = _make_encoder(variable, name, coders)
     array = variable.data
     if isinstance(array, Array):
-        with array.session.begin_launch("encode") as launch:
-            operands = (array.get_expression(),)
-            expression = Map(array.shape, encode_dtype(encoder.dtype), operands, pack_object(encoder))
-            array = create_array(launch, expression, array.tiles)
+        expression = Map(array.shape, encode_dtype(encoder.dtype), (array.get_expression(),), pack_object(encoder))
+        # For NetCDF 3, xarray computes with these results, in launches that only a file makes fallible.
+        is_coerced = coders is None and (holds_times(variable) or encoder.dtype.name in _nc3_dtype_coercions)
+        is_stored = is_coerced and not has_source(expression)
+        with array.session.begin_launch("encode", fallible=is_stored) as launch:
+            array = (evaluate_array if is_stored else create_array)(launch, expression, array.tiles)
     else:
         array = get_chunked_array_type(array).map_blocks(encoder, array, dtype=encoder.dtype)
     return xr.Variable(variable.dims, array, template.attrs, template.encoding)
