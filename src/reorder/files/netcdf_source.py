@@ -16,7 +16,6 @@ from reorder.files.posix.fingerprints import FileFingerprint
 from reorder.primitives.source_io import open_file_cache, read_counter
 from reorder.protocol.grid import Grid, make_regular_chunks
 
-
 CONTIGUOUS_READ_ELEMENTS = 1 << 16
 """A shorter read from a variable without chunks costs mainly the call and the seek."""
 
@@ -75,7 +74,9 @@ class NetcdfSource:
 def get_netcdf_chunks(shape: tuple[int, ...], chunk_shape: Any) -> Grid:
     """Return the units in which a variable is read. chunk_shape is the result of its method chunking."""
     if not isinstance(chunk_shape, list):
-        chunk_shape = [max(1, CONTIGUOUS_READ_ELEMENTS // max(1, prod(shape[axis + 1 :]))) for axis in range(len(shape))]
+        chunk_shape = [
+            max(1, CONTIGUOUS_READ_ELEMENTS // max(1, prod(shape[axis + 1 :]))) for axis in range(len(shape))
+        ]
     return tuple(map(make_regular_chunks, shape, chunk_shape))
 
 

@@ -1,7 +1,7 @@
 """Combines a box of new values with the old values around it, in an expression that reads only the rest."""
 
 from reorder.array.core.views import select_region_expression
-from reorder.primitives.expressions import Concatenate, Expression, Strided
+from reorder.primitives.expressions import Concatenate, Expression
 from reorder.protocol.grid import Region, get_region_shape, is_empty_region, replace_range
 from reorder.protocol.version import encode_dtype
 

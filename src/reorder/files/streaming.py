@@ -27,7 +27,9 @@ def stream_array(array: Array, target: Any, starts: tuple[int, ...]) -> None:
         write: Future[None] | None = None
         for region in _iterate_regions(array):
             values = _gather_slab(array[(*get_region_slices(region), ...)])
-            key = tuple(slice(start + low, start + high) for start, (low, high) in zip(starts, region, strict=True))
+            key = tuple(
+                slice(start + low, start + high) for start, (low, high) in zip(starts, region, strict=True)
+            )
             if write is not None:
                 write.result()
             write = pool.submit(target.__setitem__, key or ..., values)

@@ -58,7 +58,9 @@ def launch_writes(writes: Sequence[TaskWrite]) -> None:
         for box in iterate_slabs(files, policy.get_buffer_bytes() // expression.dtype.itemsize):
             region = get_box_region(files, box)
             slab, slab_files = select_region_expression(expression, region), slice_grid(files, region)
-            origin = tuple(offset + start for offset, (start, _) in zip(write.sink.origin, region, strict=True))
+            origin = tuple(
+                offset + start for offset, (start, _) in zip(write.sink.origin, region, strict=True)
+            )
             with session.begin_launch("to_zarr", is_staging=True, wait=True) as launch:
                 chunks = store_file_chunks(launch, slab, slab_files)
                 _add_sink_stage(launch, chunks, slab_files, replace(write.sink, origin=origin))

@@ -6,7 +6,7 @@ Until publication the target is only read. A write task is therefore idempotent,
 from collections.abc import Callable, Collection, Iterator
 from contextlib import AbstractContextManager, contextmanager
 from functools import partial
-from typing import Any, NamedTuple, Protocol
+from typing import Any, Protocol
 
 import zarr
 from zarr.abc.store import Store
@@ -19,21 +19,18 @@ from reorder.files.locations import Location, join_key
 from reorder.files.object_store.clients import make_client, wait_for
 from reorder.files.object_store.credentials import pack_source
 from reorder.files.object_store.staging import begin_object_staging
-from reorder.files.patching import surround_patch
 from reorder.files.posix.zarr_staging import begin_directory_staging
 from reorder.files.sessions import WriteBarrier
 from reorder.files.streaming import stream_array
-from reorder.files.zarr_launches import TaskWrite, launch_writes
 from reorder.files.zarr_keys import NODE_METADATA_NAMES
+from reorder.files.zarr_launches import TaskWrite, launch_writes
 from reorder.files.zarr_layout import ZarrLayout, iterate_cells, make_selection
 from reorder.files.zarr_metadata import get_chunk_grid, get_layout
 from reorder.files.zarr_opening import make_source
 from reorder.files.zarr_overlay import OverlayStore
 from reorder.files.zarr_sink import ZarrSink
 from reorder.files.zarr_source import ZarrSource
-from reorder.primitives.expressions import Expression, Source
-from reorder.primitives.payload import pack_object
-from reorder.primitives.stage import Operand, make_identity_axes
+from reorder.primitives.expressions import Source
 from reorder.protocol.grid import Region, get_region_shape
 from reorder.protocol.version import encode_dtype
 

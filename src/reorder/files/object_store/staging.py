@@ -6,6 +6,7 @@ import time
 from collections.abc import Callable, Collection, Iterable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import contextmanager
+from itertools import groupby
 from pathlib import Path
 from typing import NamedTuple
 
@@ -15,10 +16,16 @@ from zarr.storage import LocalStore, StorePath
 from reorder.files.chunk_files import FileWrite
 from reorder.files.locations import join_key
 from reorder.files.object_store import publication
-from reorder.files.object_store.clients import MAX_CONCURRENT_REQUESTS, StoreClient, wait_for
+from reorder.files.object_store.clients import (
+    MAX_CONCURRENT_REQUESTS,
+    StoreClient,
+    run_concurrently,
+    wait_for,
+)
 from reorder.files.object_store.publication import STAGING_ROOT
 from reorder.files.object_store.snapshots import MAX_BYTES_IN_FLIGHT
 from reorder.files.owners import STAGING_IDLE_TIMEOUT, has_owner_ended, make_owner_name
+from reorder.files.zarr_keys import get_publication_rank
 
 _STAGING_TIMEOUT = 7 * STAGING_IDLE_TIMEOUT
 """Seconds from the beginning of a write on another host to the removal of its objects."""
@@ -117,20 +124,27 @@ class ClientStagingArea:
         pass
 
     def publish(self, replaced: Collection[str], validate: Callable[[], None]) -> None:
-        async def copy_object(key: str) -> None:
-            await self._client.write_object(key, Path(self._directory, key).read_bytes())
-
         validate()
-        paths = (path for path in Path(self._directory).rglob("*") if path.is_file())
-        sizes = {os.path.relpath(path, self._directory): path.stat().st_size for path in paths}
-        steps = wait_for(publication.plan_steps(self._client, sizes, replaced))
-        if (steps.removed_metadata or steps.removed_chunks) and not self.target.supports_deletes:
-            raise ValueError(f"{self._client.get_url()} does not support the deletions that this write needs")
         try:
-            wait_for(publication.apply_steps(self._client, steps, copy_object))
+            wait_for(self._copy_files(replaced))
         except KeyboardInterrupt:
-            wait_for(publication.apply_steps(self._client, steps, copy_object))
+            wait_for(self._copy_files(replaced))
             raise
+
+    async def _copy_files(self, replaced: Collection[str]) -> None:
+        """Copy the metadata first, without which Icechunk accepts no chunk."""
+
+        async def copy_file(key: str) -> None:
+            data = Path(self._directory, key).read_bytes()
+            await (self._client.write_object(key, data) if data else self.target.delete(key))
+
+        for prefix in replaced:
+            if await self._client.list_objects(prefix):
+                await self.target.delete_dir(prefix)
+        paths = (path for path in Path(self._directory).rglob("*") if path.is_file())
+        keys = sorted((os.path.relpath(path, self._directory) for path in paths), key=get_publication_rank)
+        for _, group in groupby(reversed(keys), get_publication_rank):
+            await run_concurrently(copy_file, group, limit=4)
 
 
 @contextmanager

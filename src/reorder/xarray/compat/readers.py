@@ -20,10 +20,10 @@ from reorder.files.decoding import DecodedSource, Decoder, mask_values, unpack_v
 from reorder.files.netcdf_source import NetcdfSource, check_file_read, get_netcdf_chunks
 from reorder.files.posix.fingerprints import FileFingerprint, take_fingerprint
 from reorder.files.zarr_metadata import get_chunk_grid
-from reorder.protocol.grid import Grid
 from reorder.files.zarr_opening import is_readable_by_tasks, make_source
 from reorder.files.zarr_source import ZarrSource
 from reorder.primitives.source_io import read_counter
+from reorder.protocol.grid import Grid
 
 FINGERPRINT_ATTRIBUTE = "_reorder_fingerprint"
 """Of a file manager that was created while a client was connected."""
@@ -110,7 +110,9 @@ def make_reader_source(reader: Any) -> tuple[object, Grid | None]:
     """Return the source for a reader for which is_file_reader holds, and its stored chunks if known."""
     *wrappers, backend = _get_wrapper_chain(reader)
     if type(backend).__name__ == "ZarrArrayWrapper":
-        return _wrap_source(make_source(stored := backend.get_array()), get_chunk_grid(stored), wrappers, backend)
+        return _wrap_source(
+            make_source(stored := backend.get_array()), get_chunk_grid(stored), wrappers, backend
+        )
     datastore = getattr(backend, "datastore", None)
     manager = getattr(datastore, "_manager", None) or getattr(backend, "manager", None)
     # All of xarray's NetCDF backends pass the path as the first argument of a CachingFileManager.
@@ -120,7 +122,9 @@ def make_reader_source(reader: Any) -> tuple[object, Grid | None]:
     fingerprint = _take_opened_fingerprint(manager, path)
     if type(backend).__name__ != "NetCDF4ArrayWrapper":
         # The backend opens the path that it was given, so the fingerprint must follow the same links.
-        return FileSource(reader, fingerprint.path, datastore or manager, fingerprint._replace(path=path)), None
+        return FileSource(
+            reader, fingerprint.path, datastore or manager, fingerprint._replace(path=path)
+        ), None
     variable_path = os.path.join("/", backend.datastore._group or "", backend.variable_name)
     is_auto_complex = bool(getattr(manager, "_kwargs", {}).get("auto_complex"))
     source = NetcdfSource(fingerprint, variable_path, is_auto_complex)
@@ -136,7 +140,9 @@ def _take_opened_fingerprint(manager: Any, path: str) -> FileFingerprint:
     return fingerprint or take_fingerprint(os.path.realpath(path))
 
 
-def _wrap_source(source: ZarrSource | NetcdfSource, chunks: Grid, wrappers: list[Any], backend: Any) -> tuple[object, Grid | None]:
+def _wrap_source(
+    source: ZarrSource | NetcdfSource, chunks: Grid, wrappers: list[Any], backend: Any
+) -> tuple[object, Grid | None]:
     """Reproduce wrappers over source. The common ones spare the executors the import of xarray."""
     decoders = [_get_decoder(wrapper) for wrapper in reversed(wrappers) if not _is_transparent(wrapper)]
     if None not in decoders:

@@ -58,7 +58,9 @@ def encode_variable(variable: xr.Variable, name: Hashable, coders: Any = None) -
     encoder, template = _make_encoder(variable, name, coders)
     array = variable.data
     if isinstance(array, Array):
-        expression = Map(array.shape, encode_dtype(encoder.dtype), (array.get_expression(),), pack_object(encoder))
+        expression = Map(
+            array.shape, encode_dtype(encoder.dtype), (array.get_expression(),), pack_object(encoder)
+        )
         # For NetCDF 3, xarray computes with these results, in launches that only a file makes fallible.
         is_coerced = coders is None and (holds_times(variable) or encoder.dtype.name in _nc3_dtype_coercions)
         is_stored = is_coerced and not has_source(expression)
