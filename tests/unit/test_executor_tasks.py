@@ -11,6 +11,7 @@ from pathlib import Path
 
 import netCDF4
 import numpy as np
+import psutil
 import pytest
 
 from reorder.errors import SourceChangedError
@@ -242,7 +243,7 @@ def test_collecting_faults_runs_every_tile(executor):
         (1, (1,)),
         (3, (3,)),
     ]
-    assert executor.values[::2].tolist() == [1, 3]
+    assert executor.values[::2].tolist() == [1, 3] and result.summary.properties == TaskProperties.NONE
 
 
 def test_a_crash_leaves_the_output_and_the_stack(executor):
@@ -289,3 +290,22 @@ def test_an_executor_adopts_the_dispatch_level_of_the_cluster(executor):
     level = intersect_levels(own_level, DispatchLevel(own_level.machine, (), "another"))
     executor.run_task(lambda tile: tile * 0 + (get_dispatch_level() == level), dispatch_level=level)
     assert executor.values.all()
+
+
+def test_freed_memory_inside_the_heap_returns_to_the_system(executor):
+    def fragment_heap(tile):
+        import installed_cache
+
+        temporary = np.ones(100 << 20, np.uint8)
+        installed_cache.retained[len(installed_cache.retained)] = bytes(temporary[: 8 << 20])
+        return tile
+
+    def measure_private_bytes(tile):
+        memory = psutil.Process().memory_info()
+        return tile * 0 + memory.rss - memory.shared
+
+    executor.run_task(measure_private_bytes)
+    initial_bytes = executor.values[0]
+    executor.run_task(fragment_heap)
+    executor.run_task(measure_private_bytes)
+    assert executor.values[0] - initial_bytes < 60 << 20

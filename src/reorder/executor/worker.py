@@ -1,6 +1,5 @@
 """The executor's loop: map a task's blocks, run it, and report the result."""
 
-import ctypes
 import faulthandler
 import logging
 import os
@@ -21,6 +20,7 @@ from threadpoolctl import threadpool_limits
 from reorder.confinement.effects import confine_executor, is_confinement_available
 from reorder.executor.capture import OutputCapture
 from reorder.executor.digests import compute_digest
+from reorder.executor.heap import ExecutorHeap
 from reorder.executor.messages import (
     FRAME_HEADER,
     STACK_SIGNAL,
@@ -58,7 +58,6 @@ from reorder.storage.mapper import LocationMapper
 _FALLBACK_DIRECTORY = "/proc"
 """Replaces a working directory that this host lacks. A relative path can name no file of the user in it."""
 _IDLE_FILE_MILLISECONDS = 500
-_M_TRIM_THRESHOLD, _M_MMAP_MAX = -1, -4
 
 
 class TaskRunner:
@@ -229,10 +228,7 @@ def _refuse_breakpoint(*arguments: object, **keywords: object) -> NoReturn:
 def run_executor(config: ExecutorConfig) -> None:
     """Serve tasks until the node closes the connection. Call this in a new child process of the node."""
     request_kill_on_parent_exit()
-    libc = ctypes.CDLL(None)
-    # Page faults dominate a large temporary, so up to heap_bytes of freed memory is kept for the next one.
-    libc.mallopt(_M_MMAP_MAX, 0)
-    libc.mallopt(_M_TRIM_THRESHOLD, min(config.heap_bytes, 2**31 - 1))
+    heap = ExecutorHeap(config.heap_bytes)
     sys.dont_write_bytecode = True
     threadpool_limits(1)
     connection = socket.socket(fileno=config.connection)
@@ -257,6 +253,7 @@ def run_executor(config: ExecutorConfig) -> None:
             continue
         result = encode_result(runner.run_task(decode_request(frame)))
         connection.sendall(FRAME_HEADER.pack(len(result)) + result)
+        heap.release_excess()
 
 
 def _receive_frames(connection: socket.socket) -> Iterator[bytearray]:

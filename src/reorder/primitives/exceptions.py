@@ -13,6 +13,7 @@ import traceback
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
+from itertools import islice
 from types import MemberDescriptorType, TracebackType
 from typing import Any
 
@@ -179,29 +180,38 @@ def _get_attributes(error: BaseException) -> dict[str, Any]:
 
 
 def _extract_frames(error: BaseException) -> list[_Frame]:
-    """Return the frames outside the runtime, or the innermost frame if there are none."""
-    codes = [frame.f_code for frame, _ in traceback.walk_tb(error.__traceback__)]
-    frames = list(zip(traceback.extract_tb(error.__traceback__, len(codes)), codes, strict=True))
-    frames = [item for item in frames if not item[0].filename.startswith(PACKAGE_DIRECTORY)] or frames[-1:]
-    del frames[_MAX_FRAMES // 2 : -_MAX_FRAMES // 2]
-    return [
-        _Frame(
-            _format_text(str, frame.filename, 4 * _MAX_NAME_LENGTH),
-            _format_text(str, frame.name, _MAX_NAME_LENGTH),
-            _get_position(frame),
-            min(code.co_firstlineno, frame.lineno or 1),
-        )
-        for frame, code in frames
+    """Return the frames outside the runtime, or the innermost frame if there are none.
+
+    traceback.extract_tb would read the source files, which is slow and counts as a read by the task.
+    """
+    entries, entry = [], error.__traceback__
+    while entry is not None:
+        entries.append(entry)
+        entry = entry.tb_next
+    user_entries = [
+        item for item in entries if not item.tb_frame.f_code.co_filename.startswith(PACKAGE_DIRECTORY)
     ]
+    del user_entries[_MAX_FRAMES // 2 : -_MAX_FRAMES // 2]
+    return list(map(_describe_frame, user_entries or entries[-1:]))
 
 
-def _get_position(frame: traceback.FrameSummary) -> tuple[int, int, int, int]:
-    lineno = frame.lineno or 0
-    if frame.end_lineno is None or frame.colno is None or frame.end_colno is None:
-        return lineno, lineno, -1, -1
-    if (frame.end_lineno, frame.end_colno) < (lineno, frame.colno):
-        return lineno, lineno, -1, -1
-    return lineno, frame.end_lineno, frame.colno, frame.end_colno
+def _describe_frame(entry: TracebackType) -> _Frame:
+    code, lineno = entry.tb_frame.f_code, entry.tb_lineno or 0
+    positions = islice(code.co_positions(), entry.tb_lasti // 2, None) if entry.tb_lasti >= 0 else iter(())
+    _, end_lineno, column, end_column = next(positions, (None,) * 4)
+    if (
+        end_lineno is None
+        or column is None
+        or end_column is None
+        or (end_lineno, end_column) < (lineno, column)
+    ):
+        end_lineno, column, end_column = lineno, -1, -1
+    return _Frame(
+        _format_text(str, code.co_filename, 4 * _MAX_NAME_LENGTH),
+        _format_text(str, code.co_name, _MAX_NAME_LENGTH),
+        (lineno, end_lineno, column, end_column),
+        min(code.co_firstlineno, lineno or 1),
+    )
 
 
 class _Encoder:

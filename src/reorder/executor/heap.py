@@ -1,0 +1,32 @@
+"""Keeps freed memory for the next task's temporaries, which saves page faults, but only up to a limit."""
+
+import ctypes
+import gc
+import mmap
+import os
+
+_M_TRIM_THRESHOLD, _M_MMAP_MAX = -1, -4
+_MAX_C_INT = 2**31 - 1
+
+
+class ExecutorHeap:
+    def __init__(self, retained_bytes: int) -> None:
+        self._libc = ctypes.CDLL(None)
+        self._libc.mallopt(_M_MMAP_MAX, 0)
+        self._libc.mallopt(_M_TRIM_THRESHOLD, min(retained_bytes, _MAX_C_INT))
+        self._retained_bytes = retained_bytes
+        self._statistics_descriptor = os.open("/proc/self/statm", os.O_RDONLY)
+        self._used_bytes = self._measure_private_bytes()
+        """The private memory at the last time that none of it was free."""
+
+    def release_excess(self) -> None:
+        """Call this between tasks. malloc itself returns only the free memory at the end of the heap."""
+        # A function and its globals form a cycle, which can hold large arrays.
+        gc.collect(1)
+        if self._measure_private_bytes() > self._used_bytes + self._retained_bytes:
+            self._libc.malloc_trim(ctypes.c_size_t(0))
+            self._used_bytes = self._measure_private_bytes()
+
+    def _measure_private_bytes(self) -> int:
+        _, resident_pages, shared_pages, _ = os.pread(self._statistics_descriptor, 128, 0).split(None, 3)
+        return (int(resident_pages) - int(shared_pages)) * mmap.PAGESIZE
