@@ -4,7 +4,7 @@ import copy
 from unittest.mock import patch
 
 from reorder.node import machine
-from reorder.node.scheduling import results, stealing
+from reorder.node.scheduling import results, reuse, stealing
 from reorder.node.transfer import engine, repair, replication, resolver, serving
 from reorder.protocol import messages
 from reorder.protocol.cluster import Catalog
@@ -80,6 +80,17 @@ def drop_output_of_adopted_tiles():
     return patch.object(results.BlockResult, "select_units", select_without_outputs)
 
 
+def keep_stale_blocks_after_restart():
+    """Cache keys start from 0 in each run of a node, so a restored one names another block."""
+
+    def initialize_without_discard(cache, store):
+        with patch.object(store, "discard_version"):
+            initialize(cache, store)
+
+    initialize = reuse.ResultCache.__init__
+    return patch.object(reuse.ResultCache, "__init__", initialize_without_discard)
+
+
 def name_result_on_thief():
     def name_and_return_result(thief, piece, result):
         for key, buffer in zip(piece.get_output_keys(), piece.output_buffers, strict=True):
@@ -101,6 +112,7 @@ PLANTED_BUGS = {
     never_retry_repair: "full_disk",
     reuse_after_changed_input: "retries",
     drop_output_of_adopted_tiles: "retries",
-    name_result_on_thief: "retries",
+    keep_stale_blocks_after_restart: "returning_nodes",
+    name_result_on_thief: "slow_tasks",
 }
 """The scenario in which each is searched for."""

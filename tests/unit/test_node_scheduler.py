@@ -251,7 +251,7 @@ def test_task_of_an_earlier_epoch_is_killed_if_no_replay_needs_it(node, is_repla
         start_launch(node, 1, source, 3, serial=2)
         squash_after(node, (1, -1, -1))
     node.pass_time(0.01, 0)
-    node.pass_time(0.1 if is_replayed else 11, 0)
+    node.pass_time(0.1 if is_replayed else 3, 0)
     assert node.killed == {0}
 
 

@@ -10,7 +10,7 @@ from reorder.node.scheduling.pieces import can_split_block
 from reorder.node.scheduling.reuse import CachedResult, ResultCache
 from reorder.node.scheduling.splitting import SplitBlock
 from reorder.node.scheduling.table import TaskTable
-from reorder.node.scheduling.task import BlockTask, StageCost
+from reorder.node.scheduling.task import BlockTask, NodeLaunch, StageCost
 from reorder.protocol.messages import TaskSummary
 from reorder.storage.interface import Buffer, StorageFullError, Store
 
@@ -22,15 +22,33 @@ class ResultAdopter:
         self._cache = cache
         self._table = table
 
+    def link_detached_tasks(self, launch: NodeLaunch) -> None:
+        """Let the tasks of earlier epochs that launch replays keep running."""
+        for task in self._issue.running.values():
+            if task.is_detached:
+                for stage_index, stage in enumerate(launch.descriptor.stages):
+                    if (
+                        stage.outputs
+                        and stage.outputs[0].version.serial == task.stage.outputs[0].version.serial
+                    ):
+                        task.replay = (launch, stage_index)
+
+    def abandon_unlinked_tasks(self) -> None:
+        """After a Squash, a launch that has not been replayed may never be, and must have no more effects."""
+        for task in self._issue.running.values():
+            if task.is_detached and task.replay is None:
+                task.is_detached, task.deadline = False, None
+
     def claim_running_task(self, task: BlockTask) -> bool:
         """Return whether task now waits for a run of its block that began in an earlier epoch."""
         for other in self._issue.running.values():
-            if other.is_detached and task.stage.outputs:
-                earlier = other.parent or other
-                serial = earlier.stage.outputs[0].version.serial
-                if (serial, earlier.block) == (task.stage.outputs[0].version.serial, task.block):
-                    other.claimant = task
-                    task.pending_count += 1
+            if (
+                other.is_detached
+                and other.replay == (task.launch, task.key[1])
+                and (other.parent or other).block == task.block
+            ):
+                other.claimant = task
+                task.pending_count += 1
         return task.pending_count > 0
 
     def handle_input_keys(self, task: BlockTask, input_keys: bytes) -> None:

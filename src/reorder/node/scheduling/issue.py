@@ -12,8 +12,8 @@ BUILTIN_KILL_DELAY = 0.4
 """The same for a built-in kernel, which cannot stop between tiles but whose work is bounded."""
 PREEMPTION_DELAY = 0.5
 """Seconds that a ready task waits for a core that a later tile holds."""
-DETACHED_SECONDS = 10.0
-"""How long a task of an earlier epoch may run while no task of a replay waits for it."""
+DETACHED_SECONDS = 2.0
+"""How long a task of an earlier epoch may run while no replay of its launch is open on this node."""
 STALL_SECONDS = 2.0
 STALL_FACTOR = 4
 """A tile is stalled after STALL_SECONDS and this many times what its task took to reach it or was
@@ -83,7 +83,8 @@ class IssueQueue:
         for slot, task in self.running.items():
             task.progress.record_tile(tick.current_tiles[slot], tick.now)
             if task.is_detached:
-                task.priority = (*task.claimant.key[:2], task.key[2]) if task.claimant else _LAST_PRIORITY
+                launch, stage_index = task.replay or (None, 0)
+                task.priority = (launch.sequence, stage_index, task.key[2]) if launch else _LAST_PRIORITY
             if task.stage.per_tile and _is_stalled(task, tick.now):
                 task.priority = max(task.priority, (*task.priority[:2], task.progress.tile))
             if task.is_cancelled and not task.is_killed and _is_overdue(task, tick.now):
@@ -117,7 +118,7 @@ def _is_stalled(task: BlockTask, now: float) -> bool:
 def _is_overdue(task: BlockTask, now: float) -> bool:
     """Return whether a cancelled task has had its time to stop."""
     if task.is_detached:
-        return task.claimant is None and _has_waited(task, now, DETACHED_SECONDS)
+        return task.replay is None and _has_waited(task, now, DETACHED_SECONDS)
     return _has_waited(task, now, USER_KILL_DELAY if task.stage.per_tile else BUILTIN_KILL_DELAY)
 
 

@@ -111,14 +111,15 @@ class Scheduler:
             case InputResolved():
                 self._handle_input(cast(BlockTask, event.consumer), event)
             case Dispatch():
-                self._table.backlog.add_launch(
-                    NodeLaunch(event, self._payloads, self._context, self._resolver)
-                )
+                launch = NodeLaunch(event, self._payloads, self._context, self._resolver)
+                self._table.backlog.add_launch(launch)
+                self._adopter.link_detached_tasks(launch)
             case Free():
                 self._cache.forget_versions(event.version_ids)
             case Squash():
                 self._squash_count += 1
                 self._table.squash_tasks(event.key)
+                self._adopter.abandon_unlinked_tasks()
                 self._cache.handle_squash(self._context.epoch, event.key)
                 self._uploads.discard_blocks(self._table.backlog.is_closed)
             case DefinePayloads():
@@ -258,7 +259,7 @@ class Scheduler:
     def _handle_tick(self, tick: Tick) -> None:
         table = self._table
         for slot, task in self.issue.running.items():
-            self._check_limit(task, tick.current_tiles[slot])
+            table.enforce_limit(task, tick.current_tiles[slot])
         table.actions += self.issue.handle_tick(tick)
         for slot, task in self.issue.running.items():
             if not (task.is_cancelled or task.is_piece or task.is_probe):
@@ -271,15 +272,6 @@ class Scheduler:
                 next_task = table.backlog.get_next_task()
                 if next_task is not None and all(next_task < task for task in table.tasks):
                     self._admit_task(next_task)
-
-    def _check_limit(self, task: BlockTask, tile: int) -> None:
-        """Cancel a running task that has reached a tile after a fault."""
-        owner = task.claimant or task
-        is_past_limit = owner.launch.limit is not None and (*owner.key[:2], tile) > owner.launch.limit
-        if task.claimant is not None and task.is_detached and (is_past_limit or owner.is_cancelled):
-            task.is_detached, task.deadline = False, None
-        elif is_past_limit:
-            self._table.cancel_task(task)
 
     def _monitor_block(self, slot: int, task: BlockTask, now: float) -> None:
         if not task.progress.is_stopping and costs.needs_split(task, now):

@@ -48,7 +48,7 @@ class TaskTable:
                 task.is_detached = True
                 self.actions.append(RequestKeys(slot))
             if task.is_detached:
-                task.claimant = task.deadline = None
+                task.replay = task.claimant = task.deadline = None
         self.squash_tasks((0, 0, 0))
 
     def open_task(self, task: BlockTask) -> None:
@@ -175,6 +175,16 @@ class TaskTable:
                 task.launch.limit = min(task.launch.limit or key, key)
             if task.priority > key:
                 self.cancel_task(task)
+
+    def enforce_limit(self, task: BlockTask, tile: int) -> None:
+        """Cancel a running task if tile comes after a fault, and give up one whose replay has ended."""
+        launch, stage_index = task.replay or (task.launch, task.key[1])
+        key = (launch.sequence, stage_index, max(tile, task.key[2]))
+        is_past_limit = launch.limit is not None and key > launch.limit
+        if task.is_detached and task.replay is not None and (is_past_limit or not launch.open_count):
+            task.is_detached, task.deadline = False, None
+        elif is_past_limit:
+            self.cancel_task(task)
 
     def cancel_task(self, task: BlockTask) -> None:
         """End a task without a result. If it is running, its buffers stay pinned until its executor stops."""

@@ -127,6 +127,8 @@ class BlockTask(InputSet):
     grant: Grant | None = None
     is_detached = False
     """Cancelled by the end of its epoch, but still running so that the replay can adopt its result."""
+    replay: "tuple[NodeLaunch, int] | None" = None
+    """For a detached task: the launch that replays it, and the index of its stage there."""
     claimant: "BlockTask | None" = None
     """The task of the replay that waits for this detached one."""
 
