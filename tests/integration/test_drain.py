@@ -1,4 +1,4 @@
-"""Nodes that leave in an orderly way, and the commands that show it."""
+"""Nodes that join or leave in an orderly way, and the commands that show it."""
 
 import os
 import signal
@@ -60,6 +60,7 @@ def test_node_command_drains_on_sigterm_and_serves_its_log():
         with subprocess.Popen([sys.executable, "-m", "reorder", *command]) as process:
             try:
                 node_id = wait_for_members(cluster.connection, 2).members[1].member.node_id
+                assert "Starting node-0" in invoke_command(cluster, "logs", node_id)
                 assert "neither members" in invoke_command(cluster, "logs", "absent", exit_code=2)
                 with ro.connect(cluster, min_block_elements=1):
                     array = ro.asarray(VALUES, chunks=4) + 1
@@ -76,3 +77,24 @@ def test_logs_are_merged_by_time_with_tracebacks_intact():
     early, middle, late = (f"2026-01-01 00:00:0{second},000" for second in range(3))
     lines = merge_logs({"a": [early, "Traceback", "  File", late], "bb": [middle]})
     assert lines == [f"a  | {early}", "a  | Traceback", "a  |   File", f"bb | {middle}", f"a  | {late}"]
+
+
+def test_joined_nodes_take_a_share_of_an_existing_array():
+    values = np.arange(2.0**21).reshape(256, -1)
+    with (
+        ro.LocalCluster(2, hosts=2, **SMALL) as cluster,
+        ro.connect(cluster, max_block_elements=2**15) as client,
+    ):
+        array = ro.asarray(values, chunks=(4, -1)) + 1
+        client.sync()
+        for index in (2, 3):
+            cluster.add_node(f"host-{index}")
+
+        def is_spread():
+            status = cluster.get_status()
+            shares = [entry.metrics.get("memory_used_bytes", 0) / values.nbytes for entry in status.members]
+            return status.epoch_reason.startswith("moved") and all(0.25 < share < 0.75 for share in shares)
+
+        wait_until(is_spread)
+        cluster.kill_node(0)
+        np.testing.assert_array_equal(array.compute(), values + 1)

@@ -9,7 +9,7 @@ import pytest
 
 from reorder.consensus import disk as disk_module
 from reorder.consensus.disk import FileDisk
-from reorder.consensus.log import Log, LogEntry, Snapshot
+from reorder.consensus.log import Log, LogEntry, LogSnapshot
 
 
 class MemoryDisk:
@@ -33,7 +33,7 @@ def write_sample_log():
     """Return the content, and the file size after each entry."""
     disk = MemoryDisk()
     log = open_log(disk)
-    log.install_snapshot(Snapshot(1, 0, (("a:1",),), b"state"))
+    log.install_snapshot(LogSnapshot(1, 0, (("a:1",),), b"state"))
     log.set_vote(3, 7)
     sizes = []
     for index in range(2, 6):

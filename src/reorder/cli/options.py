@@ -8,15 +8,15 @@ import click
 
 from reorder.coordinator.config import ClusterSettings
 
-Function = TypeVar("Function", bound=Callable[..., Any])
+CommandFunction = TypeVar("CommandFunction", bound=Callable[..., Any])
 
 POSITIVE_INTEGER = click.IntRange(min=1)
 
 _DEFAULT_SETTINGS = ClusterSettings()
 
 
-def _combine_options(*options: Callable[[Any], Any]) -> Callable[[Function], Function]:
-    def apply_options(function: Function) -> Function:
+def _combine_options(*options: Callable[[Any], Any]) -> Callable[[CommandFunction], CommandFunction]:
+    def apply_options(function: CommandFunction) -> CommandFunction:
         for option in reversed(options):
             function = option(function)
         return function

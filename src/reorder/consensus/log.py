@@ -47,7 +47,7 @@ class LogEntry(Struct, frozen=True, array_like=True):
     """If not empty, it takes effect as soon as the entry is in the log."""
 
 
-class Snapshot(Struct, frozen=True, tag=0, array_like=True):
+class LogSnapshot(Struct, frozen=True, tag=0, array_like=True):
     """Replaces the entries up to index. Index 0 is an empty disk, and bootstrap creates index 1."""
 
     index: int = 0
@@ -68,7 +68,7 @@ class _Entries(Struct, tag=2, array_like=True):
     entries: list[LogEntry]
 
 
-_Record = Snapshot | _Vote | _Entries
+_Record = LogSnapshot | _Vote | _Entries
 
 
 def _encode_record(record: _Record) -> bytes:
@@ -106,7 +106,7 @@ class Log:
         self.term = 0
         self.voted_for = 0
         """Incarnation of the candidate, or 0. Not its address, because a candidate can forget a campaign."""
-        self.snapshot = Snapshot()
+        self.snapshot = LogSnapshot()
         self._entries: list[LogEntry] = []
         self._appended_bytes = 0
         self._pending_indices: deque[int] = deque()
@@ -116,7 +116,7 @@ class Log:
         if not is_intact:
             logger.warning("The log is torn or corrupt after %d records; the rest is discarded", len(records))
         for record in records:
-            if isinstance(record, Snapshot):
+            if isinstance(record, LogSnapshot):
                 self.snapshot = record
             elif isinstance(record, _Vote):
                 self.term, self.voted_for = record.term, record.incarnation
@@ -182,10 +182,10 @@ class Log:
         self._appended_bytes += len(data)
         self._write(data)
 
-    def make_snapshot(self, index: int, state: bytes) -> Snapshot:
-        return Snapshot(index, self.get_term(index) or 0, self._find_configuration(index)[1], state)
+    def make_snapshot(self, index: int, state: bytes) -> LogSnapshot:
+        return LogSnapshot(index, self.get_term(index) or 0, self._find_configuration(index)[1], state)
 
-    def install_snapshot(self, snapshot: Snapshot) -> None:
+    def install_snapshot(self, snapshot: LogSnapshot) -> None:
         """Keep the entries after the snapshot only if the log agrees with it."""
         if self.get_term(snapshot.index) == snapshot.term:
             self._entries = self.get_entries(snapshot.index + 1)

@@ -1,6 +1,6 @@
 """Messages between the replicas of the log."""
 
-from reorder.consensus.log import LogEntry, Snapshot
+from reorder.consensus.log import LogEntry, LogSnapshot
 from reorder.protocol.coordination import ControlMessage
 
 
@@ -27,7 +27,7 @@ class AppendRequest(ControlMessage):
     previous_index: int
     previous_term: int
     entries: list[LogEntry]
-    snapshot: Snapshot | None
+    snapshot: LogSnapshot | None
     commit_index: int
     admitted_incarnation: int
     """The receiver has caught up and may vote, if this is its incarnation."""

@@ -18,7 +18,7 @@ from math import inf
 from random import Random
 from typing import Protocol
 
-from reorder.consensus.log import Disk, Log, LogEntry, Snapshot
+from reorder.consensus.log import Disk, Log, LogEntry, LogSnapshot
 from reorder.consensus.messages import (
     AppendReply,
     AppendRequest,
@@ -26,7 +26,7 @@ from reorder.consensus.messages import (
     VoteReply,
     VoteRequest,
 )
-from reorder.consensus.replication import Replicator, has_quorum
+from reorder.consensus.replication import LogReplicator, has_quorum
 from reorder.protocol.coordination import ReplicaStatus
 from reorder.protocol.network import Network
 
@@ -78,7 +78,7 @@ class Replica:
         # As a follower: the prefix known to match the current leader's log, and that leader's last round.
         self._verified_index = 0
         self._round_number = 0
-        self._replicator: Replicator | None = None
+        self._replicator: LogReplicator | None = None
         application.restore_state(self.log.snapshot.state)
 
     @property
@@ -88,7 +88,7 @@ class Replica:
     def bootstrap(self, addresses: tuple[str, ...]) -> None:
         """Create the log of a new cluster, unless there is one. The first election needs every replica."""
         if self.log.is_empty:
-            self.log.install_snapshot(Snapshot(1, 0, (addresses,)))
+            self.log.install_snapshot(LogSnapshot(1, 0, (addresses,)))
 
     def get_statuses(self) -> list[ReplicaStatus]:
         return self._get_replicator().get_statuses()
@@ -243,7 +243,7 @@ class Replica:
             logger.info("Elected as the leader of term %d", self.log.term)
             self.leader = self.address
             self._campaign = None
-            self._replicator = Replicator(
+            self._replicator = LogReplicator(
                 self.address, self.log, self._network, self._make_snapshot, self._now
             )
             self._append_entry(LogEntry(self.log.term))
@@ -309,12 +309,12 @@ class Replica:
         if self.log.needs_compaction and self.log.commit_index > self.log.snapshot.index:
             self.log.install_snapshot(self._make_snapshot())
 
-    def _make_snapshot(self) -> Snapshot:
+    def _make_snapshot(self) -> LogSnapshot:
         return self.log.make_snapshot(self.log.commit_index, self._application.encode_state())
 
     # Leader
 
-    def _get_replicator(self) -> Replicator:
+    def _get_replicator(self) -> LogReplicator:
         if self._replicator is None:
             raise RuntimeError(f"replica {self.address} is not the leader of term {self.log.term}")
         return self._replicator

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Collection
 
-from reorder.consensus.log import Configuration, Log, LogEntry, Snapshot
+from reorder.consensus.log import Configuration, Log, LogEntry, LogSnapshot
 from reorder.consensus.messages import AppendReply, AppendRequest
 from reorder.protocol.coordination import ReplicaStatus
 from reorder.protocol.network import Network
@@ -35,11 +35,11 @@ class _Follower:
         self.append_deadline = now
 
 
-class Replicator:
+class LogReplicator:
     """Exists for one term of leadership."""
 
     def __init__(
-        self, address: str, log: Log, network: Network, make_snapshot: Callable[[], Snapshot], now: float
+        self, address: str, log: Log, network: Network, make_snapshot: Callable[[], LogSnapshot], now: float
     ) -> None:
         self._address = address
         self._log = log

@@ -1,6 +1,7 @@
 """Planned moves of primaries: away from draining nodes, and onto nodes that have joined.
 
-Only committed blocks follow a shard, so each move first asks the driver to commit. A drain is two epochs:
+Only committed blocks follow a shard, so a drain first asks the driver to commit, and a move to a joined
+node waits until the driver is idle. A drain is two epochs:
 
 1. The node stays a member but holds no shard, and the new holders copy from it.
 2. Once they have every committed block, the node leaves and is told to stop.
@@ -18,7 +19,7 @@ from reorder.protocol.coordination import DriverHeartbeat, NodeHeartbeat
 DRAIN_DEBOUNCE = 0.1
 """Notices of preemption reach many nodes at once."""
 COMMIT_TIMEOUT = 10.0
-"""Each epoch of a drain waits at most this long for the driver to commit."""
+"""A drain waits at most this long for the driver to commit."""
 REBALANCE_INTERVAL = 1.0
 MIN_REBALANCE_FRACTION = 0.05
 """Arrays with at most one block per executor are moved only if they take this share of the memory."""
@@ -60,7 +61,7 @@ class Handover:
             if node_id not in record.draining_ids and self._is_requesting(node_id)
         }
         self._request_time = inf
-        if self._requested_ids or record.draining_ids:
+        if self._requested_ids:
             self._request_commit(now)
         self._rebalance_deadline, self._balanced_shard_count = now + REBALANCE_INTERVAL, 0
 
@@ -78,10 +79,10 @@ class Handover:
             return list(self._requested_ids)
         return []
 
-    def get_drained_ids(self, now: float) -> list[str]:
+    def get_drained_ids(self) -> list[str]:
         """Return the members that may leave now."""
         record = self._record
-        if not record.draining_ids or not self._has_driver_committed(now):
+        if not record.draining_ids:
             return []
         needed_ids = {
             node_id
@@ -94,7 +95,12 @@ class Handover:
     def plan_rebalancing(self, now: float) -> list[ShardRecord] | None:
         """Return a map that gives joined nodes their share of older arrays, if that disturbs no work."""
         record = self._record
-        if now < self._rebalance_deadline or self.requests_commit or not self._is_driver_idle(-inf):
+        if (
+            now < self._rebalance_deadline
+            or self.requests_commit
+            or record.draining_ids
+            or not self._is_driver_idle(-inf)
+        ):
             return None
         self._rebalance_deadline = now + REBALANCE_INTERVAL
         old_count = self._find_old_shard_count()

@@ -197,7 +197,7 @@ class Membership:
         plan = EpochPlan("", self._record.driver, self._settings.replica_count)
         if node_ids := self._handover.get_starting_ids(now):
             plan.reason, plan.draining_ids = f"draining {_list_names(node_ids)}", node_ids
-        elif node_ids := self._handover.get_drained_ids(now):
+        elif node_ids := self._handover.get_drained_ids():
             plan.reason, plan.removed_ids = f"drained {_list_names(node_ids)}", node_ids
         elif shards := self._handover.plan_rebalancing(now):
             plan.reason, plan.rebalanced_shards = "moved shards to the nodes that have joined", shards

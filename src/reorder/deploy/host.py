@@ -53,6 +53,7 @@ def start_nodes(
             bind_host=options.bind_host or get_bind_host(advertised_host),
             advertised_host=advertised_host,
             port=options.first_port + index if options.first_port else 0,
+            is_directory_temporary=launcher.is_temporary,
         )
         launcher.start_server(directory.name, config)
 

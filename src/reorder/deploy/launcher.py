@@ -25,6 +25,7 @@ STOP_GRACE_SECONDS = 600.0
 """Time between SIGTERM and SIGKILL, in which nodes hand over or save their blocks."""
 
 PRELOADED_MODULES = (
+    "numcodecs.blosc",
     "numpy.fft",
     "numpy.linalg",
     "numpy.random",

@@ -141,6 +141,7 @@ class LocalServers:
             bind_host=self._bind_host,
             advertised_host=self._advertised_host,
             port=port,
+            is_directory_temporary=self._launcher.is_temporary,
         )
         self.pids[name] = self._launcher.start_server(name, config)
         self._paused_names.discard(name)
