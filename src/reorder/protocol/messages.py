@@ -56,6 +56,15 @@ class TaskOutput(Struct, frozen=True, array_like=True):
     text: str
 
 
+class InterruptedTile(Struct, frozen=True, array_like=True):
+    """A tile that was running when its whole launch was squashed."""
+
+    key: TaskKey
+    seconds: float
+    stack: str
+    """Innermost call first."""
+
+
 class TaskProperties(IntFlag):
     """What an executor detected about a task. A launch with any of these commits before it is observed."""
 
@@ -166,6 +175,8 @@ class Report(Message):
     """Increments since the previous report."""
     tile_faults: list[TaskFault] = field(default_factory=list)
     """Of launches that run to their end, since the previous report."""
+    interrupted_tile: InterruptedTile | None = None
+    """Present if it ran longer than every other that the subtree reported since the last Squash."""
 
 
 class Pull(Message):

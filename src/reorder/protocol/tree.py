@@ -14,6 +14,7 @@ from reorder.protocol.messages import (
     CancelReplication,
     Command,
     Dispatch,
+    InterruptedTile,
     LaunchSummary,
     Replicate,
     Report,
@@ -103,6 +104,8 @@ class RetireTree:
         self.replicas = Watermark()
         self.outputs: list[TaskOutput] = []
         self.tile_faults: list[TaskFault] = []
+        self.interrupted_tile: InterruptedTile | None = None
+        """The longest-running tile that the last Squash has stopped."""
         self.summaries: dict[int, LaunchSummary] = {}
         self.statistics: Counter[str] = Counter()
         """Increments of the client's statistics. Like outputs and summaries, a report empties them."""
@@ -123,6 +126,7 @@ class RetireTree:
             self.replicas.open_command(command.sequence, children)
         elif type(command) is Squash:
             self.launches.squash_commands(command.key)
+            self.interrupted_tile = None
         elif type(command) is CancelReplication:
             self.replicas.squash_commands((0, 0, 0))
 
@@ -150,6 +154,10 @@ class RetireTree:
             ),
         )
 
+    def record_interrupted_tile(self, tile: InterruptedTile) -> None:
+        if self.interrupted_tile is None or tile.seconds > self.interrupted_tile.seconds:
+            self.interrupted_tile = tile
+
     def _add_summary(self, sequence: int, summary: LaunchSummary) -> None:
         previous = self.summaries.get(sequence)
         self.summaries[sequence] = summary if previous is None else previous.combine(summary)
@@ -159,6 +167,8 @@ class RetireTree:
             self.launches.record_fault(report.fault)
         if report.replica_fault is not None:
             self.replicas.record_fault(report.replica_fault)
+        if report.interrupted_tile is not None:
+            self.record_interrupted_tile(report.interrupted_tile)
         self.outputs += report.outputs
         self.tile_faults += report.tile_faults
         for sequence, summary in report.summaries.items():
@@ -177,11 +187,13 @@ class RetireTree:
         fault = None if launches.fault is last.fault else launches.fault
         replica_fault = None if replicas.fault is last.replica_fault else replicas.fault
         has_advanced = launches.value != last.launch_watermark or replicas.value != last.replica_watermark
-        if fault or has_advanced or (includes_progress and (self.summaries or self.statistics)):
+        tile = None if self.interrupted_tile is last.interrupted_tile else self.interrupted_tile
+        if fault or tile or has_advanced or (includes_progress and (self.summaries or self.statistics)):
             outputs = _remove_repeated_warnings(self.outputs) if self.outputs else []
             report = Report(self._epoch, launches.value, replicas.value, fault, replica_fault, outputs)
             report.summaries, report.statistics = self.summaries, dict(self.statistics)
             report.tile_faults, self.tile_faults = self.tile_faults, []
+            report.interrupted_tile, last.interrupted_tile = tile, self.interrupted_tile
             self._network.send(parent, report)
             self.outputs, self.summaries = [], {}
             self.statistics.clear()

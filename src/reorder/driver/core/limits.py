@@ -37,7 +37,13 @@ def compute_limits(view: View, settings: Settings) -> Limits:
     max_block_elements = max(1, min(settings.max_block_elements, executor_bytes // 128))
     window_bytes = settings.max_window_bytes or memory_bytes // 4
     return Limits(
-        ClusterShape(shard_count, max_block_elements, settings.min_block_elements, view.shards_per_executor),
+        ClusterShape(
+            shard_count,
+            max_block_elements,
+            settings.min_block_elements,
+            view.shards_per_executor,
+            executor_bytes,
+        ),
         Load(settings.max_window_launches, settings.max_window_tasks, window_bytes),
         int(USABLE_STORAGE_FRACTION * storage_bytes),
         view.replica_count,

@@ -52,7 +52,7 @@ class DriverCore:
         self.timeline: deque[TimelineEvent] = deque(maxlen=10_000)
         self.versions = VersionTable()
         self.window = Window(self.versions, self.statistics, self._record_squash)
-        self.observations = ObservationTracker()
+        self.observations = ObservationTracker(trusts_replay=settings.commit_interval > 0)
         self.recovery = RecoveryPolicy(settings)
         self.kernels = KernelHistory()
         self.view: View | None = None

@@ -12,7 +12,9 @@ from reorder.protocol.messages import TaskOutput
 
 
 class ObservationTracker:
-    def __init__(self) -> None:
+    def __init__(self, trusts_replay: bool) -> None:
+        """Without trusts_replay, every launch counts as irreproducible."""
+        self._trusts_replay = trusts_replay
         self.observed_position = LaunchPosition(0)
         self.released_outputs: deque[tuple[StageRecord, TaskOutput]] = deque()
         """In program order, each once. The front end takes them."""
@@ -39,7 +41,7 @@ class ObservationTracker:
 
     def retire_entry(self, entry: Entry) -> None:
         entry.retired_digest = entry.summary.digest
-        if not entry.is_reproducible:
+        if entry.records and not (self._trusts_replay and entry.is_reproducible):
             self._irreproducible.append(entry)
         if entry.outputs and not self.is_observed(entry):
             self._with_outputs.append(entry)
