@@ -12,8 +12,8 @@ from reorder.driver.core.dispatch import Dispatcher
 from reorder.driver.core.kernels import KernelHistory
 from reorder.driver.core.limits import Limits, compute_limits
 from reorder.driver.core.observation import ObservationTracker
-from reorder.driver.core.reads import BlockReader, ReadRequest
 from reorder.driver.core.recovery_policy import RecoveryPolicy
+from reorder.driver.core.request_queue import RequestQueue
 from reorder.driver.core.requests import SyncLevel, SyncRequest
 from reorder.driver.core.tables import RenameTables
 from reorder.driver.core.versions import VersionTable
@@ -23,7 +23,6 @@ from reorder.driver.settings import Settings
 from reorder.errors import (
     ClusterError,
     DataLostError,
-    DiscardedArrayError,
     LaunchCancelledError,
     NodeLostError,
 )
@@ -40,6 +39,7 @@ class DriverCore:
     limits: Limits
     tables: RenameTables
     committer: Committer
+    _requests: RequestQueue
 
     def __init__(
         self, identity: DriverIdentity, coordinators: list[str], network: Network, settings: Settings
@@ -64,8 +64,6 @@ class DriverCore:
         self.fatal_error: ClusterError | None = None
         self._network = network
         self._cut_policy = CutPolicy(settings.commit_interval)
-        self._reader = BlockReader(network)
-        self._requests: list[SyncRequest] = []
         self._last_position = self._last_launch_position = LaunchPosition(0)
         self._now = 0.0
 
@@ -123,14 +121,11 @@ class DriverCore:
         includes_drops = request.level in (SyncLevel.COMMITTED, SyncLevel.DURABLE)
         request.position = self._last_position if includes_drops else self._last_launch_position
         if self.failure is None:
-            self._requests.append(request)
+            self._requests.requests.append(request)
 
     def cancel_request(self, request: SyncRequest) -> None:
         """Nothing waits for request any more."""
-        if request in self._requests:
-            self._requests.remove(request)
-        if self._reader.request is request:
-            self._reader.cancel_pulls()
+        self._requests.remove_request(request)
 
     def acknowledge_failure(self, failure: Failure) -> None:
         if self.failure is failure:
@@ -146,7 +141,7 @@ class DriverCore:
             if isinstance(message, Report):
                 self.window.dispatcher.tree.handle_report(peer, message)
             elif isinstance(message, Fragment | Missing):
-                self._reader.handle_answer(message)
+                self._requests.reader.handle_answer(message)
 
     def handle_link_failure(self, peer: str, now: float) -> None:
         if self.link.is_coordinator(peer):
@@ -176,6 +171,9 @@ class DriverCore:
         elif view.members:
             self.tables = RenameTables(view.catalog, self.versions)
             self.committer = Committer(self.tables, self.link, self._cut_policy, self.statistics)
+            self._requests = RequestQueue(
+                self.window, self.committer, self.tables, self.observations, self._network
+            )
         else:
             return
         self.versions.begin_epoch(view.epoch)
@@ -191,7 +189,7 @@ class DriverCore:
         """Learn from view whether the cut in progress committed, and queue every later entry again."""
         # The nodes discard all uncommitted work themselves, so the old epoch needs no more commands.
         self.window.dispatcher.mute()
-        self._reader.forget_pulls()
+        self._requests.reader.forget_pulls()
         self.committer.handle_cut_number(view.catalog.cut_number)
         self._record_commits()
         if view.catalog.cut_number != self.tables.cut_number:
@@ -208,12 +206,13 @@ class DriverCore:
 
     def handle_tick(self, now: float) -> None:
         self.link.handle_tick(now)
-        window, reader, recovery = self.window, self._reader, self.recovery
+        window, recovery = self.window, self.recovery
         if not self.is_attached:
             recovery.handle_tick(now, self.link.last_contact_time)
             return
         self.link.has_uncommitted_work = bool(window.get_oldest_entry() or self.committer.get_oldest_entry())
         self.link.set_metrics(window.measure_progress(now))
+        reader = self._requests.reader
         is_input_lost = window.fault is not None and window.fault.kind == FaultKind.DATA_LOST
         recovery.handle_tick(
             now,
@@ -227,7 +226,7 @@ class DriverCore:
             window.discard_predictions()
         if reader.lost_block is not None and recovery.has_data_loss_timed_out:
             message = f"no member holds block {reader.lost_block} of the array; retry when a holder returns"
-            self._fail_reads(DataLostError(message))
+            self._requests.fail_reads(DataLostError(message))
         if recovery.has_stall_timed_out and self.committer.is_idle:
             self._abandon_work()
 
@@ -244,7 +243,7 @@ class DriverCore:
         window.collect_reports(now)
         self._retire_and_commit()
         self._resolve_oldest_entry()
-        self._serve_requests()
+        self._requests.serve_requests()
         if window.dispatcher.can_dispatch:
             window.dispatcher.send_frees(self.versions.take_freed())
             prediction_limit = self.limits.get_prediction_limit(self.tables.stored_bytes)
@@ -264,7 +263,7 @@ class DriverCore:
             if not committer.is_idle:
                 committer.abandon_background_cut(dispatcher, self._get_cut_urgency() == CutUrgency.REQUIRED)
             if committer.is_idle and (urgency := self._get_cut_urgency()):
-                request = self._get_durability_request()
+                request = self._requests.get_durability_request()
                 if not committer.is_blocked(dispatcher, request is not None):
                     committer.begin_cut(dispatcher, urgency, request, self._now)
                     continue
@@ -306,30 +305,13 @@ class DriverCore:
         )
 
     def _has_work(self) -> bool:
-        return bool(not self.window.is_empty or self._requests or self.committer.get_oldest_entry())
+        return bool(not self.window.is_empty or self._requests.requests or self.committer.get_oldest_entry())
 
     # What waits for a commit
 
-    def _has_retired(self, position: LaunchPosition) -> bool:
-        oldest = self.window.get_oldest_entry()
-        return oldest is None or oldest.position > position
-
-    def _is_met(self, request: SyncRequest) -> bool:
-        """Whether request, whose entries have retired, needs no further cut."""
-        if request.level == SyncLevel.OBSERVABLE:
-            return self.observations.can_observe(request.position)
-        if request.level == SyncLevel.DURABLE:
-            return request.is_done
-        oldest = self.committer.get_oldest_entry()
-        return oldest is None or oldest.position > request.position
-
-    def _get_durability_request(self) -> SyncRequest | None:
-        requests = self._requests if self.window.is_empty else ()
-        return next((item for item in requests if item.level == SyncLevel.DURABLE and not item.is_done), None)
-
     def _is_commit_awaited(self) -> bool:
         """Whether a request, an error or a launch with effects can proceed only after a cut."""
-        if any(self._has_retired(item.position) and not self._is_met(item) for item in self._requests):
+        if self._requests.awaits_commit:
             return True
         window = self.window
         oldest = window.get_oldest_entry()
@@ -341,7 +323,7 @@ class DriverCore:
 
     def _get_cut_urgency(self) -> CutUrgency:
         if self._is_commit_awaited() and (
-            self.committer.get_oldest_entry() or self._get_durability_request()
+            self.committer.get_oldest_entry() or self._requests.get_durability_request()
         ):
             return CutUrgency.REQUIRED
         tables = self.tables
@@ -356,7 +338,7 @@ class DriverCore:
 
     def _is_commit_stalled(self) -> bool:
         return self._get_cut_urgency() == CutUrgency.REQUIRED and self.committer.is_blocked(
-            self.window.dispatcher, self._get_durability_request() is not None
+            self.window.dispatcher, self._requests.get_durability_request() is not None
         )
 
     def _can_run_effects(self, entry: Entry) -> bool:
@@ -373,34 +355,6 @@ class DriverCore:
 
     def _observe_state_before(self, entry: Entry) -> None:
         self.observations.record_observation(LaunchPosition(entry.position - max(1, entry.load.launches)))
-
-    def _serve_requests(self) -> None:
-        for request in self._requests:
-            if request.is_done or not self._has_retired(request.position) or not self._is_met(request):
-                continue
-            if request.level == SyncLevel.OBSERVABLE:
-                self.observations.record_observation(request.position)
-            if isinstance(request, ReadRequest):
-                self._serve_read(request)
-            else:
-                request.finish()
-        if self._requests:
-            self._requests = [request for request in self._requests if not request.is_done]
-
-    def _serve_read(self, request: ReadRequest) -> None:
-        # The inputs of a Fault do not keep their arrays alive, so they can even die during the read.
-        if not all(map(self.tables.is_live, request.versions.values())):
-            self._fail_reads(DiscardedArrayError("the value has been overwritten, dropped or rolled back"))
-        elif not request.missing_parts:
-            request.finish()
-        elif self._reader.request is None and self.window.dispatcher.can_dispatch:
-            self._reader.send_pulls(request, self.window.dispatcher)
-
-    def _fail_reads(self, error: Exception) -> None:
-        self._reader.cancel_pulls()
-        for request in self._requests:
-            if isinstance(request, ReadRequest) and not request.is_done:
-                request.finish(error)
 
     # Failures
 
@@ -465,8 +419,7 @@ class DriverCore:
         self._fail(Failure(oldest or previous, error, dict(self.tables.committed)), entries)
 
     def _fail(self, failure: Failure, retired_entries: list[Entry]) -> None:
-        self._requests = []
-        self._reader.cancel_pulls()
+        self._requests.discard_requests()
         self.recovery.handle_rollback()
         self.failure = failure
         self.window.discard_entries(retired_entries)
@@ -483,7 +436,7 @@ class DriverCore:
         if not self.window.is_empty or self._is_commit_stalled():
             self._roll_back_to_commit(NodeLostError(reason))
         else:
-            self._fail_reads(NodeLostError(reason))
+            self._requests.fail_reads(NodeLostError(reason))
 
     # History
 

@@ -1,0 +1,90 @@
+"""Serves the reads and sync points of the user's thread as the pipeline reaches their positions."""
+
+from reorder.driver.core.commit import Committer
+from reorder.driver.core.observation import ObservationTracker
+from reorder.driver.core.reads import BlockReader, ReadRequest
+from reorder.driver.core.requests import SyncLevel, SyncRequest
+from reorder.driver.core.tables import RenameTables
+from reorder.driver.core.window import Window
+from reorder.driver.entry import Entry
+from reorder.errors import DiscardedArrayError
+from reorder.protocol.network import Network
+
+
+def _is_after(entry: Entry | None, request: SyncRequest) -> bool:
+    return entry is None or entry.position > request.position
+
+
+class RequestQueue:
+    def __init__(
+        self,
+        window: Window,
+        committer: Committer,
+        tables: RenameTables,
+        observations: ObservationTracker,
+        network: Network,
+    ) -> None:
+        self._window = window
+        self._committer = committer
+        self._tables = tables
+        self._observations = observations
+        self.reader = BlockReader(network)
+        self.requests: list[SyncRequest] = []
+
+    def remove_request(self, request: SyncRequest) -> None:
+        if request in self.requests:
+            self.requests.remove(request)
+        if self.reader.request is request:
+            self.reader.cancel_pulls()
+
+    def discard_requests(self) -> None:
+        self.requests = []
+        self.reader.cancel_pulls()
+
+    def _has_retired(self, request: SyncRequest) -> bool:
+        return _is_after(self._window.get_oldest_entry(), request)
+
+    def _needs_cut(self, request: SyncRequest) -> bool:
+        if request.level == SyncLevel.OBSERVABLE:
+            return not self._observations.can_observe(request.position)
+        if request.level == SyncLevel.DURABLE:
+            return not request.is_done
+        return not _is_after(self._committer.get_oldest_entry(), request)
+
+    @property
+    def awaits_commit(self) -> bool:
+        """An earlier cut would copy versions that the request's own launches may still overwrite."""
+        return any(self._has_retired(request) and self._needs_cut(request) for request in self.requests)
+
+    def get_durability_request(self) -> SyncRequest | None:
+        requests = self.requests if self._window.is_empty else ()
+        return next((item for item in requests if item.level == SyncLevel.DURABLE and not item.is_done), None)
+
+    def serve_requests(self) -> None:
+        for request in self.requests:
+            if request.is_done or not self._has_retired(request) or self._needs_cut(request):
+                continue
+            if request.level == SyncLevel.OBSERVABLE:
+                self._observations.record_observation(request.position)
+            if isinstance(request, ReadRequest):
+                self._serve_read(request)
+            else:
+                request.finish()
+        if self.requests:
+            self.requests = [request for request in self.requests if not request.is_done]
+
+    def _serve_read(self, request: ReadRequest) -> None:
+        dispatcher = self._window.dispatcher
+        # The inputs of a Fault do not keep their arrays alive, so they can even die during the read.
+        if not all(map(self._tables.is_live, request.versions.values())):
+            self.fail_reads(DiscardedArrayError("the value has been overwritten, dropped or rolled back"))
+        elif not request.missing_parts:
+            request.finish()
+        elif self.reader.request is None and dispatcher.can_dispatch:
+            self.reader.send_pulls(request, dispatcher)
+
+    def fail_reads(self, error: Exception) -> None:
+        self.reader.cancel_pulls()
+        for request in self.requests:
+            if isinstance(request, ReadRequest) and not request.is_done:
+                request.finish(error)
