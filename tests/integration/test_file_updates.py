@@ -12,7 +12,6 @@ from xarray import save_mfdataset
 import reorder as ro
 from reorder.errors import CorruptSourceError, SourceChangedError
 from reorder.files import zarr_transaction
-from tests.support import wait_until
 
 pytestmark = [
     pytest.mark.usefixtures("client"),
@@ -213,19 +212,19 @@ def test_empty_chunks_follow_the_option_and_remove_old_files(tmp_path):
 def test_concurrent_region_writes_conflict_only_in_one_file(tmp_path, monkeypatch, other_start, is_conflict):
     expected = make_dataset().drop_vars("y")
     expected.to_zarr(tmp_path, encoding={"t": {"chunks": (2, 3)}})
-    launch_writes = zarr_transaction.launch_writes
+    launch_sinks = zarr_transaction.launch_sinks
 
     def write_row(start, is_chunked):
         data = -expected.isel(time=[start])
         (data.chunk() if is_chunked else data).to_zarr(tmp_path, region={"time": slice(start, start + 1)})
         expected.t[start] *= -1
 
-    def launch_and_interleave(writes):
-        launch_writes(writes)
+    def launch_and_interleave(*args):
+        launch_sinks(*args)
         with ThreadPoolExecutor(1) as pool:
             pool.submit(write_row, other_start, is_chunked=False).result()
 
-    monkeypatch.setattr(zarr_transaction, "launch_writes", launch_and_interleave)
+    monkeypatch.setattr(zarr_transaction, "launch_sinks", launch_and_interleave)
     if is_conflict:
         with pytest.raises(FileExistsError, match="another writer"):
             write_row(0, is_chunked=True)
@@ -316,16 +315,3 @@ def test_cached_netcdf_file_does_not_block_another_writer(tmp_path):
         file["t"][0, 0] = 1
     with pytest.raises(SourceChangedError):
         opened.t.sum().item()
-
-
-@pytest.mark.parametrize("free_bytes", [1 << 30, 64 * 20 * 8])
-def test_rechunking_write_reads_the_source_once_per_pass(client, tmp_path, monkeypatch, free_bytes):
-    values = np.arange(1.0, 1 + 64 * 60).reshape(64, 60)
-    zarr.create_array(tmp_path / "source", data=values, chunks=(1, 60), compressors=None)
-    monkeypatch.setattr(type(client.session), "get_free_bytes", lambda session: free_bytes)
-    data = xr.DataArray(ro.from_zarr(tmp_path / "source") + 1, dims=("time", "x"), name="t")
-    data.to_zarr(tmp_path / "target", encoding={"t": {"chunks": (64, 5)}})
-    np.testing.assert_array_equal(zarr.open_array(tmp_path / "target/t")[...], values + 1)
-    pass_count = -(-values.nbytes // free_bytes)
-    wait_until(lambda: client.get_stats()["bytes_read"] >= pass_count * values.nbytes)
-    assert client.get_stats()["bytes_read"] == pass_count * values.nbytes

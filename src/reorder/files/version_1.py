@@ -11,6 +11,8 @@ _MOVED_MODULES = {
     "reorder.files.fingerprints": "reorder.files.posix.fingerprints",
     "reorder.xarray.sources": "reorder.xarray.compat.readers",
 }
+_XARRAY_CLASS_NAMES = ("CachingFileManager", "SerializableLock")
+"""Their pickled state differs between the releases of xarray that format 1 was written with."""
 
 
 class _Version1ZarrSource(ZarrSource):
@@ -26,6 +28,8 @@ class _Version1Unpickler(pickle.Unpickler):
     def find_class(self, module: str, name: str) -> Any:
         if (module, name) == ("reorder.files.zarr_source", "ZarrSource"):
             return _Version1ZarrSource
+        if module.startswith("xarray.") and name in _XARRAY_CLASS_NAMES:
+            module, name = _MOVED_MODULES["reorder.xarray.sources"], f"Version1{name}"
         return super().find_class(_MOVED_MODULES.get(module, module), name)
 
 

@@ -4,11 +4,14 @@ import struct
 from bisect import bisect_right
 from collections.abc import Iterator
 from itertools import product
+from math import prod
 from typing import Any, NamedTuple, Protocol
 
 import numcodecs
 import numpy as np
 from numpy.typing import NDArray
+
+from reorder.files.blosc_ranges import decode_range
 
 Selection = tuple[range, ...]
 """The selected indices on each axis. Steps are positive."""
@@ -58,11 +61,30 @@ class DirectCodec(NamedTuple):
         is_verbatim = out.flags.c_contiguous and (out.shape, out.dtype) == (shape, self.stored_dtype)
         for index in reversed(range(len(self.byte_codecs))):
             codec = self.byte_codecs[index]
-            if _read_decoded_length(codec, data) == out.nbytes and index == 0 and is_verbatim:
+            length = _read_decoded_length(codec, data)
+            if length == out.nbytes and index == 0 and is_verbatim:
                 codec.decode(data, out.reshape(-1).view(np.uint8))
+                return
+            if (
+                type(codec) is numcodecs.Blosc
+                and index == 0
+                and length == prod(shape) * self.stored_dtype.itemsize
+            ):
+                out[...] = self._decode_selection(data, shape, selection)
                 return
             data = codec.decode(data)
         out[...] = np.frombuffer(data, self.stored_dtype).reshape(shape)[get_selection_slices(selection)]
+
+    def _decode_selection(self, data: Any, shape: tuple[int, ...], selection: Selection) -> NDArray[Any]:
+        """Decode only the Blosc blocks from the first to the last selected element."""
+        strides = [prod(shape[axis + 1 :]) * self.stored_dtype.itemsize for axis in range(len(shape))]
+        start, last = (
+            sum(item[end] * stride for item, stride in zip(selection, strides, strict=True))
+            for end in (0, -1)
+        )
+        decoded = decode_range(data, start, last + self.stored_dtype.itemsize)
+        steps = [item.step * stride for item, stride in zip(selection, strides, strict=True)]
+        return np.ndarray(tuple(map(len, selection)), self.stored_dtype, decoded, strides=steps)
 
 
 def _read_decoded_length(codec: Any, data: Any) -> int | None:

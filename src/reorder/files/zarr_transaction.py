@@ -6,32 +6,34 @@ Until publication the target is only read. A write task is therefore idempotent,
 from collections.abc import Callable, Collection, Iterator
 from contextlib import AbstractContextManager, contextmanager
 from functools import partial
-from typing import Any, Protocol
+from typing import Any, NamedTuple, Protocol
 
 import zarr
 from zarr.abc.store import Store
 from zarr.storage import StorePath
 
 from reorder.array.core.array import Array
+from reorder.array.core.file_stages import launch_sinks
 from reorder.errors import SourceChangedError
 from reorder.files.chunk_files import FileWriter, Snapshot, make_conflict_error
 from reorder.files.locations import Location, join_key
 from reorder.files.object_store.clients import make_client, wait_for
 from reorder.files.object_store.credentials import pack_source
 from reorder.files.object_store.staging import begin_object_staging
+from reorder.files.patching import surround_patch
 from reorder.files.posix.zarr_staging import begin_directory_staging
 from reorder.files.sessions import WriteBarrier
 from reorder.files.streaming import stream_array
 from reorder.files.zarr_keys import NODE_METADATA_NAMES
-from reorder.files.zarr_launches import TaskWrite, launch_writes
 from reorder.files.zarr_layout import ZarrLayout, iterate_cells, make_selection
-from reorder.files.zarr_metadata import get_chunk_grid, get_layout
+from reorder.files.zarr_metadata import get_chunk_grid, get_file_grid, get_layout
 from reorder.files.zarr_opening import make_source
 from reorder.files.zarr_overlay import OverlayStore
 from reorder.files.zarr_sink import ZarrSink
 from reorder.files.zarr_source import ZarrSource
-from reorder.primitives.expressions import Source
-from reorder.protocol.grid import Region, get_region_shape
+from reorder.primitives.expressions import Expression, Source
+from reorder.primitives.payload import Payload, pack_object
+from reorder.protocol.grid import Grid, Region, get_region_shape
 from reorder.protocol.version import encode_dtype
 
 
@@ -54,6 +56,22 @@ class StagingArea(Protocol):
         """Apply the staged files to the target, unless validate raises while other writers are excluded."""
 
 
+class _TaskWrite(NamedTuple):
+    array: Array
+    region: Region
+    aligned_region: Region
+    """region, extended to whole files."""
+    sink: ZarrSink
+    old_values: Source | None
+    """Supplies the rest of the files that region covers in part."""
+
+    def describe_sink(self) -> tuple[Expression, Grid, Payload]:
+        expression = self.array.get_expression()
+        if self.old_values is not None:
+            expression = surround_patch(expression, self.region, self.old_values, self.aligned_region)
+        return expression, get_file_grid(self.sink.layout, self.aligned_region), pack_object(self.sink)
+
+
 class ZarrTransaction:
     """Write metadata and small arrays to store with zarr-python, add the large ones, and call commit."""
 
@@ -61,7 +79,7 @@ class ZarrTransaction:
         self._area = area
         self._barrier = barrier
         self.store = OverlayStore(area.target, area.staged)
-        self._task_writes: list[TaskWrite] = []
+        self._task_writes: list[_TaskWrite] = []
         self._client_writes: list[Callable[[], None]] = []
         self._written_keys: set[str] = set()
         self._partly_written_files: list[tuple[Snapshot, list[str]]] = []
@@ -102,7 +120,7 @@ class ZarrTransaction:
         origin = tuple(start for start, _ in aligned_region)
         sink = ZarrSink(writer, layout, origin, writes_empty_chunks, has_old_files)
         old_values = None if aligned_region == region else self._open_old_values(target, layout, region)
-        self._task_writes.append(TaskWrite(array, region, aligned_region, sink, old_values))
+        self._task_writes.append(_TaskWrite(array, region, aligned_region, sink, old_values))
 
     def add_client_write(self, write: Callable[[], None]) -> None:
         """Have commit call write, which assigns to declared regions of arrays of store."""
@@ -148,7 +166,10 @@ class ZarrTransaction:
         self._area.sync_files()
         if self._task_writes:
             self._barrier.start_commits()
-            launch_writes(self._task_writes)
+            begin_launch = partial(
+                self._task_writes[0].array.session.begin_launch, "to_zarr", is_staging=True, wait=True
+            )
+            launch_sinks(begin_launch, [write.describe_sink() for write in self._task_writes])
         self._barrier.commit_launches()
         self._area.publish(self.store.replaced_prefixes, self._check_conflicts)
 

@@ -63,7 +63,9 @@ def create_from_array(data: Any, chunks: Any) -> Any:
         reader, stored_chunks = make_reader_source(data)
     source = Source(tuple(data.shape), encode_dtype(dtype), pack_source(reader), stored_chunks or tiles)
     with session.begin_launch("open") as launch:
-        return create_array(launch, source, tiles)
+        array = create_array(launch, source, tiles)
+    array.is_opened_variable = True
+    return array
 
 
 def rechunk_array(data: Array, chunks: Any) -> Array:

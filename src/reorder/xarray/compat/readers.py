@@ -13,6 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 from xarray.backends import CachingFileManager
 from xarray.backends.common import BackendArray
+from xarray.backends.locks import SerializableLock
 from xarray.core import indexing
 
 from reorder.errors import SourceChangedError
@@ -86,6 +87,21 @@ class FileSource:
                 self.datastore.close()
         read_counter.add_bytes(values.nbytes)
         return values
+
+
+class Version1CachingFileManager(CachingFileManager[Any]):
+    """See files.version_1."""
+
+    def __setstate__(self, state: Any) -> None:
+        opener, args, mode, options, lock, manager_id = state[:6]
+        CachingFileManager.__init__(
+            self, opener, *args, mode=mode, kwargs=options, lock=lock, manager_id=manager_id
+        )
+
+
+class Version1SerializableLock(SerializableLock):
+    def __setstate__(self, state: Any) -> None:
+        SerializableLock.__init__(self, *(state if isinstance(state, tuple) else [state]))
 
 
 def is_file_reader(reader: Any) -> bool:

@@ -1,0 +1,31 @@
+"""A selection from a Blosc chunk decodes only the blocks that it spans."""
+
+import numcodecs
+import numpy as np
+import pytest
+
+from reorder.files.zarr_layout import DirectCodec
+
+VALUES = np.random.default_rng(0).integers(0, 500, (7, 101, 303)).astype("f4")
+
+
+@pytest.mark.parametrize("options", [("lz4", 5, 1), ("zstd", 1, 2), ("blosclz", 5, 0), ("lz4", 0, 1)])
+@pytest.mark.parametrize(
+    "key",
+    [np.s_[:1, :1, :1], np.s_[6:, 100:, 302:], np.s_[2:5:2, 3:90:7, 5:9], np.s_[3:, :, :], np.s_[4:5, :, 1:]],
+)
+def test_selection_equals_that_of_the_whole_chunk(options, key):
+    codec = DirectCodec(VALUES.dtype, (numcodecs.Blosc(*options, blocksize=4096), numcodecs.CRC32C()))
+    selection = tuple(range(length)[entry] for length, entry in zip(VALUES.shape, key, strict=True))
+    codec.decode_into(codec.encode(VALUES), VALUES.shape, selection, out := np.empty_like(VALUES[key]))
+    np.testing.assert_array_equal(out, VALUES[key])
+
+
+def test_other_blocks_are_not_decoded():
+    codec = DirectCodec(VALUES.dtype, (numcodecs.Blosc("zstd", 1, blocksize=4096),))
+    data = codec.encode(VALUES)[:-1000] + b"\xff" * 1000
+    out = np.empty_like(VALUES[:1])
+    codec.decode_into(data, VALUES.shape, (range(1), range(101), range(303)), out)
+    np.testing.assert_array_equal(out, VALUES[:1])
+    with pytest.raises(RuntimeError):
+        codec.decode_into(data, VALUES.shape, (range(6, 7), range(101), range(303)), out)
