@@ -3,6 +3,7 @@ import signal
 from pathlib import Path
 
 import hypothesis
+import numpy as np
 import pytest
 
 import reorder as ro
@@ -25,6 +26,13 @@ def pytest_xdist_auto_num_workers():
 def enable_interrupts():
     """A shell starts a background job with SIGINT ignored, and Python then raises no KeyboardInterrupt."""
     signal.signal(signal.SIGINT, signal.default_int_handler)
+
+
+@pytest.fixture(autouse=True)
+def restore_error_state():
+    """An interrupt that is injected into np.errstate.__exit__ would otherwise affect every later test."""
+    with np.errstate():
+        yield
 
 
 @pytest.fixture(scope="session")

@@ -27,6 +27,7 @@ PROFILES = {
         "burst": 0.2,
         "retry": 1,
         "executor_state": 0.5,
+        "user_file": 1,
         "observation": 1,
         "hidden_noise": 0.5,
         "changing_source": 0.5,
