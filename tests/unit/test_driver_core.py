@@ -262,3 +262,16 @@ def test_busy_loop_cannot_starve_the_commit(script):
     assert not script.get_sent(messages.CancelReplication)
     script.commit()
     assert script.catalog.cut_number == 1
+
+
+@pytest.mark.parametrize("has_progress", [False, True])
+def test_long_launch_outlasts_any_number_of_failures_while_it_advances(has_progress):
+    script = Script(recovery_timeout=0.1)
+    entry = script.launch()
+    for failure_count in range(1, 20):
+        tile_count = failure_count if has_progress else 1
+        script.report(summaries={entry.sequence: LaunchSummary(tile_count=tile_count, reused_tile_count=1)})
+        script.now += 0.5
+        script.core.handle_tick(script.now)
+        script.begin_epoch()
+    assert (script.core.failure is None) == has_progress

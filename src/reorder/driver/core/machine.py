@@ -166,8 +166,9 @@ class DriverCore:
         is_growth = self.view is not None and set(self.view.members) < set(view.members)
         self.view = view
         if self.is_attached:
+            has_progress = self.window.has_new_results
             self._replay_uncommitted(view)
-            self.recovery.handle_epoch(self._has_work() and not is_growth)
+            self.recovery.handle_epoch(self._has_work() and not is_growth and not has_progress)
         elif view.members:
             self.tables = RenameTables(view.catalog, self.versions)
             self.committer = Committer(self.tables, self.link, self._cut_policy, self.statistics)

@@ -54,6 +54,14 @@ class Window:
     def prediction_count(self) -> int:
         return len(self.running_predictions) + len(self.queued_predictions)
 
+    @property
+    def has_new_results(self) -> bool:
+        """Whether a replay has reused finished tasks and finished more than any earlier dispatch."""
+        return any(
+            entry.summary.reused_tile_count and entry.summary.tile_count > entry.lost_tile_count
+            for entry in self.running
+        )
+
     def get_entries(self) -> list[Entry]:
         """Return the real entries, oldest first."""
         return [*self.complete, *self.running, *self.queued]
