@@ -68,6 +68,14 @@ def test_map_blocks_rejects_a_new_coordinate_that_varies_between_tiles():
         make_field().chunk(time=4).map_blocks(lambda tile: tile.assign_coords(peak=tile.max().item()))
 
 
+def test_map_blocks_drops_a_split_dimension_only_if_all_tiles_agree():
+    local = make_field()
+    t = local.chunk(time=4, x=2)
+    xr.testing.assert_identical(t.map_blocks(lambda tile: tile.x * 2).compute(), local.x * 2)
+    with pytest.raises(ValueError, match=r"lacks the split dimensions \['time'\]"):
+        t.map_blocks(lambda tile: tile.mean("time"))
+
+
 def test_dask_objects_keep_their_manager():
     dask_array = pytest.importorskip("dask.array")
     local = make_field()

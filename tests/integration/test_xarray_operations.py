@@ -220,13 +220,19 @@ def test_map_blocks_error_names_the_line_and_tile():
     assert (fault.filename, fault.tile_slices[0]) == (__file__, slice(74, 111))
 
 
-def test_other_chunked_arrays_are_refused():
+def test_other_chunked_arrays_are_refused_above_the_gather_limit(client):
     class ForeignArray(np.ndarray):
         chunks = ((5,),)
 
+        def compute(self):
+            return np.asarray(self)
+
     local = make_dataset().area[:, 0]
-    with pytest.raises(TypeError, match="different types"):
-        duck_array_ops.concatenate([local.chunk().data, local.values.view(ForeignArray)])
+    operands = [local.chunk().data, local.values.view(ForeignArray)]
+    assert type(duck_array_ops.concatenate(operands)) is ro.Array
+    client.max_gather_bytes = local.nbytes - 1
+    with pytest.raises(TypeError, match="cannot be combined"):
+        duck_array_ops.concatenate(operands)
 
 
 def test_aliasing_follows_numpy():

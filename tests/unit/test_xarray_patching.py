@@ -41,7 +41,7 @@ def test_incompatible_speed_feature_is_skipped_whole_with_one_warning(monkeypatc
 
 def test_incompatible_safety_feature_refuses_its_functions(monkeypatch, tmp_path):
     features = [
-        feature._replace(module_name="reorder.absent") for feature in FEATURES if feature.unsafe_functions
+        feature._replace(module_name="xarray.absent") for feature in FEATURES if feature.unsafe_functions
     ]
     dataset = xr.Dataset({"t": ("x", np.arange(3.0))})
     with install_features(features):

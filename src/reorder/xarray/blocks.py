@@ -11,7 +11,9 @@ import xarray as xr
 from numpy.typing import NDArray
 
 from reorder.array.core.array import Array
-from reorder.array.core.lowering import create_array, find_session
+from reorder.array.core.blockwise import apply_blockwise
+from reorder.array.core.lowering import create_array, find_session, pack_kernel
+from reorder.array.sorting.columnsort import differs_ignoring_nan
 from reorder.driver.launch import Launch, OutputSpec
 from reorder.primitives.execution import TaskContext
 from reorder.primitives.expressions import Stored
@@ -219,10 +221,10 @@ def _infer_template(
         buffer, length = (create_array(launch, stored, stored.version.blocks) for stored in results)
     partial_object, dtypes, sizes, inherited = pickle.loads(buffer[: length.item()].compute().data)
     for name, tiles in split.items():
-        if sizes.get(name) != tiles[0][0]:
+        if sizes.get(name, tiles[0][0]) != tiles[0][0]:
             raise ValueError(
                 f"dimension {name!r} is split into tiles, and the function changed its length from "
-                f"{tiles[0][0]} to {sizes.get(name)}; pass template, or use .chunk({{{name!r}: -1}})"
+                f"{tiles[0][0]} to {sizes[name]}; pass template, or use .chunk({{{name!r}: -1}})"
             )
     for index, data in enumerate(objects):
         coordinates = data.coords.to_dataset()
@@ -236,14 +238,16 @@ def _infer_template(
 
 
 def _convert_template(template: Labelled, input_chunks: Mapping[Hashable, Chunks]) -> Template:
-    if not isinstance(template, Labelled) or not is_distributed(template):
+    if not isinstance(template, Labelled) or all(
+        item.chunks is None for item in get_variables(template).values()
+    ):
         raise ValueError("template must be a chunked Dataset or DataArray; call .chunk() on it")
     template = template.unify_chunks()
     variables = get_variables(template)
     computed = [
         name
         for name, item in variables.items()
-        if name not in template.coords or (is_distributed(item) and item.ndim)
+        if name not in template.coords or (item.chunks is not None and item.ndim)
     ]
     chunks = {
         name: encode_chunks(template.chunksizes.get(name, (size,))) for name, size in template.sizes.items()
@@ -314,7 +318,7 @@ def _launch_tiles(
     """Return one array per missing variable of template.
 
     Every output of a stage has all the split axes of its loop, in order. Where a variable lacks one, each
-    tile writes one element along it, of which the first is kept.
+    tile writes one element along it, and these must all be equal.
     """
     missing, rest = template.partial_object.missing_variables, template.partial_object.rest
     split = {name: axis for axis, name in enumerate(call.dimensions) if _is_split(input_chunks[name])}
@@ -340,11 +344,29 @@ def _launch_tiles(
         results = _add_tile_stage(launch, kernel, variables, tuple(input_chunks.values()), outputs)
         arrays = [create_array(launch, *item) for item in zip(results, output_tiles, strict=True)]
     return [
-        xr.Variable(stored_dimensions, array)
-        .isel({item: 0 for item in split if item not in dimensions})
-        .transpose(*dimensions)
-        .data
-        for array, stored_dimensions, (dimensions, _) in zip(
-            arrays, output_dimensions.values(), missing.values(), strict=True
-        )
+        _drop_repeated_axes(name, array, output_dimensions[name], dimensions)
+        for array, (name, (dimensions, _)) in zip(arrays, missing.items(), strict=True)
     ]
+
+
+def _drop_repeated_axes(
+    name: Hashable, array: Array, stored_dimensions: Sequence[Hashable], dimensions: Sequence[Hashable]
+) -> Array:
+    kept = [item for item in stored_dimensions if item in dimensions]
+    if repeated := {item: axis for axis, item in enumerate(stored_dimensions) if item not in dimensions}:
+        label = "the result" if name == VALUES_NAME else f"variable {name!r}"
+        kernel = pack_kernel(_take_common_values, label, list(map(str, repeated)), tuple(repeated.values()))
+        (array,) = apply_blockwise("map_blocks", kernel, [(array, stored_dimensions)], [(kept, array.dtype)])
+    return array.transpose([kept.index(item) for item in dimensions])
+
+
+def _take_common_values(
+    label: str, dimensions: list[str], axes: tuple[int, ...], values: NDArray[Any]
+) -> Any:
+    first = values[tuple(slice(1) if axis in axes else slice(None) for axis in range(values.ndim))]
+    if differs_ignoring_nan(values, first).any():
+        raise ValueError(
+            f"{label} lacks the split dimensions {dimensions}, but differs between their tiles; "
+            "keep those dimensions and pass template, or put each in one tile"
+        )
+    return first.squeeze(axes)

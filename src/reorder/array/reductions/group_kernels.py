@@ -18,8 +18,7 @@ from reorder.array.reductions.reducers import (
     allocate_totals,
     fold_state,
 )
-from reorder.array.reductions.strips import iterate_series as iterate_series
-from reorder.array.reductions.strips import iterate_strips as iterate_strips
+from reorder.array.reductions.strips import iterate_strips
 from reorder.primitives.execution import RegionReader, TaskContext
 from reorder.protocol.grid import get_relative_slices
 

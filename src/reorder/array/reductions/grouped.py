@@ -10,9 +10,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from reorder.array.core.array import Array
-from reorder.array.core.blockwise import is_operand_amplified
 from reorder.array.core.core_axes import check_task_size
 from reorder.array.core.lowering import Tiled, create_array
+from reorder.array.core.passes import is_operand_amplified
 from reorder.array.core.redistribution import get_policy, store_file_chunks
 from reorder.array.core.streaming import (
     choose_streaming_tiles,

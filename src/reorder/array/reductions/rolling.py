@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from reorder.array.core.array import Array
-from reorder.array.core.blockwise import plan_file_reads
+from reorder.array.core.file_stages import plan_file_reads
 from reorder.array.core.lowering import create_array
 from reorder.array.reductions.grouped import split_other_axes
 from reorder.array.reductions.strips import iterate_series

@@ -13,6 +13,7 @@ from xarray.core.common import _is_numeric_aggregatable_dtype
 from xarray.core.options import _get_keep_attrs
 from xarray.core.resample import Resample
 from xarray.groupers import RESAMPLE_DIM
+from xarray.namedarray.parallelcompat import guess_chunkmanager
 
 from reorder.array.core.array import Array
 from reorder.array.core.creation import asarray
@@ -22,7 +23,7 @@ from reorder.array.reductions.labelled import LABELLED_FUNCTIONS, reduce_by_code
 from reorder.xarray.compat.lazy_groupers import call_with_gathered_labels, resolve_labels
 from reorder.xarray.compat.patching import Original, Patch
 from reorder.xarray.grouped_functions import apply_reduction
-from reorder.xarray.objects import VALUES_NAME, is_distributed
+from reorder.xarray.objects import VALUES_NAME, get_variables, is_distributed
 
 _REDUCTION_NAMES: dict[Any, str] = {
     duck_array_ops.array_all: "all",
@@ -313,7 +314,10 @@ def _reduce_variable_by_codes(
 
 
 def is_flox_compatible(original: Original, obj: Any) -> bool:
-    return not is_distributed(obj) and bool(original(obj))
+    manager = guess_chunkmanager("reorder")  # Unlike is_distributed, it looks inside quantities with units.
+    return not any(manager.is_chunked_array(item._data) for item in get_variables(obj).values()) and bool(
+        original(obj)
+    )
 
 
 PATCHES = [

@@ -1,4 +1,4 @@
-"""Keeps Arrays apart from the arrays of other chunk managers, such as Dask, and keeps those working."""
+"""Keeps the objects of other chunk managers, such as Dask, working while reorder is the default."""
 
 from typing import Any
 
@@ -9,15 +9,15 @@ from xarray.namedarray.pycompat import is_chunked_array
 
 from reorder.array.core.array import Array
 from reorder.xarray.compat.patching import Original, Patch
+from reorder.xarray.interop.operands import compute_foreign_operands
 from reorder.xarray.objects import Labelled, get_variables
 
 
 def promote_operands(original: Original, operands: Any, /, *args: Any, **options: Any) -> Any:
-    """Refuse to let where, concat or stack move an Array into another library's chunked array."""
+    """Do not let where, concat or stack move an Array into another library's chunked array."""
     operands = list(operands)
-    types = {type(item) for item in operands if is_chunked_array(item)}
-    if Array in types and len(types) > 1:
-        raise TypeError(f"chunked arrays of different types cannot be combined: {types}")
+    if any(type(item) is Array for item in operands):
+        operands = compute_foreign_operands(operands)
     return original(operands, *args, **options)
 
 

@@ -1,14 +1,17 @@
 """Checks patches against the installed xarray, and installs them all or none.
 
-A feature is a module of this package with a list PATCHES, and optionally a list PRIVATE_ATTRIBUTES of the
-attributes that it uses on xarray's objects, as "module:Class.attribute". It is compatible if it can be
-imported, those attributes exist, and each patched function has the parameters that its replacement names.
+A feature is a module with a list PATCHES, or a function list_patches if they depend on the imported modules.
+Its optional list PRIVATE_ATTRIBUTES has the attributes that it uses on xarray's objects, as
+"module:Class.attribute". It is compatible if it can be imported, those attributes exist, and each patched
+function has the parameters that its replacement names.
 """
 
 import functools
-import importlib
+import importlib.util
 import inspect
 import pkgutil
+import sys
+import types
 import warnings
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager
@@ -21,6 +24,19 @@ from reorder.xarray.objects import is_distributed
 Original = Callable[..., Any]
 
 _VARIADIC_KINDS = (inspect.Parameter.VAR_POSITIONAL, inspect.Parameter.VAR_KEYWORD)
+
+_UNRELATED_PACKAGES = sys.stdlib_module_names | {
+    "dask",
+    "distributed",
+    "matplotlib",
+    "numpy",
+    "pandas",
+    "reorder",
+    "scipy",
+    "xarray",
+    "zarr",
+}
+"""Their imported names are left alone."""
 
 
 class Patch(NamedTuple):
@@ -44,6 +60,8 @@ class Feature(NamedTuple):
     """
     is_unsafe_for_all_data: bool = False
     """Whether they are refused even if no argument holds an Array."""
+    optional_package: str = "xarray"
+    """The feature is left out if this package is not installed."""
 
 
 class IncompatibleFeatureError(Exception):
@@ -56,6 +74,8 @@ def install_features(features: Sequence[Feature]) -> Iterator[None]:
     patches: list[Patch] = []
     skipped = []
     for feature in features:
+        if importlib.util.find_spec(feature.optional_package) is None:
+            continue
         try:
             patches += _load_patches(feature)
         except IncompatibleFeatureError as error:
@@ -85,18 +105,35 @@ def _load_patches(feature: Feature) -> list[Patch]:
         module = importlib.import_module(feature.module_name)
         for name in getattr(module, "PRIVATE_ATTRIBUTES", ()):
             pkgutil.resolve_name(name)
-        for patch in module.PATCHES:
+        patches = module.list_patches() if hasattr(module, "list_patches") else module.PATCHES
+        for patch in patches:
             _check_parameters(patch)
     except (ImportError, AttributeError) as error:
+        if isinstance(error, ImportError) and (error.name or "").startswith("reorder."):
+            raise
         raise IncompatibleFeatureError(str(error)) from error
-    return list(module.PATCHES)
+    return list(patches)
+
+
+def patch_importers(patches: Sequence[Patch]) -> list[Patch]:
+    """Return patches of module functions, and the same for every library that has imported one by name."""
+    replacements = {id(getattr(patch.owner, patch.name)): patch.replacement for patch in patches}
+    targets = {(patch.owner, patch.name): patch.replacement for patch in patches}
+    for module_name, module in list(sys.modules.items()):
+        if module_name.partition(".")[0] not in _UNRELATED_PACKAGES and type(module) is types.ModuleType:
+            for name, value in list(vars(module).items()):
+                if id(value) in replacements:
+                    targets[module, name] = replacements[id(value)]
+    return [Patch(*target, replacement) for target, replacement in targets.items()]
 
 
 def _check_parameters(patch: Patch) -> None:
     """Raise unless every call that the patched function accepts means the same to the replacement."""
     original = getattr(patch.owner, patch.name)
-    actual = list(inspect.signature(getattr(original, "fget", original)).parameters.values())
     _, *expected = inspect.signature(patch.replacement).parameters.values()
+    if isinstance(original, property) or all(item.kind in _VARIADIC_KINDS for item in expected):
+        return
+    actual = list(inspect.signature(original).parameters.values())
     unnamed_count = max(
         inspect.isclass(patch.owner), sum(item.kind is item.POSITIONAL_ONLY for item in expected)
     )

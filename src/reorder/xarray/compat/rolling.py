@@ -38,7 +38,9 @@ def reduce_rolling(original: Original, rolling: Any, array_agg_func: Any, **opti
         data = rolling.obj = data.astype(float)
     if name is None or data.dtype.char not in "fd" or not data.size or not set(options) <= _SUPPORTED_OPTIONS:
         options.update(bottleneck_move_func=None, numbagg_move_func=None)
-        return original(rolling, array_agg_func, **options)
+        result = original(rolling, array_agg_func, **options)
+        # Padding has shifted the tiles.
+        return result.copy(deep=False, data=result.data.rechunk(data.chunks))
     halos = {}
     for dimension, window, is_centered in zip(rolling.dim, rolling.window, rolling.center, strict=True):
         before = window // 2 if is_centered else window - 1

@@ -1,0 +1,35 @@
+"""Lets apply_ufunc(dask="parallelized") take split core dimensions, and operands of other libraries."""
+
+import importlib
+from typing import Any
+
+import numpy as np
+
+from reorder.xarray.compat.patching import Original, Patch
+from reorder.xarray.interop.operands import compute_foreign_operands, is_foreign_array
+from reorder.xarray.objects import is_distributed
+
+
+def apply_to_variables(original: Original, func: Any, *args: Any, **options: Any) -> Any:
+    distributed = next(filter(is_distributed, args), None)
+    if distributed is None or options.get("dask") != "parallelized":
+        return original(func, *args, **options)
+    operands = [
+        item.copy(deep=False, data=compute_foreign_operands([distributed.data, item.data])[1])
+        if is_foreign_array(getattr(item, "_data", None))
+        else item
+        for item in args
+    ]
+    if any(np.dtype(dtype).kind in "SU" for dtype in options.get("output_dtypes") or ()):
+        # The str accessor declares the width of its input, which Dask does not enforce.
+        options["output_dtypes"] = None
+    options["dask_gufunc_kwargs"] = {"allow_rechunk": True, **(options.get("dask_gufunc_kwargs") or {})}
+    return original(func, *operands, **options)
+
+
+PATCHES = [
+    Patch(
+        importlib.import_module("xarray.computation.apply_ufunc"), "apply_variable_ufunc", apply_to_variables
+    )
+]
+PRIVATE_ATTRIBUTES = ["xarray:Variable._data"]

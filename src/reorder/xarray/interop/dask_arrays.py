@@ -1,0 +1,77 @@
+"""Makes an Array pass for a Dask array in other libraries, and runs their dask.array calls on the cluster.
+
+A library decides between its eager and its lazy code with isinstance(data, dask.array.Array). The eager code
+would gather an Array. The lazy code calls functions of dask.array, so those dispatch on their arguments.
+"""
+
+import inspect
+import sys
+from functools import partial
+from typing import Any
+
+import dask.array
+import numpy as np
+
+import reorder
+from reorder.array.core.array import Array
+from reorder.xarray.compat.patching import Original, Patch, patch_importers
+from reorder.xarray.interop.dask_functions import call_equivalent
+from reorder.xarray.interop.operands import compute_foreign_operands, is_foreign_array, list_operands
+
+_EXACT_TYPE_PACKAGES = sys.stdlib_module_names | {"dask", "distributed", "flox", "pint", "reorder", "xarray"}
+"""They dispatch on the type, or use more of a Dask array than its public interface."""
+
+
+def get_apparent_class(original: Original, array: Array) -> type:
+    """Return Dask's class to a module that has imported it, and the true class to every other."""
+    namespace = sys._getframe(3).f_globals  # Of the caller of Array.__class__.
+    if str(namespace.get("__name__")).partition(".")[0] not in _EXACT_TYPE_PACKAGES and any(
+        value is dask or value is dask.array or value is dask.array.Array for value in namespace.values()
+    ):
+        return dask.array.Array
+    return type(array)
+
+
+def call_ufunc(
+    original: Original, array: Array, ufunc: np.ufunc, method: str, *inputs: Any, **options: Any
+) -> Any:
+    return original(array, ufunc, method, *compute_foreign_operands(inputs), **options)
+
+
+def call_numpy_function(
+    original: Original, array: Array, function: Any, types: Any, args: Any, kwargs: Any
+) -> Any:
+    if dask.array.Array not in types:
+        return original(array, function, types, args, kwargs)
+    _, args, values = compute_foreign_operands((array, args, list(kwargs.values())))
+    kwargs = dict(zip(kwargs, values, strict=True))
+    if any(map(is_foreign_array, list_operands([args, values]))):
+        return NotImplemented
+    return function(*args, **kwargs)
+
+
+_NAMESPACES = [
+    (dask.array, (reorder, np)),
+    (dask.array.fft, (np.fft,)),
+    (dask.array.linalg, (reorder.linalg, np.linalg)),
+]
+
+PATCHES = [
+    Patch(Array, "get_apparent_class", get_apparent_class),
+    Patch(Array, "__array_ufunc__", call_ufunc),
+    Patch(Array, "__array_function__", call_numpy_function),
+]
+
+
+def list_patches() -> list[Patch]:
+    return PATCHES + patch_importers(
+        [
+            Patch(module, name, partial(call_equivalent, namespaces, name))
+            for module, namespaces in _NAMESPACES
+            for name, function in vars(module).items()
+            if inspect.isfunction(function)
+            and function.__globals__["__name__"].startswith("dask.array")
+            and not name.startswith("_")
+            and (module is dask.array or function.__globals__ is vars(module))
+        ]
+    )

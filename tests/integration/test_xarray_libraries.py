@@ -1,0 +1,96 @@
+"""The mechanisms through which libraries written for Dask run on the cluster, and a few libraries."""
+
+import numpy as np
+import pytest
+import xarray as xr
+
+import reorder as ro
+from tests.array_support import assert_same, make_pair, make_values
+from tests.xarray_support import disable_flox  # noqa: F401
+
+da = pytest.importorskip("dask.array")
+from dask.array.linalg import cholesky  # noqa: E402 (as a library would, before the client connects)
+
+pytestmark = pytest.mark.usefixtures("client")
+
+
+def test_array_is_a_dask_array_only_to_modules_that_use_dask(client):
+    array = ro.ones(3)
+    assert isinstance(array, da.Array)
+    assert not eval("isinstance(array, classes[0])", {"array": array, "classes": [da.Array]})
+    client.close()
+    assert not isinstance(array, da.Array)
+    assert cholesky.__globals__["__name__"] == "dask.array.linalg"
+
+
+DASK_CALLS = {
+    "default_axis": lambda x: da.take(x, [1, 0]),
+    "positional_keepdims": lambda x: da.max(x, 0, True),
+    "graph_options": lambda x: da.cumsum(da.sum(x, axis=0, split_every=2), 0, method="blelloch"),
+    "upper_factor": lambda x: cholesky(x @ x.T + np.eye(4)),
+    "signs_of_svd": lambda x: da.linalg.svd(x)[2],
+    "fft": lambda x: da.fft.fftshift(da.fft.rfft(x.rechunk({1: -1}))),
+    "overlap": lambda x: da.map_overlap(lambda tile: np.roll(tile, 1, 0), x, depth=1, boundary="periodic"),
+    "blockwise": lambda x: da.blockwise(
+        lambda tile: tile.sum(0)[None, :, None],
+        "ijk",
+        x,
+        "ij",
+        new_axes={"k": 1},
+        adjust_chunks={"i": 1},
+        dtype=float,
+    ),
+    "dask_operands": lambda x: np.where(da.arange(4, chunks=2) > 1, da.ones(4, chunks=2) + x, x),
+}
+
+
+@pytest.mark.parametrize("name", DASK_CALLS)
+def test_dask_function_gives_the_result_of_dask(name):
+    values, array = make_pair((4, 4), (2, 4) if name == "signs_of_svd" else 2)
+    assert_same(
+        DASK_CALLS[name](array), DASK_CALLS[name](da.from_array(values, array.chunks)).compute(), 1e-9, 1e-9
+    )
+
+
+def test_unsupported_calls_are_refused(client):
+    with pytest.raises(NotImplementedError, match="sfqr has no equivalent"):
+        da.linalg.sfqr(ro.ones((2, 2)))
+    client.max_gather_bytes = 100
+    with pytest.raises(TypeError, match="exceeds max_gather_bytes=100"):
+        xr.DataArray(ro.ones(50)).where(xr.DataArray(da.ones(50, dtype=bool)), xr.DataArray(da.ones(50)))
+
+
+def make_temperature():
+    coordinates = {"time": xr.date_range("2001", periods=730), "lat": np.arange(4.0), "lon": np.arange(6.0)}
+    attributes = {"units": "K", "standard_name": "air_temperature", "cell_methods": "time: mean"}
+    return xr.DataArray(280 + make_values((730, 4, 6)), coordinates, name="tas", attrs=attributes)
+
+
+def interpolate_with_xgcm(xgcm, t):
+    dataset = xr.Dataset(coords={"lon": t.lon, "lon_left": t.lon.values - 0.5})
+    grid = xgcm.Grid(dataset, {"X": {"center": "lon", "left": "lon_left"}}, autoparse_metadata=False)
+    return grid.interp(t, "X", padding="periodic")
+
+
+LIBRARY_CALLS = [
+    ("flox.xarray", lambda flox, t: flox.xarray_reduce(t, t.time.dt.month, func="nanstd")),
+    (
+        "flox.xarray",
+        lambda flox, t: flox.xarray_reduce(
+            t, (t > 285).rename("hot"), func="count", dim="time", expected_groups=[False, True], fill_value=0
+        ),
+    ),
+    ("pint_xarray", lambda _, t: t.pint.quantify().pint.to("degC").chunk(lat=2).max("lon").pint.dequantify()),
+    ("xgcm", interpolate_with_xgcm),
+    ("xrft", lambda xrft, t: xrft.power_spectrum(t.chunk(lon=-1), dim="lon", window="hann")),
+    ("xskillscore", lambda xs, t: xs.pearson_r(t, t.roll(lon=1), "time")),
+]
+
+
+@pytest.mark.parametrize(("module_name", "call"), LIBRARY_CALLS)
+def test_library_call_stays_on_the_cluster(client, module_name, call):
+    module, local = pytest.importorskip(module_name), make_temperature()
+    actual = call(module, local.chunk(time=200, lon=3))
+    assert type(actual.data) is ro.Array
+    assert client.get_stats()["bytes_gathered"] < 0.05 * local.nbytes
+    xr.testing.assert_allclose(actual.compute(), call(module, local).compute())
