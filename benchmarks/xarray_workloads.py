@@ -170,7 +170,7 @@ def compute_eofs(files: Files) -> Any:
 
 def compute_rolling_percentile(files: Files) -> Any:
     t = files.rechunk(files.open_store().t.sel(lat=slice(30, 60)), time=-1, lat=5)
-    windows = t.rolling(time=5, center=True).construct("window")
+    windows = files.rechunk(t.rolling(time=5, center=True).construct("window"), time=-1, window=-1)
     return windows.groupby("time.dayofyear").quantile(0.9, ["time", "window"])
 
 

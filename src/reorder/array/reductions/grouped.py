@@ -162,11 +162,16 @@ def _order_tiles_by_group(values: Tiled, axis: int, codes: Indices) -> tuple[Til
     return Tiled(take_expression(values.expression, axis, indices), tiles), codes[indices]
 
 
+def _list_group_parts(codes: Indices, bounds: Indices) -> tuple[Indices, Indices]:
+    """Cut the groups at bounds. Return the key of each element's part, and the sorted keys of all parts."""
+    keys = np.repeat(np.arange(len(bounds) - 1), np.diff(bounds)) * (codes.max() + 1) + codes
+    ordered = np.sort(keys[codes >= 0])  # np.unique hashes integers, which is 20 times as slow.
+    return keys, ordered[np.diff(ordered, prepend=-1) > 0]
+
+
 def _count_groups(codes: Indices, bounds: Indices) -> Indices:
     """Return the number of groups that have an element between each two bounds."""
-    group_count = codes.max() + 1
-    keys = np.repeat(np.arange(len(bounds) - 1), np.diff(bounds)) * group_count + codes
-    return np.bincount(np.unique(keys[codes >= 0]) // group_count, minlength=len(bounds) - 1)
+    return np.bincount(_list_group_parts(codes, bounds)[1] // (codes.max() + 1), minlength=len(bounds) - 1)
 
 
 def _limit_group_count(codes: Indices, bounds: Indices, tile_bounds: Indices, max_groups: int) -> Indices:
@@ -196,10 +201,8 @@ def _find_bounds(codes: Indices, preferred: Indices) -> tuple[Indices, int]:
 
 def _split_groups(codes: Indices, bounds: Indices) -> tuple[Indices, Indices]:
     """Cut the groups at bounds. Return the codes of the parts, and the group of each part."""
-    group_count = codes.max() + 1
-    keys = np.repeat(np.arange(len(bounds) - 1), np.diff(bounds)) * group_count + codes
-    part_keys = np.unique(keys[codes >= 0])
-    return np.where(codes >= 0, np.searchsorted(part_keys, keys), -1), part_keys % group_count
+    keys, part_keys = _list_group_parts(codes, bounds)
+    return np.where(codes >= 0, np.searchsorted(part_keys, keys), -1), part_keys % (codes.max() + 1)
 
 
 def _add_group_stage(

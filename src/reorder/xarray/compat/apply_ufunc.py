@@ -6,7 +6,7 @@ from typing import Any
 import numpy as np
 
 from reorder.xarray.compat.patching import Original, Patch
-from reorder.xarray.interop.operands import compute_foreign_operands, is_foreign_array
+from reorder.xarray.foreign_operands import compute_foreign_operands, is_foreign_array
 from reorder.xarray.objects import is_distributed
 
 

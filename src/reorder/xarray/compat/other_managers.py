@@ -9,7 +9,7 @@ from xarray.namedarray.pycompat import is_chunked_array
 
 from reorder.array.core.array import Array
 from reorder.xarray.compat.patching import Original, Patch
-from reorder.xarray.interop.operands import compute_foreign_operands
+from reorder.xarray.foreign_operands import compute_foreign_operands
 from reorder.xarray.objects import Labelled, get_variables
 
 

@@ -15,8 +15,8 @@ import numpy as np
 import reorder
 from reorder.array.core.array import Array
 from reorder.xarray.compat.patching import Original, Patch, patch_importers
+from reorder.xarray.foreign_operands import compute_foreign_operands, is_foreign_array, list_operands
 from reorder.xarray.interop.dask_functions import call_equivalent
-from reorder.xarray.interop.operands import compute_foreign_operands, is_foreign_array, list_operands
 
 _EXACT_TYPE_PACKAGES = sys.stdlib_module_names | {"dask", "distributed", "flox", "pint", "reorder", "xarray"}
 """They dispatch on the type, or use more of a Dask array than its public interface."""

@@ -11,7 +11,7 @@ import reorder
 from reorder.array.core.array import Array
 from reorder.array.mapping.blocks import map_blocks
 from reorder.xarray.compat.patching import Original
-from reorder.xarray.interop.operands import compute_foreign_operands, list_operands
+from reorder.xarray.foreign_operands import compute_foreign_operands, list_operands
 from reorder.xarray.objects import is_distributed
 
 _GRAPH_OPTIONS = {
