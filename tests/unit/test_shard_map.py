@@ -196,3 +196,14 @@ def test_map_of_unequal_nodes_is_complete_and_stable(seed):
         assert {len(set(shard.holders)) for shard in shards} == {min(replica_count, len(members))}
         for before, after in zip(previous_shards, shards, strict=False):
             assert {*before.holders, *before.former_holders} <= {*after.holders, *after.former_holders}
+
+
+@pytest.mark.parametrize("batch_size", [1, 5, 16])
+def test_shards_of_a_node_have_distinct_backups_however_the_nodes_arrive(batch_size):
+    random, shards = Random(0), []
+    members = [
+        make_member(index, executor_count=4, storage_bytes=random.randint(980, 1000)) for index in range(16)
+    ]
+    for start in range(0, 16, batch_size):
+        shards = update_map(shards, members[: start + batch_size], members[start : start + batch_size], 2, 2)
+    assert len({shard.holders for shard in shards}) == len(shards) == 128

@@ -13,8 +13,13 @@ from reorder.protocol.cluster import Member
 PARTNER_COUNT = 8
 """Nodes that back up one node's shards. More share a lost node's work; with fewer, two crashes lose less."""
 
+EQUAL_STORAGE_RATIO = 1.1
+"""Sizes within this ratio count as equal, because the default disk_limit follows the free space."""
+
 QUOTA_TOLERANCE = 1.05
 """A node has fewer primaries than its executors need only if those exceed this times its quota."""
+
+MAX_EXCHANGE_ATTEMPTS = 64
 
 _TIE_BREAK = 1e-7
 """Less than any difference between two relative loads."""
@@ -23,6 +28,11 @@ _TIE_BREAK = 1e-7
 def compute_quotas(members: Sequence[Member], shard_count: int, holder_count: int) -> NDArray[np.float64]:
     """Return how many shards each member holds if all of them become full at the same time."""
     weights = np.array([max(1, member.memory_bytes + member.disk_bytes) for member in members], np.float64)
+    least_weight = 0.0
+    for index in np.argsort(weights):
+        if weights[index] > EQUAL_STORAGE_RATIO * least_weight:
+            least_weight = weights[index]
+        weights[index] = least_weight
     hosts, groups = np.unique([member.host for member in members], return_inverse=True)
     if len(hosts) < holder_count:
         groups = np.arange(len(members))
@@ -95,12 +105,53 @@ class HolderSelector:
                 holders = self.holder_lists[number]
                 for node_id in holders[1:]:
                     index = self._indices[node_id]
-                    limit, layer = self._limits[index], number % self._layer_count
+                    limit, layer = self._quotas[index] + _TIE_BREAK, number % self._layer_count
                     if self._loads[index] > limit and counts[:, layer, index].sum() > min_layer_share * limit:
                         self._count_holder(number, node_id, -1)
                         holders.remove(node_id)
                         costs = self._get_backup_costs(number)
                         self._add_holder(number, self._choose_cheapest(number, costs, (node_id,)))
+
+    def spread_partners(self) -> None:
+        """Exchange backups within layers until a primary's shards are on as many partners as possible.
+
+        The pair of nodes with the most blocks between them sets the time of a commit. No load changes.
+        """
+        self._get_counts()
+        random, has_changed = Random(0), self._holder_count > 1
+        while has_changed:
+            has_changed = False
+            for number in range(len(self.holder_lists)):
+                has_changed |= self._exchange_backup(number, random)
+
+    def _exchange_backup(self, number: int, random: Random) -> bool:
+        """Return whether the shard had a partner with too many shards, and a better one was found."""
+        primary_id, *_, backup_id = self.holder_lists[number]
+        partners = self._partners[primary_id]
+        if partners[backup_id] <= ceil(partners.total() / min(PARTNER_COUNT, len(self._node_ids) - 1)):
+            return False
+        layer = range(number % self._layer_count, len(self.holder_lists), self._layer_count)
+        for other in random.sample(layer, min(len(layer), MAX_EXCHANGE_ATTEMPTS)):
+            other_id = self.holder_lists[other][-1]
+            if self._get_exchange_cost(number, other_id) + self._get_exchange_cost(other, backup_id) < 0:
+                for changed, node_id in ((number, other_id), (other, backup_id)):
+                    self._count_holder(changed, self.holder_lists[changed][-1], -1)
+                    self.holder_lists[changed].pop()
+                    self._add_holder(changed, node_id)
+                return True
+        return False
+
+    def _get_exchange_cost(self, number: int, node_id: str) -> float:
+        """Return how many more pairs of shards share their ends if node_id becomes the last holder."""
+        *others, old_id = holders = self.holder_lists[number]
+        partners, hosts = self._partners[holders[0]], self._hosts
+        if (
+            node_id in holders
+            or (hosts[node_id] != hosts[old_id] and any(hosts[node_id] == hosts[other] for other in others))
+            or (node_id not in partners and len(partners) >= PARTNER_COUNT and partners[old_id] > 1)
+        ):
+            return inf
+        return partners[node_id] - partners[old_id] + 1
 
     def fill_holders(self, number: int, previous_ids: tuple[str, ...], former_ids: tuple[str, ...]) -> None:
         holders = self.holder_lists[number]

@@ -64,6 +64,7 @@ def update_shard_map(
         selector.fill_holders(number, shards[number].holders, shards[number].former_holders)
     if joined_ids:
         selector.move_excess_backups()
+        selector.spread_partners()
     return [
         _set_holders(shard, tuple(holders))
         for shard, holders in zip(shards, selector.holder_lists, strict=True)
