@@ -14,9 +14,7 @@ CHECKED_OPEN_FLAGS = os.O_DSYNC | os.O_NOCTTY
 """Marks an open that open_regular_file has checked. Both flags do nothing on a read-only regular file."""
 
 _MREMAP_MAYMOVE_FIXED = 3
-_SHARED_WRITABLE_PERMISSIONS = re.compile(rb"w[x-]s ")
-"""Searching for this first is several times faster than matching each line."""
-_SHARED_WRITABLE_MAPPING = re.compile(rb"([0-9a-f]+)-([0-9a-f]+) .w.s \S+ \S+ \S+ *(.*)")
+_SHARED_WRITABLE_MAPPING = re.compile(rb"\n([0-9a-f]+)-([0-9a-f]+) .w.s \S+ \S+ \S+ *(.*)")
 
 libc = ctypes.PyDLL(None, use_errno=True)
 """Calls through PyDLL keep the GIL."""
@@ -82,15 +80,10 @@ def reopen_regular_files(descriptors: list[Descriptor], parent_pid: int) -> None
 
 def list_writable_shared_mappings() -> list[SharedMapping]:
     with open(os.open("/proc/self/maps", os.O_RDONLY | CHECKED_OPEN_FLAGS), "rb", buffering=0) as file:
-        text = file.read()
-    line_starts = (
-        text.rfind(b"\n", 0, item.start()) + 1 for item in _SHARED_WRITABLE_PERMISSIONS.finditer(text)
-    )
-    matches = (_SHARED_WRITABLE_MAPPING.match(text, start) for start in dict.fromkeys(line_starts))
+        text = b"\n" + file.read()
     return [
-        SharedMapping(int(match[1], 16), int(match[2], 16) - int(match[1], 16), match[3])
-        for match in matches
-        if match
+        SharedMapping(int(start, 16), int(stop, 16) - int(start, 16), path)
+        for start, stop, path in _SHARED_WRITABLE_MAPPING.findall(text)
     ]
 
 
