@@ -5,8 +5,10 @@ import os
 import random
 import signal
 import subprocess
+import sys
 import time
 import warnings
+from functools import partial
 from pathlib import Path
 
 import netCDF4
@@ -122,6 +124,44 @@ def test_a_task_may_read_the_files_that_its_launch_writes(executor, tmp_path):
         return np.load(tmp_path / "tile.npy") + len(path.read_text())
 
     assert executor.run_task(write_and_read, side_effects=True, return_time=1.0).status == TaskStatus.SUCCESS
+
+
+def test_compiled_code_may_write_into_a_named_directory(executor, tmp_path):
+    def write_netcdf(tile):
+        netCDF4.Dataset(f"{tmp_path}/{tile[0]}.nc", "w").close()
+        return tile
+
+    for start in (0, 4):
+        result = executor.run_task(write_netcdf, start=start, side_effects=True, return_time=1.0)
+        assert result.status == TaskStatus.SUCCESS
+
+
+@pytest.mark.parametrize(
+    "examine_file",
+    [
+        lambda path: sum(entry.stat().st_size for entry in os.scandir(os.path.dirname(path))),
+        lambda path: ctypes.CDLL(None).access(path.encode(), os.W_OK),
+    ],
+)
+def test_a_status_call_that_python_does_not_report_is_checked(executor, tmp_path, examine_file):
+    path = tmp_path / "progress.log"
+    path.write_text("first")
+    function = partial(lambda tile, path: tile + examine_file(path), path=str(path))
+    wait_until_files_are_old(pack_object(function))
+    return_time = time.time()
+    assert executor.run_task(function, return_time=return_time).status == TaskStatus.SUCCESS
+    path.write_text("second")
+    assert executor.run_task(function, return_time=return_time).status == TaskStatus.EXCEPTION
+
+
+def test_a_forked_child_that_exits_through_python_sends_no_result(executor):
+    def exit_in_child(tile):
+        if (pid := os.fork()) == 0:
+            sys.exit(3)
+        return tile * 0 + os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1])
+
+    assert executor.run_task(exit_in_child, side_effects=True).status == TaskStatus.SUCCESS
+    assert (executor.values == 3).all()
 
 
 def test_the_cache_of_an_installed_library_does_not_outlive_a_change(executor, tmp_path):

@@ -74,8 +74,8 @@ class FileAccesses:
 
     named_paths: Collection[bytes]
     start_time: float
-    preexisting_paths: Collection[str]
-    """Those of named_paths that existed at start_time."""
+    preexisting_paths: set[str]
+    """Those of named_paths that existed at start_time, and that compiled code has not possibly written."""
     read_paths: dict[str, bool] = field(default_factory=dict)
     """The value tells whether the path was listed."""
     library_paths: set[str] = field(default_factory=set)
@@ -119,7 +119,7 @@ class FileReadDetector:
     def start_watching(
         self, named_paths: Collection[bytes], user_module_names: Collection[str], can_write: bool
     ) -> None:
-        preexisting_paths = list_named_files(named_paths, False) if can_write else ()
+        preexisting_paths = set(list_named_files(named_paths, False) if can_write else ())
         self._user_module_names = user_module_names
         self._start_counters = self.counters.read_counters()
         self._accesses = FileAccesses(named_paths, time.time(), preexisting_paths)
@@ -129,15 +129,19 @@ class FileReadDetector:
         accesses, self._accesses = self._accesses, None
         assert accesses is not None
         counters = self.counters.read_counters()
-        if counters.read_count > self._start_counters.read_count:
-            accesses.has_read = True
-            for path in list_named_files(accesses.named_paths, not accesses.has_opened):
-                if path not in accesses.read_paths and not _is_system_path(path):
-                    accesses.read_paths[path] = False
-                    accesses.library_paths.add(path)
-        accesses.has_read |= bool(accesses.read_paths)
+        has_read = counters.read_count > self._start_counters.read_count
         has_written = bool(accesses.written_paths) or counters.write_count > self._start_counters.write_count
         accesses.has_written = self._can_write and has_written
+        # Compiled code can examine or map a file without reading. A directory is often named for output.
+        includes_entries = has_read and not (accesses.has_opened or accesses.has_written)
+        for path in list_named_files(accesses.named_paths, includes_entries):
+            is_candidate = includes_entries or os.path.isfile(path)
+            if is_candidate and path not in accesses.read_paths and not _is_system_path(path):
+                accesses.read_paths[path] = False
+                accesses.preexisting_paths.discard(path)
+                if has_read and not accesses.has_written:
+                    accesses.library_paths.add(path)
+        accesses.has_read |= has_read or bool(accesses.read_paths)
         return accesses
 
     @contextmanager
@@ -186,7 +190,13 @@ class FileReadDetector:
         if event in _WRITE_EVENTS or (event == "open" and arguments[2] & (os.O_ACCMODE | os.O_CREAT)):
             accesses.written_paths.update(filter(None, map(_make_absolute_path, arguments[:2])))
         elif event in _LISTING_EVENTS:
-            _record_read(accesses, os.curdir if arguments[0] is None else arguments[0], is_listed=True)
+            directory = os.curdir if arguments[0] is None else arguments[0]
+            # DirEntry.stat cannot be wrapped.
+            may_stat_entries = event == "os.scandir" and "stat" in sys._getframe(1).f_code.co_names
+            if _record_read(accesses, directory, is_listed=True) and may_stat_entries:
+                with self.pause_watching():
+                    for path in list_named_files([directory], includes_entries=True):
+                        accesses.read_paths.setdefault(path, False)
         else:
             accesses.has_opened |= _record_read(accesses, arguments[0], is_listed=False)
 

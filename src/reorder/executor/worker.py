@@ -75,6 +75,7 @@ class TaskRunner:
         self._capture = capture
         self._progress = progress
         self._has_unwritten_tiles = False
+        self._pid = os.getpid()
         self._payloads: dict[bytes, bytes] = {}
         self._decode_stage = make_decoder(Stage, self._payloads)
 
@@ -175,12 +176,14 @@ class TaskRunner:
             self._capture.finish()
             return TaskResult(TaskStatus.NETWORK_REQUIRED, 0, b"", [])
         except BaseException as error:
+            self._exit_if_forked(error)
             failures.clear()
             self._record_failure(failures, error)
             self._capture.finish()
             if request.is_predicted and isinstance(error, OSError):
                 return TaskResult(TaskStatus.PREMATURE_READ, 0, b"", [])
             return TaskResult(TaskStatus.EXCEPTION, *failures[0], [])
+        self._exit_if_forked(None)
         records = self._capture.finish() + sent_results
         sent_results.clear()
         properties = TaskProperties.IRREPRODUCIBLE if self._has_unwritten_tiles else TaskProperties.NONE
@@ -191,6 +194,12 @@ class TaskRunner:
         else:
             status, tile, detail, digest = TaskStatus.SUCCESS, 0, b"", compute_digest(outputs, request.block)
         return TaskResult(status, tile, detail, records, TaskSummary(digest, properties), failures=failures)
+
+    def _exit_if_forked(self, error: BaseException | None) -> None:
+        """End a child that the task has forked and that has left the function, as a script's child would."""
+        if self._monitor is not None and os.getpid() != self._pid:
+            code = error.code if isinstance(error, SystemExit) else error
+            os._exit(code if isinstance(code, int) else code is not None)
 
     def _collect_failure(self, failures: list[tuple[int, bytes]], error: Exception) -> None:
         """A wrong prediction of the dtype is no failure of the tile, but its block must not be reused."""

@@ -5,9 +5,10 @@ Stored array descriptions can name the public functions of this module, so their
 
 import builtins
 import marshal
+import pickle
 import sys
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager, nullcontext, suppress
 from functools import lru_cache, partial
 from importlib import import_module
 from importlib.abc import Loader, MetaPathFinder
@@ -144,6 +145,13 @@ def set_function_state(function: FunctionType, state: tuple[Any, ...]) -> None:
         (function.__closure__ or ())[index].cell_contents = value
     for name, value in attributes.items():
         setattr(function, name, value)
+
+
+@lru_cache(maxsize=256)
+def load_compiled_function(data: bytes) -> Any:
+    """Return one object for all tasks. It has no mutable state, and a new copy would be compiled again."""
+    with isolate_modules({}) if _active_finders else nullcontext():
+        return pickle.loads(data)
 
 
 def create_cached_function(function: Callable[..., Any], parameters: dict[str, Any]) -> Any:

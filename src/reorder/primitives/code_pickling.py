@@ -24,7 +24,9 @@ import numpy as np
 from cloudpickle.cloudpickle import (
     _class_reduce,
     _class_setstate,
+    _decompose_typevar,
     _dynamic_class_reduce,
+    _make_typevar,
     _should_pickle_by_reference,
 )
 from msgspec import Struct
@@ -34,6 +36,7 @@ from reorder.primitives import code_loading
 from reorder.primitives.code_facts import CodeFacts, analyze_code, get_function_state
 from reorder.primitives.user_modules import (
     PACKAGE_DIRECTORY,
+    STANDARD_LIBRARY_DIRECTORY,
     ModuleSource,
     collect_sources,
     find_imported_names,
@@ -121,10 +124,11 @@ class _PendingAttributes:
 
 
 class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
-    def __init__(self, captures_modules: bool) -> None:
+    def __init__(self, captures_modules: bool, is_nested: bool = False) -> None:
         self._buffer = io.BytesIO()
         super().__init__(self._buffer)
         self._captures_modules = captures_modules
+        self._is_nested = is_nested
         self.user_module_names: dict[str, None] = {}
         self._exposed_modules: dict[ModuleType, None] = {}
         """Modules whose attributes the code can access, as opposed to only using them as globals."""
@@ -181,6 +185,10 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
             return code_loading.create_cached_function, (value.__wrapped__, value.cache_parameters())
         if value_type in _LOCK_CONSTRUCTORS and self.user_module_names and self._captures_modules:
             return _LOCK_CONSTRUCTORS[value_type], ()
+        if value_type is TypeVar and is_user_module(value.__module__) and self._captures_modules:
+            return _make_typevar, _decompose_typevar(value)
+        if str(value_type.__module__).startswith("numba.") and callable(value) and not self._is_nested:
+            return self._reduce_compiled_function(value)
         if issubclass(value_type, PurePath):
             return value_type, (os.fspath(value),)
         self._is_irreproducible |= issubclass(value_type, _GENERATOR_TYPES)
@@ -215,6 +223,16 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         state = get_function_state(function, facts)
         return code_loading.create_function, arguments, state, None, None, code_loading.set_function_state
 
+    def _reduce_compiled_function(self, function: object) -> Any:
+        pickler = _CodePickler(self._captures_modules, is_nested=True)
+        try:
+            data, manifest = pickler.pickle_value(function)
+        finally:
+            self.user_module_names.update(pickler.user_module_names)
+        self._hasher.update(manifest.code_digest.to_bytes(8))
+        self._has_user_code |= manifest.has_user_code
+        return code_loading.load_compiled_function, (data,)
+
     def _get_namespace(self, function: FunctionType, facts: CodeFacts) -> object:
         """Return the object that pickles as the globals, which the functions of one module share."""
         namespace = function.__globals__
@@ -237,7 +255,7 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
     def _record_code(self, function: FunctionType, facts: CodeFacts) -> None:
         self._hasher.update(facts.data)
         self._internal_strings.update((function.__qualname__, function.__doc__ or ""))
-        if function.__code__.co_filename.startswith(PACKAGE_DIRECTORY):
+        if function.__code__.co_filename.startswith((PACKAGE_DIRECTORY, STANDARD_LIBRARY_DIRECTORY)):
             return
         self._has_user_code = True
         self._names |= facts.names
@@ -277,6 +295,7 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
             namespace = vars(module)
             attributes = self._get_module_attributes(namespace)
             installed_imports = _list_installed_imports(module.__name__, id(module.__spec__), len(namespace))
+            self._internal_strings.add(installed_imports)
             self._module_references[module] = _Call(code_loading.create_module, attributes, installed_imports)
             # Pickling a function by name, as multiprocessing does, imports its top-level package.
             if is_user_module(package_name := module.__name__.partition(".")[0]):
