@@ -315,3 +315,24 @@ def test_cached_netcdf_file_does_not_block_another_writer(tmp_path):
         file["t"][0, 0] = 1
     with pytest.raises(SourceChangedError):
         opened.t.sum().item()
+
+
+def test_files_opened_by_tasks_behave_like_those_opened_by_the_client(client, tmp_path):
+    paths = [tmp_path / f"{index}.nc" for index in range(3)]
+    for index, path in enumerate(paths):
+        make_dataset(2 * index, 2 * index + 2).assign(u=1).to_netcdf(path, encoding={"t": PACKING})
+    options = {"drop_variables": ["u"], "mask_and_scale": False, "chunks": {"y": 2}}
+    with (
+        xr.open_mfdataset(paths, **options) as expected,
+        xr.open_mfdataset(paths, parallel=True, **options) as actual,
+    ):
+        client.sync()
+        assert client.get_stats()["tasks_committed"] >= 3
+        assert (actual.t.chunks, actual.t.encoding) == (expected.t.chunks, expected.t.encoding)
+        xr.testing.assert_identical(actual.compute(), expected.compute())
+        paths[1].unlink()
+        paths[1].write_text("garbage")
+        with pytest.raises(SourceChangedError, match=r"1\.nc"):
+            actual.compute()
+    with pytest.raises(OSError, match=r"1\.nc"):
+        xr.open_mfdataset(paths, parallel=True, engine="netcdf4")

@@ -60,7 +60,7 @@ def test_open_is_lazy_and_decodes(client, tmp_path, file_format):
     engine = "zarr" if file_format.startswith("zarr") else "netcdf4"
     with xr.open_mfdataset(paths, engine=engine, parallel=True, data_vars="minimal") as dataset:
         client.sync()
-        assert client.get_stats()["tasks_committed"] == 0
+        assert client.get_stats()["bytes_read"] == client.get_stats()["bytes_stored"] == 0
         assert isinstance(dataset.t.data, ro.Array)
         xr.testing.assert_identical(dataset.persist().compute(), make_dataset(0, 90))
     with xr.open_dataset(paths[0], engine=engine) as dataset:

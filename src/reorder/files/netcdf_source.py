@@ -72,8 +72,8 @@ class NetcdfSource:
 
 
 def get_netcdf_chunks(shape: tuple[int, ...], chunk_shape: Any) -> Grid:
-    """Return the units in which a variable is read. chunk_shape is the result of its method chunking."""
-    if not isinstance(chunk_shape, list):
+    """Return the units in which a variable is read. chunk_shape is no sequence if it has no chunks."""
+    if not isinstance(chunk_shape, list | tuple):
         chunk_shape = [
             max(1, CONTIGUOUS_READ_ELEMENTS // max(1, prod(shape[axis + 1 :]))) for axis in range(len(shape))
         ]

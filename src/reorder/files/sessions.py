@@ -8,15 +8,22 @@ from reorder.errors import ClusterError
 from reorder.files.dependents import materialize_dependents
 
 
+def find_usable_session() -> Session | None:
+    """Return the current session, unless there is none or this process is a fork of its client."""
+    with suppress(ClusterError):
+        (session := get_session()).check_open()
+        return session
+    return None
+
+
 class WriteBarrier:
     """The sessions that one write depends on. A fork of the client writes without any."""
 
     def __init__(self, sessions: Iterable[Session] = ()) -> None:
         """Raise the error of an earlier launch, before any file is touched."""
         self._sessions = set(sessions)
-        with suppress(ClusterError):
-            (session := get_session()).check_open()
-            self._sessions.add(session)
+        if (current := find_usable_session()) is not None:
+            self._sessions.add(current)
         for session in self._sessions:
             session.wait_until_observable()
 

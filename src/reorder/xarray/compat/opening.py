@@ -1,33 +1,74 @@
 """Patches the functions of xarray that open files."""
 
+import inspect
 import os
+from collections.abc import Iterator
 from typing import Any
 
 import xarray as xr
 from xarray.backends import CachingFileManager, api
 from xarray.backends import zarr as zarr_backend
+from xarray.backends.common import _find_absolute_paths
 
 from reorder.driver.frontend.session import get_session
+from reorder.files.dataset_headers import make_header_backend
 from reorder.files.locations import join_key, resolve_location
 from reorder.files.posix.fingerprints import combine_clock_waits, take_fingerprint
+from reorder.files.sessions import find_usable_session
 from reorder.files.zarr_opening import wait_for_writers
 from reorder.files.zarr_overlay import OverlayStore
 from reorder.xarray.compat.patching import Original, Patch
-from reorder.xarray.compat.readers import FINGERPRINT_ATTRIBUTE
+from reorder.xarray.compat.readers import FINGERPRINT_ATTRIBUTE, opened_variables
+
+MIN_DISTRIBUTED_FILE_COUNT = 64
+"""Fewer files are opened by the client in less time than an executor takes to import xarray."""
+
+_CHUNKING_OPTIONS = ("chunked_array_type", "from_array_kwargs", "inline_array")
 
 
-def open_files(original: Original, *args: Any, **options: Any) -> Any:
-    """Ignore parallel=True, which opens the files in Dask."""
-    if options.get("errors", "raise") != "raise":
+def open_files(original: Original, paths: Any, *args: Any, **options: Any) -> Any:
+    """Open many files in tasks. parallel=True asks for that too, instead of Dask."""
+    bound = inspect.signature(original).bind(paths, *args, **options)
+    arguments, open_options = bound.arguments, bound.arguments.pop("kwargs", {})
+    min_file_count = 2 if arguments.pop("parallel", False) else MIN_DISTRIBUTED_FILE_COUNT
+    if arguments.get("errors", "raise") != "raise":
         # xarray would take the pending error of a deferred launch for an invalid file.
-        get_session().sync()
+        get_session().wait_until_observable()
+    engine = arguments.get("engine")
+    if engine in (None, "netcdf4", "h5netcdf", "scipy") and find_usable_session() is not None:
+        arguments["paths"] = _find_absolute_paths(paths, engine=engine, **open_options)
+        files = list(_iterate_nested(arguments["paths"]))
+        if len(files) >= min_file_count and all(
+            isinstance(path, str) and os.path.isfile(path) for path in files
+        ):
+            arguments["engine"] = make_header_backend(
+                files, {**_omit_chunking(open_options), "engine": engine}
+            )
+            open_options = {name: open_options[name] for name in _CHUNKING_OPTIONS if name in open_options}
+            open_options["create_default_indexes"] = False
     with combine_clock_waits():
-        return original(*args, **{**options, "parallel": False})
+        return original(**arguments, **open_options)
 
 
-def chunk_variables(original: Original, *args: Any, **options: Any) -> Any:
-    with combine_clock_waits():
-        return original(*args, **options)
+def _omit_chunking(options: dict[str, Any]) -> dict[str, Any]:
+    return {name: value for name, value in options.items() if name not in _CHUNKING_OPTIONS}
+
+
+def _iterate_nested(paths: Any) -> Iterator[Any]:
+    if isinstance(paths, list):
+        for item in paths:
+            yield from _iterate_nested(item)
+    else:
+        yield paths
+
+
+def chunk_variables(original: Original, backend_ds: Any, *args: Any, **options: Any) -> Any:
+    token = opened_variables.set(backend_ds.variables)
+    try:
+        with combine_clock_waits():
+            return original(backend_ds, *args, **options)
+    finally:
+        opened_variables.reset(token)
 
 
 def open_zarr_group(
@@ -41,8 +82,7 @@ def open_zarr_group(
 
 def create_file_manager(original: Original, manager: Any, opener: Any, *args: Any, **options: Any) -> None:
     """Fingerprint a file when it is opened, because its variables may be chunked much later."""
-    is_opening = options.get("mode") == "r" and options.get("manager_id") is None
-    if is_opening and args and isinstance(args[0], str) and os.path.isfile(args[0]):
+    if options.get("mode") == "r" and args and isinstance(args[0], str) and os.path.isfile(args[0]):
         vars(manager)[FINGERPRINT_ATTRIBUTE] = fingerprint = take_fingerprint(os.path.realpath(args[0]))
         if options.get("share"):
             # xarray would share the handle of a file that had this path before it was replaced.

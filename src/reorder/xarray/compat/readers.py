@@ -5,6 +5,8 @@ Stored array descriptions name the classes of this module, and their attributes.
 
 import copy
 import os
+from collections.abc import Mapping
+from contextvars import ContextVar
 from dataclasses import dataclass
 from functools import partial
 from typing import Any
@@ -28,6 +30,9 @@ from reorder.protocol.grid import Grid
 
 FINGERPRINT_ATTRIBUTE = "_reorder_fingerprint"
 """Of a file manager that was created while a client was connected."""
+
+opened_variables: ContextVar[Mapping[Any, Any]] = ContextVar("reorder_opened_variables")
+"""Those of the dataset that is being opened. Their encodings spare the client from opening the file."""
 
 # Private classes and functions are recognized by name. One that xarray renames takes the general path.
 _TRANSPARENT_WRAPPERS = ("ImplicitToExplicitIndexingAdapter", "CopyOnWriteArray", "MemoryCachedArray")
@@ -144,8 +149,11 @@ def make_reader_source(reader: Any) -> tuple[object, Grid | None]:
     variable_path = os.path.join("/", backend.datastore._group or "", backend.variable_name)
     is_auto_complex = bool(getattr(manager, "_kwargs", {}).get("auto_complex"))
     source = NetcdfSource(fingerprint, variable_path, is_auto_complex)
-    with backend.datastore.lock:
-        chunk_shape = backend.get_array(needs_lock=False).chunking()
+    if (variable := opened_variables.get({}).get(backend.variable_name)) is not None:
+        chunk_shape = variable.encoding.get("chunksizes")
+    else:
+        with backend.datastore.lock:
+            chunk_shape = backend.get_array(needs_lock=False).chunking()
     return _wrap_source(source, get_netcdf_chunks(backend.shape, chunk_shape), wrappers, backend)
 
 

@@ -1,0 +1,49 @@
+"""Opens many NetCDF files in tasks. xarray takes about 10 ms per file, which one process would add up."""
+
+import os
+import pickle
+from collections.abc import Mapping, Sequence
+from functools import partial
+from typing import Any
+
+import xarray as xr
+
+from reorder.driver.frontend import item_mapping
+
+MAX_HEADER_BYTES = 1 << 20
+"""A file with larger index coordinates is opened by the client, so that the results stay small."""
+
+
+def _get_version(path: str) -> tuple[int, int]:
+    status = os.stat(path)
+    return status.st_size, status.st_mtime_ns
+
+
+def _read_header(options: Mapping[str, Any], path: str) -> tuple[tuple[int, int], bytes] | None:
+    """Return the lazy dataset as a pickle. After an error the client opens the file, and raises in xarray."""
+    try:
+        version = _get_version(path)
+        with xr.open_dataset(path, **options) as dataset:
+            data = pickle.dumps(dataset, protocol=5)
+    except Exception:
+        return None
+    return (version, data) if len(data) <= MAX_HEADER_BYTES else None
+
+
+def make_header_backend(
+    paths: Sequence[str], options: Mapping[str, Any]
+) -> type[xr.backends.BackendEntrypoint]:
+    """Open paths in one launch, and return an engine that gives what open_dataset(path, **options) gives."""
+    options = {**options, "cache": False}
+    headers = dict(zip(paths, item_mapping.map(partial(_read_header, options), paths), strict=True))
+
+    class HeaderBackend(xr.backends.BackendEntrypoint):
+        def open_dataset(self, filename_or_obj: Any, *, drop_variables: Any = None) -> xr.Dataset:
+            if (header := headers.pop(filename_or_obj, None)) is not None:
+                # Loading fingerprints the file, so the comparison must follow it.
+                dataset: xr.Dataset = pickle.loads(header[1])
+                if _get_version(filename_or_obj) == header[0]:
+                    return dataset
+            return xr.open_dataset(filename_or_obj, **options)
+
+    return HeaderBackend
