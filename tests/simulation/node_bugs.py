@@ -24,7 +24,7 @@ def accept_old_epochs(machine_type):
 def commit_with_one_copy():
     def replicate_on_primaries(context, copier):
         primary_context = copy.copy(context)
-        primary_context.held_shards = context.primary_shards
+        primary_context.get_blocks = lambda placement: (context.get_blocks(placement)[0], [])
         return replication.Replicator(primary_context, copier)
 
     return patch.object(engine, "Replicator", replicate_on_primaries)

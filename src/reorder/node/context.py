@@ -1,13 +1,16 @@
 """What the components of a node share during one epoch."""
 
 from collections.abc import Callable, Iterable, Iterator
+from itertools import chain
 
 from reorder.protocol.cluster import View
 from reorder.protocol.grid import is_empty_region
 from reorder.protocol.network import EpochNetwork, Network
 from reorder.protocol.tree import RetireTree
-from reorder.protocol.version import Version
+from reorder.protocol.version import Placement, Version
 from reorder.storage.interface import Store
+
+MAX_CACHED_PLACEMENTS = 256
 
 
 class EpochContext:
@@ -27,14 +30,29 @@ class EpochContext:
         self.tree = RetireTree(self.network, view.epoch, [member.address for member in view.members], index)
         self.held_shards = [number for number, shard in enumerate(view.shards) if index in shard.holders]
         self.primary_shards = [shard for shard in self.held_shards if view.get_primary_index(shard) == index]
+        self._blocks_by_placement: dict[Placement, tuple[list[int], list[int]]] = {}
+
+    def get_blocks(self, placement: Placement) -> tuple[list[int], list[int]]:
+        """Return, in order, the blocks whose primary this node is, and those whose backup it is."""
+        if placement not in self._blocks_by_placement:
+            if len(self._blocks_by_placement) >= MAX_CACHED_PLACEMENTS:
+                self._blocks_by_placement.clear()
+            primary_blocks, held_blocks = (
+                {block for shard in shards for block in placement.get_blocks(shard)}
+                for shards in (self.primary_shards, self.held_shards)
+            )
+            self._blocks_by_placement[placement] = (
+                sorted(primary_blocks),
+                sorted(held_blocks - primary_blocks),
+            )
+        return self._blocks_by_placement[placement]
 
     def iterate_held_blocks(self, versions: Iterable[Version]) -> Iterator[tuple[Version, int]]:
         """Yield each non-empty block of versions that belongs to a shard of this node."""
         for version in versions:
-            for shard in self.held_shards:
-                for block in version.placement.get_blocks(shard):
-                    if not is_empty_region(version.get_block_region(block)):
-                        yield version, block
+            for block in chain(*self.get_blocks(version.placement)):
+                if not is_empty_region(version.get_block_region(block)):
+                    yield version, block
 
     def discard_corrupt_segment(self, path: str) -> None:
         self.store.discard_segment(path)

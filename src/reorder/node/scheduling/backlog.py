@@ -64,9 +64,7 @@ class LaunchBacklog:
 
     def _enumerate_tasks(self, launch: NodeLaunch) -> Iterator[BlockTask]:
         for stage_index, stage in enumerate(launch.descriptor.stages):
-            get_blocks = stage.loop.placement.get_blocks
-            blocks = [block for shard in self._context.primary_shards for block in get_blocks(shard)]
-            for block in sorted(blocks):
+            for block in self._context.get_blocks(stage.loop.placement)[0]:
                 task = BlockTask(launch, stage_index, stage, block)
                 if launch.limit is not None and task.key > launch.limit:
                     return
@@ -78,8 +76,6 @@ class LaunchBacklog:
         for stage in launch.descriptor.stages:
             if stage.base is None:
                 continue
-            for shard in context.held_shards:
-                if context.view.get_primary_index(shard) != context.index:
-                    for block in stage.loop.placement.get_blocks(shard):
-                        if (stage.base.id, block) in context.store and stage.is_block_shared(block):
-                            context.store.alias((stage.outputs[0].version.id, block), (stage.base.id, block))
+            for block in context.get_blocks(stage.loop.placement)[1]:
+                if (stage.base.id, block) in context.store and stage.is_block_shared(block):
+                    context.store.alias((stage.outputs[0].version.id, block), (stage.base.id, block))

@@ -1,12 +1,13 @@
 """A node's records of one launch and of one block of one stage."""
 
+from functools import lru_cache
 from math import prod
 from typing import NamedTuple
 
 from reorder.node.context import EpochContext
 from reorder.node.transfer.resolver import BlockResolver, InputSet
 from reorder.primitives.input_keys import compute_signature
-from reorder.primitives.stage import Descriptor, Stage, encode_inline, make_decoder
+from reorder.primitives.stage import Descriptor, Loop, Stage, encode_inline, make_decoder
 from reorder.protocol.grid import get_region_shape
 from reorder.protocol.identifiers import RequestId
 from reorder.protocol.messages import Dispatch, TaskKey
@@ -137,22 +138,16 @@ class BlockTask(InputSet):
         self.launch = launch
         self.stage = stage
         self.block = block
-        self.key: TaskKey = (launch.sequence, stage_index, stage.loop.get_first_tile(block))
+        self.is_piece = stage is not launch.descriptor.stages[stage_index]
+        first_tile, self.tile_count = _measure_block(stage.loop, block)
+        self.key: TaskKey = (launch.sequence, stage_index, first_tile)
         self.priority = self.key
         """The least tile of this task that has not been run or handed to a piece, and may therefore fail."""
         self.input_buffers: list[Buffer] = []
         self.output_buffers: list[Buffer] = []
 
-    @property
-    def is_piece(self) -> bool:
-        return self.stage is not self.launch.descriptor.stages[self.key[1]]
-
     def __lt__(self, other: "BlockTask") -> bool:
         return self.priority < other.priority
-
-    @property
-    def tile_count(self) -> int:
-        return prod(get_region_shape(self.stage.loop.get_tile_ranges(self.block)))
 
     def get_output_keys(self) -> list[BlockKey]:
         return [(output.version.id, self.block) for output in self.stage.outputs]
@@ -169,3 +164,9 @@ class BlockTask(InputSet):
         for buffers in (self.input_buffers, self.output_buffers):
             while buffers:
                 store.release(buffers.pop())
+
+
+@lru_cache(maxsize=4096)
+def _measure_block(loop: Loop, block: int) -> tuple[int, int]:
+    """Return the first tile of a block and its number of tiles. Consecutive launches often share a loop."""
+    return loop.get_first_tile(block), prod(get_region_shape(loop.get_tile_ranges(block)))

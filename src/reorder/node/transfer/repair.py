@@ -96,6 +96,8 @@ class Repair:
         self._retry_time = now + REPAIR_RETRY_SECONDS
 
     def forget_versions(self, version_ids: set[int]) -> None:
+        if not self._pending:
+            return
         for version_id in sorted(self._pending.keys() & version_ids):
             for key in [(version_id, block) for block in self._pending[version_id]]:
                 self._queue.pop(key, None)

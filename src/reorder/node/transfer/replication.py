@@ -52,6 +52,8 @@ class Replicator:
 
     def forget_versions(self, version_ids: set[int]) -> None:
         """Cancel the copies of freed versions, which then count as done."""
+        if not (self._commands or self._active):
+            return
         for key in [key for key in self._queue if key[0] in version_ids]:
             del self._queue[key]
         for key in [key for key in self._active if key[0] in version_ids]:
