@@ -168,6 +168,9 @@ class SimulatedNode(_Shell):
     def set_dispatch_level(self, level):
         """Integer kernels give the same bits on every processor."""
 
+    def describe_longest_tile(self):
+        """A simulated task has no stack."""
+
     def get_current_tile(self, slot):
         execution = self.executions[slot]
         if execution.tile < 0:

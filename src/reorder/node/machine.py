@@ -23,7 +23,18 @@ from reorder.node.transfer.engine import ShardsRepaired, TransferEngine
 from reorder.protocol.cluster import Member, Notice, Rejected, ShardsReleased, Shutdown, View
 from reorder.protocol.dispatch_level import DispatchLevel
 from reorder.protocol.link import CoordinatorLink, LinkMessage
-from reorder.protocol.messages import Command, DefinePayloads, Dispatch, Free, Message, Report, Squash, Upload
+from reorder.protocol.messages import (
+    Command,
+    DefinePayloads,
+    Dispatch,
+    Free,
+    InterruptedTile,
+    Message,
+    Report,
+    Squash,
+    TaskKey,
+    Upload,
+)
 from reorder.protocol.network import Network
 from reorder.protocol.stealing import StealingMessage
 from reorder.storage.interface import CACHE_VERSION_ID, Store
@@ -43,6 +54,9 @@ class Executors(Protocol):
     def kill_task(self, slot: int) -> None: ...
 
     def set_dispatch_level(self, level: DispatchLevel | None) -> None: ...
+
+    def describe_longest_tile(self) -> tuple[int, int, float, str] | None:
+        """Return (slot, tile, seconds, Python stack), unless every running tile is short."""
 
     def get_current_tile(self, slot: int) -> int: ...
 
@@ -100,7 +114,10 @@ class NodeMachine:
         match message:
             case Dispatch() if message.targets is not None and context.index not in message.targets:
                 context.tree.launches.finish_command(message.sequence)
-            case Dispatch() | Squash() | DefinePayloads():
+            case Squash():
+                self._describe_interrupted_tile(context, message.key)
+                self._perform_actions(self._scheduler.handle_event(message))
+            case Dispatch() | DefinePayloads():
                 self._perform_actions(self._scheduler.handle_event(message))
             case Upload():
                 self.traffic.add_bytes(peer, len(message.data))
@@ -114,6 +131,16 @@ class NodeMachine:
                 self._perform_actions(self._scheduler.handle_event(PeerMessage(peer, message)))
             case _:
                 epoch.transfers.handle_message(peer, message)
+
+    def _describe_interrupted_tile(self, context: EpochContext, key: TaskKey) -> None:
+        """Taking a stack disturbs the task, so do it only if key squashes the launch of every running one."""
+        running = self._scheduler.issue.running
+        is_interrupt = all(not task.is_cancelled and (task.key[0], 0, 0) > key for task in running.values())
+        if running and is_interrupt and (description := self._executors.describe_longest_tile()):
+            slot, tile, seconds, stack = description
+            context.tree.record_interrupted_tile(
+                InterruptedTile((*running[slot].key[:2], tile), seconds, stack)
+            )
 
     def handle_link_failure(self, peer: str, now: float) -> None:
         """A message may have been lost, and only a new epoch recovers from that."""
