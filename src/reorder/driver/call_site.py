@@ -17,7 +17,7 @@ from reorder.primitives.payload import pack_object
 from reorder.primitives.stage import Environment
 
 LIBRARY_MODULES = ("reorder", "numpy", "xarray", "pandas", "contextlib", "functools", "copy")
-_is_library_file: dict[str, bool] = {}
+_library_files: set[str] = set()
 
 _CONDITION_FLAGS = {"divide by zero": 1, "overflow": 2, "underflow": 4, "invalid value": 8}
 """The arguments of an np.seterrcall handler, in the order of np.geterr."""
@@ -27,17 +27,17 @@ _HANDLER_MODES = ("call", "log")
 def find_user_call() -> tuple[FrameType, FrameType]:
     """Return the innermost frame outside this package and the array libraries, and the frame it called."""
     frame = callee = sys._getframe(1)
-    while (caller := frame.f_back) is not None:
-        filename = frame.f_code.co_filename
-        is_library = _is_library_file.get(filename)
-        if is_library is None:
-            module = get_module_name(frame)
-            is_library = module.partition(".")[0] in LIBRARY_MODULES and not module.startswith("reorder.demo")
-            _is_library_file[filename] = is_library
-        if not is_library:
-            break
-        frame, callee = caller, frame
-    return frame, callee
+    while True:
+        while frame.f_code.co_filename in _library_files and (caller := frame.f_back):
+            frame, callee = caller, frame
+        module = get_module_name(frame)
+        if (
+            module.partition(".")[0] not in LIBRARY_MODULES
+            or module.startswith("reorder.demo")
+            or not frame.f_back
+        ):
+            return frame, callee
+        _library_files.add(frame.f_code.co_filename)
 
 
 def find_user_line() -> tuple[str, int]:

@@ -20,7 +20,7 @@ from reorder.protocol.cluster import View
 from reorder.protocol.messages import TaskOutput
 
 Result = TypeVar("Result")
-Command = Callable[[], None]
+CoreCall = Callable[[], None]
 
 WAIT_SLICE_SECONDS = 0.25
 
@@ -31,7 +31,7 @@ class Channel:
         self._core = core = backend.core
         self.settings = core.settings
         self.coordinators = core.coordinators
-        self.commands: deque[Command] = core.commands
+        self.commands: deque[CoreCall] = core.commands
         """The I/O thread runs these after wake, and otherwise at its next tick."""
         self.released_outputs: deque[tuple[StageRecord, TaskOutput]] = core.observations.released_outputs
         """The text and warnings of observable launches, in program order, for the user's thread to take."""
@@ -41,18 +41,18 @@ class Channel:
     def wake(self) -> None:
         self._backend.post_call(self._core.run_commands)
 
-    def post(self, command: Command) -> None:
+    def post(self, command: CoreCall) -> None:
         self.commands.append(command)
         self.wake()
 
-    def make_submission(self, entry: Entry) -> Command:
+    def make_submission(self, entry: Entry) -> CoreCall:
         return partial(self._core.submit_entry, entry)
 
-    def make_cancellation(self, entry: Entry) -> Command:
+    def make_cancellation(self, entry: Entry) -> CoreCall:
         """Return the command that squashes the youngest entry, which must not have been confirmed."""
         return partial(self._core.cancel_entry, entry)
 
-    def make_acknowledgement(self, failure: Failure) -> Command:
+    def make_acknowledgement(self, failure: Failure) -> CoreCall:
         """Return the command after which entries and requests are accepted again."""
         return partial(self._core.acknowledge_failure, failure)
 

@@ -106,6 +106,11 @@ class LaunchSink(Protocol):
     ) -> None: ...
 
 
+def create_register(session: LaunchSink) -> Register:
+    """Return a register with a new key. It has a value once a launch has written it."""
+    return Register(session, f"array/{session.allocate_serial()}", None)
+
+
 class LaunchProperties(NamedTuple):
     """What is known about a launch before it runs. Executors can detect more while it runs."""
 
@@ -242,7 +247,7 @@ class Launch:
 
     def create_register(self, expression: Expression, tiles: Grid) -> Register:
         """Return a new register that holds expression, which stays unevaluated, once the launch returns."""
-        register = Register(self.session, f"array/{self.session.allocate_serial()}", None)
+        register = create_register(self.session)
         self.writes.append((register, Value(expression, tiles, self.origin)))
         return register
 

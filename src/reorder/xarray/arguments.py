@@ -10,7 +10,7 @@ from reorder.xarray.objects import is_distributed
 
 @list_passed_arrays.register(xr.Variable)
 def _list_variable_arrays(variable: xr.Variable) -> Iterator[PassedArray]:
-    if is_distributed(variable):
+    if not isinstance(variable, xr.IndexVariable) and is_distributed(variable):
         for array in list_passed_arrays(variable.data):
             yield array._replace(dimensions=variable.dims)
 

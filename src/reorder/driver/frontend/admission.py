@@ -37,6 +37,8 @@ class Admission:
 
     def admit_launch(self, origin: Origin, record: LogRecord) -> None:
         queue = self._queue
+        if queue.registers.dropped:
+            queue.log_drops()
         if record.large_payloads:
             self._admit_payloads(origin, record)
         if queue.is_predicting:

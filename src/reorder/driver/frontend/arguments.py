@@ -10,7 +10,7 @@ from collections.abc import Hashable, Iterable, Iterator, Sequence
 from functools import singledispatch
 from itertools import chain, islice, permutations
 from types import FrameType
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, cast
 
 import numpy as np
 
@@ -20,6 +20,7 @@ from reorder.protocol.version import Version
 
 MAX_CONTAINER_ITEMS = 64
 MAX_PERMUTED_AXES = 6
+_CACHE_KEY = "<reorder arguments>"
 
 
 class PassedArray(NamedTuple):
@@ -48,11 +49,17 @@ def find_arrays(value: object, max_depth: int) -> Iterable[PassedArray]:
 
 
 def capture_arguments(frame: FrameType) -> list[PassedArray]:
-    """Return the arrays among the parameters of the call that frame executes, in order."""
+    """Return the arrays among the parameters of the call that frame executes, as of its first launch."""
     code, variables = frame.f_code, frame.f_locals
-    count = code.co_argcount + code.co_kwonlyargcount
-    count += (code.co_flags & (inspect.CO_VARARGS | inspect.CO_VARKEYWORDS)).bit_count()
-    return [item for name in code.co_varnames[:count] for item in find_arrays(variables.get(name), 3)]
+    # A call on a Dataset makes a launch per variable. The extra key lives exactly as long as the frame.
+    if (arguments := variables.get(_CACHE_KEY)) is None:
+        count = code.co_argcount + code.co_kwonlyargcount
+        count += (code.co_flags & (inspect.CO_VARARGS | inspect.CO_VARKEYWORDS)).bit_count()
+        arguments = [
+            item for name in code.co_varnames[:count] for item in find_arrays(variables.get(name), 3)
+        ]
+        variables[_CACHE_KEY] = arguments
+    return cast(list[PassedArray], arguments)
 
 
 class RegionMatcher:

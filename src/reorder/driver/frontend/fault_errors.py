@@ -4,12 +4,11 @@ import copy
 
 from reorder.driver.entry import Entry, Failure
 from reorder.driver.frontend.failed_launch import FailedLaunch
-from reorder.driver.frontend.faults import Fault, describe_fault, make_fault
+from reorder.driver.frontend.faults import Fault, describe_fault, locate_tile, make_fault
 from reorder.driver.launch import Origin
 from reorder.errors import ClusterError, ClusterMemoryError, DataLostError, ExecutorCrashError, NodeLostError
 from reorder.primitives.exceptions import break_reference_cycles, decode_exception, decode_task_output
 from reorder.primitives.execution import DtypeMismatchError
-from reorder.protocol.grid import get_region_slices
 from reorder.protocol.messages import FaultKind, TaskFault
 
 _CLUSTER_ERRORS: dict[FaultKind, tuple[type[ClusterError], str]] = {
@@ -55,7 +54,7 @@ def build_task_error(entry: Entry, cause: TaskFault) -> tuple[BaseException, Fau
     fault = make_fault(error, entry.origin or origin)
     fault.remote_traceback, fault.output = remote_traceback, output
     if origin == entry.origin:
-        _locate_tile(fault, FailedLaunch(entry, stage_index), tile)
+        locate_tile(fault, FailedLaunch(entry, stage_index), tile)
     return error, fault
 
 
@@ -78,7 +77,7 @@ def make_task_faults(entry: Entry, causes: list[TaskFault]) -> list[Fault]:
         if templates[cause.detail].error_type == DtypeMismatchError.__name__:
             continue
         faults.append(copy.copy(templates[cause.detail]))
-        _locate_tile(faults[-1], launch, tile)
+        locate_tile(faults[-1], launch, tile)
     return faults
 
 
@@ -89,13 +88,3 @@ def _decode_cause(cause: TaskFault) -> tuple[BaseException, str, str]:
     error_type, text = _CLUSTER_ERRORS[cause.kind]
     detail, _, output = cause.detail.decode(errors="replace").partition("\0")
     return error_type(f"{text} ({detail})"), "", output
-
-
-def _locate_tile(fault: Fault, launch: FailedLaunch, tile: int) -> None:
-    argument, region = launch.locate_tile(tile)
-    fault._task = (launch, tile)
-    fault.tile_index = launch.get_tile_index(tile)
-    if region is not None:
-        fault.tile_slices = get_region_slices(region)
-        if argument is not None and argument.dimensions is not None:
-            fault.indexers = dict(zip(argument.dimensions, fault.tile_slices, strict=True))

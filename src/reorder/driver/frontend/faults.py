@@ -16,7 +16,7 @@ from reorder.driver.frontend.failed_launch import FailedLaunch
 from reorder.driver.frontend.registers import PUBLISHED_PREFIX
 from reorder.driver.launch import Origin, Register
 from reorder.primitives.expressions import Expression
-from reorder.protocol.grid import Region
+from reorder.protocol.grid import Region, get_region_slices
 
 MAX_FAULT_HISTORY = 1000
 _FAULT_ATTRIBUTE = "__reorder_fault__"
@@ -225,6 +225,16 @@ def make_fault(error: BaseException, origin: Origin) -> Fault:
     return fault
 
 
+def locate_tile(fault: Fault, launch: FailedLaunch, tile: int) -> None:
+    argument, region = launch.locate_tile(tile)
+    fault._task = (launch, tile)
+    fault.tile_index = launch.get_tile_index(tile)
+    if region is not None:
+        fault.tile_slices = get_region_slices(region)
+        if argument is not None and argument.dimensions is not None:
+            fault.indexers = dict(zip(argument.dimensions, fault.tile_slices, strict=True))
+
+
 def describe_launch(origin: Origin) -> str:
     source = linecache.getline(origin.filename, origin.lineno).strip()
     return f"launch {origin.launch_index} ({origin.operation}) at {origin.label}" + (
@@ -237,9 +247,13 @@ def describe_fault(fault: Fault) -> str:
     launch = describe_launch(Origin(fault.launch_index, fault.operation, fault.filename, fault.lineno))
     if fault.tile_index is None:
         return f"Rolled back from {launch}"
+    return f"Raised in {describe_region(fault)} of {launch}"
+
+
+def describe_region(fault: Fault) -> str:
     if fault.tile_slices is None:
-        return f"Raised in tile {fault.tile_index} of an intermediate result of {launch}"
+        return f"tile {fault.tile_index} of an intermediate result"
     ranges = [f"{item.start}:{item.stop}" for item in fault.tile_slices]
     if fault.indexers is not None:
         ranges = [f"{dimension}={text}" for dimension, text in zip(fault.indexers, ranges, strict=True)]
-    return f"Raised in tile {fault.tile_index} = [{', '.join(ranges)}] of {launch}"
+    return f"tile {fault.tile_index} = [{', '.join(ranges)}]"

@@ -78,7 +78,7 @@ class FrontEnd:
         self.queue = queue
         self.registers = queue.registers
         self.waiter = Waiter(queue, self.faults)
-        self._admission = Admission(queue, self.waiter, self.faults)
+        self.admission = Admission(queue, self.waiter, self.faults)
 
     @property
     def cluster_shape(self) -> ClusterShape:
@@ -130,7 +130,7 @@ class FrontEnd:
         self.queue.views.track_view(register, parent, view)
 
     def get_free_bytes(self) -> int:
-        return self._admission.get_free_bytes()
+        return self.admission.get_free_bytes()
 
     def check_open(self) -> None:
         if self.queue.is_closed:
@@ -174,18 +174,25 @@ class FrontEnd:
             raise RuntimeError(f"operation={operation!r} began inside another launch")
         self.queue.prepare_operation()
 
+    def make_origin(self, operation: str) -> tuple[Origin, str]:
+        """Begin an operation. Return the origin of the next launch, and the module of the user's line."""
+        queue = self.queue
+        if self.channel.released_outputs and not queue.is_predicting:
+            queue.output_release.release_outputs()
+        self.begin_operation(operation)
+        frame = find_user_call()[0]
+        return Origin(
+            queue.launch_count + 1, operation, frame.f_code.co_filename, frame.f_lineno
+        ), get_module_name(frame)
+
     def enter_launch(self, operation: str, exit_reference: ref[Any]) -> tuple[Origin, str]:
         self.check_open()
         with self.lock:
-            if self.channel.released_outputs and not self.queue.is_predicting:
-                self.queue.output_release.release_outputs()
-            self.begin_operation(operation)
-            frame = find_user_call()[0]
-            origin = Origin(self.queue.launch_count + 1, operation, frame.f_code.co_filename, frame.f_lineno)
+            location = self.make_origin(operation)
             # No signal handler can run between the assignment and the acquisition that its callback undoes.
             self._launch_reference = ref(exit_reference(), self.lock.__exit__)  # type: ignore[arg-type]
             self.lock.acquire()
-            return origin, get_module_name(frame)
+            return location
 
     def exit_launch(self, launch: Launch, error_type: type[BaseException] | None, *details: Any) -> None:
         if error_type is not None:
@@ -198,13 +205,11 @@ class FrontEnd:
         record = make_log_record(launch, caller)
         for stage in record.stages:
             self.check_versions(stage.inputs)
-        if self.registers.dropped:
-            self.queue.log_drops()
-        self._admission.admit_launch(launch.origin, record)
+        self.admission.admit_launch(launch.origin, record)
         if caller is not None and record.properties.is_fallible:
             self._run_fallible_launch(launch, record, caller)
         else:
-            self.queue.add_safe_launch(launch, record)
+            self.queue.add_safe_launch(launch.origin, launch.writes, record)
 
     def _run_fallible_launch(self, launch: Launch, record: LogRecord, caller: CallerState) -> None:
         queue = self.queue

@@ -6,18 +6,18 @@ apply_steps. The only state that spans calls is an unconfirmed entry, which any 
 
 import time
 from _thread import RLock
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import Any, Protocol
 
 from reorder.driver.backend import Backend
-from reorder.driver.channel import Channel, Command
+from reorder.driver.channel import Channel, CoreCall
 from reorder.driver.entry import Entry, Failure, Load
 from reorder.driver.frontend.atomic import Step, apply_steps, plan_assignments
 from reorder.driver.frontend.batch import LogRecord, build_entry, make_write_record
 from reorder.driver.frontend.output import OutputRelease
 from reorder.driver.frontend.registers import RegisterFile
 from reorder.driver.frontend.views import ViewTracker
-from reorder.driver.launch import Launch
+from reorder.driver.launch import Launch, Origin, Register, Value
 from reorder.primitives.file_times import wait_until_files_are_old
 
 MAX_BATCH_STAGES = 128
@@ -66,7 +66,7 @@ class LaunchQueue:
         self._batch_start = self._batch_end = 0.0
         self._is_batch_timer_armed = False
 
-    def _plan_command(self, command: Command) -> Step:
+    def _plan_command(self, command: CoreCall) -> Step:
         return (self.channel.commands.append, command)
 
     def stop_runahead(self, reason: str) -> None:
@@ -99,14 +99,16 @@ class LaunchQueue:
                 record = make_write_record(register.key, value)
                 apply_steps([(self.batch.append, record), *self.registers.plan_write(register, value)])
 
-    def _plan_launch(self, launch: Launch) -> list[Step]:
-        steps: list[Step] = [(setattr, self, "launch_count", launch.origin.launch_index)]
-        for register, value in launch.writes:
+    def _plan_writes(self, origin: Origin, writes: Iterable[tuple[Register, Value]]) -> list[Step]:
+        steps: list[Step] = [(setattr, self, "launch_count", origin.launch_index)]
+        for register, value in writes:
             steps += self.registers.plan_write(register, value)
         return steps
 
-    def add_safe_launch(self, launch: Launch, record: LogRecord) -> None:
-        steps = self._plan_launch(launch)
+    def add_safe_launch(
+        self, origin: Origin, writes: Iterable[tuple[Register, Value]], record: LogRecord
+    ) -> None:
+        steps = self._plan_writes(origin, writes)
         steps += (self.batch.append, record), (setattr, self, "load", self.load.add(record.load))
         apply_steps(steps)
         self._batch_stage_count += len(record.stages)
@@ -130,7 +132,7 @@ class LaunchQueue:
             if stage.kernel is not None:
                 wait_until_files_are_old(stage.kernel)
         entry.return_time = time.time()
-        self._submit_entry(entry, self._plan_launch(launch))
+        self._submit_entry(entry, self._plan_writes(launch.origin, launch.writes))
 
     def submit_unconfirmed_entry(self, entry: Entry) -> None:
         """Submit an entry that cannot retire before confirm_launch. The batch must be empty."""
@@ -145,7 +147,7 @@ class LaunchQueue:
         self._submit_entry(entry, [(setattr, self, "_withdrawal_steps", withdrawal_steps)])
 
     def confirm_launch(self, launch: Launch, entry: Entry) -> None:
-        steps = self._plan_launch(launch)
+        steps = self._plan_writes(launch.origin, launch.writes)
         steps += (setattr, entry, "is_confirmed", True), (setattr, self, "_withdrawal_steps", [])
         apply_steps(steps)
 
