@@ -9,7 +9,7 @@ from reorder.array.core.materialization import MaterializationPolicy, get_nbytes
 from reorder.driver.launch import Launch, OutputSpec
 from reorder.primitives.expressions import Expression, Stored, get_read_grid, has_source
 from reorder.primitives.layout import find_layout
-from reorder.primitives.planning import get_output_blocks, plan_tile_loop
+from reorder.primitives.planning import get_output_blocks, plan_loop, plan_tile_loop
 from reorder.primitives.stage import Loop, Operand, make_identity_axes
 from reorder.primitives.tiling import count_tiles, merge_runs
 from reorder.protocol.grid import (
@@ -27,6 +27,8 @@ MAX_FAN_IN = 64
 MIN_FRAGMENT_BYTES = 64 << 10
 """If a block would read more than MAX_FAN_IN fragments that are smaller than this, the cost per fragment
 exceeds that of a second transfer, and the data passes through an intermediate layout."""
+
+READ_WAVE_COUNT = 4
 
 MAX_READ_TILES = 4096
 """File chunks are merged into this many tiles, unless the array has more."""
@@ -53,8 +55,20 @@ def choose_read_tiles(expression: Expression, tiles: Grid) -> Grid:
 
 
 def store_file_chunks(launch: Launch, expression: Expression, tiles: Grid) -> Stored:
-    """Return the file-backed expression stored in blocks of whole chunks."""
-    return launch.evaluate(expression, choose_read_tiles(expression, tiles))
+    """Return the file-backed expression stored in blocks of whole chunks, for a shuffle.
+
+    A block travels as soon as it exists, so reading in several waves overlaps the two.
+    """
+    cluster, size = launch.session.cluster_shape, prod(expression.shape)
+    receiver_count = max(cluster.executor_count, size // cluster.max_block_elements)
+    block_elements = max(
+        size // (READ_WAVE_COUNT * cluster.executor_count) + 1,
+        READ_WAVE_COUNT * MIN_FRAGMENT_BYTES * receiver_count // max(1, expression.dtype.itemsize),
+    )
+    cluster = cluster._replace(max_block_elements=min(cluster.max_block_elements, block_elements))
+    operands = [Operand(expression, make_identity_axes(len(expression.shape)))]
+    loop = plan_loop(choose_read_tiles(expression, tiles), operands, False, cluster, launch.origin.launch_index)
+    return _store_blocks(launch, expression, loop)
 
 
 def store_tiles(launch: Launch, expression: Expression, tiles: Grid) -> Stored:
