@@ -40,7 +40,8 @@ MIN_EXPANDED_ELEMENTS = 1 << 16
 WORKING_SET_FACTOR = 3
 """Operations on a stored array store their results too, so it must leave room for them."""
 
-BUFFER_FRACTION = 1.0
+BUFFER_FRACTION = 0.8
+"""Of the free storage. The rest absorbs blocks of uneven size."""
 
 
 def get_nbytes(expression: Expression) -> int:
@@ -63,7 +64,8 @@ class MaterializationPolicy:
 
     def get_buffer_bytes(self, result_bytes: int = 0) -> int:
         """Return how large the temporaries of a launch may be, beside results of result_bytes."""
-        return int(BUFFER_FRACTION * (self._session.get_free_bytes() - result_bytes))
+        replica_count = self._session.queue.channel.limits.replica_count  # A temporary has no backup.
+        return int(BUFFER_FRACTION * replica_count * (self._session.get_free_bytes() - result_bytes))
 
     def can_buffer(self, expression: Expression) -> bool:
         return get_nbytes(expression) <= self.get_buffer_bytes()
