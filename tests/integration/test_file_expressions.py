@@ -199,3 +199,35 @@ def test_selection_of_an_opened_variable_is_a_copy_until_the_variable_is_written
     view = archive[2]
     view[...] = 7
     assert_same(archive[2], np.full(VALUES.shape[1:], 7.0))
+
+
+@pytest.mark.parametrize(
+    "key",
+    [
+        np.s_[np.arange(23, 0, -1) % 20],
+        np.ix_(range(24), [7, 1, 7], [11, 0]),
+        np.s_[np.arange(20)[:, None], 2:5, [[3, 1]]],
+    ],
+)
+@pytest.mark.parametrize("is_scalar", [False, True])
+def test_assignment_through_outer_indices_stores_nothing(client, archive, key, is_scalar):
+    expected = VALUES.copy()
+    archive[key] = expected[key] = 7 if is_scalar else make_values(expected[key].shape, seed=1)
+    assert get_stored_bytes(client) == 0
+    assert_same(archive, expected)
+
+
+def test_assignment_to_many_points_stores_their_bounding_box(client, archive):
+    key = tuple(np.random.default_rng(0).integers(2, 6, (3, 1500)))
+    expected = VALUES.copy()
+    archive[key] = expected[key] = np.arange(1500)
+    assert get_stored_bytes(client) == 4**3 * 8
+    assert_same(archive, expected)
+
+
+@pytest.mark.parametrize("spacing", [0.3, np.float64(0.3), np.arange(10) ** 2, np.arange(10.0)])
+def test_gradient_stays_an_expression(client, archive, spacing):
+    result = np.gradient(archive.astype("f4"), spacing, axis=1)
+    assert get_stored_bytes(client) == 0
+    assert result.chunks == archive.chunks
+    assert_same(result, np.gradient(VALUES.astype("f4"), spacing, axis=1))

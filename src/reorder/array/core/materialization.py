@@ -121,6 +121,12 @@ class MaterializationPolicy:
         if file_sizes:
             return max(file_sizes) >= max(stored_sizes)
         size = prod(function.shape)
+        if (
+            function.dtype == bool
+            and 2 * count_leaf_elements(function) <= size
+            and not self.can_keep(function)
+        ):
+            return True  # xarray builds masks of the shape of a file from constants.
         spanning = [child for child in function.operands if child.shape == function.shape]
         return (
             size >= MIN_EXPANDED_ELEMENTS

@@ -67,7 +67,9 @@ def store_file_chunks(launch: Launch, expression: Expression, tiles: Grid) -> St
     )
     cluster = cluster._replace(max_block_elements=min(cluster.max_block_elements, block_elements))
     operands = [Operand(expression, make_identity_axes(len(expression.shape)))]
-    loop = plan_loop(choose_read_tiles(expression, tiles), operands, False, cluster, launch.origin.launch_index)
+    loop = plan_loop(
+        choose_read_tiles(expression, tiles), operands, False, cluster, launch.origin.launch_index
+    )
     return _store_blocks(launch, expression, loop)
 
 

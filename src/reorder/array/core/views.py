@@ -238,6 +238,8 @@ def take_expression(expression: Expression, axis: int, indices: np.ndarray[Any, 
     """indices must be non-negative and within bounds. They are flattened."""
     shape = (*expression.shape[:axis], indices.size, *expression.shape[axis + 1 :])
     indices = indices.astype(np.int64, copy=False)
+    if type(expression) is Strided and not any(expression.steps[axis]):
+        return Strided(expression.base, shape, expression.offsets, expression.steps)
     if 0 in shape or not has_source(expression):
         return Take(expression, shape, axis, indices.tobytes())
     if type(expression) is Formula and indices.size < expression.shape[axis]:

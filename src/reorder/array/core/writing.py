@@ -94,24 +94,25 @@ def write_expression(launch: Launch, target: Array, value: Expression, region: R
     current, policy = target.register.get_value().expression, get_policy(launch)
     is_partial, is_file_backed = target.size < prod(target.register_shape), has_source(current)
     if is_partial and is_file_backed:
-        _defer_assignment(launch, target, prepare_patch(launch, value, target.tiles))
+        write_deferred(launch, target, prepare_patch(launch, value, target.tiles))
     elif (
         not is_partial
         and (is_file_backed or (has_source(value) and not get_versions(current)))
         and (deferred := defer_expression(launch, value))
         and not policy.should_store_copy(deferred)
     ):
-        _defer_assignment(launch, target, deferred)
+        write_deferred(launch, target, deferred)
     else:
         _store_assignment(launch, target, *_assign_view(target, value, region))
 
 
 def write_patches(launch: Launch, target: Array, patches: Sequence[Patch]) -> None:
     """Assign patches, which come from prepare_patch, to the file-backed target."""
-    _defer_assignment(launch, target, _add_patches(target.get_expression(), patches))
+    write_deferred(launch, target, _add_patches(target.get_expression(), patches))
 
 
-def _defer_assignment(launch: Launch, target: Array, value: Expression) -> None:
+def write_deferred(launch: Launch, target: Array, value: Expression) -> None:
+    """Make value, in which nothing can fail, the value of target. It is stored only if it is oversized."""
     result = defer_functions(_assign_view(target, value, None)[0], launch.origin)
     if get_policy(launch).is_oversized(result):
         _store_assignment(launch, target, result, None)

@@ -194,7 +194,7 @@ class _ResultLayout(NamedTuple):
 
 
 @lru_cache(maxsize=1024)
-def _find_spans(index_shapes: tuple[Shape, ...]) -> tuple[tuple[int, ...], ...] | None:
+def find_spans(index_shapes: tuple[Shape, ...]) -> tuple[tuple[int, ...], ...] | None:
     """Return the point axes, from -1 down, that each index varies along, or None if two share an axis."""
     spans = tuple(tuple(axis for axis in range(-len(shape), 0) if shape[axis] != 1) for shape in index_shapes)
     return spans if sum(map(len, spans)) == len(set().union(*spans)) else None
@@ -230,7 +230,7 @@ def _plan_result(
 
 def _gather_host_indices(array: Array, indices: HostIndices, point_shape: Shape, result_axis: int) -> Array:
     """Indices in np.ix_ form become one Take per axis. Others are expanded into a list of points."""
-    spans = _find_spans(tuple([index.shape for index in indices.values()]))
+    spans = find_spans(tuple([index.shape for index in indices.values()]))
     if spans is not None and _is_scattered(array, indices):
         spans = None
     shape, order, tiles = _plan_result(array.tiles, tuple(indices), spans, point_shape, result_axis)

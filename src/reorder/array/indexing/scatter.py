@@ -8,9 +8,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from reorder.array.core.array import Array
-from reorder.array.core.lowering import Input, load_input, pack_cached
+from reorder.array.core.lowering import Input, load_input, make_literal, pack_cached
 from reorder.array.core.views import (
     apply_view,
+    broadcast_shapes,
     make_region_view,
     make_slice_view,
     reshape_expression,
@@ -22,19 +23,30 @@ from reorder.array.core.writing import (
     begin_write,
     load_value,
     prepare_patch,
+    write_deferred,
     write_expression,
     write_patches,
 )
-from reorder.array.indexing.gather import add_bounds_check, broadcast_index_shapes, is_split, normalize_index
+from reorder.array.indexing.gather import (
+    add_bounds_check,
+    broadcast_index_shapes,
+    find_spans,
+    is_split,
+    normalize_index,
+)
 from reorder.driver.launch import Launch, OutputSpec
 from reorder.primitives.execution import TaskContext
-from reorder.primitives.expressions import Concatenate, Expression, has_source
+from reorder.primitives.expressions import Concatenate, Expression, Map, has_source
 from reorder.primitives.stage import AxisMap, Operand, make_identity_axes
+from reorder.primitives.tiling import fit_tiles, get_tile_elements
 from reorder.protocol.grid import encode_chunks, get_grid_shape, make_full_region, replace_range
 from reorder.protocol.version import encode_dtype
 
 MAX_POINT_PATCHES = 1024
 """Up to this many points of a file-backed array are assigned without storing their neighbors."""
+
+MAX_OUTER_PATCHES = 16
+"""More indices of the form of np.ix_ are assigned through a mask for each axis."""
 
 
 def scatter_points(
@@ -62,9 +74,16 @@ def scatter_points(
             return
         base = target.get_expression()
         if has_source(base) and not distributed:
-            points = [np.broadcast_to(np.asarray(index), point_shape).ravel() for index in checked.values()]
-            if len(points[0]) <= MAX_POINT_PATCHES:
-                _patch_points(launch, target, dict(zip(checked, points, strict=True)), result_axis, source)
+            host_indices = {axis: np.asarray(index) for axis, index in checked.items()}
+            spans = find_spans(tuple(index.shape for index in host_indices.values()))
+            if prod(point_shape) <= (MAX_POINT_PATCHES if spans is None else MAX_OUTER_PATCHES):
+                points = {
+                    axis: np.broadcast_to(index, point_shape).ravel() for axis, index in host_indices.items()
+                }
+                _patch_points(launch, target, points, result_axis, source)
+                return
+            if spans is not None:
+                _blend_outer(launch, target, host_indices, spans, result_axis, source)
                 return
             # Only the bounding box of the points is stored.
             target = target.make_view(make_region_view(region))
@@ -127,6 +146,49 @@ def _patch_points(
         starts = tuple(int(points[axis][index]) if axis in points else 0 for axis in range(target.ndim))
         patches.append(Patch(transpose_expression(patch, order), starts, (1,) * target.ndim))
     write_patches(launch, target, patches)
+
+
+def _blend_outer(
+    launch: Launch,
+    target: Array,
+    indices: Mapping[int, NDArray[np.int64]],
+    spans: Sequence[tuple[int, ...]],
+    result_axis: int,
+    source: Expression,
+) -> None:
+    """Assign source as where(mask, source, target). Each index varies along its own span of point axes."""
+    point_stop = result_axis + len(source.shape) - (target.ndim - len(indices))
+    kept = iter([*range(result_axis), *range(point_stop, len(source.shape))])
+    point_axes = {
+        axis: [point_stop + label for label in span] for axis, span in zip(indices, spans, strict=True)
+    }
+    order = tuple(
+        item
+        for axis in range(target.ndim)
+        for item in (point_axes[axis] if axis in indices else [next(kept)])
+    )
+    shape = tuple(
+        indices[axis].size if axis in indices else length for axis, length in enumerate(target.shape)
+    )
+    source = reshape_expression(transpose_expression(source, order), shape)
+    source = prepare_patch(launch, source, fit_tiles(shape, get_tile_elements(target.tiles)))
+    mask: Expression = make_literal(np.True_)
+    for axis, index in indices.items():
+        length = target.shape[axis]
+        positions = np.full(length, -1)
+        positions[index.ravel()] = np.arange(index.size)
+        is_selected = positions >= 0
+        # Any position serves an element that is not selected. That of a neighbor needs no further read.
+        nearest = np.maximum.accumulate(np.where(is_selected, np.arange(length), index.min()))
+        source = take_expression(source, axis, positions[nearest])
+        flags = load_input(launch, is_selected.reshape(-1, *[1] * (target.ndim - 1 - axis))).expression
+        mask = Map(
+            broadcast_shapes(mask.shape, flags.shape), "|b1", (mask, flags), pack_cached(np.logical_and)
+        )
+    operands = (mask, source, target.get_expression())
+    write_deferred(
+        launch, target, Map(target.shape, encode_dtype(target.dtype), operands, pack_cached(np.where))
+    )
 
 
 def _merge_along_axis(

@@ -30,6 +30,7 @@ def _make_axis_indices(shape: Any, dtype: Any, chunks: Any) -> list[Array]:
 
 
 def _make_dense_indices(shape: Any, dtype: Any, chunks: Any) -> list[Array]:
+    dtype = np.dtype(dtype)
     sizes = empty(shape, dtype, chunks=chunks).chunks
     return [broadcast_to(index, shape).rechunk(sizes) for index in _make_axis_indices(shape, dtype, chunks)]
 

@@ -1,5 +1,6 @@
 """Differences, derivatives, integrals and convolutions along an axis."""
 
+from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
@@ -11,11 +12,20 @@ from reorder.array.core.chunking import merge_runs
 from reorder.array.core.core_axes import apply_to_axes, check_task_size
 from reorder.array.core.creation import asarray
 from reorder.array.core.dispatch import implements
-from reorder.array.core.lowering import call_on_driver, convert_input, create_array, find_session, pack_kernel
+from reorder.array.core.lowering import (
+    call_on_driver,
+    convert_input,
+    create_array,
+    find_session,
+    pack_cached,
+    pack_kernel,
+)
 from reorder.array.core.safety import are_numeric
+from reorder.array.elementwise.functions import apply_elementwise
 from reorder.array.manipulation.shapes import slice_axis
 from reorder.driver.launch import OutputSpec
 from reorder.primitives.execution import TaskContext
+from reorder.primitives.expressions import has_source
 from reorder.primitives.stage import AxisMap, Operand, make_identity_axes
 from reorder.protocol.grid import encode_chunks, get_bounds, get_relative_slices
 
@@ -62,15 +72,55 @@ def _differentiate_with_halo(
     return _differentiate_whole(spacing, axis, edge_order, block)[interior]
 
 
+def _divide_difference(high: NDArray[Any], low: NDArray[Any], distance: Any) -> Any:
+    return (high - low) / distance
+
+
+def _combine_neighbors(*operands: NDArray[Any]) -> Any:
+    low, center, high, low_weight, center_weight, high_weight = operands
+    return low_weight * low + center_weight * center + high_weight * high
+
+
+def _differentiate_lazily(array: Array, spacing: Any, axis: int) -> Array:
+    """Express np.gradient as elementwise functions of slices, which stay unevaluated over a file."""
+
+    def apply_function(function: Any, slices: Sequence[slice], *constants: Any) -> Array:
+        operands = [*(slice_axis(array, axis, key) for key in slices), *constants]
+        return apply_elementwise("gradient", pack_cached(function), operands, array.dtype, fallible=False)
+
+    high, low = slice(2, None), slice(None, -2)
+    if np.ndim(spacing):
+        steps = _get_steps(spacing).reshape(-1, *[1] * (array.ndim - 1 - axis))
+        before, after, first, last = steps[:-1], steps[1:], steps[:1], steps[-1:]
+        weights = (
+            -after / (before * (before + after)),
+            (after - before) / (before * after),
+            before / (after * (before + after)),
+        )
+        interior = apply_function(_combine_neighbors, [low, slice(1, -1), high], *weights)
+    else:
+        first = last = spacing
+        interior = apply_function(_divide_difference, [high, low], 2.0 * spacing)
+    start = apply_function(_divide_difference, [slice(1, 2), slice(1)], first)
+    end = apply_function(_divide_difference, [slice(-1, None), slice(-2, -1)], last)
+    return asarray(np.concatenate([start, interior, end], axis), chunks=array.chunks)
+
+
+def _get_steps(coordinates: Any) -> NDArray[Any]:
+    values = np.asarray(coordinates)
+    return np.diff(values.astype(float) if values.dtype.kind in "iu" else values)
+
+
 def _differentiate_axis(array: Array, spacing: Any, axis: int, edge_order: int) -> Array:
     spacing = spacing.compute() if isinstance(spacing, Array) else spacing
     dtype = _differentiate_whole(spacing, 1, edge_order, np.empty((0, array.shape[axis]), array.dtype)).dtype
     fallible = not are_numeric([array.dtype])
     if np.ndim(spacing):
-        coordinates = np.asarray(spacing)
-        steps = np.diff(coordinates.astype(float) if coordinates.dtype.kind in "iu" else coordinates)
+        steps = _get_steps(spacing)
         if (steps == steps[0]).all():
             spacing = steps[0]
+    if array.dtype.kind == "f" and edge_order == 1 and has_source(array.get_expression()):
+        return _differentiate_lazily(array, spacing, axis)
     # On a block whose own spacing is uniform, NumPy would use a formula that skips a NaN in the center.
     if np.ndim(spacing) or dtype.hasobject or not array.size:
         kernel = pack_kernel(_differentiate_whole, spacing, axis, edge_order)

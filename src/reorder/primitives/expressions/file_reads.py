@@ -40,7 +40,7 @@ MAX_PIECE_ELEMENTS = 1 << 22
 """A region that reads more than this from files is evaluated in pieces, if it spans several chunks."""
 
 UNSORTED_CELL_CHUNKS = 8
-"""Indices that revisit chunks have no aligned partition. Their cells are as large as this many chunks."""
+"""Indices that keep revisiting chunks have no aligned partition. Their cells are this many chunks long."""
 
 
 def collect_source_reads(expression: Expression, region: Region) -> list[tuple[Source, Region]]:
@@ -106,11 +106,15 @@ def get_read_grid(expression: Expression) -> Grid:
 
 
 def _take_chunks(chunks: Chunks, index_bytes: bytes) -> Chunks:
-    cells = np.searchsorted(get_bounds(chunks), np.frombuffer(index_bytes, np.int64), "right")
-    starts = np.flatnonzero(np.diff(cells, prepend=0))
-    if len(starts) > 2 * len(np.unique(cells[starts])):
-        return make_regular_chunks(len(cells), UNSORTED_CELL_CHUNKS * get_max_chunk(chunks))
-    return merge_runs((size, 1) for size in np.diff(starts, append=len(cells)).tolist())
+    """Cut wherever no chunk has indices on both sides."""
+    cells = np.searchsorted(get_bounds(chunks), np.frombuffer(index_bytes, np.int64), "right") - 1
+    positions, last_positions = np.arange(len(cells)), np.zeros(len(get_bounds(chunks)), np.intp)
+    last_positions[cells] = positions
+    sizes = np.diff(np.flatnonzero(np.maximum.accumulate(last_positions[cells]) == positions), prepend=-1)
+    if sizes.max() > (limit := UNSORTED_CELL_CHUNKS * get_max_chunk(chunks)):
+        return make_regular_chunks(len(cells), limit)
+    starts = np.flatnonzero(np.diff(sizes, prepend=0))
+    return tuple(zip(sizes[starts].tolist(), np.diff(starts, append=len(sizes)).tolist(), strict=True))
 
 
 def get_read_amplification(expression: Expression, blocks: Grid) -> float:
