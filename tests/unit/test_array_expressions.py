@@ -5,9 +5,16 @@ from math import prod
 import numpy as np
 import pytest
 
-from reorder.array.core.views import apply_view, make_slice_view
+from reorder.array.core.views import apply_view, make_slice_view, take_expression
 from reorder.primitives.expressions import Gather, Reshape, Stored, collect_reads, evaluate_region
-from reorder.protocol.grid import get_region_shape, get_region_slices, make_full_region, make_regular_chunks
+from reorder.primitives.stage import group_reads
+from reorder.protocol.grid import (
+    contains_region,
+    get_region_shape,
+    get_region_slices,
+    make_full_region,
+    make_regular_chunks,
+)
 from reorder.protocol.version import Placement, Version
 
 
@@ -51,3 +58,27 @@ def test_gather_reads_only_around_its_points():
     cells = (make_regular_chunks(1000, 100),) * 2
     expression = Gather(make_stored((40, 1000, 1000)), (40, 3), (1, 2), points.tobytes(), cells)
     assert get_read_sizes(expression, make_full_region(expression.shape)) == [40, 40]
+
+
+@pytest.mark.parametrize(
+    "select",
+    [
+        lambda stored: apply_view(stored, make_slice_view(stored.shape, 0, 3, 10_000, 100)),
+        lambda stored: apply_view(stored, make_slice_view(stored.shape, 0, 3, 500, 2000)),
+        lambda stored: take_expression(stored, 0, np.random.default_rng(0).integers(0, 10**6, 10_000)),
+    ],
+)
+def test_piece_reads_nothing_that_the_whole_does_not(select):
+    blocks = (make_regular_chunks(10**6, 1000), ((1000, 1),))
+    expression = select(Stored(Version(1, "<i8", blocks, Placement(1000, 1, 0))))
+
+    def get_block_reads(start, stop, column_count):
+        reads = []
+        collect_reads(expression, ((start, stop), (0, column_count)), reads)
+        return {key: region for key, (_, region) in group_reads(reads).items()}
+
+    length = expression.shape[0]
+    whole = get_block_reads(0, length, 1000)
+    for start in range(0, length * 9 // 10, length // 13):
+        for key, region in get_block_reads(start, start + length // 10, 3).items():
+            assert contains_region(whole[key], region)

@@ -1,4 +1,8 @@
-"""Index arithmetic that maps a region of an expression to the regions of its operands."""
+"""Index arithmetic that maps a region of an expression to the regions of its operands.
+
+A node fetches what a task's region reads, and the task may evaluate it in pieces. A piece must therefore
+read nothing that the whole does not.
+"""
 
 from collections.abc import Callable, Iterable
 from functools import lru_cache
@@ -19,10 +23,13 @@ from reorder.protocol.grid import (
     replace_range,
 )
 
-MAX_INDEX_RUNS = 128
+MAX_INDEX_RUNS = 256
 
 MAX_VIEW_SOURCE_ELEMENTS = 1 << 24
 """A sparse view whose bounding box is larger is evaluated in pieces, which bounds the memory of a task."""
+
+MAX_BRIDGED_ELEMENTS = 1 << 20
+"""The gaps of a slice of stored data are read too, unless a step skips more elements than this."""
 
 MAX_RESHAPE_SOURCE_ELEMENTS = 1 << 16
 
@@ -65,6 +72,28 @@ def split_view_region(
     return split_sparse_region(
         region, lambda piece: get_view_source(offsets, steps, piece)[0], MAX_VIEW_SOURCE_ELEMENTS
     )
+
+
+@lru_cache(maxsize=1024)
+def find_sparse_axes(steps: tuple[tuple[int, ...], ...], base_shape: tuple[int, ...]) -> list[int]:
+    """Return the axes of a view along which each index is read by itself."""
+    return [
+        axis
+        for axis, row in enumerate(steps)
+        if any(
+            (abs(step) - 1) * prod(base_shape[index + 1 :]) > MAX_BRIDGED_ELEMENTS
+            for index, step in enumerate(row)
+        )
+    ]
+
+
+def split_region_by_index(region: Region, axes: list[int]) -> list[Region]:
+    pieces = [region]
+    for axis in axes:
+        pieces = [
+            replace_range(piece, axis, index, index + 1) for piece in pieces for index in range(*region[axis])
+        ]
+    return pieces
 
 
 def get_broadcast_region(operand_shape: tuple[int, ...], shape: tuple[int, ...], region: Region) -> Region:
@@ -110,11 +139,10 @@ def _group_indices(index_bytes: bytes, max_run_count: int) -> list[IndexRun]:
         start = int(indices.min())
         return [IndexRun(start, int(indices.max()) + 1, slice(None), _compact_indices(indices - start))]
     order = np.argsort(indices, kind="stable")
-    gaps = np.diff(indices[order])
-    (breaks,) = np.nonzero(gaps > 1)
-    if len(breaks) >= max_run_count:
-        breaks = np.sort(breaks[np.argsort(-gaps[breaks], kind="stable")[: max_run_count - 1]])
-    return _make_runs(indices, order, breaks)
+    ordered, shift = indices[order], 0
+    while np.count_nonzero(is_break := np.diff(ordered >> shift)) >= max_run_count:
+        shift += 1
+    return _make_runs(indices, order, np.flatnonzero((is_break > 0) & (np.diff(ordered) > 1)))
 
 
 def _make_runs(
@@ -130,7 +158,11 @@ def _make_runs(
 
 
 def group_indices(index_bytes: bytes, max_run_count: int = MAX_INDEX_RUNS) -> list[IndexRun]:
-    """Cover int64 indices with at most max_run_count ranges, leaving out the widest gaps."""
+    """Cover int64 indices with at most max_run_count ranges.
+
+    A range bridges gaps only within a cell, of the least power of two that keeps the count. The ranges of a
+    subset of the indices therefore lie within those of the whole.
+    """
     is_cached = len(index_bytes) <= 1 << 14
     return (_group_indices if is_cached else _group_indices.__wrapped__)(index_bytes, max_run_count)
 

@@ -18,7 +18,7 @@ from reorder.array.core.reading import gather_expression
 from reorder.array.core.views import (
     ComponentView,
     Shape,
-    View,
+    ViewStep,
     append_view,
     apply_view,
     get_component_dtype,
@@ -72,7 +72,7 @@ class Array(NDArrayOperatorsMixin):
         self.register = register
         self.shape = shape
         self.dtype = dtype
-        self.views: tuple[View, ...] = ()
+        self.views: tuple[ViewStep, ...] = ()
         """The steps from the register's value to this array."""
         self.writeable = True
         self.is_opened_variable = False
@@ -92,7 +92,7 @@ class Array(NDArrayOperatorsMixin):
             expression = apply_view(expression, view)
         return expression
 
-    def make_view(self, view: View, writeable: bool = True) -> Self:
+    def make_view(self, view: ViewStep, writeable: bool = True) -> Self:
         """Return an array that aliases this one."""
         dtype = get_component_dtype(self.dtype) if type(view) is ComponentView else self.dtype
         result = type(self)(self.register, view.shape, dtype, self._register_tiles)

@@ -110,6 +110,13 @@ class MaterializationPolicy:
 
     def can_defer_function(self, function: Map) -> bool:
         """Return whether function mainly reads a file, or maps a view that is much larger than its data."""
+        size = prod(function.shape)
+        if (
+            function.dtype == bool
+            and not self.can_keep(function)
+            and all(2 * count_leaf_elements(child) <= size for child in function.operands)
+        ):
+            return True  # xarray builds masks of the shape of a file from constants and vectors.
         if all(type(child) is Stored or not child.shape for child in function.operands) and function.shape:
             return False
         file_sizes, stored_sizes = [], [0]
@@ -120,13 +127,6 @@ class MaterializationPolicy:
                 stored_sizes += [min(prod(child.shape), prod(item.shape)) for item in get_versions(child)]
         if file_sizes:
             return max(file_sizes) >= max(stored_sizes)
-        size = prod(function.shape)
-        if (
-            function.dtype == bool
-            and 2 * count_leaf_elements(function) <= size
-            and not self.can_keep(function)
-        ):
-            return True  # xarray builds masks of the shape of a file from constants.
         spanning = [child for child in function.operands if child.shape == function.shape]
         return (
             size >= MIN_EXPANDED_ELEMENTS

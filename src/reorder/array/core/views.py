@@ -58,7 +58,7 @@ class ComponentView(NamedTuple):
     is_imaginary: bool
 
 
-View = StridedView | ReshapeView | ComponentView
+ViewStep = StridedView | ReshapeView | ComponentView
 
 _COMPONENT_FUNCTIONS = (pack_importable(np.real), pack_importable(np.imag))
 
@@ -93,7 +93,7 @@ def compose_views(inner: StridedView | Strided, outer: StridedView) -> StridedVi
     return StridedView(outer.shape, offsets, _compose_steps(inner.steps, outer.steps, len(offsets)))
 
 
-def is_identity(view: View, base_shape: Shape) -> bool:
+def is_identity(view: ViewStep, base_shape: Shape) -> bool:
     if view.shape != base_shape or type(view) is ComponentView:
         return False
     return type(view) is not StridedView or (
@@ -101,7 +101,7 @@ def is_identity(view: View, base_shape: Shape) -> bool:
     )
 
 
-def append_view(chain: tuple[View, ...], view: View, register_shape: Shape) -> tuple[View, ...]:
+def append_view(chain: tuple[ViewStep, ...], view: ViewStep, register_shape: Shape) -> tuple[ViewStep, ...]:
     """Return chain followed by view, with steps of the same kind merged and identities removed."""
     if chain:
         last = chain[-1]
@@ -112,7 +112,7 @@ def append_view(chain: tuple[View, ...], view: View, register_shape: Shape) -> t
     return chain if is_identity(view, chain[-1].shape if chain else register_shape) else (*chain, view)
 
 
-def apply_view(expression: Expression, view: View) -> Expression:
+def apply_view(expression: Expression, view: ViewStep) -> Expression:
     """Return the expression for a view of expression."""
     if type(view) is StridedView:
         if isinstance(expression, Strided):
@@ -179,7 +179,7 @@ def get_component_dtype(dtype: np.dtype[Any]) -> np.dtype[Any]:
     return np.empty(0, dtype).real.dtype
 
 
-def get_view_tiles(tiles: Grid, view: View) -> Grid:
+def get_view_tiles(tiles: Grid, view: ViewStep) -> Grid:
     if type(view) is StridedView:
         return get_strided_tiles(tiles, *view)
     return tiles if type(view) is ComponentView else reshape_tiles(tiles, get_grid_shape(tiles), view.shape)
@@ -286,7 +286,7 @@ def reshape_expression(expression: Expression, shape: Shape) -> Expression:
 
 
 @lru_cache(maxsize=256)
-def make_layout(register_shape: Shape, chain: tuple[View, ...]) -> np.ndarray[Any, Any]:
+def make_layout(register_shape: Shape, chain: tuple[ViewStep, ...]) -> np.ndarray[Any, Any]:
     """Return a NumPy array with the strides that the view has over a C-contiguous base.
 
     It has no memory: use only its flags, its strides and reshape(copy=False).

@@ -25,7 +25,7 @@ from reorder.array.core.views import (
     ComponentView,
     Shape,
     StridedView,
-    View,
+    ViewStep,
     apply_view,
     broadcast_expression,
     reshape_expression,
@@ -168,7 +168,7 @@ def _assign_view(target: Array, value: Expression, region: Region | None) -> tup
     return value, region
 
 
-def _invert_view(view: View, base: Expression, value: Expression) -> tuple[Expression, Region | None]:
+def _invert_view(view: ViewStep, base: Expression, value: Expression) -> tuple[Expression, Region | None]:
     """Return base with the elements of view replaced by value, and a region that contains them if known."""
     if type(view) is ComponentView:
         function = pack_cached(_replace_component, view.is_imaginary)

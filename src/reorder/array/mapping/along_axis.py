@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 
 from reorder.array.core.array import Array
 from reorder.array.core.blockwise import apply_blockwise
+from reorder.array.core.creation import asarray
 from reorder.array.core.dispatch import implements
 from reorder.primitives.execution import TaskContext
 from reorder.primitives.payload import pack_object
@@ -24,27 +25,46 @@ def _apply_to_lanes(
         output[key] = function(tile[key])
 
 
+def apply_along_axis(
+    func1d: Callable[..., Any],
+    axis: int,
+    arr: Any,
+    *args: Any,
+    dtype: Any = None,
+    shape: Any = None,
+    **kwargs: Any,
+) -> Array:
+    """Call func1d(lane, *args, **kwargs) on each lane. shape and dtype are those of one result.
+
+    Unless both are given, the driver also calls func1d on the first lane to find them.
+    """
+    return _launch_lanes(lambda lane: func1d(lane, *args, **kwargs), axis, asarray(arr), dtype, shape)
+
+
 @implements(np.apply_along_axis)
-def apply_along_axis(func1d: Callable[..., Any], axis: int, arr: Array, *args: Any, **kwargs: Any) -> Array:
-    """The first lane's result sets the shape and dtype, so the driver also calls func1d on that lane."""
+def _apply_numpy_along_axis(
+    func1d: Callable[..., Any], axis: int, arr: Array, *args: Any, **kwargs: Any
+) -> Array:
+    return _launch_lanes(lambda lane: func1d(lane, *args, **kwargs), axis, arr, None, None)
+
+
+def _launch_lanes(function: Callable[..., Any], axis: int, arr: Array, dtype: Any, shape: Any) -> Array:
     axis = normalize_axis_index(axis, arr.ndim)
     if 0 in arr.shape[:axis] + arr.shape[axis + 1 :]:
         raise ValueError(f"apply_along_axis requires at least one lane, but shape={arr.shape}")
-
-    def call_function(lane: NDArray[Any]) -> Any:
-        return func1d(lane, *args, **kwargs)
-
-    kernel = pack_object(partial(_apply_to_lanes, call_function, axis))
-    first = np.asarray(
-        call_function(np.asarray(arr[(0,) * axis + (slice(None),) + (0,) * (arr.ndim - axis - 1)]))
-    )
-    sizes = dict(enumerate(first.shape, start=arr.ndim))
+    kernel = pack_object(partial(_apply_to_lanes, function, axis))
+    if dtype is None or shape is None:
+        first = np.asarray(
+            function(np.asarray(arr[(0,) * axis + (slice(None),) + (0,) * (arr.ndim - axis - 1)]))
+        )
+        dtype, shape = first.dtype if dtype is None else dtype, first.shape if shape is None else shape
+    sizes = dict(enumerate(shape, start=arr.ndim))
     labels = [*range(axis), *sizes, *range(axis + 1, arr.ndim)]
     return apply_blockwise(
         "apply_along_axis",
         kernel,
         [(arr, range(arr.ndim))],
-        [(labels, first.dtype)],
+        [(labels, dtype)],
         sizes=sizes,
         per_tile=True,
         takes_context=True,

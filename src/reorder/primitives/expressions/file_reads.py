@@ -121,9 +121,11 @@ def get_read_amplification(expression: Expression, blocks: Grid) -> float:
     """Return how many of blocks, which partition expression, decode a file chunk on average."""
     amplification = 1.0
     for chunks, block_chunks in zip(get_read_grid(expression), blocks, strict=True):
-        bounds = get_bounds(chunks)
-        cuts = {cut for cut in get_bounds(block_chunks) if bounds[bisect_left(bounds, cut)] != cut}
-        amplification *= 1 + len(cuts) / (len(bounds) - 1)
+        if chunks != block_chunks and get_max_chunk(chunks) > 1:
+            bounds, cuts = np.asarray(get_bounds(chunks)), np.asarray(get_bounds(block_chunks))
+            amplification *= 1 + len(np.unique(cuts[bounds[bounds.searchsorted(cuts)] != cuts])) / (
+                len(bounds) - 1
+            )
     return amplification
 
 

@@ -22,6 +22,7 @@ from reorder.primitives.payload import Payload
 from reorder.primitives.regions import (
     IndexRun,
     Key,
+    find_sparse_axes,
     get_broadcast_region,
     get_reshape_source,
     get_strided_overlap,
@@ -30,6 +31,7 @@ from reorder.primitives.regions import (
     group_indices_by_cell,
     group_points,
     slice_array,
+    split_region_by_index,
     split_reshape_region,
     split_view_region,
 )
@@ -168,12 +170,20 @@ class Strided(_Unary):
     steps: tuple[tuple[int, ...], ...]
     """One row per axis of the result, one column per axis of base."""
 
+    def _split_gaps(self, region: Region) -> list[Region]:
+        """Return pieces between which nothing is read, whatever part of region is evaluated."""
+        axes = find_sparse_axes(self.steps, self.base.shape) if type(self.base) is Stored else []
+        return split_region_by_index(region, axes)
+
     def get_child_regions(self, region: Region) -> list[tuple["Expression", Region]]:
-        pieces = split_view_region(self.offsets, self.steps, region)
+        pieces = self._split_gaps(region)
+        if any(sum(map(bool, row)) > 1 for row in self.steps):  # The bounding box of a diagonal is quadratic.
+            pieces = [part for piece in pieces for part in split_view_region(self.offsets, self.steps, piece)]
         return [(self.base, get_view_source(self.offsets, self.steps, piece)[0]) for piece in pieces]
 
     def evaluate(self, region: Region, reader: Reader) -> NDArray[Any]:
-        if len(pieces := split_view_region(self.offsets, self.steps, region)) > 1:
+        pieces = self._split_gaps(region)
+        if len(pieces) > 1 or len(pieces := split_view_region(self.offsets, self.steps, region)) > 1:
             return _assemble_pieces(self, region, pieces, reader)
         source_region, origin = get_view_source(self.offsets, self.steps, region)
         source = self.base.evaluate(source_region, reader)
