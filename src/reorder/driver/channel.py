@@ -17,7 +17,7 @@ from reorder.driver.entry import Entry, Failure, Load, StageRecord
 from reorder.driver.launch import Value
 from reorder.errors import ClusterError
 from reorder.protocol.cluster import View
-from reorder.protocol.messages import TaskOutput
+from reorder.protocol.messages import InterruptedTile, TaskOutput
 
 Result = TypeVar("Result")
 CoreCall = Callable[[], None]
@@ -122,6 +122,11 @@ class Channel:
     def has_uncommitted_launches(self) -> bool:
         """As of the commands that have run."""
         return self._core.has_uncommitted_launches
+
+    def get_interrupted_tile(self, sequence: int) -> InterruptedTile | None:
+        """Return the longest-running tile that nodes have reported since the dispatch was squashed."""
+        tile = self._core.window.dispatcher.tree.interrupted_tile
+        return tile if tile is not None and tile.key[0] == sequence else None
 
     def get_statistics(self) -> dict[str, int]:
         return dict(self._core.statistics)

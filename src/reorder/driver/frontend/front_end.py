@@ -25,6 +25,7 @@ from reorder.driver.frontend.arguments import capture_arguments
 from reorder.driver.frontend.batch import LogRecord, build_entry, make_log_record
 from reorder.driver.frontend.deferred import is_in_deferred_block
 from reorder.driver.frontend.faults import FaultHistory
+from reorder.driver.frontend.interrupts import add_tile_note
 from reorder.driver.frontend.registers import RegisterFile
 from reorder.driver.frontend.submission import LaunchQueue, Runahead
 from reorder.driver.frontend.waiting import Waiter
@@ -230,9 +231,12 @@ class FrontEnd:
                 _call_error_handler(entry, caller)
             may_have_outputs = bool(entry.outputs) or entry.is_replay
             queue.confirm_launch(launch, entry)
-        except BaseException:
+        except BaseException as error:
+            sequence = entry.sequence
             if queue.withdraw_entry():
                 queue.stop_runahead("interrupt")
+                if isinstance(error, KeyboardInterrupt):
+                    add_tile_note(error, queue, entry, sequence)
             raise
         if queue.is_predicting:
             return
