@@ -146,7 +146,7 @@ def test_interrupt_squashes_the_waiting_launch(connect_kernel):
     assert "KeyboardInterrupt" in interrupted.traceback
     assert "reorder/" not in interrupted.traceback
     assert re.search(
-        r"longest-running task was tile \(\d,\) = \[\d+:\d+\].*\n.*sleep_tile", interrupted.traceback
+        r"longest-running task was tile \(\d,\) = \[\d+:\d+\].*\nStack.*\n.*sleep_tile", interrupted.traceback
     )
     assert interrupted.displays[-1] == {"text/plain": "", "text/html": ""}
     assert kernel.run_valid_cell("print(np.array_equal((x * 1).compute(), np.arange(100)))").text == "True\n"

@@ -23,6 +23,4 @@ def add_tile_note(interrupt: KeyboardInterrupt, queue: LaunchQueue, entry: Entry
         fault = Fault(*entry.origin, type(interrupt).__name__, "")
         locate_tile(fault, FailedLaunch(entry, tile.key[1]), tile.key[2])
         heading = f"The longest-running task was {describe_region(fault)}, after {tile.seconds:.1f} s"
-        interrupt.add_note(
-            f"{heading}. Its stack, innermost call first:\n{tile.stack}" if tile.stack else heading
-        )
+        interrupt.add_note(f"{heading}\n{tile.stack}".rstrip())
