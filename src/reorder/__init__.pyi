@@ -27,6 +27,7 @@ from .array.manipulation.index_arrays import tril_indices as tril_indices
 from .array.manipulation.index_arrays import triu_indices as triu_indices
 from .array.manipulation.joining import concatenate as concatenate
 from .array.manipulation.joining import stack as stack
+from .array.mapping.along_axis import apply_along_axis as apply_along_axis
 from .array.mapping.blocks import map_blocks as map_blocks
 from .array.mapping.blocks import map_overlap as map_overlap
 from .array.mapping.coarsening import coarsen as coarsen
