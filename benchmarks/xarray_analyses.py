@@ -7,6 +7,7 @@ The peers need flox and SciPy. Leave out numbagg: flox would compile kernels in 
 """
 
 import itertools
+import math
 import shutil
 import statistics
 import time
@@ -42,6 +43,8 @@ cloudpickle.register_pickle_by_value(xarray_workloads)
 
 TOLERANCE = 1e-3
 PEERS = ("dask", "frisky")
+UNSUPPORTED = {("frisky", "write_netcdf")}
+"""frisky cannot pickle the lock of the target."""
 
 _output_numbers = itertools.count()
 
@@ -79,9 +82,14 @@ def serve_reorder(
 def serve_peer(system: str, core_count: int, directory: str, **_: Any) -> Iterator[Callable[[str], Run]]:
     import flox  # noqa: F401  # Without it, xarray would silently take its slow path.
 
+    def run_variant(variant: str) -> Run:
+        if (system, variant.split()[1]) in UNSUPPORTED:
+            return {"seconds": math.inf}
+        return run_analysis(directory, variant, is_chunked=True)
+
     warnings.simplefilter("ignore")
     with start_peer(system, core_count), xr.set_options(chunk_manager="dask"):
-        yield lambda variant: run_analysis(directory, variant, is_chunked=True)
+        yield run_variant
 
 
 def print_speedups(seconds: dict[str, dict[str, float]], variants: list[str]) -> dict[str, float]:
@@ -127,6 +135,8 @@ def main(sizes: list[str], names: list[str], output: Path | None, **parameters: 
         }
 
         def verify_run(run: Run) -> Run:
+            if "summary" not in run:
+                return run
             reference = expected[run["variant"]]
             np.testing.assert_allclose(
                 run.pop("summary"), reference, TOLERANCE, TOLERANCE * reference[0], err_msg=run["variant"]
@@ -139,7 +149,7 @@ def main(sizes: list[str], names: list[str], output: Path | None, **parameters: 
             parameters | {"directory": directory},
             verify_run,
         )
-    seconds = comparison.summarize_runs(runs)
+    seconds = comparison.summarize_runs({name: group for name, group in runs.items() if "variant" in group[0]})
     write_report(
         "xarray_analyses", {"seconds": seconds, "speedups": print_speedups(seconds, variants)}, output
     )

@@ -34,7 +34,7 @@ class ReorderManager(ChunkManagerEntrypoint[Any]):
         return importlib.import_module("reorder.array.core.creation")
 
     def is_chunked_array(self, data: Any) -> bool:
-        return "reorder.array" in sys.modules and isinstance(data, self.array_cls)
+        return "reorder.array" in sys.modules and isinstance(_get_magnitude(data), self.array_cls)
 
     def chunks(self, data: Any) -> Any:
         return data.chunks
@@ -49,13 +49,19 @@ class ReorderManager(ChunkManagerEntrypoint[Any]):
         return self._operations.create_from_array(data, chunks)
 
     def rechunk(self, data: Any, chunks: Any, **dask_options: Any) -> Any:
-        return self._operations.rechunk_array(data, chunks)
+        return _map_magnitude(self._operations.rechunk_array, data, chunks)
 
     def compute(self, *data: Any, **dask_options: Any) -> tuple[Any, ...]:
-        return tuple(item.compute() if self.is_chunked_array(item) else item for item in data)
+        return tuple(
+            _map_magnitude(self.array_cls.compute, item) if self.is_chunked_array(item) else item
+            for item in data
+        )
 
     def persist(self, *data: Any, **dask_options: Any) -> tuple[Any, ...]:
-        return tuple(item.persist() if self.is_chunked_array(item) else item for item in data)
+        return tuple(
+            _map_magnitude(self.array_cls.persist, item) if self.is_chunked_array(item) else item
+            for item in data
+        )
 
     def unify_chunks(self, *args: Any, **dask_options: Any) -> Any:
         return self._operations.unify_chunks(*args)
@@ -75,3 +81,14 @@ class ReorderManager(ChunkManagerEntrypoint[Any]):
 
     def store(self, sources: Any, targets: Any, **options: Any) -> Any:
         return self._operations.store_arrays(sources, targets, **options)
+
+
+def _get_magnitude(data: Any) -> Any:
+    """Return the array inside a quantity with units, such as pint's, and any other array unchanged."""
+    return data.magnitude if hasattr(type(data), "magnitude") else data
+
+
+def _map_magnitude(function: Callable[..., Any], data: Any, *args: Any) -> Any:
+    magnitude = _get_magnitude(data)
+    result = function(magnitude, *args)
+    return result if magnitude is data else type(data)(result, data.units)
