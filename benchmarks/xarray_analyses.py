@@ -149,7 +149,9 @@ def main(sizes: list[str], names: list[str], output: Path | None, **parameters: 
             parameters | {"directory": directory},
             verify_run,
         )
-    seconds = comparison.summarize_runs({name: group for name, group in runs.items() if "variant" in group[0]})
+    seconds = comparison.summarize_runs(
+        {name: group for name, group in runs.items() if "variant" in group[0]}
+    )
     write_report(
         "xarray_analyses", {"seconds": seconds, "speedups": print_speedups(seconds, variants)}, output
     )

@@ -24,10 +24,15 @@ def get_variables(data: Labelled) -> Mapping[Hashable, xr.Variable]:
     return data.variables
 
 
+def is_distributed_variable(variable: xr.Variable) -> bool:
+    """compat/arguments.py replaces this by a faster test."""
+    return variable.chunks is not None and isinstance(variable.data, Array)
+
+
 def is_distributed(data: Any) -> bool:
     """Return whether data is an xarray object that holds an Array. No variable is loaded."""
     if isinstance(data, xr.Variable):
-        return data.chunks is not None and isinstance(data.data, Array)
+        return is_distributed_variable(data)
     if isinstance(data, xr.DataTree):
         return any(is_distributed(node.dataset) for node in data.subtree)
     return isinstance(data, Labelled) and any(map(is_distributed, get_variables(data).values()))
