@@ -21,6 +21,7 @@ from reorder.array.core.lowering import (
 from reorder.array.core.safety import are_numeric, is_safe_ufunc
 from reorder.array.core.views import broadcast_expression, broadcast_shapes
 from reorder.array.core.writing import check_writeable, write_expression
+from reorder.array.elementwise.aligned import try_aligned_launch
 from reorder.array.elementwise.functions import (
     WEAK_SCALAR_TYPES,
     apply_elementwise,
@@ -116,6 +117,10 @@ def apply_ufunc(
         )
     if where is True and ufunc.nout == 1:
         target = out[0] if out else None
+        if is_safe:
+            result = try_aligned_launch(ufunc.__name__, plan.function, values, plan.dtypes[0], target)
+            if result is not None:
+                return result
         return apply_elementwise(
             ufunc.__name__, plan.function, values, plan.dtypes[0], fallible=not is_safe, out=target
         )

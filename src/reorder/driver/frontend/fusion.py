@@ -15,7 +15,9 @@ from reorder.primitives.stage import Axes, Operand
 from reorder.protocol.grid import Grid, get_chunk_counts
 from reorder.protocol.version import Version
 
-MAX_FUSED_STAGES = 16
+MAX_FUSED_STAGES = 64
+MAX_FUSED_INPUTS = 17
+"""A task holds the blocks of all its inputs at once."""
 _SILENT = ("ignore",) * 4
 
 
@@ -29,6 +31,8 @@ def fuse_stages(records: list[StageRecord], live_versions: set[Version]) -> list
         for version in record.inputs:
             producer = candidates.get(version)
             if producer is None or stage_count + stage_counts[producer] > MAX_FUSED_STAGES:
+                continue
+            if len(record.inputs) + len(producer.inputs) - 1 > MAX_FUSED_INPUTS:
                 continue
             if (fused := _inline_producer(record, producer, version)) is not None:
                 record = fused
@@ -61,7 +65,7 @@ def _inline_producer(reader: StageRecord, producer: StageRecord, version: Versio
                 Operand(expression, operand.axes),
                 *stage.operands[index + 1 :],
             )
-            inputs = [other for other in reader.inputs if other is not version] + producer.inputs
+            inputs = [*[other for other in reader.inputs if other is not version], *producer.inputs]
             return replace(reader, stage=replace(stage, operands=operands), inputs=inputs)
     return None
 

@@ -45,7 +45,10 @@ def get_versions(expression: Expression) -> list[Version]:
 
 def has_source(expression: Expression) -> bool:
     """Return whether expression is file-backed."""
-    return type(expression) is Source or any(map(has_source, expression.get_children()))
+    for child in expression.get_children():
+        if type(child) is not Stored and type(child) is not Literal and has_source(child):
+            return True
+    return type(expression) is Source
 
 
 def is_derived(expression: Expression) -> bool:
