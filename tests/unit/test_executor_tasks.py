@@ -258,6 +258,32 @@ def test_a_task_leaves_no_seed_or_environment_variable(executor):
     assert executor.values[0] < 1 and executor.values[0] != np.random.RandomState(0).rand()
 
 
+def test_a_task_leaves_no_library_setting(executor):
+    def print_settings(tile, is_changing=False):
+        import decimal
+
+        import pandas as pd
+        import xarray as xr
+
+        if is_changing:
+            xr.set_options(arithmetic_join="outer")
+            pd.set_option("display.precision", 1)
+            np.set_printoptions(precision=1)
+            decimal.getcontext().prec = 1
+            os.environ["TZ"] = "Etc/GMT-5"
+            time.tzset()
+            sys.path.append("missing")
+            sys.setrecursionlimit(500)
+            raise KeyError
+        print(xr.get_options()["arithmetic_join"], pd.get_option("display.precision"), np.array([np.pi]))
+        print(decimal.Decimal(1) / 3, time.localtime(0).tm_hour, sys.path[-1], sys.getrecursionlimit())
+        return tile
+
+    expected = executor.run_task(print_settings).outputs
+    assert executor.run_task(partial(print_settings, is_changing=True)).status == TaskStatus.EXCEPTION
+    assert expected and executor.run_task(print_settings).outputs == expected
+
+
 def test_a_library_that_needs_a_writable_tile_gets_a_copy(executor):
     result = executor.run_task(lambda tile: np.nan_to_num(tile, copy=False) + 1)
     assert result.status == TaskStatus.SUCCESS and (executor.values == np.arange(4) + 1).all()

@@ -10,7 +10,7 @@ import posix
 import sys
 import time
 from collections.abc import Callable, Collection, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import AbstractContextManager, contextmanager, suppress
 from dataclasses import dataclass, field
 from functools import wraps
 from types import FrameType
@@ -102,7 +102,8 @@ class FileAccesses:
 class FileReadDetector:
     """There must be only one per process, because its hooks cannot be removed."""
 
-    def __init__(self) -> None:
+    def __init__(self, enter_import: Callable[[], AbstractContextManager[None]]) -> None:
+        self._enter_import = enter_import
         self.counters = IoCounterReader()
         self._accesses: FileAccesses | None = None
         self._start_counters = IoCounters()
@@ -176,7 +177,7 @@ class FileReadDetector:
         def import_unwatched(name: str, *arguments: Any) -> Any:
             if self.pause_depth or name in sys.modules or name in self._user_module_names:
                 return find_and_load(name, *arguments)
-            with self.pause_watching():
+            with self.pause_watching(), self._enter_import():
                 module = find_and_load(name, *arguments)
             if self._accesses is not None and is_user_module(name):
                 self._accesses.read_paths[getattr(module, "__file__", None) or os.curdir] = False
@@ -210,6 +211,8 @@ def _record_read(accesses: FileAccesses, argument: object, is_listed: bool) -> b
         # Libraries look for configuration files, such as .numba_config.yaml, that rarely exist.
         if os.path.basename(path).startswith(".") and not _access(path, os.F_OK):
             return False
+        if path.endswith(".py"):  # Formatting a warning and compiling with Numba read the source.
+            return False
         accesses.library_paths.add(path)
     accesses.read_paths[path] = is_listed or accesses.read_paths.get(path, False)
     return True
@@ -220,17 +223,18 @@ def _make_absolute_path(argument: object) -> str | None:
 
 
 def _is_system_path(path: str) -> bool:
-    """Source files count too: formatting a warning or compiling with Numba reads them."""
-    is_code = path.endswith(".py") or "/__pycache__" in path
-    return is_code or (path + os.sep).startswith(_SYSTEM_PREFIXES) or is_installed_path(path)
+    return (path + os.sep).startswith(_SYSTEM_PREFIXES) or "/__pycache__" in path or is_installed_path(path)
 
 
 def _is_called_by_library() -> bool:
-    """NumPy and the standard library cache no file, and the user's modules do not outlive the task."""
+    """NumPy and most of the standard library cache no file, and the user's modules end with the task."""
     frame: FrameType | None = sys._getframe()
     while frame is not None and frame.f_globals.get("__name__") != "reorder.primitives.execution":
         package_name = str(frame.f_globals.get("__name__")).partition(".")[0]
-        if package_name not in ("numpy", "reorder") and is_third_party_path(frame.f_code.co_filename):
+        is_third_party = package_name not in ("numpy", "reorder") and is_third_party_path(
+            frame.f_code.co_filename
+        )
+        if is_third_party or package_name in ("inspect", "linecache"):
             return True
         frame = frame.f_back
     return False

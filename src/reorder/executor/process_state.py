@@ -4,6 +4,7 @@ import os
 import posix
 import random
 import sys
+import time
 from collections.abc import Callable, Iterable
 from functools import wraps
 from types import ModuleType
@@ -53,6 +54,7 @@ class ProcessState:
             for name in os.environ.keys() - environment.keys():
                 del os.environ[name]
             os.environ.update(environment)
+            time.tzset()
         return is_irreproducible
 
     def _restore_modules(self) -> bool:

@@ -9,6 +9,7 @@ import pickle
 import time
 from collections.abc import Sequence
 from contextlib import suppress
+from contextvars import copy_context
 from functools import partial
 from types import FrameType
 from typing import Any
@@ -19,6 +20,7 @@ from reorder.executor.cached_files import CachedFiles
 from reorder.executor.capture import OutputCapture
 from reorder.executor.digests import compute_digest
 from reorder.executor.file_reads import FileAccesses, FileReadDetector
+from reorder.executor.library_settings import LibrarySettings
 from reorder.executor.messages import TaskRequest
 from reorder.executor.process_state import ProcessState
 from reorder.primitives.code_loading import isolate_modules
@@ -56,7 +58,8 @@ class UserTaskMonitor:
     def __init__(self, capture: OutputCapture, is_confined: bool) -> None:
         self.is_confined = is_confined
         self._capture = capture
-        self._file_reads = FileReadDetector()
+        self._library_settings = LibrarySettings()
+        self._file_reads = FileReadDetector(self._library_settings.accept_changes)
         self._process_state = ProcessState(lambda: self._file_reads.pause_depth > 0)
         self._cached_files = CachedFiles()
         self._can_verify = is_confined and self._file_reads.counters.is_available
@@ -86,8 +89,12 @@ class UserTaskMonitor:
         with isolate_modules(manifest.sources):
             self._file_reads.start_watching(manifest.named_paths, manifest.sources, request.side_effects)
             try:
-                return self._run_and_classify(stage, stage.kernel.data, manifest, run, on_failure)
+                # NumPy's print options and the precision of decimal are context variables.
+                return copy_context().run(
+                    self._run_and_classify, stage, stage.kernel.data, manifest, run, on_failure
+                )
             finally:
+                self._library_settings.restore_settings()
                 self._check_file_reads(self._file_reads.stop_watching(), manifest, request.return_time)
 
     def _run_and_classify(
