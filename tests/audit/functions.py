@@ -78,6 +78,13 @@ def write_source(path, seed, size):
     zarr.create_array(path, data=values, chunks=(size // 2, size // 2), compressors=None, overwrite=True)
 
 
+def write_dataset(array, path, **options):
+    """Write array as the variable v of a Zarr group, through plain xarray."""
+    import xarray  # The import takes a second, and few profiles need it.
+
+    xarray.Dataset({"v": (("y", "x"), array)}).to_zarr(path, consolidated=False, **options)
+
+
 def write_parameter(directory, value):
     """Make value the result of read_parameter by every route. It must not be lower than the previous one."""
     os.makedirs(directory, exist_ok=True)

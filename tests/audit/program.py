@@ -15,6 +15,7 @@ FILENAME = "<audit>"
 MUTABLE_VARIABLES = ("a0", "a1", "b0", "b1")
 REBOUND_VARIABLES = ("b0", "b1")
 ERROR_TYPES = ("ValueError", "ZeroDivisionError", "KeyError", "OSError", "FloatingPointError")
+DATASET_SUFFIX = "-dataset.zarr/v"
 SLOW_GRID = 10
 SLOW_TILE_SECONDS = 0.06
 PROFILES = {
@@ -35,6 +36,7 @@ PROFILES = {
     "observation": {"observation": 2, "hidden_noise": 1, "changing_source": 1},
     "user_file": {"user_file": 1},
     "retry": {"retry": 1},
+    "dataset": {"dataset": 1},
     "slow": {"slow_chain": 2, "slow_retry": 1},
     "executor_state": {"executor_state": 1},
     "commit": {"commit": 1},
@@ -154,6 +156,9 @@ class ProgramGenerator:
     def add_register_write(self, register):
         variable = self.choose_variable()
         kind, name = register.split(":", 1)
+        if name.endswith(DATASET_SUFFIX):
+            self.add_dataset_write(register, 0, 4)
+            return
         source = {
             "publish": f"client.publish({name!r}, {variable})",
             "to_zarr": f"ro.to_zarr({variable}, {name!r}, overwrite=True)",
@@ -162,6 +167,20 @@ class ProgramGenerator:
         self.add_statement(
             kind, source, model, target=register, is_sync_point=True, is_commit_point=kind == "publish"
         )
+
+    def add_dataset_write(self, register, start, stop):
+        """Write the quarters from start to stop. Writing all of them replaces the store."""
+        x, name, tile_size = self.choose_variable(), register.removeprefix("to_zarr:"), self.size // 4
+        rows = f"slice({start * tile_size}, {stop * tile_size})"
+        options, model = (
+            f"region={{'y': {rows}, 'x': slice(None)}}",
+            f"stores[{name!r}][{rows}] = {x}[{rows}]",
+        )
+        if stop - start == 4:
+            options, model = "mode='w'", f"stores[{name!r}] = {x}.copy()"
+        source = f"write_dataset({x}.rechunk({tile_size})[{rows}], {name.removesuffix('/v')!r}, {options})"
+        model += f"; result = stores[{name!r}]"
+        self.add_statement("to_zarr", source, model, target=register, is_sync_point=True)
 
     def add_register_read(self, register):
         kind, name = register.split(":", 1)
@@ -463,6 +482,11 @@ class ProgramGenerator:
             self.add_slow_chain()
         elif kind == "executor_state":
             self.add_discarded_state()
+        elif kind == "dataset":
+            self.add_file_expression()
+            self.add_launches(2)
+            self.add_dataset_write(self.registers[-1], *sorted(self.random.sample(range(5), 2)))
+            self.add_observation()
         elif kind == "user_file":
             self.add_user_file_read()
         elif kind == "changing_source":

@@ -205,6 +205,9 @@ SCHEDULES = {
     ),
     "user_files": Schedule(make_sweep_round("user_file", 0.15, ["node"]), "user_file", options=RARE_COMMITS),
     "executor_state": Schedule(make_random_round("signal_executor", "crash_node"), "executor_state"),
+    "dataset_writers": Schedule(
+        make_sweep_round("dataset", 0.25, ["driver", "driver", "node", "executor"]), "dataset"
+    ),
     "retries": Schedule(make_sweep_round("retry", 0.3), "retry"),
     "slow_launches": Schedule(
         make_random_round("crash_node", "crash_node", "slow_down_node", "signal_executor"), "slow"

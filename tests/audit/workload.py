@@ -18,6 +18,7 @@ import time
 import traceback
 import uuid
 import warnings
+from functools import partial
 
 import cloudpickle
 import numpy as np
@@ -26,7 +27,7 @@ import zarr
 import reorder as ro
 from tests.audit import functions, planted_bugs  # noqa: F401
 from tests.audit.history import HistoryWriter, read_history
-from tests.audit.program import FILENAME, PROFILES, ProgramGenerator
+from tests.audit.program import DATASET_SUFFIX, FILENAME, PROFILES, ProgramGenerator
 
 LINES_PER_SESSION = 1_000_000
 
@@ -178,7 +179,7 @@ class Session:
             values.append((lineno, self.describe_with_retries(lambda array=array: array, deadline)))
         for register in self.generator.registers:
             kind, name = register.split(":", 1)
-            read = self.client.get_published if kind == "publish" else zarr.open_array
+            read = self.client.get_published if kind == "publish" else partial(zarr.open_array, mode="r")
             values.append((register, self.describe_with_retries(lambda r=read, n=name: r(n), deadline)))
         self.history.write_event("snapshot", values=[(key, value) for key, value in values if value])
         self.namespace = {**vars(functions), "np": np, "ro": ro, "client": self.client}
@@ -275,7 +276,8 @@ def run_session():
     name = f"audit-{uuid.uuid4().hex[:8]}"
     registers = [f"publish:{name}-0", f"publish:{name}-1"]
     if arguments.shared_directory:
-        registers.append(f"to_zarr:{arguments.shared_directory}/{name}.zarr")
+        suffix = DATASET_SUFFIX if arguments.profile == "dataset" else ".zarr"
+        registers.append(f"to_zarr:{arguments.shared_directory}/{name}{suffix}")
     registers = sessions[0]["registers"] if sessions else registers
     is_history_shared = os.path.dirname(arguments.history) == arguments.shared_directory
     effect_path = arguments.history if is_history_shared else None
