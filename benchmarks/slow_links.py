@@ -17,12 +17,12 @@ import time
 
 import numpy as np
 import psutil
-import uvloop
 from msgspec import Struct
 
 from reorder.demo.generator import GeneratedArchive
 from reorder.transport.credentials import Credentials
 from reorder.transport.endpoint import Endpoint
+from reorder.transport.runtime import run_server
 
 CLONE_NEWNET = 0x40000000
 PORT = 7000
@@ -115,7 +115,7 @@ def run_host(index, credentials, fragments, options, barrier, results):
     run_command(f"nsenter --net=/proc/{os.getppid()}/ns/net ip link set host{index} master bridge0 up")
     if rate := options.megabytes_per_second:
         run_command(f"tc qdisc add dev veth root tbf rate {rate}mbps burst 512kb latency 200ms")
-    results.put(uvloop.run(exchange_data(index, credentials, fragments, options, barrier)))
+    results.put(run_server(exchange_data(index, credentials, fragments, options, barrier)))
 
 
 def main():

@@ -10,11 +10,11 @@ import os
 import time
 
 import psutil
-import uvloop
 from msgspec import Struct
 
 from reorder.transport.credentials import Credentials
 from reorder.transport.endpoint import Endpoint
+from reorder.transport.runtime import run_server
 
 FRAGMENT = memoryview(os.urandom(1 << 20))
 
@@ -104,11 +104,11 @@ def run_case(force_tls):
     credentials = Credentials.generate()
     receiver, sender = multiprocessing.Pipe(duplex=False)
     server = multiprocessing.get_context("fork").Process(
-        target=lambda: uvloop.run(serve_replies(credentials, force_tls, sender)), daemon=True
+        target=lambda: run_server(serve_replies(credentials, force_tls, sender)), daemon=True
     )
     server.start()
     try:
-        return uvloop.run(
+        return run_server(
             measure_transport(credentials, force_tls, receiver.recv(), psutil.Process(server.pid))
         )
     finally:

@@ -44,12 +44,16 @@ The cost: for 20 s after four or more nodes were late, a silent node takes up to
 
 ## Links that fail while heartbeats pass
 
+[link-checks.md](link-checks.md) replaced the following rule.
+
 The first report starts an epoch. If the same link fails again within 60 s, the end with more failing links is evicted,
 for 2 s at first and twice as long each time. At most half of the nodes are in quarantine. A node used to send only
 its first report at once, and in simulation a node with no working link then got a healthy peer evicted before its
 other reports arrived. It now sends the first four at once.
 
 ## Shard map
+
+[shard-layers.md](shard-layers.md) has the later changes.
 
 Partners at fixed offsets on a ring balance perfectly, but every join or loss shifts the ring and so moves data; this
 was not built. The map instead keeps every holder that is still allowed, and fills each vacancy with a returned former

@@ -51,7 +51,56 @@ A blocking one-byte echo between two processes takes 120 µs on this virtual mac
 the transport. In a profile of an idle leader with 600 nodes, 249 samples were in the event loop's C code and 103 in
 the socket write; no line of Python had more than 12. Its CPU use falls only with fewer heartbeats.
 
-## Known limit
+## Resuming a broken connection
 
-`TCP_USER_TIMEOUT` also counts time spent against a zero receive window, so a peer on another host that stops
-reading for 8 s during a bulk transfer causes a link failure. That costs an epoch, not correctness.
+A reset used to cost an epoch, and so did a peer that stopped reading for 8 s, because `TCP_USER_TIMEOUT` also counts
+time against a zero window. Frames now carry their number and the count received, the sender keeps them until they are
+acknowledged, and a new connection starts with what is kept. The receiver drops duplicates, so no handshake about
+positions is needed and either end may dial, or both.
+
+An end of file never resumes: the peer closed on purpose or exited. A dead process refuses the one retry at once, so
+detecting it is no slower. A silent partition takes 1.5 s longer.
+
+The first rule against endless retries failed the link if no frame had been acknowledged since the last break. A test
+with back-to-back resets showed that the acknowledgement can be in the connection that breaks next. The rule is now 1.5 s
+without progress.
+
+## Bulk data
+
+Between small virtual machines the link is the limit, so fewer bytes matter most. Codecs on 128 KiB segments at an odd
+offset, as (size, compression MB/s, decompression MB/s), on a loaded host:
+
+| Blosc setting | Temperatures, float32 | Anomalies, float32 | Anomalies / 3, float64 |
+| --- | --- | --- | --- |
+| LZ4, byte shuffle of 4 | 0.37, 1,560, 3,150 | 0.41, 940, 2,880 | 0.48, 690, 1,560 |
+| **LZ4, byte shuffle of 8** | 0.37, 1,370, 2,840 | 0.42, 850, 2,840 | 0.44, 720, 1,530 |
+| LZ4, bit shuffle of 8 | 0.39, 880, 1,400 | 0.39, 790, 1,290 | 0.29, 1,030, 1,730 |
+| Zstandard 1, byte shuffle of 8 | 0.35, 290, 840 | 0.37, 300, 650 | 0.22, 310, 580 |
+
+The samples are 35 to 40% NaN, which is most of the gain; uniform random float32 shrinks only to 0.91. A stride of 8 serves
+every item size, so the transport needs no dtype. Zstandard would saturate the node's loop before the link.
+
+`benchmarks/slow_links.py`, four hosts exchanging anomalies, single runs at a load average of 23:
+
+| Link per host | Version | Array MB/s | Bytes on the wire | CPU s per GB | Control round trip, ms |
+| --- | --- | --- | --- | --- | --- |
+| 100 MB/s | 7cd7d75 | 98 | 1.00 | 5.2 | 62 |
+| | Now | 191 | 0.48 | 4.7 | 31 |
+| Unlimited | 7cd7d75 | 287 | 1.00 | 3.3 | 21 |
+| | Now | 263 | 0.83 | 3.5 | 9 |
+| Unlimited, random bytes | 7cd7d75 | 274 | 1.00 | 3.3 | 19 |
+| | Now | 233 | 1.00 | 4.0 | 10 |
+
+So a slow link doubles, and a fast one loses 8 to 15%. On 16 machines the main job's shuffle went from 2.4 to 1.3 s, with
+the nodes' loops not saturated, so the codec stays on the loop's thread. Compression is on while some link has had to wait
+within the last 64 MiB; that needs no estimate of either rate.
+
+The round trip halved because bulk batches are cut into 128 KiB segments, between which control frames pass, and because
+the links share 8 MiB of credit. What remains is the queue of the bottleneck, which a second connection would share.
+
+Keeping frames made glibc grow and trim its heap for every fragment: up to 480 page faults per MiB in the receiver, and
+270 to 280 MiB/s through TLS. With fixed trim and mmap thresholds it was 520 to 580 MiB/s under the same load.
+
+Parallel streams were not built. With raw TCP on 16 machines, 240 MiB each took 6 to 8 s to one peer, 4 to 5.6 s with four
+streams to that peer, 2.3 s to four peers and 1.0 to 1.5 s to all. More peers gain more than more streams, so the effort
+went into the shard map.

@@ -1,6 +1,7 @@
-"""The event loop and the descriptor limit of a server process."""
+"""The event loop, the descriptor limit and the allocator settings of a server process."""
 
 import asyncio
+import ctypes
 import logging
 import os
 import resource
@@ -17,6 +18,10 @@ CRASH_EXIT_CODE = 70
 MIN_DESCRIPTOR_LIMIT = 65536
 """The usual soft limit of 1,024 is less than one connection per node of a large cluster."""
 
+_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3
+_MALLOC_OPTIONS = {_M_TRIM_THRESHOLD: 12 << 20, _M_MMAP_THRESHOLD: 4 << 20}
+"""By default glibc returns the buffer of each fragment to the kernel, which can halve the bulk rate."""
+
 
 def raise_descriptor_limit() -> None:
     soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
@@ -30,6 +35,8 @@ def run_server(main: Coroutine[Any, Any, Result]) -> Result:
     A state machine that raised is in an unknown state, whereas the cluster tolerates a crash.
     """
     raise_descriptor_limit()
+    for option in _MALLOC_OPTIONS.items():
+        ctypes.CDLL(None).mallopt(*option)
     with asyncio.Runner(loop_factory=uvloop.new_event_loop) as runner:
         runner.get_loop().set_exception_handler(_exit_on_exception)
         return runner.run(main)
