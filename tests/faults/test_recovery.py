@@ -124,22 +124,22 @@ def test_too_few_nodes_roll_back_to_the_last_commit():
         np.testing.assert_array_equal(array, VALUES + 1)
 
 
-def test_launch_that_fails_only_in_the_replay_is_a_node_loss(cluster, tmp_path):
-    marker_path = tmp_path / "marker"
+def test_launch_that_fails_only_in_the_replay_is_a_node_loss(cluster):
+    node_pid = cluster.node_pids[3]
 
-    def fail_after_marker(block):
-        if marker_path.exists():
-            raise ValueError("second attempt")
+    def fail_after_node_exit(block):
+        # A marker file would be detected, and the launch would then commit before it returns.
+        os.getsid(node_pid)
         return block + 1
 
     with connect(cluster, commit_interval=3600) as client:
         array = upload_values()
         client.sync()
-        array[...] = ro.map_blocks(fail_after_marker, array, dtype=float)
-        marker_path.touch()
+        array[...] = ro.map_blocks(fail_after_node_exit, array, dtype=float)
         cluster.kill_node(3)
-        with pytest.raises(ro.NodeLostError):
+        with pytest.raises(ro.NodeLostError) as caught:
             client.sync()
+        assert isinstance(caught.value.__cause__, ProcessLookupError)
         np.testing.assert_array_equal(array, VALUES)
 
 
