@@ -1,6 +1,6 @@
 """One entry of the reorder buffer: a fallible launch, or a batch of safe launches and drops."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from enum import IntEnum
 from typing import Any, NamedTuple
 
@@ -37,7 +37,7 @@ class StageRecord(Struct, eq=False, gc=False):
     origin: Origin
     environment: Environment
     warning_state: WarningState | None
-    inputs: list[Version]
+    inputs: Sequence[Version]
     """Once per occurrence."""
     reported_operands: tuple[Operand, ...] = ()
     """If not empty, a fault names regions of these instead of the stage's operands."""
