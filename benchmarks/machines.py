@@ -20,7 +20,7 @@ import reorder as ro
 from benchmarks.harness import comparison
 from benchmarks.harness.cluster_archive import generate_archive, verify_in_cluster
 from benchmarks.harness.comparison import Run
-from benchmarks.harness.report import output_option, print_line, write_report
+from benchmarks.harness.report import check_equal, output_option, print_line, write_report
 from benchmarks.peers.main_job import run_graph_job
 from reorder.demo.archive import write_archive
 from reorder.demo.generator import GeneratedArchive
@@ -164,6 +164,29 @@ def run_comparison(
     groups = {"precise Dask": " precise", "pipelined Dask": " pipelined"}
     speedups = comparison.compute_speedups(seconds, "reorder precise", groups)
     write_report(f"machines {target}", {"seconds": seconds, "speedups": speedups, "runs": runs}, output)
+
+
+@main.command("long-launch")
+@click.option("--address", required=True, help="The connection file of the running reorder cluster.")
+@click.option("--tiles", "tile_count", type=click.IntRange(min=1), default=228_000, show_default=True)
+@click.option("--tile-seconds", type=click.FloatRange(min=0), default=0.25, show_default=True)
+def time_long_launch(address: str, tile_count: int, tile_seconds: float) -> None:
+    """R1: time one launch of tasks that sleep. Run it undisturbed, and again while you fail machines."""
+
+    def increment_slowly(tile: Any) -> Any:
+        time.sleep(tile_seconds)
+        return tile + 1
+
+    with ro.connect(address) as client:
+        array = ro.arange(16.0 * tile_count, chunks=16)
+        client.sync()
+        start = time.perf_counter()
+        result = ro.map_blocks(increment_slowly, array, dtype=float)
+        client.sync()
+        seconds = time.perf_counter() - start
+        check_equal(result, np.arange(16.0 * tile_count) + 1, "result")
+        counts = {key: value for key, value in client.get_stats().items() if key.startswith(("tasks", "rec"))}
+        print_line(f"{seconds:.1f} s, {counts}")
 
 
 if __name__ == "__main__":
