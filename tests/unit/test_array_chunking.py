@@ -7,7 +7,8 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from reorder.array.core.chunking import normalize_chunks, slice_chunks
+from reorder.array.core.chunking import normalize_chunks
+from reorder.primitives.tiling import slice_chunks
 from reorder.protocol.grid import decode_chunks, encode_chunks, get_chunk_counts
 
 

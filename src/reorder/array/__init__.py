@@ -2,6 +2,7 @@
 
 import reorder.array.core.creation
 import reorder.array.elementwise.functions
+import reorder.array.elementwise.routines
 import reorder.array.elementwise.ufuncs
 import reorder.array.fft
 import reorder.array.indexing.indexers
@@ -13,8 +14,8 @@ import reorder.array.linalg
 import reorder.array.manipulation.assembly
 import reorder.array.manipulation.index_arrays
 import reorder.array.manipulation.joining
+import reorder.array.manipulation.matrices
 import reorder.array.manipulation.rechunk
-import reorder.array.manipulation.routines
 import reorder.array.manipulation.shapes
 import reorder.array.mapping.along_axis
 import reorder.array.mapping.blocks

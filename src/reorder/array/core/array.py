@@ -10,7 +10,6 @@ from numpy.lib.mixins import NDArrayOperatorsMixin
 from numpy.typing import DTypeLike, NDArray
 
 import reorder
-from reorder.array.core.chunking import count_tiles, get_max_chunk
 from reorder.array.core.dispatch import IMPLEMENTATIONS
 from reorder.array.core.reading import check_gather_size as check_gather_size
 from reorder.array.core.reading import evaluate_on_driver as evaluate_on_driver
@@ -27,6 +26,7 @@ from reorder.array.core.views import (
 from reorder.driver.frontend.session import Session
 from reorder.driver.launch import Register
 from reorder.primitives.expressions import Expression, Literal, iterate_leaves
+from reorder.primitives.tiling import count_tiles, get_max_chunk
 from reorder.protocol.grid import Grid, decode_chunks, get_chunk_counts, get_grid_shape
 
 _NUMPY_UFUNC_OVERRIDE = np.ndarray.__array_ufunc__

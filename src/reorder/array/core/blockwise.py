@@ -9,7 +9,6 @@ import numpy as np
 from numpy.typing import NDArray
 
 from reorder.array.core.array import Array
-from reorder.array.core.chunking import count_tiles, make_single_tile, subdivide_tiles
 from reorder.array.core.file_stages import StagePlan, launch_stage
 from reorder.array.core.file_stages import plan_file_reads as plan_file_reads
 from reorder.array.core.lowering import (
@@ -29,6 +28,7 @@ from reorder.primitives.execution import PROGRESS_BYTES, PartReader, run_block
 from reorder.primitives.expressions import Stored
 from reorder.primitives.payload import Payload
 from reorder.primitives.stage import AxisMap, Loop, Operand, Output, Stage
+from reorder.primitives.tiling import count_tiles, make_single_tile, subdivide_tiles
 from reorder.protocol.grid import Chunks, Grid, get_chunk_counts, get_grid_shape
 from reorder.protocol.version import Placement, Version, encode_dtype
 

@@ -4,7 +4,6 @@ from collections.abc import Callable, Sequence
 from typing import Any
 
 from reorder.array.core.array import Array
-from reorder.array.core.chunking import make_single_tile
 from reorder.array.core.lowering import (
     create_array,
 )
@@ -21,6 +20,7 @@ from reorder.driver.launch import Launch, OutputSpec, Register
 from reorder.primitives.expressions import Expression
 from reorder.primitives.payload import Payload
 from reorder.primitives.stage import Loop, Operand, make_identity_axes
+from reorder.primitives.tiling import make_single_tile
 from reorder.protocol.grid import Grid
 
 StagePlan = tuple[Grid, Sequence[Operand], Sequence[OutputSpec], Sequence[Grid]]

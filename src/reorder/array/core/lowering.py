@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from reorder.array.core.array import Array
-from reorder.array.core.chunking import make_single_tile, normalize_chunks
+from reorder.array.core.chunking import normalize_chunks
 from reorder.array.core.formulas import can_defer_functions, defer_functions
 from reorder.array.core.reading import check_gather_size, evaluate_on_driver
 from reorder.array.core.redistribution import get_policy, plan_blocks, store_tiles
@@ -19,7 +19,7 @@ from reorder.driver.launch import Launch
 from reorder.primitives.expressions import Expression, Literal, Source, Stored
 from reorder.primitives.expressions import has_source as has_source
 from reorder.primitives.payload import Payload, pack_importable, pack_object
-from reorder.primitives.tiling import count_tiles, fit_tiles
+from reorder.primitives.tiling import count_tiles, fit_tiles, make_single_tile
 from reorder.protocol.grid import Grid
 from reorder.protocol.version import encode_dtype
 

@@ -8,7 +8,6 @@ import numpy as np
 from numpy.typing import NDArray
 
 from reorder.array.core.array import Array
-from reorder.array.core.chunking import count_tiles, make_single_tile
 from reorder.array.core.creation import apply_order, zeros_like
 from reorder.array.core.dispatch import implements
 from reorder.array.core.lowering import (
@@ -30,6 +29,7 @@ from reorder.array.core.writing import cast_expression, check_writeable, write_e
 from reorder.driver.launch import Launch
 from reorder.primitives.expressions import Expression, Literal, Map, Stored, get_read_grid, has_source
 from reorder.primitives.payload import Payload, pack_importable
+from reorder.primitives.tiling import count_tiles, make_single_tile
 from reorder.protocol.grid import Grid
 from reorder.protocol.version import encode_dtype
 

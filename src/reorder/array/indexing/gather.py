@@ -10,12 +10,6 @@ from numpy.typing import NDArray
 
 from reorder.array.core.array import Array
 from reorder.array.core.blockwise import add_blockwise, choose_loop_tiles
-from reorder.array.core.chunking import (
-    count_tiles,
-    fit_tiles,
-    get_tile_elements,
-    merge_runs,
-)
 from reorder.array.core.lowering import (
     Input,
     create_array,
@@ -39,6 +33,7 @@ from reorder.primitives.layout import find_layout
 from reorder.primitives.planning import get_output_blocks, plan_tile_loop
 from reorder.primitives.regions import Key
 from reorder.primitives.stage import AxisMap, Operand, make_identity_axes
+from reorder.primitives.tiling import count_tiles, fit_tiles, get_tile_elements, merge_runs
 from reorder.protocol.grid import Grid, encode_chunks, get_bounds, get_chunk_counts, get_grid_shape
 
 MAX_SMALL_ELEMENTS = 1 << 18

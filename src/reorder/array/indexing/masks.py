@@ -7,7 +7,6 @@ import numpy as np
 from numpy.typing import NDArray
 
 from reorder.array.core.array import Array
-from reorder.array.core.chunking import merge_runs, reshape_tiles
 from reorder.array.core.lowering import Input, create_array, find_session, load_input, pack_cached
 from reorder.array.core.views import Shape, reshape_expression, transpose_expression
 from reorder.array.core.writing import begin_write, load_value, write_expression
@@ -15,6 +14,7 @@ from reorder.driver.launch import Launch, OutputSpec
 from reorder.primitives.expressions import Map
 from reorder.primitives.regions import Key
 from reorder.primitives.stage import Axes, AxisMap, Operand, make_identity_axes
+from reorder.primitives.tiling import merge_runs, reshape_tiles
 from reorder.protocol.grid import Chunks, Grid, encode_chunks, get_bounds, get_chunk_counts, get_grid_shape
 from reorder.protocol.version import encode_dtype
 

@@ -7,7 +7,6 @@ from numpy.lib.array_utils import normalize_axis_index
 from numpy.typing import NDArray
 
 from reorder.array.core.array import Array
-from reorder.array.core.chunking import merge_runs
 from reorder.array.core.creation import asarray, empty
 from reorder.array.core.dispatch import implements
 from reorder.array.core.lowering import convert_input, create_array, pack_cached, pack_kernel
@@ -16,6 +15,7 @@ from reorder.array.indexing.masks import count_selected
 from reorder.driver.launch import OutputSpec
 from reorder.primitives.execution import TaskContext
 from reorder.primitives.stage import Operand, make_identity_axes
+from reorder.primitives.tiling import merge_runs
 
 
 def _find_block_nonzero(shape: tuple[int, ...], context: TaskContext, mask: NDArray[np.bool_]) -> Any:

@@ -9,7 +9,6 @@ import numpy as np
 
 from reorder.array.core.array import Array
 from reorder.array.core.blockwise import Labels, get_label_sizes, make_operands
-from reorder.array.core.chunking import get_max_chunk
 from reorder.array.core.creation import zeros
 from reorder.array.core.lowering import (
     Input,
@@ -28,6 +27,7 @@ from reorder.array.linalg.einsum_kernel import Subscripts, evaluate_einsum
 from reorder.driver.launch import Launch
 from reorder.primitives.planning import get_output_blocks
 from reorder.primitives.stage import Loop, make_identity_axes
+from reorder.primitives.tiling import get_max_chunk
 from reorder.protocol.grid import get_chunk_counts, get_grid_shape, make_regular_chunks
 from reorder.protocol.version import Placement
 

@@ -12,11 +12,11 @@ from numpy.typing import NDArray
 
 from reorder.array.core.array import Array
 from reorder.array.core.blockwise import add_blockwise
-from reorder.array.core.chunking import make_single_tile, merge_runs
 from reorder.array.core.core_axes import check_task_size, is_long_axis
 from reorder.array.core.lowering import Tiled, create_array, pack_cached
 from reorder.driver.launch import OutputSpec
 from reorder.primitives.stage import AxisMap, Operand
+from reorder.primitives.tiling import make_single_tile, merge_runs
 from reorder.protocol.grid import get_chunk_counts
 
 MIN_GROUP_ASPECT_RATIO = 4

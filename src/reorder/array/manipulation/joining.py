@@ -11,7 +11,6 @@ from numpy.lib.array_utils import normalize_axis_index, normalize_axis_tuple
 
 from reorder.array.core.array import Array
 from reorder.array.core.blockwise import apply_blockwise
-from reorder.array.core.chunking import get_max_chunk, merge_runs
 from reorder.array.core.dispatch import implements
 from reorder.array.core.lowering import (
     Input,
@@ -36,6 +35,7 @@ from reorder.array.core.views import (
 from reorder.array.elementwise.functions import store_output
 from reorder.driver.launch import Launch
 from reorder.primitives.expressions import Concatenate, Expression
+from reorder.primitives.tiling import get_max_chunk, merge_runs
 from reorder.protocol.grid import Grid, encode_chunks, make_regular_chunks
 from reorder.protocol.version import encode_dtype
 

@@ -9,7 +9,6 @@ from numpy.lib.array_utils import normalize_axis_index, normalize_axis_tuple
 from numpy.lib.stride_tricks import sliding_window_view
 
 from reorder.array.core.array import Array
-from reorder.array.core.chunking import reshape_tiles
 from reorder.array.core.creation import asarray, detach_selection, normalize_shape
 from reorder.array.core.dispatch import implements
 from reorder.array.core.lowering import copy_expression
@@ -24,6 +23,7 @@ from reorder.array.core.views import (
     make_transpose_view,
     reshape_expression,
 )
+from reorder.primitives.tiling import reshape_tiles
 
 
 def permute_axes(array: Array, order: Any) -> Array:

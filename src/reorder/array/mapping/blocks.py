@@ -13,14 +13,15 @@ from numpy.lib.array_utils import normalize_axis_index, normalize_axis_tuple
 from numpy.typing import NDArray
 
 from reorder.array.core.array import Array
-from reorder.array.core.chunking import count_tiles
 from reorder.array.core.dispatch import implements
-from reorder.array.core.lowering import Tiled, has_source, make_literal
+from reorder.array.core.lowering import Tiled, make_literal
 from reorder.array.core.views import broadcast_expression
 from reorder.array.manipulation.joining import pad_expression
 from reorder.array.mapping.user_launch import UserCall, launch_user_function
 from reorder.primitives.execution import TaskContext
+from reorder.primitives.expressions import has_source
 from reorder.primitives.stage import Axes, AxisMap, Operand, map_tile_ranges
+from reorder.primitives.tiling import count_tiles
 from reorder.protocol.grid import (
     Chunks,
     Grid,

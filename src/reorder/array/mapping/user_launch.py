@@ -13,7 +13,6 @@ from reorder.array.core.blockwise import (
     get_output_tiles,
     run_stage_on_driver,
 )
-from reorder.array.core.chunking import merge_runs
 from reorder.array.core.file_stages import StagePlan, launch_stage
 from reorder.array.core.lowering import Input, Tiled, create_array, find_session, load_input
 from reorder.driver.frontend.faults import Fault
@@ -22,6 +21,7 @@ from reorder.driver.launch import Launch, OutputSpec
 from reorder.primitives.execution import DtypeMismatchError
 from reorder.primitives.payload import Payload, pack_object
 from reorder.primitives.stage import Axes, Operand
+from reorder.primitives.tiling import merge_runs
 from reorder.protocol.grid import Grid
 
 Dtypes = tuple[np.dtype[Any], ...]

@@ -8,7 +8,6 @@ from numpy.lib.array_utils import normalize_axis_index, normalize_axis_tuple
 from numpy.typing import NDArray
 
 from reorder.array.core.array import Array
-from reorder.array.core.chunking import merge_runs
 from reorder.array.core.core_axes import apply_to_axes, check_task_size
 from reorder.array.core.creation import asarray
 from reorder.array.core.dispatch import implements
@@ -27,6 +26,7 @@ from reorder.driver.launch import OutputSpec
 from reorder.primitives.execution import TaskContext
 from reorder.primitives.expressions import has_source
 from reorder.primitives.stage import AxisMap, Operand, make_identity_axes
+from reorder.primitives.tiling import merge_runs
 from reorder.protocol.grid import encode_chunks, get_bounds, get_relative_slices
 
 
