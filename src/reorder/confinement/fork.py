@@ -38,7 +38,7 @@ from reorder.confinement.filters import (
 )
 from reorder.confinement.inheritance import (
     CHECKED_OPEN_FLAGS,
-    Descriptor,
+    OpenDescriptor,
     SharedMapping,
     copy_semaphores,
     get_console_descriptors,
@@ -62,7 +62,7 @@ _PRIVATE_ADVICE = (0, 1, 2, 3, 4, 8, 14, 15)
 
 _ALL_SIGNALS = b"\xff" * 128
 """A full sigset_t."""
-_Call = Callable[[], int | None]
+_NativeCall = Callable[[], int | None]
 
 
 class _FilterProgram(ctypes.Structure):
@@ -100,22 +100,22 @@ def fork_confined(memory_limit: int, timeout: float) -> ConfinedFork:
     address_space_limit = psutil.Process().memory_info().vms + memory_limit
     random_state = random.getstate()
     results: list[int] = []
-    with ExitStack() as always, ExitStack() as on_failure:
+    with ExitStack() as cleanup, ExitStack() as on_failure:
         read_end, write_end = os.pipe()
         on_failure.callback(os.close, read_end)
         # A read from the empty pipe blocks. One from /dev/null would put the child on a wrong path.
-        null, (blocker, blocker_write_end) = os.open(os.devnull, os.O_WRONLY), os.pipe()
-        kept = (write_end, null, blocker, blocker_write_end)
+        null, (empty_pipe, empty_pipe_write_end) = os.open(os.devnull, os.O_WRONLY), os.pipe()
+        kept = (write_end, null, empty_pipe, empty_pipe_write_end)
         for number in kept:
-            always.callback(os.close, number)
+            cleanup.callback(os.close, number)
         console = get_console_descriptors()
         descriptors = [
-            Descriptor(item.number, False, None) if item.number in console else item
+            OpenDescriptor(item.number, False, None) if item.number in console else item
             for item in list_descriptors()
             if item.number not in kept
         ]
         mappings = list_writable_shared_mappings()
-        clone, *child_calls = _prepare_calls(descriptors, mappings, null, blocker, write_end)
+        clone, *child_calls = _prepare_calls(descriptors, mappings, null, empty_pipe, write_end)
         on_failure.callback(_discard_child, results)
         was_collecting = gc.isenabled()
         _run_calls(clone, child_calls, results)
@@ -123,10 +123,10 @@ def fork_confined(memory_limit: int, timeout: float) -> ConfinedFork:
             try:
                 if results or os.getppid() != parent_pid:
                     os._exit(SETUP_FAILED_EXIT_CODE)
-                always.pop_all()
+                cleanup.pop_all()
                 on_failure.pop_all()
                 _limit_resources(address_space_limit, timeout)
-                _finish_detaching(descriptors, mappings, kept, blocker, parent_pid)
+                _finish_detaching(descriptors, mappings, kept, empty_pipe, parent_pid)
                 restrict_writes({write_end, *console})
                 random.setstate(random_state)
                 adapt_interpreter(exit_child)
@@ -137,7 +137,7 @@ def fork_confined(memory_limit: int, timeout: float) -> ConfinedFork:
                 os._exit(SETUP_FAILED_EXIT_CODE)
         if results[0] < 0:
             raise OSError(ctypes.get_errno(), f"clone failed: {os.strerror(ctypes.get_errno())}")
-        always.close()
+        cleanup.close()
         _wait_until_detached(read_end)
         with suppress(OSError):
             Path(f"/proc/{results[0]}/oom_score_adj").write_text("1000")
@@ -168,11 +168,15 @@ def _compile_filter() -> _FilterProgram:
 
 
 def _prepare_calls(
-    descriptors: list[Descriptor], mappings: list[SharedMapping], null: int, blocker: int, write_end: int
-) -> list[_Call]:
+    descriptors: list[OpenDescriptor],
+    mappings: list[SharedMapping],
+    null: int,
+    empty_pipe: int,
+    write_end: int,
+) -> list[_NativeCall]:
     """Return clone, followed by the C calls that confine the child before it runs any Python code."""
 
-    def bind_call(name: str, *arguments: object, is_checked: bool = True) -> _Call:
+    def bind_call(name: str, *arguments: object, is_checked: bool = True) -> _NativeCall:
         function = checked_syscall if is_checked else unchecked_syscall
         words = [ctypes.c_long(value) if isinstance(value, int) else value for value in arguments]
         return partial(function, ctypes.c_long(get_syscall_number(name)), *words)
@@ -187,7 +191,7 @@ def _prepare_calls(
         bind_call("prctl", _PR_SET_PDEATHSIG, signal.SIGKILL, 0, 0, 0),
         bind_call("prlimit64", 0, resource.RLIMIT_CORE, (ctypes.c_long * 2)(*get_no_core_limits()), 0),
         *[
-            bind_call("dup3", blocker if is_readable else null, number, 0, is_checked=False)
+            bind_call("dup3", empty_pipe if is_readable else null, number, 0, is_checked=False)
             for number, is_readable, _ in descriptors
         ],
         bind_call("write", write_end, b"\0", 1, is_checked=False),
@@ -201,7 +205,7 @@ def _prepare_calls(
     ]
 
 
-def _run_calls(clone: _Call, child_calls: list[_Call], results: list[int]) -> None:
+def _run_calls(clone: _NativeCall, child_calls: list[_NativeCall], results: list[int]) -> None:
     """Call clone, then child_calls in the child, and append the first non-zero result, if any, to results.
 
     In the parent that is the child's pid. No bytecode runs in between, for two reasons. Until
@@ -211,9 +215,13 @@ def _run_calls(clone: _Call, child_calls: list[_Call], results: list[int]) -> No
     old_mask = ctypes.create_string_buffer(len(_ALL_SIGNALS))
     block_signals = partial(libc.pthread_sigmask, signal.SIG_BLOCK, _ALL_SIGNALS, old_mask)
     restore_signals = partial(libc.pthread_sigmask, signal.SIG_SETMASK, old_mask, None)
-    parent_calls: list[_Call] = [_imp.release_lock, restore_signals, *([gc.enable] if gc.isenabled() else [])]
+    parent_calls: list[_NativeCall] = [
+        _imp.release_lock,
+        restore_signals,
+        *([gc.enable] if gc.isenabled() else []),
+    ]
     # PyOS_AfterFork_Child releases the import lock in the child.
-    calls: list[_Call] = [
+    calls: list[_NativeCall] = [
         block_signals,
         _imp.acquire_lock,
         gc.disable,
@@ -249,16 +257,16 @@ def _limit_resources(address_space_limit: int, timeout: float) -> None:
 
 
 def _finish_detaching(
-    descriptors: list[Descriptor],
+    descriptors: list[OpenDescriptor],
     mappings: list[SharedMapping],
     kept: tuple[int, ...],
-    blocker: int,
+    empty_pipe: int,
     parent_pid: int,
 ) -> None:
     """Detach what other threads created between the parent's listing and clone, then restore what is safe."""
     known = {*kept, *(descriptor.number for descriptor in descriptors)}
     for number in {descriptor.number for descriptor in list_descriptors()} - known:
-        os.dup2(blocker, number)
+        os.dup2(empty_pipe, number)
     if list_writable_shared_mappings():
         os._exit(SETUP_FAILED_EXIT_CODE)
     reopen_regular_files(descriptors, parent_pid)

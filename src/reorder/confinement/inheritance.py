@@ -21,7 +21,7 @@ libc = ctypes.PyDLL(None, use_errno=True)
 libc.mmap.restype = libc.mremap.restype = ctypes.c_void_p
 
 
-class Descriptor(NamedTuple):
+class OpenDescriptor(NamedTuple):
     number: int
     is_readable: bool
     offset: int | None
@@ -52,7 +52,7 @@ def get_console_descriptors() -> set[int]:
     return numbers
 
 
-def list_descriptors() -> list[Descriptor]:
+def list_descriptors() -> list[OpenDescriptor]:
     descriptors = []
     for number in map(int, os.listdir("/proc/self/fd")):
         # The descriptor of the listing itself is closed by now, and other threads may have closed more.
@@ -63,11 +63,11 @@ def list_descriptors() -> list[Descriptor]:
                 status = os.fstat(number)
                 if is_readable and stat.S_ISREG(status.st_mode) and status.st_size > 0:
                     offset = os.lseek(number, 0, os.SEEK_CUR)
-            descriptors.append(Descriptor(number, is_readable, offset))
+            descriptors.append(OpenDescriptor(number, is_readable, offset))
     return descriptors
 
 
-def reopen_regular_files(descriptors: list[Descriptor], parent_pid: int) -> None:
+def reopen_regular_files(descriptors: list[OpenDescriptor], parent_pid: int) -> None:
     """Give each of the parent's readable files a read-only descriptor with an offset of its own."""
     for number, _, offset in descriptors:
         if offset is not None:

@@ -16,7 +16,7 @@ FRAME_HEADER = struct.Struct("<Q")
 STACK_SIGNAL = signal.SIGURG
 """Makes an executor write its Python stack to OutputFiles.stack."""
 FORGET_PEERS_FRAME = FRAME_HEADER.pack(0)
-"""A member has left. Its memory stays allocated until every executor that mapped it lets go."""
+"""A member has left. Its memory stays allocated until every executor has unmapped it."""
 
 
 class ExecutorConfig(Struct, frozen=True):

@@ -82,7 +82,7 @@ class UserTaskMonitor:
         run: BlockRun,
         on_failure: FailureHandler | None,
     ) -> bool:
-        """Like run.run, but raise SourceChangedError if a file that was read changed after the launch."""
+        """Like run.run_kernel, but raise SourceChangedError for a read of a file that has changed."""
         assert stage.kernel is not None
         self.properties = TaskProperties.NONE
         open_file_cache.close_file()
@@ -118,7 +118,7 @@ class UserTaskMonitor:
         self._process_state.begin_task(manifest.assignable_modules)
         try:
             start = time.perf_counter()
-            is_complete = run.run(kernel, on_failure)
+            is_complete = run.run_kernel(kernel, on_failure)
             tile_seconds = (time.perf_counter() - start) / run.tile_count
             is_cheap = tile_seconds < RERUN_SECONDS or RERUN_FRACTION * run.tile_count >= 1
             is_sampled = (

@@ -19,6 +19,7 @@ from threadpoolctl import threadpool_limits
 
 from reorder.confinement.effects import confine_executor, is_confinement_available
 from reorder.executor.capture import OutputCapture
+from reorder.executor.compact_reader import CompactReader
 from reorder.executor.digests import compute_digest
 from reorder.executor.heap import ExecutorHeap
 from reorder.executor.messages import (
@@ -129,7 +130,8 @@ class TaskRunner:
             values = np.ndarray(get_region_shape(part.region), decode_dtype(part.dtype_code), memory)
             parts[part.key] = (part.region, values)
             blocks.append(ref(values))
-        reader: Any = PartReader(parts)
+        is_compacting = stage.kernel is not None and not stage.per_tile
+        reader: Any = CompactReader(parts, stage, request.block) if is_compacting else PartReader(parts)
         if request.side_effects:
             reader = self._make_checked_reader(reader, request.epoch)
         if request.is_probe:
@@ -171,7 +173,7 @@ class TaskRunner:
             if manifest is not None and self._monitor is not None:
                 is_complete = self._monitor.run_function(request, stage, manifest, run, on_failure)
             else:
-                is_complete = run.run(load_kernel(stage), on_failure)
+                is_complete = run.run_kernel(load_kernel(stage), on_failure)
         except NetworkRequired:
             self._capture.finish()
             return TaskResult(TaskStatus.NETWORK_REQUIRED, 0, b"", [])

@@ -35,7 +35,7 @@ _MAX_TOTAL_VALUE_BYTES = 384 << 10
 _MAX_BRIEF_BYTES = 2048
 
 
-class _Value(Struct, array_like=True):
+class _EncodedValue(Struct, array_like=True):
     data: bytes | None
     """None if the value is unpicklable or too large."""
     text: str
@@ -51,7 +51,7 @@ class _Frame(Struct, array_like=True):
     """IPython finds the source of a function in a notebook cell from this."""
 
 
-class _Record(Struct, array_like=True):
+class _ExceptionRecord(Struct, array_like=True):
     """One exception. It names related exceptions by their index in the list of records."""
 
     type_name: str
@@ -60,8 +60,8 @@ class _Record(Struct, array_like=True):
     type_data: bytes | None = None
     instance_data: bytes | None = None
     """The whole instance, if its class defines how it is pickled."""
-    args: list[_Value] = []
-    attributes: dict[str, _Value] = {}
+    args: list[_EncodedValue] = []
+    attributes: dict[str, _EncodedValue] = {}
     notes: list[str] = []
     cause: int | None = None
     context: int | None = None
@@ -91,7 +91,7 @@ def decode_exception(data: bytes) -> tuple[BaseException, str]:
 
     An exception whose type cannot be rebuilt here becomes a RemoteTaskError that names the type.
     """
-    records = msgpack.decode(data, type=list[_Record])
+    records = msgpack.decode(data, type=list[_ExceptionRecord])
     errors: dict[int, BaseException] = {}
     get_error = partial(_get_or_build_exception, records, errors)
     for index, record in enumerate(records):
@@ -111,11 +111,11 @@ def decode_exception(data: bytes) -> tuple[BaseException, str]:
 
 def decode_task_output(data: bytes) -> str:
     """Return what the task printed, logged and warned before it raised the encoded exception."""
-    return msgpack.decode(data, type=list[_Record])[0].task_output
+    return msgpack.decode(data, type=list[_ExceptionRecord])[0].task_output
 
 
 def _get_or_build_exception(
-    records: list[_Record], errors: dict[int, BaseException], index: int
+    records: list[_ExceptionRecord], errors: dict[int, BaseException], index: int
 ) -> BaseException:
     if index not in errors:
         members = [_get_or_build_exception(records, errors, member) for member in records[index].members]
@@ -216,14 +216,14 @@ def _describe_frame(entry: TracebackType) -> _Frame:
 
 class _Encoder:
     def __init__(self, max_value_bytes: int) -> None:
-        self.records: list[_Record] = []
+        self.records: list[_ExceptionRecord] = []
         self._indices: dict[int, int] = {}
         self._remaining_bytes = max_value_bytes
 
-    def summarize_exception(self, error: BaseException) -> _Record:
+    def summarize_exception(self, error: BaseException) -> _ExceptionRecord:
         error_type = type(error)
         type_name = _format_text(str, f"{error_type.__module__}.{error_type.__qualname__}", _MAX_NAME_LENGTH)
-        return _Record(type_name, _format_text(str, error), _extract_frames(error))
+        return _ExceptionRecord(type_name, _format_text(str, error), _extract_frames(error))
 
     def add_exception(self, error: BaseException | None) -> int | None:
         if error is None or id(error) in self._indices or len(self.records) == _MAX_EXCEPTIONS:
@@ -248,10 +248,10 @@ class _Encoder:
         record.suppress_context = error.__suppress_context__
         return index
 
-    def _encode_value(self, value: object) -> _Value:
+    def _encode_value(self, value: object) -> _EncodedValue:
         data = self._pickle_value(value)
         max_length = _MAX_TEXT_LENGTH if data is None else _MAX_NAME_LENGTH
-        return _Value(data, _format_text(str if isinstance(value, str) else repr, value, max_length))
+        return _EncodedValue(data, _format_text(str if isinstance(value, str) else repr, value, max_length))
 
     def _pickle_value(self, value: object) -> bytes | None:
         try:
@@ -293,7 +293,7 @@ def _unpickle_value(data: bytes | None, default: object = None) -> Any:
     return default
 
 
-def _build_exception(record: _Record, members: list[BaseException]) -> BaseException:
+def _build_exception(record: _ExceptionRecord, members: list[BaseException]) -> BaseException:
     error_type = _unpickle_value(record.type_data)
     instance = _unpickle_value(record.instance_data)
     if isinstance(instance, BaseException) and type(instance) is error_type:
@@ -305,7 +305,7 @@ def _build_exception(record: _Record, members: list[BaseException]) -> BaseExcep
 
 
 def _restore_instance(
-    error_type: type[BaseException], record: _Record, members: list[BaseException]
+    error_type: type[BaseException], record: _ExceptionRecord, members: list[BaseException]
 ) -> BaseException:
     args = tuple(_unpickle_value(value.data, value.text) for value in record.args)
     error: BaseException

@@ -5,8 +5,7 @@ import pickle
 import re
 import traceback
 from collections.abc import Callable, Iterator, Sequence
-from functools import lru_cache, partial
-from itertools import product
+from functools import partial
 from math import prod
 from typing import Any, NamedTuple
 
@@ -23,18 +22,22 @@ from reorder.primitives.expressions import (
     evaluate_regions,
 )
 from reorder.primitives.layout import is_piecewise
-from reorder.primitives.regions import slice_array
-from reorder.primitives.stage import Axes, Stage, make_identity_axes, map_tile_ranges
+from reorder.primitives.stage import Stage, make_identity_axes, map_tile_ranges
+from reorder.primitives.tiles import (
+    allocate_scratch_outputs,
+    compact_tile,
+    get_tile_indices,
+    iterate_tiles,
+    split_tiles,
+)
 from reorder.primitives.user_modules import is_third_party_path
 from reorder.protocol.grid import (
-    Grid,
     Region,
-    get_bounds,
+    contains_region,
     get_chunk_counts,
     get_grid_shape,
     get_region_shape,
     get_relative_slices,
-    ravel_index,
     split_region,
     unravel_index,
 )
@@ -92,16 +95,22 @@ class PartReader:
     def __call__(self, version: Version, region: Region) -> NDArray[Any]:
         cells = split_region(version.blocks, region)
         if len(cells) == 1:
-            held, values = self._parts[version.id, cells[0][0]]
-            return values if held == region else values[get_relative_slices(region, held)]
+            return self._get_part(version, *cells[0])
         result = np.empty(get_region_shape(region), version.dtype)
         self.read_into(version, region, result)
         return result
 
     def read_into(self, version: Version, region: Region, out: NDArray[Any]) -> None:
         for block, overlap in split_region(version.blocks, region):
-            held, values = self._parts[version.id, block]
-            out[get_relative_slices(overlap, region)] = values[get_relative_slices(overlap, held)]
+            out[get_relative_slices(overlap, region)] = self._get_part(version, block, overlap)
+
+    def _get_part(self, version: Version, block: int, region: Region) -> NDArray[Any]:
+        held, values = self._parts[version.id, block]
+        if held == region:
+            return values
+        if not contains_region(held, region):
+            raise RuntimeError(f"region={region} of block={block} is outside the fetched region={held}")
+        return values[get_relative_slices(region, held)]
 
 
 class RegionReader:
@@ -175,7 +184,7 @@ class _KernelCaller:
 
 
 class BlockRun:
-    """One block of a stage. Creating it evaluates the operands, so that run only calls the kernel.
+    """One block of a stage. Creating it evaluates the operands, so that run_kernel only calls the kernel.
 
     progress is shared with the node. Its CURRENT_TILE always holds the linear index of the current tile, so
     that the node can name it even if the process dies.
@@ -198,7 +207,7 @@ class BlockRun:
         except Exception as error:
             self._read_error = error
 
-    def run(self, kernel: Any, on_failure: FailureHandler | None = None) -> bool:
+    def run_kernel(self, kernel: Any, on_failure: FailureHandler | None = None) -> bool:
         """Fill the outputs, or raise the exception of the least failing tile.
 
         With on_failure, pass it each failing tile's exception instead, and continue. Return False if
@@ -226,7 +235,7 @@ class BlockRun:
         columns, targets = self._split_block(self._inputs)
         first_results = [next(target).copy() for target in targets]
         new_results = [np.zeros_like(values) for values in first_results]
-        self._progress[CURRENT_TILE], tile_range = next(_iterate_tiles(self._stage, self._tile_ranges))
+        self._progress[CURRENT_TILE], tile_range = next(iterate_tiles(self._stage, self._tile_ranges))
         caller = _KernelCaller(self._stage, self._reader, kernel)
         caller.compute_box(tile_range, [next(column) for column in columns], new_results)
         return first_results, new_results
@@ -237,13 +246,13 @@ class BlockRun:
         """Run tile by tile after error has occurred for the whole block."""
         stage, progress, has_failed = self._stage, self._progress, False
         targets = self._split_block([])[1] if stage.per_tile else None
-        tiles = _iterate_tiles(stage, self._tile_ranges) if self.tile_count > 1 else ()
+        tiles = iterate_tiles(stage, self._tile_ranges) if self.tile_count > 1 else ()
         for progress[CURRENT_TILE], tile_range in tiles:
             if progress[STOP_REQUESTED] and stage.per_tile:
                 return False
-            outputs = list(map(next, targets)) if targets else _allocate_scratch_outputs(stage, tile_range)
+            outputs = list(map(next, targets)) if targets else allocate_scratch_outputs(stage, tile_range)
             try:
-                caller.compute_box(tile_range, _get_inputs(stage, tile_range, self._reader), outputs)
+                caller.compute_box(tile_range, _get_tile_inputs(stage, tile_range, self._reader), outputs)
             except Exception as tile_error:
                 if on_failure is None:
                     raise
@@ -258,12 +267,12 @@ class BlockRun:
 
     def _split_block(self, inputs: Sequence[NDArray[Any]]) -> tuple[list[_Tiles], list[_Tiles]]:
         stage, tile_ranges = self._stage, self._tile_ranges
-        columns = [
-            _split_tiles(stage, tile_ranges, operand.axes, operand.expression.shape, values)
+        columns: list[_Tiles] = [
+            map(compact_tile, split_tiles(stage, tile_ranges, operand.axes, operand.expression.shape, values))
             for operand, values in zip(stage.operands, inputs, strict=False)
         ]
         targets = [
-            _split_tiles(stage, tile_ranges, output.axes, output.version.shape, values)
+            split_tiles(stage, tile_ranges, output.axes, output.version.shape, values)
             for output, values in zip(stage.outputs, self._outputs, strict=True)
         ]
         return columns, targets
@@ -276,7 +285,7 @@ class BlockRun:
         if len(targets) == 1 and columns and not (stage.takes_context or on_failure):
             return self._run_plain_tiles(caller, columns, targets[0])
         for (progress[CURRENT_TILE], tile_range), *views in zip(
-            _iterate_tiles(stage, self._tile_ranges), *columns, *targets, strict=True
+            iterate_tiles(stage, self._tile_ranges), *columns, *targets, strict=True
         ):
             if progress[STOP_REQUESTED]:
                 return False
@@ -291,7 +300,7 @@ class BlockRun:
     def _run_plain_tiles(self, caller: _KernelCaller, columns: list[_Tiles], targets: _Tiles) -> bool:
         """The loop of _run_tiles for a function from tiles to one tile, with the least work per tile."""
         progress, dtype, ndarray = self._progress, self._outputs[0].dtype, np.ndarray
-        tile_indices = _get_tile_indices(self._stage.loop.tiles, self._tile_ranges)
+        tile_indices = get_tile_indices(self._stage.loop.tiles, self._tile_ranges)
         for progress[CURRENT_TILE], target, inputs in zip(
             tile_indices, targets, zip(*columns, strict=True), strict=True
         ):
@@ -316,15 +325,15 @@ def run_block(
     stage: Stage, block: int, reader: Reader, outputs: Sequence[NDArray[Any]], progress: memoryview
 ) -> None:
     """Fill outputs in this process, or raise the exception of the least failing tile."""
-    BlockRun(stage, block, reader, outputs, progress).run(load_kernel(stage))
+    BlockRun(stage, block, reader, outputs, progress).run_kernel(load_kernel(stage))
 
 
 def run_tile(stage: Stage, tile: int, reader: Reader) -> list[NDArray[Any]]:
     """Return the results of the tile with a linear index, computed in this process as an executor would."""
     index = unravel_index(tile, get_chunk_counts(stage.loop.tiles))
     tile_range = tuple([(position, position + 1) for position in index])
-    outputs = _allocate_scratch_outputs(stage, tile_range)
-    inputs = _get_inputs(stage, tile_range, reader)
+    outputs = allocate_scratch_outputs(stage, tile_range)
+    inputs = _get_tile_inputs(stage, tile_range, reader)
     try:
         _KernelCaller(stage, reader, load_kernel(stage)).compute_box(tile_range, inputs, outputs)
     finally:
@@ -354,33 +363,6 @@ def _call_with_copies(kernel: Any, *arguments: Any) -> Any:
     return kernel(*[item.copy() if isinstance(item, np.ndarray) else item for item in arguments])
 
 
-def _iterate_tiles(stage: Stage, tile_ranges: Region) -> Iterator[tuple[int, Region]]:
-    counts = get_chunk_counts(stage.loop.tiles)
-    for index in product(*[range(*span) for span in tile_ranges]):
-        yield ravel_index(index, counts), tuple([(position, position + 1) for position in index])
-
-
-def _allocate_scratch_outputs(stage: Stage, tile_ranges: Region) -> list[NDArray[Any]]:
-    """Allocate outputs for one tile. An axis with one element per block also has one for a single tile."""
-    arrays = []
-    for output in stage.outputs:
-        region = map_tile_ranges(stage.loop.tiles, tile_ranges, output.axes, output.version.shape)
-        shape = [
-            1
-            if axis and axis.chunks and not stage.per_tile and _is_per_block(stage, axis.loop_axis, size)
-            else span
-            for axis, size, span in zip(
-                output.axes, output.version.shape, get_region_shape(region), strict=True
-            )
-        ]
-        arrays.append(np.empty(shape, output.version.dtype))
-    return arrays
-
-
-def _is_per_block(stage: Stage, loop_axis: int, length: int) -> bool:
-    return length == get_chunk_counts(stage.loop.blocks)[loop_axis]
-
-
 def _get_inputs(stage: Stage, tile_ranges: Region, reader: Reader) -> list[Any]:
     """Return the arguments of the kernel for a box of tiles. Arrays are read-only."""
     if stage.kernel is None:
@@ -395,6 +377,11 @@ def _get_inputs(stage: Stage, tile_ranges: Region, reader: Reader) -> list[Any]:
             values.flags.writeable = False
         inputs.append(values)
     return inputs
+
+
+def _get_tile_inputs(stage: Stage, tile_range: Region, reader: Reader) -> list[Any]:
+    inputs = _get_inputs(stage, tile_range, reader)
+    return list(map(compact_tile, inputs)) if stage.per_tile else inputs
 
 
 def _store_result(stage: Stage, result: Any, outputs: Sequence[NDArray[Any]]) -> None:
@@ -424,47 +411,3 @@ def _convert_result(value: Any) -> NDArray[Any]:
             "the function returned masked elements, which an array cannot hold; use .filled(np.nan)"
         )
     return np.asarray(value)
-
-
-@lru_cache(maxsize=256)
-def _get_tile_slices(
-    tiles: Grid, tile_ranges: Region, axes: Axes, shape: tuple[int, ...]
-) -> list[list[slice]]:
-    """Return, for each axis of a block's values, the slice of each of its tiles."""
-    region = map_tile_ranges(tiles, tile_ranges, axes, shape)
-    slices: list[list[slice]] = []
-    for axis_map, length, (origin, _) in zip(axes, shape, region, strict=True):
-        if axis_map is None:
-            slices.append([slice(None)])
-            continue
-        bounds = get_bounds(axis_map.chunks or tiles[axis_map.loop_axis])
-        spans = (
-            (max(0, bounds[index] - axis_map.before), min(length, bounds[index + 1] + axis_map.after))
-            for index in range(*tile_ranges[axis_map.loop_axis])
-        )
-        slices.append([slice(start - origin, stop - origin) for start, stop in spans])
-    return slices
-
-
-@lru_cache(maxsize=64)
-def _get_tile_indices(tiles: Grid, tile_ranges: Region) -> list[int]:
-    indices = [0]
-    for count, span in zip(get_chunk_counts(tiles), tile_ranges, strict=True):
-        indices = [index * count + position for index in indices for position in range(*span)]
-    return indices
-
-
-def _split_tiles(
-    stage: Stage, tile_ranges: Region, axes: Axes, shape: tuple[int, ...], values: NDArray[Any]
-) -> Iterator[NDArray[Any]]:
-    """Yield the view of a block's values for each tile, in C order of the loop."""
-    slices = _get_tile_slices(stage.loop.tiles, tile_ranges, axes, shape)
-    if axes and [axis.loop_axis for axis in axes if axis is not None] == list(range(len(tile_ranges))):
-        return map(values.__getitem__, product(*slices))
-    return (
-        slice_array(
-            values,
-            [row[index[axis.loop_axis] if axis else 0] for row, axis in zip(slices, axes, strict=True)],
-        )
-        for index in product(*map(range, get_region_shape(tile_ranges)))
-    )

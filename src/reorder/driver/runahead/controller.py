@@ -25,8 +25,8 @@ from reorder.driver.runahead.predictor import (
 )
 
 CHILD_MEMORY_BYTES = 1 << 30
-STALL_SECONDS = 0.5
-"""A fork that the real driver has overtaken, and that has predicted nothing for this long, is blocked."""
+STALL_TIMEOUT_SECONDS = 0.5
+"""A fork that is behind the real driver, and that has predicted nothing for this long, is blocked."""
 REAP_TIMEOUT_SECONDS = 5.0
 
 _Line = tuple[str, str, int]
@@ -46,7 +46,7 @@ class _Attempt:
     wait_count: int = 0
     is_drained: bool = False
     """Set on the I/O thread after the fork's last prediction."""
-    is_retired: bool = False
+    has_ended: bool = False
 
 
 def _is_debugger_attached() -> bool:
@@ -93,7 +93,7 @@ class RunaheadController:
             if (reason := self._find_end_reason(attempt, entry)) is None:
                 attempt.wait_count += 1
                 return
-            self._retire_attempt(attempt, reason)
+            self._end_attempt(attempt, reason)
         if entry.origin is None or not self._can_fork(entry, is_done):
             return
         line, start = entry.origin[1:], time.monotonic()
@@ -161,7 +161,7 @@ class RunaheadController:
             self._backend.post_call(self._deliver_prediction, attempt, prediction)
 
     def _deliver_prediction(self, attempt: _Attempt, prediction: Prediction) -> None:
-        if attempt.is_retired:
+        if attempt.has_ended:
             return
         if self._is_mispredicted(attempt):
             attempt.predictor.kill_fork("misprediction")
@@ -188,13 +188,15 @@ class RunaheadController:
                 not self._core.window.prediction_count and predictor.predicted_ordinal != entry.ordinal
             )
             return predictor.end_reason if is_exhausted else None
-        is_overtaken = predictor.predicted_ordinal < entry.ordinal
+        is_behind_driver = predictor.predicted_ordinal < entry.ordinal
         return (
-            "blocked" if is_overtaken and time.monotonic() - predictor.progress_time > STALL_SECONDS else None
+            "blocked"
+            if is_behind_driver and time.monotonic() - predictor.progress_time > STALL_TIMEOUT_SECONDS
+            else None
         )
 
-    def _retire_attempt(self, attempt: _Attempt, reason: str) -> None:
-        attempt.is_retired = True
+    def _end_attempt(self, attempt: _Attempt, reason: str) -> None:
+        attempt.has_ended = True
         attempt.predictor.kill_fork(reason)
         self._backend.post_call(self._core.discard_predictions)
         self._attempt = None
@@ -220,7 +222,7 @@ class RunaheadController:
         if self.is_child:
             exit_with_reason(reason)
         if self._attempt is not None:
-            self._retire_attempt(self._attempt, reason)
+            self._end_attempt(self._attempt, reason)
         self.policy.end_interval()
         if reason in _FINAL_REASONS:
             self._unreaped = [

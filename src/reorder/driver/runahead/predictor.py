@@ -89,7 +89,7 @@ class Predictor:
         self._initial_page_faults = resource.getrusage(resource.RUSAGE_SELF).ru_minflt
         self._next_monitor_time = self.progress_time + _MONITOR_INTERVAL_SECONDS
         self._reap_lock = threading.Lock()
-        """Held for good once reaping starts, after which the pid may belong to another process."""
+        """Held permanently once reaping starts, after which the pid may belong to another process."""
         self._thread = threading.Thread(target=self._serve_fork, name="reorder-runahead", daemon=True)
 
     def start_thread(self) -> None:

@@ -1,0 +1,43 @@
+"""Gives a built-in kernel the same strides whether an input block is local or was fetched in part."""
+
+from typing import Any
+
+from numpy.typing import NDArray
+
+from reorder.primitives.execution import PartReader
+from reorder.primitives.stage import Stage, group_reads
+from reorder.protocol.grid import Region, get_relative_slices, split_region
+from reorder.protocol.version import BlockKey, Version
+
+
+class CompactReader(PartReader):
+    """NumPy rounds a sum over a strided view differently from one over a contiguous array.
+
+    A part from another host is the bounding box of the task's reads. Of a local block this reader therefore
+    returns views of a copy of that box, unless the box is contiguous in the block.
+    """
+
+    def __init__(self, parts: dict[BlockKey, tuple[Region, NDArray[Any]]], stage: Stage, block: int) -> None:
+        super().__init__(parts)
+        self._stage = stage
+        self._block = block
+        self._boxes: dict[BlockKey, tuple[Version, Region]] | None = None
+        self._copies: dict[BlockKey, NDArray[Any]] = {}
+        """The most recent, one per operand."""
+
+    def __call__(self, version: Version, region: Region) -> NDArray[Any]:
+        values = super().__call__(version, region)
+        if values.flags.c_contiguous:
+            return values
+        if self._boxes is None:
+            self._boxes = group_reads(self._stage.get_block_reads(self._block))
+        key = (version.id, split_region(version.blocks, region)[0][0])
+        box = self._boxes[key][1]
+        if key not in self._copies:
+            box_values = super().__call__(version, box)
+            if box_values.flags.c_contiguous:
+                return values
+            if len(self._copies) >= len(self._stage.operands):
+                del self._copies[next(iter(self._copies))]
+            self._copies[key] = box_values.copy()
+        return self._copies[key][get_relative_slices(region, box)]

@@ -1,0 +1,103 @@
+"""Enumerates the tiles of a block, and divides the block's arrays among them."""
+
+from collections.abc import Iterator
+from functools import lru_cache
+from itertools import product
+from typing import Any
+
+import numpy as np
+from numpy.lib.array_utils import byte_bounds
+from numpy.typing import NDArray
+
+from reorder.primitives.regions import slice_array
+from reorder.primitives.stage import Axes, Stage, map_tile_ranges
+from reorder.protocol.grid import Grid, Region, get_bounds, get_chunk_counts, get_region_shape, ravel_index
+
+
+def iterate_tiles(stage: Stage, tile_ranges: Region) -> Iterator[tuple[int, Region]]:
+    counts = get_chunk_counts(stage.loop.tiles)
+    for index in product(*[range(*span) for span in tile_ranges]):
+        yield ravel_index(index, counts), tuple([(position, position + 1) for position in index])
+
+
+def allocate_scratch_outputs(stage: Stage, tile_ranges: Region) -> list[NDArray[Any]]:
+    """Allocate outputs for one tile. An axis with one element per block also has one for a single tile."""
+    arrays = []
+    for output in stage.outputs:
+        region = map_tile_ranges(stage.loop.tiles, tile_ranges, output.axes, output.version.shape)
+        shape = [
+            1
+            if axis and axis.chunks and not stage.per_tile and _is_per_block(stage, axis.loop_axis, size)
+            else span
+            for axis, size, span in zip(
+                output.axes, output.version.shape, get_region_shape(region), strict=True
+            )
+        ]
+        arrays.append(np.empty(shape, output.version.dtype))
+    return arrays
+
+
+def _is_per_block(stage: Stage, loop_axis: int, length: int) -> bool:
+    return length == get_chunk_counts(stage.loop.blocks)[loop_axis]
+
+
+@lru_cache(maxsize=256)
+def _get_tile_slices(
+    tiles: Grid, tile_ranges: Region, axes: Axes, shape: tuple[int, ...]
+) -> list[list[slice]]:
+    """Return, for each axis of a block's values, the slice of each of its tiles."""
+    region = map_tile_ranges(tiles, tile_ranges, axes, shape)
+    slices: list[list[slice]] = []
+    for axis_map, length, (origin, _) in zip(axes, shape, region, strict=True):
+        if axis_map is None:
+            slices.append([slice(None)])
+            continue
+        bounds = get_bounds(axis_map.chunks or tiles[axis_map.loop_axis])
+        spans = (
+            (max(0, bounds[index] - axis_map.before), min(length, bounds[index + 1] + axis_map.after))
+            for index in range(*tile_ranges[axis_map.loop_axis])
+        )
+        slices.append([slice(start - origin, stop - origin) for start, stop in spans])
+    return slices
+
+
+@lru_cache(maxsize=64)
+def get_tile_indices(tiles: Grid, tile_ranges: Region) -> list[int]:
+    indices = [0]
+    for count, span in zip(get_chunk_counts(tiles), tile_ranges, strict=True):
+        indices = [index * count + position for index in indices for position in range(*span)]
+    return indices
+
+
+def split_tiles(
+    stage: Stage, tile_ranges: Region, axes: Axes, shape: tuple[int, ...], values: NDArray[Any]
+) -> Iterator[NDArray[Any]]:
+    """Yield the view of a block's values for each tile, in C order of the loop."""
+    slices = _get_tile_slices(stage.loop.tiles, tile_ranges, axes, shape)
+    if axes and [axis.loop_axis for axis in axes if axis is not None] == list(range(len(tile_ranges))):
+        return map(values.__getitem__, product(*slices))
+    return (
+        slice_array(
+            values,
+            [row[index[axis.loop_axis] if axis else 0] for row, axis in zip(slices, axes, strict=True)],
+        )
+        for index in product(*map(range, get_region_shape(tile_ranges)))
+    )
+
+
+def compact_tile(values: NDArray[Any]) -> NDArray[Any]:
+    """Return read-only values without gaps in memory, keeping the order of the axes and any broadcasting.
+
+    NumPy rounds a sum over a strided view differently, and a tile's strides depend on its block.
+    """
+    if values.flags.forc:
+        return values
+    distinct, strides = values, values.strides
+    if 0 in strides or len(set(strides)) < len(strides):
+        distinct = values[tuple([slice(None) if stride else slice(1) for stride in strides])]
+        low, high = byte_bounds(distinct)
+        if high - low <= distinct.nbytes:  # It has no gaps, or its elements overlap as sliding windows do.
+            return values
+    copy = distinct.copy(order="K")
+    copy.flags.writeable = False
+    return copy if copy.shape == values.shape else np.broadcast_to(copy, values.shape)
