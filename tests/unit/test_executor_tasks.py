@@ -105,12 +105,14 @@ def test_a_retargeted_link_and_a_swapped_directory_count_as_changes(executor, tm
 
 
 def test_a_task_may_wait_for_a_file_that_appears_after_the_launch(executor, tmp_path):
+    path = tmp_path / "ready"
+
     def wait_for_file(tile):
-        while not (tmp_path / "ready").exists():
+        while not path.exists():
             time.sleep(0.01)
         return tile
 
-    (tmp_path / "ready").touch()
+    path.touch()
     result = executor.run_task(wait_for_file, return_time=1.0)
     assert result.status == TaskStatus.SUCCESS and TaskProperties.READS_FILES in result.summary.properties
 

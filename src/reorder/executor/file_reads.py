@@ -81,6 +81,8 @@ class FileAccesses:
     library_paths: set[str] = field(default_factory=set)
     """Those of read_paths that were read through a library, which may have cached them."""
     written_paths: set[str] = field(default_factory=set)
+    polled_paths: set[str | None] = field(default_factory=set)
+    """The task waited for these, so their changes do not affect its result."""
     has_opened: bool = False
     has_read: bool = False
     has_written: bool = False
@@ -136,13 +138,13 @@ class FileReadDetector:
         # Compiled code can examine or map a file without reading. A directory is often named for output.
         includes_entries = has_read and not (accesses.has_opened or accesses.has_written)
         for path in list_named_files(accesses.named_paths, includes_entries):
-            is_candidate = includes_entries or os.path.isfile(path)
+            is_candidate = (includes_entries or os.path.isfile(path)) and path not in accesses.polled_paths
             if is_candidate and path not in accesses.read_paths and not _is_system_path(path):
                 accesses.read_paths[path] = False
                 accesses.preexisting_paths.discard(path)
                 if has_read and not accesses.has_written:
                     accesses.library_paths.add(path)
-        accesses.has_read |= has_read or bool(accesses.read_paths)
+        accesses.has_read |= has_read or bool(accesses.read_paths or accesses.polled_paths)
         return accesses
 
     @contextmanager
@@ -162,7 +164,7 @@ class FileReadDetector:
         def record_and_call(path: Any, *arguments: Any, **keywords: Any) -> Any:
             if self._accesses is not None and not self.pause_depth and keywords.get("dir_fd") is None:
                 if is_polling_for_file():
-                    self._accesses.has_read = True
+                    self._accesses.polled_paths.add(_make_absolute_path(path))
                 else:
                     _record_read(self._accesses, path, is_listed=False)
             return function(path, *arguments, **keywords)
