@@ -25,8 +25,8 @@ def archive(client, tmp_path):
 
 @pytest.fixture
 def small_cluster(monkeypatch):
-    """The cluster appears to have room for a fifth of the archive."""
-    monkeypatch.setattr(Session, "get_free_bytes", lambda _: VALUES.nbytes // 5)
+    """The cluster appears to have room for a quarter of the archive."""
+    monkeypatch.setattr(Session, "get_free_bytes", lambda _: VALUES.nbytes // 4)
 
 
 def corrupt_chunks(tmp_path, *indices):

@@ -40,8 +40,8 @@ MIN_EXPANDED_ELEMENTS = 1 << 16
 WORKING_SET_FACTOR = 3
 """Operations on a stored array store their results too, so it must leave room for them."""
 
-BUFFER_FRACTION = 0.8
-"""Of the free storage. The rest absorbs blocks of uneven size."""
+BUFFER_FRACTION = 0.6
+"""Of the free storage. The rest is for the transfer buffers of the shuffle, and for blocks of uneven size."""
 
 
 def get_nbytes(expression: Expression) -> int:
