@@ -40,12 +40,12 @@ exchanges old shards, once the driver has nothing uncommitted, and only for arra
 executors, or with over 5% of the memory. A client that is never idle postpones this for ever.
 
 A drain first asks the driver to commit, and waits for that up to 10 s, a third of Slurm's default notice. Five launches of
-640 tiles of 50 ms on 16 one-core nodes, with the event after 3 s, single runs on a loaded host:
+640 tiles of 50 ms on 16 one-core nodes, with the event after 3 s, two runs on a loaded host:
 
-| Event | Total, s | Drain, s | `tasks_recomputed` |
-| --- | --- | --- | --- |
-| None | 10.65 | | 0 |
-| One node joins | 10.42 | | 0 |
-| One node drains | 11.16 | 3.8 | 0 |
-| Eight nodes drain | 15.11 | 4.0 | 0 |
-| One node is killed | 11.58 | | 0 |
+| Event | Total, s | Drain, s |
+| --- | --- | --- |
+| None | 10.65, 10.56 | |
+| One node joins | 10.42, 10.50 | |
+| One node drains | 11.16, 10.91 | 3.8, 3.6 |
+| Eight nodes drain | 15.11, 15.05 | 4.0, 3.9 |
+| One node is killed | 11.58, 11.95 | |

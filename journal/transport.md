@@ -58,6 +58,9 @@ time against a zero window. Frames now carry their number and the count received
 acknowledged, and a new connection starts with what is kept. The receiver drops duplicates, so no handshake about
 positions is needed and either end may dial, or both.
 
+With every socket of a four-node cluster reset every 0.4 s for 20 s under load (`ss -K` in a private network namespace,
+1,467 sockets), there was no new epoch and no election, and the result was right.
+
 An end of file never resumes: the peer closed on purpose or exited. A dead process refuses the one retry at once, so
 detecting it is no slower. A silent partition takes 1.5 s longer.
 

@@ -136,7 +136,7 @@ class FaultSimulation(LinkCluster):
         self._random = self.scheduler.random
         self._ports = count(10)
         self._disk_copies = []
-        self._amnesiac = None
+        self._stateless_address = None
         """The one replica that has lost state and not yet caught up."""
         self._replacement = None
         self.start_driver()
@@ -218,14 +218,14 @@ class FaultSimulation(LinkCluster):
             self._restart_replica(address, is_power_loss=True)
 
     def _may_lose_state(self, address):
-        if self._amnesiac is not None and self.coordinators.is_voting(self._amnesiac):
-            self._amnesiac = None
-        return self._amnesiac in (None, address) and self._replacement is None
+        if self._stateless_address is not None and self.coordinators.is_voting(self._stateless_address):
+            self._stateless_address = None
+        return self._stateless_address in (None, address) and self._replacement is None
 
     def _lose_disk_state(self, address=None):
         address = address or self._choose_replica()
         if self._may_lose_state(address):
-            self._amnesiac = address
+            self._stateless_address = address
             self._restart_replica(address)
             copies = [content for owner, content in self._disk_copies if owner == address]
             self.coordinators.disks[address].restore(self._random.choice([b"", *copies[-2:]]))
@@ -244,7 +244,7 @@ class FaultSimulation(LinkCluster):
         if self._may_lose_state(old_address):
             new_address = f"coordinator:{len(self.coordinators.processes) + 1}"
             self._replacement = ReplaceRequest(old_address, new_address)
-            self._amnesiac = new_address
+            self._stateless_address = new_address
             self.coordinators.addresses.append(new_address)
             self.coordinators.start_replica(new_address)
 

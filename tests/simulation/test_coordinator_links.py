@@ -9,7 +9,7 @@ from reorder.protocol.coordination import EncodedView, Ping, StatusRequest
 from tests.simulation.link_clients import LinkClient, LinkCluster
 
 
-class TalkingClient(LinkClient):
+class PingingClient(LinkClient):
     """Keeps sending to every member, and reports failed links, as nodes and the driver do."""
 
     def handle_tick(self, now):
@@ -35,14 +35,14 @@ class TalkingClient(LinkClient):
             self.link.report_suspect(self.view.epoch, peer)
 
 
-class TalkingCluster(LinkCluster):
+class PingingCluster(LinkCluster):
     def make_client(self, identity):
-        return TalkingClient(self.network, list(self.coordinators.addresses), identity)
+        return PingingClient(self.network, list(self.coordinators.addresses), identity)
 
 
 @pytest.fixture(params=range(3))
 def cluster(request):
-    cluster = TalkingCluster(seed=request.param, node_count=5)
+    cluster = PingingCluster(seed=request.param, node_count=5)
     cluster.scheduler.run_until(cluster.is_settled)
     cluster.start_driver()
     cluster.scheduler.run_for(1)

@@ -178,7 +178,7 @@ class Leader:
             self._network.send(peer, Rejected(rejection))
             return
         self._send_contact(peer)
-        self._views.handle_heartbeat(peer, heartbeat.epoch, isinstance(heartbeat, NodeHeartbeat), self._now)
+        self._views.handle_heartbeat(peer, heartbeat, self._now)
         if not isinstance(heartbeat, NodeHeartbeat):
             self._propose_epoch()  # A driver attaches without waiting for a tick.
             return

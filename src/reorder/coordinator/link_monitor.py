@@ -19,9 +19,9 @@ from reorder.protocol.network import Network
 logger = logging.getLogger(__name__)
 
 MAX_DRIVER_CHECKS = 8
-MAX_WITNESSES = 4
+MAX_PROBERS = 4
 """Former counterparts that must reach a node before it joins again."""
-WITNESS_ROTATION_SECONDS = 1.0
+PROBER_ROTATION_SECONDS = 1.0
 """Any other joining node is pinged by a further member after this time, in case the first one is at fault."""
 
 
@@ -80,20 +80,20 @@ class LinkMonitor:
             self.checker.start_check(link, now)
         return self.policy.choose_evictions(faulty_links, node_ids, now)
 
-    def verify_candidate(self, member: Member, witnesses: list[str], driver: str | None, now: float) -> bool:
+    def verify_candidate(self, member: Member, probers: list[str], driver: str | None, now: float) -> bool:
         """Return whether member has proved reachable, and otherwise start the checks that it needs.
 
-        witnesses are the addresses of the responsive members.
+        probers are the addresses of the responsive members.
         """
-        counterparts = self.policy.counterparts.get(member.node_id, [])[:MAX_WITNESSES]
-        required = [peer for peer in counterparts if peer in witnesses]
+        counterparts = self.policy.counterparts.get(member.node_id, [])[:MAX_PROBERS]
+        required = [peer for peer in counterparts if peer in probers]
         if counterparts and driver is not None:
             required.append(driver)
         if not required:
-            if not witnesses or self.checker.get_passed_senders(member.address):
+            if not probers or self.checker.get_passed_senders(member.address):
                 return True
-            attempt = int((now - self._sessions[member.address].start_time) / WITNESS_ROTATION_SECONDS)
-            required = [witnesses[(zlib.crc32(member.address.encode()) + attempt) % len(witnesses)]]
+            attempt = int((now - self._sessions[member.address].start_time) / PROBER_ROTATION_SECONDS)
+            required = [probers[(zlib.crc32(member.address.encode()) + attempt) % len(probers)]]
         missing = [peer for peer in required if not self.checker.has_passed((peer, member.address))]
         for peer in missing:
             self.checker.start_check((peer, member.address), now)

@@ -65,7 +65,7 @@ class Membership:
         """Nodes that are not members in their present incarnation, by address."""
         self._verified_addresses: set[str] = set()
         """The candidates that have proved reachable."""
-        self._witnesses: list[str] = []
+        self._probers: list[str] = []
         """The members that were responsive at the last scan."""
         self.driver_slot = DriverSlot(record, settings, self._sessions, now)
         self.handle_epoch(now)
@@ -160,7 +160,7 @@ class Membership:
         self.driver_slot.check_timeout(now)
         self._links.check_timeouts(self._member_ids, self._record.driver, self._get_suspect_timeout(), now)
         if self._candidates:
-            self._update_witnesses(now)
+            self._update_probers(now)
         for peer in [*self._candidates, *self.driver_slot.waiting_drivers]:
             if now - self._sessions[peer].heartbeat_time > timeout:
                 self._end_session(peer)
@@ -226,15 +226,17 @@ class Membership:
         if self._candidates.get(peer) != member:
             self._remove_candidate(peer)
             if not self._candidates:
-                self._update_witnesses(now)
+                self._update_probers(now)
             self._candidates[peer] = member
             session.start_time = self._last_join_time = now
         if peer in self._member_ids:
             self._mark_failed(peer, "another process has its address", now)
         incumbent = self._record.members.get(member.node_id)
         if incumbent is not None and incumbent.address not in self._failures:
-            rival = self._sessions.get(incumbent.address)
-            if rival is not None and rival.has_responded_after(session.start_time + CONFLICT_TIMEOUT):
+            incumbent_session = self._sessions.get(incumbent.address)
+            if incumbent_session is not None and incumbent_session.has_responded_after(
+                session.start_time + CONFLICT_TIMEOUT
+            ):
                 return f"{name} has the node_id of the running node at {incumbent.address}"
             self._probe_member(incumbent.address)
         else:
@@ -258,8 +260,8 @@ class Membership:
             self._verified_addresses.discard(address)
             self._links.forget_candidate(address)
 
-    def _update_witnesses(self, now: float) -> None:
-        self._witnesses = [
+    def _update_probers(self, now: float) -> None:
+        self._probers = [
             address
             for address, time in self._heartbeat_times.items()
             if now - time <= self._get_suspect_timeout() and address not in self._failures
@@ -273,10 +275,10 @@ class Membership:
             self.is_forming or member.node_id in self._record.members
         ):
             # A node drops its old links when it gets the view without it, so the checks wait for that.
-            if self._sessions[member.address].heartbeat.epoch < self._record.epoch:
+            if 0 < self._sessions[member.address].heartbeat.epoch < self._record.epoch:
                 return
             driver = self.driver_slot.get_responsive_driver(now)
-            if not self._links.verify_candidate(member, self._witnesses, driver, now):
+            if not self._links.verify_candidate(member, self._probers, driver, now):
                 return
         self._verified_addresses.add(member.address)
         self._debounce(JOIN_DEBOUNCE, now)

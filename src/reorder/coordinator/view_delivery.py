@@ -3,7 +3,13 @@
 from msgspec.structs import replace
 
 from reorder.coordinator.record import Record
-from reorder.protocol.coordination import HEARTBEAT_INTERVAL, EncodedView, encode_view
+from reorder.protocol.coordination import (
+    HEARTBEAT_INTERVAL,
+    EncodedView,
+    Heartbeat,
+    NodeHeartbeat,
+    encode_view,
+)
 from reorder.protocol.network import Network
 from reorder.protocol.tree import ROOT, get_subtrees
 
@@ -38,12 +44,18 @@ class ViewSender:
         for subtree in get_subtrees(len(addresses), ROOT, FAN_OUT):
             self._network.send(addresses[subtree.start], message)
 
-    def handle_heartbeat(self, peer: str, epoch: int, is_node: bool, now: float) -> None:
-        if epoch >= self._unconfirmed_epochs.get(peer, 0):
+    def handle_heartbeat(self, peer: str, heartbeat: Heartbeat, now: float) -> None:
+        if heartbeat.epoch >= self._unconfirmed_epochs.get(peer, 0):
             self._unconfirmed_epochs.pop(peer, None)
-        if epoch < self._record.epoch and (
-            now >= self._relay_deadline if is_node else peer == self._record.driver
-        ):
+        if heartbeat.epoch >= self._record.epoch:
+            return
+        if not isinstance(heartbeat, NodeHeartbeat):
+            is_due = peer == self._record.driver
+        elif self._record.members.get(heartbeat.member.node_id) == heartbeat.member:
+            is_due = now >= self._relay_deadline
+        else:
+            is_due = heartbeat.epoch > 0  # A former member must learn that it is out. A new node can wait.
+        if is_due:
             self._send_view(peer)
 
     def handle_link_failure(self, peer: str) -> None:

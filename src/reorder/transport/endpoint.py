@@ -132,7 +132,7 @@ class Endpoint:
             self._end_link(link, Connection.abort)
 
     def close(self) -> None:
-        """Stop for good. Messages that send queued on an established link are still written."""
+        """Stop permanently. Messages that send queued on an established link are still written."""
         self._is_closed = True
         if self._server is not None:
             self._server.close()
@@ -322,7 +322,7 @@ class Endpoint:
         if link is not None and link.peer_identity is not None and link.peer_identity != identity:
             if identity.is_older_than(link.peer_identity):
                 return None
-            self._fail_link(link)  # The peer has already given up on it.
+            self._fail_link(link)  # The peer has already closed it.
             link = self._links.get(identity.name)
         if self._is_closed:
             return None
