@@ -226,7 +226,7 @@ class FrontEndLock:
     def __init__(self):
         self._depth = 0
 
-    def acquire(self, blocking=True):
+    def acquire(self, blocking=True, timeout=-1):
         if not blocking and self._depth:
             return False
         self._depth += 1
