@@ -289,4 +289,4 @@ def deferred() -> DeferredBlock:
 
     Leaving the block is a sync point. If the body raises, an error of an earlier launch takes precedence.
     """
-    return DeferredBlock(lambda: get_session().sync)
+    return DeferredBlock(lambda: get_session().wait_until_observable)

@@ -1,5 +1,6 @@
 """Cancelling, closing and exiting, what a later client recovers, and input that no message can carry."""
 
+import contextlib
 import functools
 import gc
 import os
@@ -267,3 +268,16 @@ def test_each_retry_offers_the_array_that_it_rebound(client):
         del arrays, unrelated
         assert values.tolist() == [0, 1, 2, 3]
     assert offered_count == 1
+
+
+@pytest.mark.parametrize("is_durable", [False, True])
+def test_closing_after_the_cluster_raises_only_if_a_saved_array_misses_a_write(is_durable):
+    with ro.LocalCluster(nodes=1, executors_per_node=1) as cluster:
+        client = ro.connect(cluster.address, commit_interval=3600)
+        values = ro.arange(4) + 0
+        client.sync(durable=is_durable)
+        values += 1
+        assert values.tolist() == [1, 2, 3, 4]
+    with pytest.raises(ro.ClusterError, match="shut down") if is_durable else contextlib.nullcontext():
+        client.close()
+    assert client.session.is_closed

@@ -151,6 +151,7 @@ def test_terminal_progress_is_erased(shared_cluster, tmp_path):
 def test_public_names_are_imported_on_first_use():
     program = (
         "import sys, reorder; assert 'numpy' not in sys.modules; names = dir(reorder);"
-        "from reorder import *; assert {'Array', 'linalg', 'to_zarr'} <= set(names) <= set(globals())"
+        "from reorder import *; assert {'Array', 'linalg', 'to_zarr'} <= set(names) <= {*globals(), 'map'};"
+        "assert 'map' not in globals()"
     )
     subprocess.run([sys.executable, "-c", program], check=True)

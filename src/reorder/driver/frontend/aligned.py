@@ -81,7 +81,7 @@ def launch_aligned_map(
         else:
             old = target.get_value()
             value = Value(Stored(version), tiles, old.origin, old.views)
-        stage_record = StageRecord(stage, origin, caller.environment, caller.warning_state, inputs)
+        stage_record = StageRecord(stage, origin, caller.environment, caller.warning_state, tuple(inputs))
         record = LogRecord(origin, (stage_record,), ((target.key, value),), None, load)
         session.admission.admit_launch(origin, record)
         session.queue.add_safe_launch(origin, ((target, value),), record)

@@ -68,7 +68,7 @@ def make_log_record(launch: Launch, caller: CallerState | None) -> LogRecord:
             nbytes += stage.get_allocated_bytes()
             operands = launch.reported_operands.get(index, ())
             records.append(
-                StageRecord(stage, origin, caller.environment, caller.warning_state, inputs, operands)
+                StageRecord(stage, origin, caller.environment, caller.warning_state, tuple(inputs), operands)
             )
         if reads_sources or caller.raises_on_floating_point:
             is_synchronous = properties.is_synchronous or caller.has_error_handler

@@ -246,7 +246,7 @@ class Session(FrontEnd):
             if not wait and is_reachable:
                 self.cancel()
             with self.lock:
-                if not self.is_closed and (is_reachable or (wait and self.queue.has_uncommitted_launches())):
+                if not self.is_closed and (is_reachable or (wait and self._has_pending_results())):
                     self.queue.prepare_operation()
                     self.waiter.wait_for_level(
                         SyncLevel.COMMITTED if keep_arrays else SyncLevel.LAUNCHES_COMMITTED
@@ -258,6 +258,12 @@ class Session(FrontEnd):
             with self.lock:
                 if not self.is_closed:
                     self._disconnect(frees_arrays=is_reachable and not keep_arrays)
+
+    def _has_pending_results(self) -> bool:
+        """Return whether closing without a commit could hide an error, or lose a write to a durable array."""
+        if self.channel.failure is not None or self.queue.get_unretired_load().launches:
+            return True
+        return bool(self._durable_keys) and self.queue.has_uncommitted_launches()
 
     def _disconnect(self, frees_arrays: bool) -> None:
         kept_keys = {*self._durable_keys, *self.registers.published, *self.registers.orphans}
