@@ -11,9 +11,9 @@ from typing import TYPE_CHECKING, Any, Self
 
 import numpy as np
 
-from reorder.array.core.array import Array, evaluate_on_driver
-from reorder.array.core.chunking import make_single_tile
+from reorder.array.core.array import Array
 from reorder.array.core.lowering import make_literal
+from reorder.array.core.reading import evaluate_on_driver
 from reorder.array.core.views import ComponentView, ReshapeView, StridedView
 from reorder.deploy.local import LocalCluster
 from reorder.driver.backend import ThreadBackend
@@ -32,6 +32,7 @@ from reorder.notebook.cleanup import install_cell_cleanup
 from reorder.notebook.progress import ProgressBar
 from reorder.notebook.summaries import render_session
 from reorder.notebook.tracebacks import configure_tracebacks
+from reorder.primitives.tiling import make_single_tile
 from reorder.transport.credentials import read_connection_file
 
 if TYPE_CHECKING:

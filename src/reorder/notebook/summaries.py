@@ -1,10 +1,10 @@
 """HTML representations of an array and of a session. They use metadata only, and are not sync points."""
 
 from reorder.array.core.array import Array
-from reorder.array.core.chunking import count_tiles, get_max_chunk
 from reorder.array.core.dispatch import implements
 from reorder.driver.frontend.session import Session
 from reorder.notebook.markup import Markup, format_bytes, render_card, render_fields, render_table
+from reorder.primitives.tiling import count_tiles, get_max_chunk
 from reorder.protocol.grid import Chunks
 
 _STRIP_WIDTH = 160
