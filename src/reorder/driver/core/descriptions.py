@@ -40,7 +40,7 @@ class _Envelope(_Header):
 
 
 _Version1 = tuple[int, Expression, Grid, tuple[int, str, str, int]]
-_Body = tuple[Expression, Grid, tuple[int, str, bytes, int]]
+_Body = tuple[Expression, Grid, tuple[int, str, bytes, int], bytes]
 
 
 class DescriptionTable:
@@ -139,7 +139,7 @@ def _encode_value(value: Value, is_durable: bool, payloads: dict[str, Payload]) 
         origin.lineno,
     )
     body = msgpack.encode(
-        (value.expression, value.tiles, fields), enc_hook=partial(_encode_payload, payloads)
+        (value.expression, value.tiles, fields, value.views), enc_hook=partial(_encode_payload, payloads)
     )
     return Binding(_escape_text(origin.label), _wrap_body(body), is_durable)
 
@@ -184,10 +184,10 @@ def _decode_value(binding: Binding, resolve_payload: partial[Payload], catalog: 
         _, expression, tiles, fields = msgpack.decode(
             binding.value, type=_Version1, dec_hook=_migrate_payload
         )
-        origin = Origin(*fields)
+        origin, views = Origin(*fields), b""
     elif description_format == DESCRIPTION_FORMAT:
         body = _unwrap_body(binding.value)
-        expression, tiles, (index, operation, filename, lineno) = msgpack.decode(
+        expression, tiles, (index, operation, filename, lineno), views = msgpack.decode(
             body, type=_Body, dec_hook=resolve_payload
         )
         origin = Origin(index, operation, filename.decode(errors="surrogatepass"), lineno)
@@ -199,4 +199,4 @@ def _decode_value(binding: Binding, resolve_payload: partial[Payload], catalog: 
     for leaf in iterate_leaves(expression):
         if type(leaf) is Stored:
             leaf.version = catalog.versions[leaf.version.id]
-    return Value(expression, tiles, origin)
+    return Value(expression, tiles, origin, views)
