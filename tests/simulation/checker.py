@@ -3,6 +3,7 @@
 import dataclasses
 import gc
 from collections import Counter
+from contextlib import suppress
 from math import inf
 from random import Random
 from typing import NamedTuple
@@ -80,6 +81,8 @@ class CheckedProgram:
         self._session = None
         self._variables = {}
         self._pending_error = None
+        self._last_failure = None
+        """The fault of the latest TileError, and all tiles on which its launch fails."""
         self._saved_values = {}
         """The model values at the last durable sync, by register key."""
         self._effect_launch_counts = {}
@@ -119,7 +122,7 @@ class CheckedProgram:
         if self._session is not None:
             self.statistics += driver_adapter.get_statistics(self._session.backend.core)
             front_end_adapter.abandon_session(self._session)
-        self._session, self._variables = None, {}
+        self._session, self._variables, self._last_failure = None, {}, None
 
     def _connect(self):
         if self._session is not None:
@@ -339,6 +342,22 @@ class CheckedProgram:
             self._files.dependencies[variable.key] = self._files.dependencies[PUBLISHED_PREFIX + name]
             self._append_snapshot(step, values | {variable.key: values[PUBLISHED_PREFIX + name]})
 
+    def _run_cancel(self, step, random):
+        if (fault := self._session.cancel()) is not None:
+            self._trace("cancelled", fault.launch_index)
+            self.statistics["cancellations"] += 1
+            self._check_error(step, ro.LaunchCancelledError(), fault, 0)
+
+    def _run_find_failures(self, step, random):
+        if self._last_failure is None:
+            return
+        (fault, expected, self._step_sources), self._last_failure = self._last_failure, None
+        with suppress(ro.DiscardedArrayError):
+            actual = [failure.tile_index for failure in fault.find_failures()]
+            self.statistics["failure_searches"] += 1
+            if actual != expected and not self._files.has_changed(self._step_sources):
+                raise Violation(f"find_failures returned the tiles {actual}, but {expected} fail")
+
     def _run_change_source(self, step, random):
         self._files.change_file(random.choice(SOURCE_PATHS))
 
@@ -443,7 +462,7 @@ class CheckedProgram:
             fault is not None
             and pending is not None
             and error_type == pending.expected.error_type.__name__
-            and (fault.tile_index, fault.tile_slices) == pending.expected[1:]
+            and (fault.tile_index, fault.tile_slices) == pending.expected[1:3]
             and pending.launches_before < fault.launch_index <= pending.launches_after
         )
         if fault is not None and self._session.launch_count != fault.launch_index - 1:
@@ -460,6 +479,12 @@ class CheckedProgram:
             if pending is not None and pending.step == step.index and pending.launches_after == inf:
                 self._pending_error = None
             return
+        self._last_failure = None
+        if is_expected and error_type == "TileError":
+            sources = frozenset().union(*self._files.dependencies.values())
+            self._last_failure = (fault, pending.expected.failing_tiles, sources)
+        if error_type == "LaunchCancelledError" and fault.launch_index <= model.observed_launch_count:
+            raise Violation(f"P9: {fault} undid some of {model.observed_launch_count} observed launches")
         if is_task_error:
             kept_count = launches_before if self._settings.mode == "precise" else model.observed_launch_count
             if fault.launch_index <= kept_count:
@@ -543,7 +568,7 @@ class CheckedProgram:
                 if self.cluster.has_every_block():
                     self._check_final_variable(variable)
         self._wait_for_repair()
-        variable = self._variables = {}
+        variable, self._variables, self._last_failure = None, {}, None
         for index, kind in enumerate(["upload", "map", "read"], len(self._steps) + 1):
             self._steps.append(Step(index, kind, index))
         self._session.runahead = None

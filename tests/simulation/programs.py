@@ -45,6 +45,7 @@ class ExpectedError(NamedTuple):
     error_type: type
     tile_index: tuple
     tile_slices: tuple
+    failing_tiles: list
 
 
 class Operation(NamedTuple):
@@ -106,8 +107,8 @@ class OperationFactory:
             slice(sum(sizes[:i]), sum(sizes[: i + 1])) for sizes, i in zip(chunks, tile, strict=True)
         )
 
-    def _expect_error(self, error_type, tile):
-        return ExpectedError(error_type, tile, self._get_tile_slices(tile))
+    def _expect_error(self, error_type, tiles):
+        return ExpectedError(error_type, tiles[0], self._get_tile_slices(tiles[0]), tiles)
 
     def _expect_write_error(self, error_type, tiles):
         """A write through a view loops over the tiles of its base, but the slices index the view."""
@@ -119,7 +120,7 @@ class OperationFactory:
         tile = min(tiles, key=corners.get)
         starts = [sorted(set(axis_starts)) for axis_starts in zip(*corners.values(), strict=True)]
         base_tile = tuple(map(list.index, starts, corners[tile]))
-        return self._expect_error(error_type, tile)._replace(tile_index=base_tile)
+        return self._expect_error(error_type, [tile])._replace(tile_index=base_tile)
 
     def make_source(self):
         source, chunks = (
@@ -196,7 +197,7 @@ class OperationFactory:
         if self._first_values is not None:
             is_invalid = (self._first_values == make_constant(kernels.INVALID_VALUE)).all(axis=-1)
             failing = [tile for tile in tiles if is_invalid[self._get_tile_slices(tile)].any()]
-            error = self._expect_error(kernels.TileError, failing[0]) if failing else None
+            error = self._expect_error(kernels.TileError, failing) if failing else None
         return self._map_tiles(
             kernels.check_tile,
             lambda x, y: 3 * x + make_constant(label),
@@ -257,12 +258,12 @@ class OperationFactory:
         tiles = self._draw_tiles()
         slow_tiles = self._draw_tiles()[:2] if self._random.random() < 0.2 else ()
         return self._transform_tiles(
-            self._expect_error(kernels.TileError, tiles[0]), failing=tiles, slow=slow_tiles
+            self._expect_error(kernels.TileError, tiles), failing=tiles, slow=slow_tiles
         )
 
     def make_crash(self):
         tiles = self._draw_tiles()
-        return self._transform_tiles(self._expect_error(ro.ExecutorCrashError, tiles[0]), crashing=tiles)
+        return self._transform_tiles(self._expect_error(ro.ExecutorCrashError, tiles), crashing=tiles)
 
     def _add_noise(self, is_detectable):
         slot, tile = self._step.noise_slot, self._draw_tiles()[-1]
@@ -320,6 +321,8 @@ COMMAND_WEIGHTS = {
     "restore": 0.5,
     "sleep": 1,
     "settle": 0.7,
+    "cancel": 0.5,
+    "find_failures": 1,
     "change_source": 0.3,
     "overwrite_source": 0.4,
 }

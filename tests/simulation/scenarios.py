@@ -27,7 +27,7 @@ _RARE_COMMITS = (("commit_interval", 1000),)
 SCENARIOS = {
     "observed_values": Scenario(
         Profile.SINGLE,
-        ("map", "chain", "accumulation", "noise", "failure", "read", "read", "settle"),
+        ("map", "chain", "accumulation", "noise", "failure", "read", "read", "cancel", "settle"),
         ("restart_node", "restart_node", "kill_driver"),
         _RARE_COMMITS,
     ),
@@ -45,7 +45,7 @@ SCENARIOS = {
     ),
     "retries": Scenario(
         Profile.SINGLE,
-        ("retry", "retry", "upload", "map", "fill"),
+        ("retry", "retry", "upload", "map", "fill", "failure", "find_failures"),
         ("restart_node", "add_node", "kill_executor"),
     ),
     "slow_tasks": Scenario(
