@@ -30,7 +30,7 @@ from tests.simulation.programs import (
     Variable,
     generate_steps,
 )
-from tests.simulation.source_files import SOURCE_PATHS, SourceFiles
+from tests.simulation.source_files import SOURCE_PATHS, SimulatedSource, SourceFiles
 
 MAX_CUT_SECONDS = 2.0
 """For one cut, and the one that precedes it, on a cluster without faults."""
@@ -81,6 +81,8 @@ class CheckedProgram:
         self._session = None
         self._variables = {}
         self._pending_error = None
+        self._has_interrupted_cancel = False
+        """An interrupted cancel() leaves its error to a later call."""
         self._last_failure = None
         """The fault of the latest TileError, and all tiles on which its launch fails."""
         self._saved_values = {}
@@ -220,6 +222,10 @@ class CheckedProgram:
                 getattr(self, f"_run_{step.kind}")(step, Random(step.seed))
         except _PROGRAM_ERRORS as caught:
             error = caught
+        except ro.LaunchCancelledError as caught:
+            if not self._has_interrupted_cancel:
+                raise
+            error = caught
         finally:
             interrupted_backends.clear()
             backend.is_interrupt_pending = False
@@ -343,7 +349,12 @@ class CheckedProgram:
             self._append_snapshot(step, values | {variable.key: values[PUBLISHED_PREFIX + name]})
 
     def _run_cancel(self, step, random):
-        if (fault := self._session.cancel()) is not None:
+        try:
+            fault = self._session.cancel()
+        except KeyboardInterrupt:
+            self._has_interrupted_cancel = True
+            raise
+        if fault is not None:
             self._trace("cancelled", fault.launch_index)
             self.statistics["cancellations"] += 1
             self._check_error(step, ro.LaunchCancelledError(), fault, 0)
@@ -351,12 +362,15 @@ class CheckedProgram:
     def _run_find_failures(self, step, random):
         if self._last_failure is None:
             return
-        (fault, expected, self._step_sources), self._last_failure = self._last_failure, None
+        (fault, expected), self._last_failure = self._last_failure, None
+        self._record_operands(list(self._files.dependencies))
         with suppress(ro.DiscardedArrayError):
-            actual = [failure.tile_index for failure in fault.find_failures()]
+            actual = {failure.tile_index: failure.error_type for failure in fault.find_failures()}
             self.statistics["failure_searches"] += 1
-            if actual != expected and not self._files.has_changed(self._step_sources):
-                raise Violation(f"find_failures returned the tiles {actual}, but {expected} fail")
+            # A writer protects the live arrays that read its target, but not the inputs of a fault.
+            is_source_replaced = SimulatedSource.generations and "SourceChangedError" in actual.values()
+            if list(actual) != expected and not is_source_replaced:
+                raise Violation(f"find_failures returned {actual}, but the tiles {expected} fail")
 
     def _run_change_source(self, step, random):
         self._files.change_file(random.choice(SOURCE_PATHS))
@@ -481,8 +495,7 @@ class CheckedProgram:
             return
         self._last_failure = None
         if is_expected and error_type == "TileError":
-            sources = frozenset().union(*self._files.dependencies.values())
-            self._last_failure = (fault, pending.expected.failing_tiles, sources)
+            self._last_failure = (fault, pending.expected.failing_tiles)
         if error_type == "LaunchCancelledError" and fault.launch_index <= model.observed_launch_count:
             raise Violation(f"P9: {fault} undid some of {model.observed_launch_count} observed launches")
         if is_task_error:
