@@ -254,7 +254,10 @@ class Checker:
         if self.kept_lineno is None:
             return states
         if self.pending_failure:
-            raise ViolationError("P8", f"the error of line {self.pending_failure.lineno} was never raised")
+            message = f"the error of line {self.pending_failure.lineno} was never raised"
+            if self.rollback_lineno < math.inf:
+                raise ViolationError("P2", f"a fault named the later line {self.rollback_lineno}: {message}")
+            raise ViolationError("P8", message)
         if self.rollback_lineno > states[-1].lineno:
             return [state for state in states if state.lineno >= self.kept_lineno]
         if self.rollback_lineno <= states[0].lineno and not states[0].statement.has_two_writes:
