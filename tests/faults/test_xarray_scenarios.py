@@ -42,12 +42,16 @@ def test_singular_cells_raise_once_and_a_masked_retry_succeeds(client, sample_da
     varies = ice.max("time") > ice.min("time")
     is_constant = (local.max("time") == local.min("time")).values
     first_tile = min((row // 10, column // 90) for row, column in np.argwhere(is_constant))
+    row, column = 10 * first_tile[0], 90 * first_tile[1]
+    first_region = {"time": slice(0, 12), "j": slice(row, row + 10), "i": slice(column, column + 90)}
     for attempt in range(3):
         with pytest.raises(np.linalg.LinAlgError) as caught:
             regress(ice)
         fault = ro.get_fault(caught.value)
         assert (fault.tile_index, fault.filename) == (first_tile, __file__)
-        assert is_constant[fault.tile_slices[:2]].any()
+        assert fault.tile_slices == tuple(first_region.values())
+        assert fault.indexers == first_region
+        assert is_constant[fault.tile_slices[1:]].any()
         assert len(client.get_faults()) == attempt + 1
     task_count = client.get_stats()["tasks_committed"]
     np.testing.assert_array_equal(varies, local.max("time") > local.min("time"))
