@@ -8,6 +8,7 @@ import pytest
 import xarray as xr
 import zarr
 
+from reorder.array.elementwise import aligned
 from reorder.driver.frontend.session import Session
 from reorder.primitives.planning import ClusterShape
 from reorder.primitives.tiling import get_tile_elements
@@ -69,6 +70,8 @@ def test_reductions_store_little_beyond_their_result(monkeypatch, tmp_path, chun
         patches.setattr(Session, "cluster_shape", CLUSTER)
         patches.setattr(Session, "get_free_bytes", lambda session: ARCHIVE_BYTES // 4)
         patches.setattr(Session, "exit_launch", record_launch)
+        # Every launch then passes through exit_launch.
+        patches.setattr(aligned, "launch_aligned_map", lambda *args: None)
         for name, reduce in REDUCTIONS.items():
             versions.clear()
 
