@@ -39,7 +39,11 @@ def test_call_equals_numpy(name):
 
 def test_idxmax_of_cftime_dates():
     local = make_field("noleap")
-    xr.testing.assert_identical(local.chunk(time=4).idxmax("time"), local.idxmax("time"))
+    actual, expected = local.chunk(time=4).idxmax("time"), local.idxmax("time")
+    xr.testing.assert_identical(actual, expected)
+    xr.testing.assert_identical(actual.dt.dayofyear, expected.dt.dayofyear)
+    xr.testing.assert_identical(actual.dt.floor("D"), expected.dt.floor("D"))
+    xr.testing.assert_identical(actual.dt.strftime("%Y-%j"), expected.dt.strftime("%Y-%j"))
 
 
 @pytest.mark.parametrize("name", ["std", "var", "median"])
