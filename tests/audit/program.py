@@ -18,21 +18,23 @@ ERROR_TYPES = ("ValueError", "ZeroDivisionError", "KeyError", "OSError", "Floati
 DATASET_SUFFIX = "-dataset.zarr/v"
 SLOW_GRID = 10
 SLOW_TILE_SECONDS = 0.06
+MIXED_WEIGHTS = {
+    "mixed": 12,
+    "loop": 3,
+    "younger_first": 2,
+    "commit": 2,
+    "mass_failure": 0.3,
+    "burst": 0.2,
+    "retry": 1,
+    "executor_state": 0.5,
+    "user_file": 1,
+    "observation": 1,
+    "hidden_noise": 0.5,
+    "changing_source": 0.5,
+}
 PROFILES = {
-    "mixed": {
-        "mixed": 12,
-        "loop": 3,
-        "younger_first": 2,
-        "commit": 2,
-        "mass_failure": 0.3,
-        "burst": 0.2,
-        "retry": 1,
-        "executor_state": 0.5,
-        "user_file": 1,
-        "observation": 1,
-        "hidden_noise": 0.5,
-        "changing_source": 0.5,
-    },
+    "mixed": MIXED_WEIGHTS,
+    "complete": MIXED_WEIGHTS | {"mixed": 8, "slow_chain": 1.5, "slow_retry": 1.5, "dataset": 1.5},
     "observation": {"observation": 2, "hidden_noise": 1, "changing_source": 1},
     "user_file": {"user_file": 1},
     "retry": {"retry": 1},
@@ -75,6 +77,15 @@ class Batch:
     is_deferred: bool
 
 
+@dataclass
+class PendingRetry:
+    label: int  # An argument of the function, and the line that created the input.
+    indices: list  # Together they cover the invalid elements.
+    failing_tiles: list
+    grid_size: int
+    delay: float
+
+
 class ProgramGenerator:
     def __init__(self, seed, first_lineno, size, mode, profile, registers, shared_directory, effect_path):
         """shared_directory and effect_path are None unless tasks can reach the driver's files."""
@@ -85,7 +96,7 @@ class ProgramGenerator:
         self.profile = {
             kind: weight
             for kind, weight in PROFILES[profile].items()
-            if shared_directory or kind not in ("user_file", "changing_source")
+            if shared_directory or kind not in ("user_file", "changing_source", "dataset")
         }
         self.registers = registers
         self.shared_directory = shared_directory
@@ -289,26 +300,31 @@ class ProgramGenerator:
     def add_repairable_failure(self, grid_size, delay):
         """The next batch repairs b0 and repeats the launch, because a deferred error ends this one."""
         tile_size, label = self.size // grid_size, self.lineno
-        row, column = self.random.choices(range(self.size), k=2)
+        points = [self.random.choices(range(self.size), k=2) for _ in range(self.random.randint(1, 3))]
+        tiles = sorted({(row // tile_size, column // tile_size) for row, column in points})
         self.add_upload("b0", (tile_size, tile_size))
-        self.add_statement("partial_write", f"b0[{row}, {column}] = INVALID_VALUE", target="b0")
+        for row, column in points:
+            self.add_statement("partial_write", f"b0[{row}, {column}] = INVALID_VALUE", target="b0")
         source = f"ro.map_blocks(check_tile, b0, {label}, {delay}, dtype='int64')"
-        tile = (row // tile_size, column // tile_size)
-        error = {"type": "ValueError", "message": f"line {label} tile {tile}", "tile_index": list(tile)}
+        error = {"type": "ValueError", "message": f"line {label} tile {tiles[0]}", "tile_index": [*tiles[0]]}
         self.add_binding("tile_failure", source, target="b1", error=error)
         self.add_read("b0")
-        index = self.random.choice([f"{row}, {column}", f"{row}", f":, {column}"])
-        self.pending_retry = (index, label, grid_size, delay)
+        indices = [self.random.choice([f"{row}, {column}", row, f":, {column}"]) for row, column in points]
+        self.pending_retry = PendingRetry(label, indices, tiles, grid_size, delay)
 
     def record_rollback(self, lineno):
         """An older deferred error has discarded the array that the pending retry would repair."""
-        if self.pending_retry is not None and lineno < self.pending_retry[1]:
+        if self.pending_retry is not None and lineno < self.pending_retry.label:
             self.pending_retry = None
 
     def add_retry(self):
-        (index, label, *arguments), self.pending_retry = self.pending_retry, None
-        self.add_statement("partial_write", f"b0[{index}] = {label}", target="b0")
-        self.add_checked_map("b1", label, *arguments)
+        retry, self.pending_retry = self.pending_retry, None
+        if self.random.random() < 0.5:
+            tiles = "[failure.tile_index for failure in ro.get_fault().find_failures()]"
+            self.add_read(tiles, "find_failures", str(retry.failing_tiles))
+        for index in retry.indices:
+            self.add_statement("partial_write", f"b0[{index}] = {retry.label}", target="b0")
+        self.add_checked_map("b1", retry.label, retry.grid_size, retry.delay)
         self.add_read("b1")
 
     def add_discarded_state(self):

@@ -208,6 +208,7 @@ SCHEDULES = {
     "dataset_writers": Schedule(
         make_sweep_round("dataset", 0.25, ["driver", "driver", "node", "executor"]), "dataset"
     ),
+    "complete": Schedule(inject_single_failure, "complete"),
     "retries": Schedule(make_sweep_round("retry", 0.3), "retry"),
     "slow_launches": Schedule(
         make_random_round("crash_node", "crash_node", "slow_down_node", "signal_executor"), "slow"

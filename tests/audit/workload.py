@@ -276,7 +276,7 @@ def run_session():
     name = f"audit-{uuid.uuid4().hex[:8]}"
     registers = [f"publish:{name}-0", f"publish:{name}-1"]
     if arguments.shared_directory:
-        suffix = DATASET_SUFFIX if arguments.profile == "dataset" else ".zarr"
+        suffix = DATASET_SUFFIX if "dataset" in PROFILES[arguments.profile] else ".zarr"
         registers.append(f"to_zarr:{arguments.shared_directory}/{name}{suffix}")
     registers = sessions[0]["registers"] if sessions else registers
     is_history_shared = os.path.dirname(arguments.history) == arguments.shared_directory
