@@ -105,6 +105,8 @@ async def _serve_tasks(connection, directory):
         stage, start, options = message
         pool.set_dispatch_level(options.pop("dispatch_level", get_dispatch_level()))
         is_interrupted = options.pop("is_interrupted", False)
+        if "squashed_sequence" in options:
+            pool.report_squash(options.pop("squashed_sequence"))
         values[...] = start + np.arange(TILE_COUNT)
         options = {"side_effects": False, "is_predicted": False, "payloads": {}, **options}
         pool.start_task(0, TaskRequest(0, stage, Environment(), 0, [part], locations[1:], **options))

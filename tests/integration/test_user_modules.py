@@ -98,9 +98,41 @@ def test_a_module_that_cannot_be_captured_travels_as_source(client, write_module
         assert get_values(write_module("own_generators", source).add_offset) == {offset}
 
 
+def test_a_module_that_travels_as_source_has_the_globals_and_code_of_the_driver(client, write_module):
+    source = """
+        import dataclasses, enum
+
+        numbers, table, MISSING, SCALE = (0 for _ in range(100)), None, object(), 1
+
+        class Unit(enum.Enum):
+            KELVIN = 0
+
+        @dataclasses.dataclass
+        class Model:
+            offset = 10
+
+            @property
+            def unit(self):
+                return Unit.KELVIN
+
+        def add_offset(tile, marker=MISSING):
+            assert marker is MISSING
+            return tile + next(numbers) + SCALE * Model.offset + Model().unit.value + {}
+    """
+    module = write_module("own_settings", source.format(100))
+    module.SCALE, module.Model.offset = 2, 20
+    write_module("own_settings", source.format(500), is_imported=False)
+    assert get_values(module.add_offset) == {140}
+    module.table = (0 for _ in range(1))
+    with pytest.raises(RuntimeError, match=r"own_settings\.table differs from the value that its source"):
+        get_values(module.add_offset)
+
+
 def test_attributes_with_computed_names_are_found(client, write_module):
     module = write_module("own_table", "def add_five(tile):\n    return tile + 5")
     assert get_values(lambda tile, suffix: getattr(module, "add_" + suffix)(tile), suffix="five") == {5}
+    module.add_five = lambda tile: tile + 6
+    assert get_values(lambda tile, suffix: getattr(module, "add_" + suffix)(tile), suffix="five") == {6}
 
 
 def test_no_task_sees_the_module_state_of_another(client, write_module, tmp_path):

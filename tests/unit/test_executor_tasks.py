@@ -207,6 +207,31 @@ def test_an_exception_that_a_library_keeps_does_not_retain_the_tile(executor):
     assert executor.run_task(keep_exception).summary.properties == TaskProperties.NONE
 
 
+def test_an_executor_is_replaced_only_if_a_library_may_hold_changes_of_a_discarded_or_younger_task(tmp_path):
+    def count_calls(tile):
+        import installed_cache
+
+        installed_cache.retained[len(installed_cache.retained)] = None
+        return tile * 0
+
+    def get_count(tile):
+        import installed_cache
+
+        return tile * 0 + len(installed_cache.retained)
+
+    def has_changes(**options):
+        executor.run_task(get_count, **options)
+        return executor.values[0] > 0
+
+    with ExecutorProcess(tmp_path) as executor:
+        executor.run_task(count_calls, sequence=1)
+        executor.run_task(lambda tile: np.sqrt(tile), sequence=2)
+        assert has_changes(sequence=3, squashed_sequence=2)
+        assert not has_changes(sequence=4, squashed_sequence=1)
+        executor.run_task(count_calls, sequence=6)
+        assert not has_changes(sequence=5)
+
+
 def make_counter():
     calls = []
     return lambda tile: (calls.append(1), time.sleep(0.03), tile + len(calls))[-1]

@@ -1,10 +1,14 @@
+import importlib
 import pickle
 import sys
 from functools import partial
 
+import cloudpickle
 import numpy as np
+import pytest
 
 from reorder.primitives.payload import pack_object
+from reorder.primitives.user_modules import is_user_module
 
 SCALE = 1
 
@@ -48,3 +52,45 @@ def test_recursive_functions_share_their_cells_and_globals():
         return count and 1 + count_down(count - 1)
 
     assert call_unpickled(count_down, 3) == 3
+
+
+@pytest.mark.parametrize(
+    ("metadata_path", "text", "is_installed"),
+    [
+        ("tool-1.0.dist-info/RECORD", "tool/tool.py,sha256=,0", True),
+        ("tool-1.0-py3.11.egg-info/top_level.txt", "tool", True),
+        ("tool.egg-info/top_level.txt", "tool", False),
+        ("other-1.0.dist-info/RECORD", "other.py,sha256=,0", False),
+    ],
+)
+def test_a_package_is_installed_if_metadata_beside_it_lists_it(
+    tmp_path, monkeypatch, metadata_path, text, is_installed
+):
+    for name, contents in {metadata_path: text, "tool/__init__.py": "", "tool/tool.py": ""}.items():
+        (tmp_path / name).parent.mkdir(exist_ok=True)
+        (tmp_path / name).write_text(contents)
+    monkeypatch.syspath_prepend(tmp_path)
+    importlib.import_module("tool.tool")
+    try:
+        assert is_user_module("tool") == is_user_module("tool.tool") == (not is_installed)
+    finally:
+        del sys.modules["tool"], sys.modules["tool.tool"]
+
+
+@pytest.mark.parametrize("needs_source", [False, True])
+def test_a_module_may_be_registered_with_cloudpickle(needs_source):
+    cloudpickle.register_pickle_by_value(module := sys.modules[__name__])
+    try:
+        function = (lambda value: globals() and scale_value(value)) if needs_source else scale_value
+        assert call_unpickled(function, 2) == 2
+    finally:
+        cloudpickle.unregister_pickle_by_value(module)
+
+
+def test_only_code_of_the_user_that_reaches_another_library_can_change_one():
+    def can_change_libraries(function):
+        return pack_object(function).get_manifest().can_change_libraries
+
+    assert not can_change_libraries(partial(scale_value, offset=np.arange(3)))
+    assert not can_change_libraries(pytest.approx)
+    assert can_change_libraries(lambda tile: pytest.approx(tile))

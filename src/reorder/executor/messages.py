@@ -60,6 +60,9 @@ class TaskRequest(Struct, array_like=True, gc=False):
     """Run nothing, and return only input_keys."""
     collects_faults: bool = False
     """Continue after a failing tile, and return all failures."""
+    sequence: int = 0
+    squashed_sequence: int | None = None
+    """The oldest launch that was squashed since this executor's previous request. The pool sets it."""
 
 
 class TaskStatus(IntEnum):

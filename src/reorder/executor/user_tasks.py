@@ -21,6 +21,7 @@ from reorder.executor.capture import OutputCapture
 from reorder.executor.digests import compute_digest
 from reorder.executor.file_reads import FileAccesses, FileReadDetector
 from reorder.executor.library_settings import LibrarySettings
+from reorder.executor.library_state import LibraryState
 from reorder.executor.messages import TaskRequest
 from reorder.executor.process_state import ProcessState
 from reorder.primitives.code_loading import isolate_modules
@@ -61,6 +62,7 @@ class UserTaskMonitor:
         self._library_settings = LibrarySettings()
         self._file_reads = FileReadDetector(self._library_settings.accept_changes)
         self._process_state = ProcessState(lambda: self._file_reads.pause_depth > 0)
+        self._library_state = LibraryState()
         self._cached_files = CachedFiles()
         self._can_verify = is_confined and self._file_reads.counters.is_available
         self._is_stateful: dict[int, bool] = {}
@@ -70,9 +72,17 @@ class UserTaskMonitor:
         self.properties = TaskProperties.NONE
         """Of the last task, also if it raised."""
 
-    def is_executor_stale(self) -> bool:
-        """Return whether an earlier task may have left something that would give the next a wrong value."""
-        return self._has_retained_tile or self._cached_files.has_changed()
+    def is_executor_stale(self, request: TaskRequest, manifest: CodeManifest | None) -> bool:
+        """Return whether an earlier task may have left something that would give this one a wrong value.
+
+        Call this for every request. manifest is None for a built-in task.
+        """
+        self._library_state.record_squashes(request)
+        return manifest is not None and (
+            self._has_retained_tile
+            or self._library_state.is_stale(request, manifest)
+            or self._cached_files.has_changed()
+        )
 
     def run_function(
         self,
@@ -85,6 +95,7 @@ class UserTaskMonitor:
         """Like run.run_kernel, but raise SourceChangedError for a read of a file that has changed."""
         assert stage.kernel is not None
         self.properties = TaskProperties.NONE
+        self._library_state.record_task(request, manifest)
         open_file_cache.close_file()
         with isolate_modules(manifest.sources):
             self._file_reads.start_watching(manifest.named_paths, manifest.sources, request.side_effects)

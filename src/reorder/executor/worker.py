@@ -101,7 +101,7 @@ class TaskRunner:
         if monitor is None:
             return self._run_on_blocks(request, stage, None, [])
         manifest = None if request.is_probe else get_user_manifest(stage)
-        if manifest is not None and monitor.is_executor_stale():
+        if monitor.is_executor_stale(request, manifest):
             return TaskResult(TaskStatus.STALE_EXECUTOR, 0, b"", [])
         network_access.can_move_task = monitor.is_confined and manifest is None
         blocks: list[ref[NDArray[Any]]] = []

@@ -77,6 +77,7 @@ class _Executor:
         self.stopped_count = 0
         self.is_killed = False
         self.digests: set[bytes] = set()
+        self.squashed_sequence: int | None = None
 
 
 class ExecutorPool:
@@ -180,8 +181,17 @@ class ExecutorPool:
             }
             executor.digests = set(payloads)
             request = replace(request, payloads=payloads)
+        if executor.squashed_sequence is not None:
+            request = replace(request, squashed_sequence=executor.squashed_sequence)
+            executor.squashed_sequence = None
         frame = _encode_request(request)
         self._send_frame(executor, FRAME_HEADER.pack(len(frame)) + frame)
+
+    def report_squash(self, sequence: int) -> None:
+        """Tell each executor, with its next task, that the launches from sequence on have been discarded."""
+        for executor in self._executors.values():
+            if executor.squashed_sequence is None or sequence < executor.squashed_sequence:
+                executor.squashed_sequence = sequence
 
     def forget_peers(self) -> None:
         for executor in self._executors.values():

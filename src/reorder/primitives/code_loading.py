@@ -52,6 +52,10 @@ class _SourceFinder(MetaPathFinder, Loader):
 _active_finders: list[_SourceFinder] = []
 
 
+def is_task_running() -> bool:
+    return bool(_active_finders)
+
+
 @contextmanager
 def isolate_modules(sources: dict[str, ModuleSource]) -> Iterator[None]:
     """Make sources and the modules that are unpickled importable, and remove the user's modules on exit."""

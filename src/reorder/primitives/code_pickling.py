@@ -16,7 +16,7 @@ from collections.abc import Callable
 from functools import lru_cache, wraps
 from importlib import import_module
 from pathlib import PurePath
-from types import FunctionType, ModuleType
+from types import BuiltinFunctionType, FunctionType, ModuleType
 from typing import Any, ParamSpec, TypeVar
 
 import cloudpickle
@@ -34,6 +34,7 @@ from xxhash import xxh3_64
 
 from reorder.primitives import code_loading
 from reorder.primitives.code_facts import CodeFacts, analyze_code, get_function_state
+from reorder.primitives.module_state import MAX_MODULE_STATE_BYTES, capture_modules, restore_modules
 from reorder.primitives.user_modules import (
     PACKAGE_DIRECTORY,
     STANDARD_LIBRARY_DIRECTORY,
@@ -42,11 +43,11 @@ from reorder.primitives.user_modules import (
     find_imported_names,
     get_filename,
     import_user_modules,
+    is_installed_path,
     is_user_module,
     read_source,
 )
 
-MAX_MODULE_STATE_BYTES = 32 << 20
 MAX_NAMED_PATHS = 256
 
 _Parameters = ParamSpec("_Parameters")
@@ -55,9 +56,18 @@ _Result = TypeVar("_Result")
 _IRREPRODUCIBLE_ATTRIBUTE = "__reorder_irreproducible__"
 
 _PROCESS_IDENTITY_NAMES = frozenset(["getpid", "getppid", "gethostname", "getfqdn", "uname", "get_ident"])
-_REFLECTION_NAMES = frozenset(["getattr", "vars", "__dict__"])
+_REFLECTION_NAMES = frozenset(["getattr", "hasattr", "attrgetter", "methodcaller", "dir", "vars", "__dict__"])
 _GLOBAL_REFLECTION_NAMES = frozenset(["globals", "eval", "exec"])
 _MUTATION_NAMES = frozenset(["setattr", "vars", "__dict__", "modules"])
+_STATELESS_PACKAGES = frozenset(
+    re.findall(
+        r"\w+",
+        """__main__ _operator abc builtins cloudpickle cmath collections contextlib copy copyreg dataclasses
+        datetime enum functools genericpath itertools math numpy operator os pandas pathlib posix posixpath
+        random re reorder sys time types typing warnings xarray""",
+    )
+)
+"""They have no settings, or an executor restores their settings after each task."""
 _GENERATOR_TYPES = (np.random.Generator, np.random.RandomState, np.random.BitGenerator, random.Random)
 _LOCK_CONSTRUCTORS = {type(threading.Lock()): threading.Lock, type(threading.RLock()): threading.RLock}
 _CACHED_FUNCTION_TYPE = type(lru_cache(print))
@@ -79,6 +89,8 @@ class CodeManifest(Struct, frozen=True, array_like=True, gc=False):
     assignable_modules: tuple[str, ...]
     """Installed modules whose attributes it might assign."""
     sources: dict[str, ModuleSource]
+    can_change_libraries: bool = False
+    """Code that the user wrote refers to an installed package that is not in _STATELESS_PACKAGES."""
 
 
 def declare_irreproducible(function: Callable[_Parameters, _Result]) -> Callable[_Parameters, _Result]:
@@ -142,15 +154,13 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         self._internal_strings: set[str] = set()
         self._hasher = xxh3_64()
         self._has_user_code = self._has_attribute_store = self._is_irreproducible = False
+        self._has_uninstalled_code = False
+        self._referenced_module_names: set[str] = set()
+        """Of the functions and classes that are pickled by name."""
 
     def pickle_value(self, value: object) -> tuple[bytes, CodeManifest]:
         self.dump(_Call(code_loading.select_value, value, _PendingAttributes()))
-        if not self._captures_modules:
-            sources = collect_sources(self.user_module_names)
-        elif self._names & _REFLECTION_NAMES:
-            sources = collect_sources(module.__name__ for module in self._exposed_modules)
-        else:
-            sources = {}
+        sources = {} if self._captures_modules else collect_sources(self.user_module_names)
         paths = [
             text
             for text in self._strings
@@ -164,7 +174,14 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
             tuple(map(os.fsencode, paths[:MAX_NAMED_PATHS])),
             tuple(self._installed_module_names) if can_assign else (),
             sources,
+            self._can_change_libraries(),
         )
+
+    def _can_change_libraries(self) -> bool:
+        names = self._referenced_module_names.union(self._installed_module_names)
+        packages = {name.partition(".")[0] for name in names}
+        is_unanalyzed = not self._captures_modules
+        return is_unanalyzed or (self._has_uninstalled_code and not packages <= _STATELESS_PACKAGES)
 
     def persistent_id(self, value: object) -> None:
         """The only hook that sees strings."""
@@ -191,6 +208,8 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
             return self._reduce_compiled_function(value)
         if issubclass(value_type, PurePath):
             return value_type, (os.fspath(value),)
+        if value_type is BuiltinFunctionType and isinstance(value.__self__, ModuleType):
+            self._referenced_module_names.add(value.__self__.__name__)
         self._is_irreproducible |= issubclass(value_type, _GENERATOR_TYPES)
         return NotImplemented
 
@@ -216,6 +235,7 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         self._is_irreproducible |= getattr(function, _IRREPRODUCIBLE_ATTRIBUTE, False)
         if not self._is_captured(function) and _should_pickle_by_reference(function):
             self._hasher.update(f"{function.__module__}:{function.__qualname__}".encode())
+            self._referenced_module_names.add(function.__module__)
             return NotImplemented
         facts = analyze_code(function.__code__, function.__code__.co_filename)
         self._record_code(function, facts)
@@ -258,6 +278,7 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         if function.__code__.co_filename.startswith((PACKAGE_DIRECTORY, STANDARD_LIBRARY_DIRECTORY)):
             return
         self._has_user_code = True
+        self._has_uninstalled_code |= not is_installed_path(function.__code__.co_filename)
         self._names |= facts.names
         self._has_attribute_store |= facts.has_attribute_store
         for text in facts.strings:
@@ -274,6 +295,8 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         reduction = (_dynamic_class_reduce if self._is_captured(class_object) else _class_reduce)(
             class_object
         )
+        if reduction is NotImplemented:
+            self._referenced_module_names.add(class_object.__module__)
         if reduction is NotImplemented or reduction[-1] is not _class_setstate:
             return reduction
         code_loading.protect_class(class_object)
@@ -304,10 +327,16 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
 
     def _reduce_pending_attributes(self) -> Any:
         """Pickling these attributes can reach more, which the next _PendingAttributes covers."""
+        if not self._captures_modules:
+            return self._reduce_module_states()
+        is_reflective = not self._names.isdisjoint(_REFLECTION_NAMES)
         reachable = self._definitions + [
             (module, name)
-            for module in (self._exposed_modules if self._captures_modules else ())
-            for name in ["__name__", *sorted(self._names & vars(module).keys())]
+            for module in self._exposed_modules
+            for name in [
+                "__name__",
+                *sorted(vars(module) if is_reflective else self._names & vars(module).keys()),
+            ]
             if name == "__name__" or not name.startswith("__")
         ]
         pending = [item for item in dict.fromkeys(reachable) if item not in self._saved_attributes]
@@ -323,6 +352,10 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
             if (source := _find_registering_source(get_filename(module), id(module.__spec__)))
         ]
         return code_loading.set_module_attributes, ([], *registrations)
+
+    def _reduce_module_states(self) -> Any:
+        names = () if self._is_nested else collect_sources(self.user_module_names)
+        return restore_modules, (capture_modules(names),)
 
 
 def pickle_with_modules(value: object) -> tuple[bytes, CodeManifest]:

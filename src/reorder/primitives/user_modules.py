@@ -7,7 +7,6 @@ import sysconfig
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from functools import lru_cache
-from glob import escape, glob
 from importlib import import_module
 from importlib.machinery import EXTENSION_SUFFIXES
 from importlib.util import decode_source, find_spec, resolve_name
@@ -50,23 +49,44 @@ def is_user_module(name: object) -> bool:
     if namespace.get(INSTALLED_ATTRIBUTE):
         return False
     location = namespace.get("__file__") or next(iter(namespace.get("__path__") or ()), None)
-    return isinstance(location, str) and _is_user_location(package_name, location)
+    return isinstance(location, str) and _is_user_location(name, location)
 
 
 @lru_cache(maxsize=4096)
-def _is_user_location(package_name: str, location: str) -> bool:
-    """A package with compiled parts, or beside the metadata of `pip install --target`, is installed."""
+def _is_user_location(name: str, location: str) -> bool:
+    """A package is installed if it has compiled parts, or if an installer's metadata beside it lists it.
+
+    location is the file of the module name, or the directory of a namespace package.
+    """
     if is_installed_path(location + os.sep) or location.endswith(tuple(EXTENSION_SUFFIXES)):
         return False
-    path = Path(location)
-    root = next((parent for parent in [path, *path.parents] if parent.stem == package_name), path)
-    if glob(escape(str(root.parent)) + "/*.dist-info"):
+    package_name, path = name.partition(".")[0], Path(location)
+    directories = path.parents[name.count(".") + (path.stem == "__init__") :]
+    if directories and package_name in _list_installed_names(directories[0]):
         return False
     return not any(
         str(getattr(module, "__file__", "")).endswith(tuple(EXTENSION_SUFFIXES))
-        for name, module in list(sys.modules.items())
-        if name.startswith(package_name + ".")
+        for other_name, module in list(sys.modules.items())
+        if other_name.startswith(package_name + ".")
     )
+
+
+@lru_cache(maxsize=256)
+def _list_installed_names(directory: Path) -> set[str]:
+    """Return the top-level names that `pip install --target`, Spack or the like has put in directory.
+
+    The egg-info directory of a source tree has no version in its name.
+    """
+    patterns = (
+        "*.dist-info/RECORD",
+        "*.dist-info/top_level.txt",
+        "*-*.egg-info/top_level.txt",
+        "EGG-INFO/top_level.txt",
+    )
+    lines = [
+        line for item in patterns for path in directory.glob(item) for line in path.read_bytes().splitlines()
+    ]
+    return {os.fsdecode(line.partition(b"/")[0].partition(b".")[0]) for line in lines}
 
 
 def iterate_code(code: CodeType) -> Iterator[CodeType]:
@@ -112,7 +132,7 @@ def import_user_modules(names: Iterable[str]) -> list[ModuleType]:
             with suppress(Exception):
                 spec = find_spec(name)
                 location = spec and (spec.origin or next(iter(spec.submodule_search_locations or ())))
-                if location and os.path.isabs(location) and _is_user_location(name.split(".")[0], location):
+                if location and os.path.isabs(location) and _is_user_location(name, location):
                     import_module(name)
         if is_user_module(name):
             modules.append(sys.modules[name])
