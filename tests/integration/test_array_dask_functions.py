@@ -21,6 +21,9 @@ NUMPY_CALLS = {
     "ravel_multi_index": lambda x: np.ravel_multi_index((x.astype(int), 2), (4, 5), mode="wrap"),
     "fortran_copy": lambda x: x.copy("F").ravel("K"),
     "fortran_cast": lambda x: x.astype("f4", order="F").ravel("A"),
+    "outer": lambda x: np.subtract.outer(x[0], x[1, 0]),
+    "piecewise": lambda x: np.piecewise(x, [x < 0, x > 1], [np.negative, 5, lambda part: part * 2]),
+    "piecewise_single": lambda x: np.piecewise(x[0, 0], x[0, 0] < 0, [lambda part, step: part + step], 3),
     "frompyfunc": lambda x: np.frompyfunc(abs, 1, 1)(x),
 }
 

@@ -11,7 +11,7 @@ import reorder as ro
 from reorder.array.core import materialization
 from reorder.driver.frontend.session import Session
 from reorder.errors import CorruptSourceError
-from reorder.primitives.expressions import has_source, measure_expression
+from reorder.primitives.expressions import Source, has_source, iterate_nodes, measure_expression
 from tests.array_support import assert_same, get_stored_bytes, make_values
 
 VALUES = make_values((24, 10, 12))
@@ -231,3 +231,25 @@ def test_gradient_stays_an_expression(client, archive, spacing):
     assert get_stored_bytes(client) == 0
     assert result.chunks == archive.chunks
     assert_same(result, np.gradient(VALUES.astype("f4"), spacing, axis=1))
+
+
+@pytest.mark.parametrize(
+    ("select", "is_merged"),
+    [
+        (lambda x, index: x[:, 3, index], True),
+        (lambda x, index: x[::-2, 9 - index, index].T, True),
+        (lambda x, index: x[index].T, True),
+        (lambda x, index: (x * x[0] + np.arange(12))[2:, index, index], True),
+        (lambda x, index: x[:, index] - 2.5, True),
+        (lambda x, index: x[:, index] - index, False),
+        (lambda x, index: x[index : index + 5, 1], False),
+    ],
+)
+def test_selections_of_one_file_are_joined_as_one_read(archive, select, is_merged):
+    def join_selections(values):
+        return np.stack([select(values, index) for index in (7, 0, 3, 3, 9, 1)], axis=-1)
+
+    joined = join_selections(archive)
+    assert_same(joined, join_selections(VALUES))
+    source_count = sum(type(node) is Source for node in iterate_nodes(joined.get_expression()))
+    assert (source_count < 6) == is_merged

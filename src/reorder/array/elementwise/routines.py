@@ -9,6 +9,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from reorder.array.core.array import Array
+from reorder.array.core.blockwise import apply_blockwise
+from reorder.array.core.creation import asarray
 from reorder.array.core.dispatch import implements
 from reorder.array.core.lowering import convert_input, pack_cached
 from reorder.array.elementwise.functions import (
@@ -18,6 +20,7 @@ from reorder.array.elementwise.functions import (
     make_probe,
     store_output,
 )
+from reorder.primitives.payload import pack_object
 
 
 def _apply_unary(function: Callable[..., Any], x: Array, out: Any = None) -> Array:
@@ -84,6 +87,29 @@ def select(condlist: Sequence[Any], choicelist: Sequence[Any], default: Any = 0)
     if len(condlist) != len(choicelist):
         raise ValueError(f"condlist has {len(condlist)} entries, but choicelist has {len(choicelist)}")
     return apply_numpy_elementwise(_select_choices, *condlist, *choicelist, default)
+
+
+@implements(np.piecewise)
+def apply_piecewise(x: Any, condlist: Any, funclist: Sequence[Any], *args: Any, **kwargs: Any) -> Array:
+    """The functions must be elementwise, because each task calls them on the selected elements of a tile."""
+    array = asarray(x)
+    is_single = np.isscalar(condlist) or (array.ndim and not np.ndim(condlist[0]))
+    conditions = [asarray(item).astype(bool, copy=False) for item in ([condlist] if is_single else condlist)]
+    if len(funclist) - len(conditions) not in (0, 1):
+        raise ValueError(
+            f"with {len(conditions)} conditions, funclist needs as many entries or one more, "
+            f"but has {len(funclist)}"
+        )
+
+    def apply_functions(values: NDArray[Any], *masks: NDArray[Any]) -> Any:
+        return np.piecewise(values, list(masks), funclist, *args, **kwargs)
+
+    labels = range(array.ndim)
+    inputs = [
+        (value, labels) for value in (array, *[np.broadcast_to(item, array.shape) for item in conditions])
+    ]
+    kernel = pack_object(apply_functions)
+    return apply_blockwise("piecewise", kernel, inputs, [(labels, array.dtype)], per_tile=True)[0]
 
 
 def _choose_elements(indices: NDArray[Any], *choices: Any, mode: Any) -> Any:

@@ -14,6 +14,7 @@ from reorder.array.core.dispatch import implements
 from reorder.array.core.lowering import (
     Tiled,
     call_on_driver,
+    convert_input,
     create_array,
     find_session,
     pack_kernel,
@@ -128,6 +129,12 @@ def apply_ufunc(
         ufunc, values, out or (None,) * ufunc.nout, where, options, plan.dtypes, is_safe
     )
     return results if ufunc.nout > 1 else results[0]
+
+
+@implements("ufunc.outer")
+def apply_outer(ufunc: np.ufunc, first: Any, second: Any, /, **options: Any) -> Any:
+    left, right = convert_input(first), convert_input(second)
+    return ufunc(left[(..., *[None] * right.ndim)], right, **options)
 
 
 def _apply_general_ufunc(

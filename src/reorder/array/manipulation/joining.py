@@ -33,6 +33,7 @@ from reorder.array.core.views import (
     transpose_expression,
 )
 from reorder.array.elementwise.functions import store_output
+from reorder.array.manipulation.merged_selections import merge_selections
 from reorder.driver.launch import Launch
 from reorder.primitives.expressions import Concatenate, Expression
 from reorder.primitives.tiling import get_max_chunk, merge_runs
@@ -108,7 +109,10 @@ def concatenate(
         largest = max(range(len(parts)), key=lambda n: (isinstance(values[n], Array), values[n].size))
         tiles = list(parts[largest].tiles)
         tiles[axis] = merge_runs(chain.from_iterable(part.tiles[axis] for part in parts))
-        expression = join_expressions([part.expression for part in parts], axis, result_dtype)
+        expressions = [part.expression for part in parts]
+        if merged := merge_selections(expressions, axis):
+            expressions = [merged]
+        expression = join_expressions(expressions, axis, result_dtype)
         result = _create_joined(launch, expression, tuple(tiles), fallible)
     result.is_opened_variable = all(isinstance(value, Array) and value.is_opened_variable for value in values)
     return store_output(result, out, casting)
