@@ -156,19 +156,34 @@ def test_obstore_store_is_written_and_checked(url, options):
         array.sum()
 
 
-def test_icechunk_session_gets_a_whole_write_or_nothing(tmp_path):
+@pytest.mark.parametrize("is_in_memory", [False, True])
+def test_icechunk_session_gets_a_whole_write_or_nothing(client, tmp_path, is_in_memory):
     icechunk = pytest.importorskip("icechunk")
-    repository = icechunk.Repository.create(icechunk.local_filesystem_storage(str(tmp_path / "repository")))
-    dataset = xr.Dataset({"t": (("time", "x"), VALUES)})
+    storage = (
+        icechunk.in_memory_storage() if is_in_memory else icechunk.local_filesystem_storage(str(tmp_path))
+    )
+    repository, values = icechunk.Repository.create(storage), np.random.default_rng(0).random((8, 100))
+    dataset = xr.Dataset({"t": (("time", "x"), values)}, {"x": np.arange(100)})
     dataset.chunk(time=3).to_zarr((session := repository.writable_session("main")).store)
+    assert (client.get_stats()["bytes_gathered"] > 0) == is_in_memory
     session.commit("first")
     opened = xr.open_zarr(repository.readonly_session("main").store)
     session = repository.writable_session("main")
     with pytest.raises(ValueError, match="cannot be stored"):
-        (opened * 10).to_zarr(session.store, mode="w", encoding={"t": {"dtype": "int8", "_FillValue": -1}})
+        (opened * 1000).to_zarr(session.store, mode="w", encoding={"t": {"dtype": "int8", "_FillValue": -1}})
     assert not session.has_uncommitted_changes
     (opened + 1).to_zarr(session.store, append_dim="time")
+    (opened[["t"]].isel(time=slice(3)).drop_vars("x") * np.nan).to_zarr(
+        session.store, region={"time": slice(3)}
+    )
     session.commit("second")
-    assert opened.t.sum().item() == VALUES.sum()
+    np.testing.assert_array_equal(opened.t, values)
     actual = xr.open_zarr(repository.readonly_session("main").store).t
-    np.testing.assert_array_equal(actual, np.concatenate([VALUES, VALUES + 1]))
+    np.testing.assert_array_equal(actual, np.concatenate([values[:3] * np.nan, values[3:], values + 1]))
+    opened = xr.open_zarr((session := repository.writable_session("main")).store).isel(time=slice(8, 16))
+    bytes_stored = client.get_stats()["bytes_stored"]
+    (opened * 2).to_zarr(session.store, mode="w")
+    assert is_in_memory or client.get_stats()["bytes_stored"] <= bytes_stored
+    np.testing.assert_array_equal(opened.t, values + 1)
+    session.commit("third")
+    np.testing.assert_array_equal(xr.open_zarr(repository.readonly_session("main").store).t, (values + 1) * 2)

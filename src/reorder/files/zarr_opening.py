@@ -15,7 +15,7 @@ from zarr.storage import LocalStore, StorePath
 from reorder.errors import SourceChangedError
 from reorder.files.chunk_files import Snapshot
 from reorder.files.locations import Location, join_key, resolve_location
-from reorder.files.object_store.clients import make_client, wait_for
+from reorder.files.object_store.clients import StoreClient, make_client, wait_for
 from reorder.files.object_store.publication import wait_for_publication
 from reorder.files.object_store.snapshots import take_object_snapshot
 from reorder.files.posix.snapshots import take_directory_snapshot
@@ -50,15 +50,24 @@ def is_readable_by_tasks(array: zarr.Array[Any]) -> bool:
     if array.dtype.hasobject or isinstance(location, str):
         return not array.dtype.hasobject
     try:
-        return make_client(location).is_readable_by_tasks and bool(pickle.dumps(location))
-    except (pickle.PicklingError, TypeError, ValueError):
+        client = make_client(location)
+        if not client.is_readable_by_tasks or type(client) is not StoreClient:
+            return client.is_readable_by_tasks
+        # A store that keeps its objects in this process is empty after unpickling.
+        copy = StoreClient(pickle.loads(pickle.dumps(location)))
+        return wait_for(copy.read_object(join_key(array.path, _get_metadata_name(array)))) is not None
+    except Exception:
         return False
+
+
+def _get_metadata_name(array: zarr.Array[Any]) -> str:
+    return ".zarray" if array.metadata.zarr_format == 2 else "zarr.json"
 
 
 def make_source(array: zarr.Array[Any]) -> ZarrSource:
     """Return a reader for the present contents of array, for which is_readable_by_tasks must hold."""
     location, layout = resolve_location(array.store)[0], get_layout(array)
-    metadata_name = ".zarray" if array.metadata.zarr_format == 2 else "zarr.json"
+    metadata_name = _get_metadata_name(array)
     snapshot: Snapshot
     if isinstance(location, str):
         directory = os.path.realpath(os.path.join(location, array.path))

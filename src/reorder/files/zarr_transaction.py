@@ -3,8 +3,9 @@
 Until publication the target is only read. A write task is therefore idempotent, even if it reads the target.
 """
 
-from collections.abc import Callable, Collection, Iterator
-from contextlib import AbstractContextManager, contextmanager
+import tempfile
+from collections.abc import Callable, Collection, Iterator, Sequence
+from contextlib import ExitStack, contextmanager
 from functools import partial
 from typing import Any, NamedTuple, Protocol
 
@@ -13,16 +14,16 @@ from zarr.abc.store import Store
 from zarr.storage import StorePath
 
 from reorder.array.core.array import Array
-from reorder.array.core.file_stages import launch_sinks
 from reorder.errors import SourceChangedError
 from reorder.files.chunk_files import FileWriter, Snapshot, make_conflict_error
 from reorder.files.locations import Location, join_key
-from reorder.files.object_store.clients import make_client, wait_for
+from reorder.files.object_store.clients import IcechunkClient, make_client, wait_for
 from reorder.files.object_store.credentials import pack_source
-from reorder.files.object_store.staging import begin_object_staging
+from reorder.files.object_store.icechunk_staging import IcechunkStagingArea
+from reorder.files.object_store.staging import ClientStagingArea, begin_object_staging
 from reorder.files.patching import surround_patch
 from reorder.files.posix.zarr_staging import begin_directory_staging
-from reorder.files.sessions import WriteBarrier
+from reorder.files.sessions import WriteBarrier, run_staging_tasks
 from reorder.files.streaming import stream_array
 from reorder.files.zarr_keys import NODE_METADATA_NAMES
 from reorder.files.zarr_layout import ZarrLayout, iterate_cells, make_selection
@@ -49,10 +50,12 @@ class StagingArea(Protocol):
     def create_writer(self, prefix: str) -> FileWriter | None:
         """Return the writer of the array at prefix, or None if tasks cannot write to this area."""
 
-    def sync_files(self) -> None:
-        """Make what has been written to staged durable."""
+    def prepare_tasks(self, replaced: Collection[str]) -> None:
+        """Called when the client has written its files to staged, and before the writers are pickled."""
 
-    def publish(self, replaced: Collection[str], validate: Callable[[], None]) -> None:
+    def publish(
+        self, replaced: Collection[str], validate: Callable[[], None], task_results: Sequence[str]
+    ) -> None:
         """Apply the staged files to the target, unless validate raises while other writers are excluded."""
 
 
@@ -163,15 +166,14 @@ class ZarrTransaction:
             self._barrier.protect_readers(replaced_paths, list(map(self.get_path, keys)))
         for write in self._client_writes:
             write()
-        self._area.sync_files()
+        self._area.prepare_tasks(self.store.replaced_prefixes)
+        task_results = []
         if self._task_writes:
             self._barrier.start_commits()
-            begin_launch = partial(
-                self._task_writes[0].array.session.begin_launch, "to_zarr", is_staging=True, wait=True
-            )
-            launch_sinks(begin_launch, [write.describe_sink() for write in self._task_writes])
+            sinks = [write.describe_sink() for write in self._task_writes]
+            task_results = run_staging_tasks(self._task_writes[0].array.session, "to_zarr", sinks)
         self._barrier.commit_launches()
-        self._area.publish(self.store.replaced_prefixes, self._check_conflicts)
+        self._area.publish(self.store.replaced_prefixes, self._check_conflicts, task_results)
 
     def _check_conflicts(self) -> None:
         """Raise if another writer has changed a file from which the staged files were derived."""
@@ -195,12 +197,18 @@ async def _has_item(iterator: Any) -> bool:
 @contextmanager
 def begin_transaction(location: Location, barrier: WriteBarrier) -> Iterator[ZarrTransaction]:
     """Yield a new transaction. The store is unchanged unless the block calls its commit method."""
-    staging: AbstractContextManager[StagingArea]
-    if isinstance(location, str):
-        staging = begin_directory_staging(location)
-    else:
-        staging = begin_object_staging(make_client(location))
-    with staging as area:
+    with ExitStack() as stack:
+        area: StagingArea
+        if isinstance(location, str):
+            area = stack.enter_context(begin_directory_staging(location))
+        elif (client := make_client(location)).is_writable_by_tasks:
+            area = stack.enter_context(begin_object_staging(client))
+        else:
+            directory = stack.enter_context(tempfile.TemporaryDirectory(prefix="reorder-staging-"))
+            if isinstance(client, IcechunkClient) and (fork := client.fork_session()) is not None:
+                area = IcechunkStagingArea(client, directory, fork)
+            else:
+                area = ClientStagingArea(client, directory)
         yield ZarrTransaction(area, barrier)
 
 

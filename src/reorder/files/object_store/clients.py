@@ -4,6 +4,7 @@ The libraries below the store handle credentials and retries.
 """
 
 import asyncio
+import pickle
 from collections.abc import Awaitable, Callable, Coroutine, Iterable
 from typing import Any, NamedTuple, TypeVar
 
@@ -177,7 +178,34 @@ class ObstoreClient(StoreClient):
             raise FileExistsError(key) from error
 
 
+class IcechunkClient(StoreClient):
+    """Tasks use a fork of a writable session, which keeps its contents whatever the session writes later."""
+
+    def get_url(self, key: str = "") -> str:
+        return join_key(f"icechunk://{self.get_session().snapshot_id}", key)
+
+    def get_session(self) -> Any:
+        return self.store.session  # type: ignore[attr-defined]
+
+    @property
+    def is_readable_by_tasks(self) -> bool:
+        return self.fork_session() is not None
+
+    def fork_session(self) -> Any:
+        """Return a session that other processes can use, or None if there is none."""
+        session = self.get_session()
+        try:
+            fork = session if session.read_only else session.fork()
+        except ValueError:
+            # Icechunk 1 forks no session that has uncommitted changes.
+            return None
+        # Icechunk has no public way to ask whether a repository exists only in this process.
+        return None if b"in_memory_object_store_provider" in pickle.dumps(fork.store) else fork
+
+
 def make_client(store: Store) -> StoreClient:
+    if type(store).__module__.startswith("icechunk."):
+        return IcechunkClient(store)
     if isinstance(store, FsspecStore):
         return FsspecClient(store)
     return ObstoreClient(store) if isinstance(store, ObjectStore) else StoreClient(store)

@@ -13,7 +13,7 @@ from zarr.abc.store import ByteRequest, RangeByteRequest, SuffixByteRequest
 from reorder.errors import SourceChangedError
 from reorder.files.chunk_files import FileRead
 from reorder.files.locations import join_key
-from reorder.files.object_store.clients import MAX_CONCURRENT_REQUESTS, StoreClient, wait_for
+from reorder.files.object_store.clients import MAX_CONCURRENT_REQUESTS, IcechunkClient, StoreClient, wait_for
 from reorder.primitives.source_io import read_counter
 
 MAX_BYTES_IN_FLIGHT = 128 << 20
@@ -101,8 +101,11 @@ class ObjectSnapshot:
 
 def take_object_snapshot(client: StoreClient, prefix: str, file_bytes: int) -> ObjectSnapshot:
     versions = None
-    # A session of Icechunk reads one immutable snapshot.
-    if client.store.supports_listing and not hasattr(client.store, "session"):
+    path = client.get_url(prefix)
+    if isinstance(client, IcechunkClient):
+        # No write changes what this store reads, so its path matches that of no target.
+        client, path = StoreClient(client.fork_session().store), path.replace("://", "-snapshot://", 1)
+    elif client.store.supports_listing:
         try:
             objects = wait_for(client.list_objects(prefix))
         except (NotImplementedError, PermissionError):
@@ -111,4 +114,4 @@ def take_object_snapshot(client: StoreClient, prefix: str, file_bytes: int) -> O
             rows = sorted((_hash_text(name), _hash_text(info.version)) for name, info in objects.items())
             versions = np.array(rows, np.uint64).reshape(-1, 2).T.copy()
     concurrency = max(2, min(MAX_CONCURRENT_REQUESTS, MAX_BYTES_IN_FLIGHT // max(1, file_bytes)))
-    return ObjectSnapshot(client, prefix, client.get_url(prefix), versions, concurrency)
+    return ObjectSnapshot(client, prefix, path, versions, concurrency)

@@ -1,9 +1,8 @@
 """Stages an update of a store that is not a directory. See zarr_transaction.StagingArea."""
 
 import os
-import tempfile
 import time
-from collections.abc import Callable, Collection, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import contextmanager
 from itertools import groupby
@@ -13,7 +12,7 @@ from typing import NamedTuple
 from zarr.abc.store import Store
 from zarr.storage import LocalStore, StorePath
 
-from reorder.files.chunk_files import FileWrite
+from reorder.files.chunk_files import FileWrite, FileWriter
 from reorder.files.locations import join_key
 from reorder.files.object_store import publication
 from reorder.files.object_store.clients import (
@@ -66,7 +65,7 @@ class ObjectStagingArea:
     def create_writer(self, prefix: str) -> ObjectWriter:
         return ObjectWriter(self._client, join_key(self.staged.path, prefix))
 
-    def sync_files(self) -> None:
+    def prepare_tasks(self, replaced: Collection[str]) -> None:
         pass
 
     def begin(self) -> None:
@@ -79,7 +78,9 @@ class ObjectStagingArea:
                 self._remove_objects(f"{STAGING_ROOT}/{name}")
         wait_for(self._client.write_object(f"{self._prefix}/active", b"1"))
 
-    def publish(self, replaced: Collection[str], validate: Callable[[], None]) -> None:
+    def publish(
+        self, replaced: Collection[str], validate: Callable[[], None], task_results: Sequence[str]
+    ) -> None:
         client = self._client
         objects = wait_for(client.list_objects(self.staged.path))
         if wait_for(client.read_object(f"{self._prefix}/active")) is None:
@@ -105,6 +106,13 @@ class ObjectStagingArea:
             wait_for(self.target.delete_dir(prefix))
 
 
+class ApplyingClient(StoreClient):
+    """Writes to the target itself, where an empty file is a removal."""
+
+    async def write_object(self, key: str, data: bytes) -> None:
+        await (super().write_object(key, data) if data else self.store.delete(key))
+
+
 class ClientStagingArea:
     """For a store that only this process can write. The values pass through a temporary directory."""
 
@@ -117,30 +125,32 @@ class ClientStagingArea:
     def get_path(self, key: str) -> str:
         return self._client.get_url(key)
 
-    def create_writer(self, prefix: str) -> None:
+    def create_writer(self, prefix: str) -> FileWriter | None:
         return None
 
-    def sync_files(self) -> None:
+    def prepare_tasks(self, replaced: Collection[str]) -> None:
         pass
 
-    def publish(self, replaced: Collection[str], validate: Callable[[], None]) -> None:
+    def publish(
+        self, replaced: Collection[str], validate: Callable[[], None], task_results: Sequence[str]
+    ) -> None:
         validate()
         try:
-            wait_for(self._copy_files(replaced))
+            wait_for(self.copy_files(self.target, replaced))
         except KeyboardInterrupt:
-            wait_for(self._copy_files(replaced))
+            wait_for(self.copy_files(self.target, replaced))
             raise
 
-    async def _copy_files(self, replaced: Collection[str]) -> None:
-        """Copy the metadata first, without which Icechunk accepts no chunk."""
+    async def copy_files(self, store: Store, replaced: Collection[str]) -> None:
+        """Apply the staged files to store. Icechunk accepts no chunk before its metadata."""
+        client = ApplyingClient(store)
 
         async def copy_file(key: str) -> None:
-            data = Path(self._directory, key).read_bytes()
-            await (self._client.write_object(key, data) if data else self.target.delete(key))
+            await client.write_object(key, Path(self._directory, key).read_bytes())
 
         for prefix in replaced:
-            if await self._client.list_objects(prefix):
-                await self.target.delete_dir(prefix)
+            if await client.list_objects(prefix):
+                await store.delete_dir(prefix)
         paths = (path for path in Path(self._directory).rglob("*") if path.is_file())
         keys = sorted((os.path.relpath(path, self._directory) for path in paths), key=get_publication_rank)
         for _, group in groupby(reversed(keys), get_publication_rank):
@@ -148,11 +158,7 @@ class ClientStagingArea:
 
 
 @contextmanager
-def begin_object_staging(client: StoreClient) -> Iterator[ObjectStagingArea | ClientStagingArea]:
-    if not client.is_writable_by_tasks:
-        with tempfile.TemporaryDirectory(prefix="reorder-staging-") as directory:
-            yield ClientStagingArea(client, directory)
-        return
+def begin_object_staging(client: StoreClient) -> Iterator[ObjectStagingArea]:
     area = ObjectStagingArea(client)
     area.begin()
     try:

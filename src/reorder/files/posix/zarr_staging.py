@@ -1,7 +1,7 @@
 """Stages an update of a Zarr store in a directory. See zarr_transaction.StagingArea."""
 
 import os
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Callable, Collection, Iterator, Sequence
 from contextlib import contextmanager
 
 from zarr.abc.store import Store
@@ -30,10 +30,12 @@ class DirectoryStagingArea:
         os.makedirs(directory := os.path.join(self._attempt.staged_path, prefix), exist_ok=True)
         return StagedFileWriter(directory, self._attempt.temporary_directory)
 
-    def sync_files(self) -> None:
+    def prepare_tasks(self, replaced: Collection[str]) -> None:
         sync_tree(self._attempt.staged_path)
 
-    def publish(self, replaced: Collection[str], validate: Callable[[], None]) -> None:
+    def publish(
+        self, replaced: Collection[str], validate: Callable[[], None], task_results: Sequence[str]
+    ) -> None:
         self._attempt.publish(replaced, validate)
 
 

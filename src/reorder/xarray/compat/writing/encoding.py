@@ -151,6 +151,8 @@ def _check_values(
         is_stored_missing = is_stored_missing | (stored == fill_value)
     if "_Unsigned" in attributes and stored.dtype.kind in "iu":
         stored = stored.astype(f"{'u' if attributes['_Unsigned'] == 'true' else 'i'}{stored.itemsize}")
+    if _is_within_range(values, stored.dtype, attributes) and np.array_equal(is_missing, is_stored_missing):
+        return
     numbers = _convert_times(values, attributes) if is_time else values
     is_lost = is_stored_missing | ~_is_rounded(numbers, stored, attributes, is_time)
     if is_lost.any():
@@ -170,6 +172,25 @@ def _check_values(
         )
 
 
+def _get_packing(attributes: Mapping[str, Any]) -> tuple[Any, Any]:
+    return np.ravel(attributes.get("scale_factor", 1))[0], np.ravel(attributes.get("add_offset", 0))[0]
+
+
+def _is_within_range(values: NDArray[Any], dtype: np.dtype[Any], attributes: Mapping[str, Any]) -> bool:
+    """Packing is monotonic, so extremes inside the range of dtype spare a comparison of each element."""
+    if values.dtype.kind not in "iuf" or dtype.kind not in "iuf":
+        return False
+    scale, offset = map(float, _get_packing(attributes))
+    limits = np.finfo(dtype) if dtype.kind == "f" else np.iinfo(dtype)
+    extremes = [float(function.reduce(values, axis=None)) for function in (np.fmin, np.fmax)]
+    with np.errstate(all="ignore"):
+        packed, margin = (
+            (np.array(extremes) - offset) / scale,
+            1e-6 * (np.abs(extremes) + abs(offset)) / abs(scale),
+        )
+        return bool(((limits.min <= packed - margin) & (packed + margin <= limits.max)).all())
+
+
 def _convert_times(values: NDArray[Any], attributes: Mapping[str, Any]) -> NDArray[Any]:
     encoding = {key: attributes[key] for key in _TIME_KEYS if key in attributes}
     variable = xr.Variable(
@@ -182,9 +203,7 @@ def _is_rounded(
     numbers: NDArray[Any], stored: NDArray[Any], attributes: Mapping[str, Any], is_time: bool
 ) -> Any:
     """Return for each element whether stored is the packed number, within the precision of the arithmetic."""
-    scale, offset = (
-        np.ravel(attributes.get(key, default))[0] for key, default in (("scale_factor", 1), ("add_offset", 0))
-    )
+    scale, offset = _get_packing(attributes)
     dtypes = [np.asarray(item).dtype for item in (numbers, stored, scale, offset)]
     epsilon = 4 * max([np.finfo(dtype).eps for dtype in dtypes if dtype.kind in "fc"], default=2.0**-52)
     is_exact = stored.dtype.kind == "b" or (is_time and scale == 1)
