@@ -27,6 +27,7 @@ from reorder.protocol.coordination import (
     RequestDone,
     StartDrain,
 )
+from reorder.protocol.identifiers import Epoch
 from reorder.protocol.network import Network
 
 logger = logging.getLogger(__name__)
@@ -125,7 +126,9 @@ class Leader:
         members = []
         for member in record.members.values():
             session = sessions.get(member.address)
-            epoch, metrics = (session.heartbeat.epoch, session.heartbeat.metrics) if session else (0, {})
+            epoch, metrics = (
+                (session.heartbeat.epoch, session.heartbeat.metrics) if session else (Epoch(0), {})
+            )
             age = self._membership.get_heartbeat_age(member.address, now)
             members.append(
                 MemberStatus(member, age, epoch, metrics, self._handover.is_draining(member.node_id))

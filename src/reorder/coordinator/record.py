@@ -13,12 +13,13 @@ from reorder.coordinator.shard_map import (
 )
 from reorder.protocol.cluster import Catalog, Cut, Member, Shard, View
 from reorder.protocol.dispatch_level import DispatchLevel, intersect_levels
+from reorder.protocol.identifiers import Epoch
 
 
 class StartEpoch(Struct, tag=0, array_like=True):
     """Applies if epoch is the next one."""
 
-    epoch: int
+    epoch: Epoch
     reason: str
     driver: str | None
     replica_count: int
@@ -34,14 +35,14 @@ class StartEpoch(Struct, tag=0, array_like=True):
 class CommitCut(Struct, tag=1, array_like=True):
     """Applies if epoch is current and the cut's number is the next one."""
 
-    epoch: int
+    epoch: Epoch
     cut: Cut
 
 
 class ReleaseShards(Struct, tag=2, array_like=True):
     """Forgets the former holders, if epoch is current."""
 
-    epoch: int
+    epoch: Epoch
     shards: list[int]
 
 
@@ -62,7 +63,7 @@ class EpochPlan(Struct):
 
 
 class Record(Struct):
-    epoch: int = 0
+    epoch: Epoch = Epoch(0)
     reason: str = ""
     members: dict[str, Member] = field(default_factory=dict)
     """By node id, in the order of View.members."""
@@ -128,7 +129,7 @@ class Record(Struct):
             if number >= len(self.shards) or shard is not self.shards[number]
         }
         return StartEpoch(
-            self.epoch + 1,
+            Epoch(self.epoch + 1),
             plan.reason,
             plan.driver,
             plan.replica_count,

@@ -17,6 +17,7 @@ from reorder.driver.entry import Entry, Failure, Load, StageRecord
 from reorder.driver.launch import Value
 from reorder.errors import ClusterError
 from reorder.protocol.cluster import View
+from reorder.protocol.identifiers import SequenceNumber
 from reorder.protocol.messages import InterruptedTile, TaskOutput
 
 Result = TypeVar("Result")
@@ -123,7 +124,7 @@ class Channel:
         """As of the commands that have run."""
         return self._core.has_uncommitted_launches
 
-    def get_interrupted_tile(self, sequence: int) -> InterruptedTile | None:
+    def get_interrupted_tile(self, sequence: SequenceNumber) -> InterruptedTile | None:
         """Return the longest-running tile that nodes have reported since the dispatch was squashed."""
         tile = self._core.window.dispatcher.tree.interrupted_tile
         return tile if tile is not None and tile.key[0] == sequence else None

@@ -16,6 +16,7 @@ from reorder.primitives.payload import Payload
 from reorder.primitives.planning import ClusterShape, get_output_blocks, plan_loop
 from reorder.primitives.stage import Axes, Loop, Operand, Output, Stage, make_identity_axes
 from reorder.protocol.grid import Grid, Region, get_grid_shape
+from reorder.protocol.identifiers import VersionSerial
 from reorder.protocol.version import Version, encode_dtype
 
 
@@ -94,7 +95,7 @@ class LaunchSink(Protocol):
     @property
     def cluster_shape(self) -> ClusterShape: ...
 
-    def allocate_serial(self) -> int: ...
+    def allocate_serial(self) -> VersionSerial: ...
 
     def track_view(self, register: Register, parent: Any, view: Any) -> None: ...
 

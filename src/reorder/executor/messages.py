@@ -9,6 +9,7 @@ from msgspec import Struct
 from reorder.executor.output_files import OutputFiles
 from reorder.primitives.stage import Environment
 from reorder.protocol.grid import Region
+from reorder.protocol.identifiers import Epoch
 from reorder.protocol.messages import Location, TaskSummary
 from reorder.protocol.version import BlockKey
 
@@ -44,7 +45,7 @@ class InputPart(Struct, array_like=True, gc=False):
 
 
 class TaskRequest(Struct, array_like=True, gc=False):
-    epoch: int
+    epoch: Epoch
     stage: bytes
     environment: Environment
     block: int

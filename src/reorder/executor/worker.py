@@ -51,6 +51,7 @@ from reorder.primitives.network_access import NetworkRequired, network_access
 from reorder.primitives.source_io import open_file_cache, read_counter
 from reorder.primitives.stage import Stage, make_decoder
 from reorder.protocol.grid import Region, get_region_shape
+from reorder.protocol.identifiers import Epoch
 from reorder.protocol.messages import Location, TaskProperties, TaskSummary
 from reorder.protocol.version import BlockKey, decode_dtype
 from reorder.storage.interface import ArenaUnavailableError, CorruptSegmentError
@@ -217,7 +218,7 @@ class TaskRunner:
         # The frames of the traceback hold tiles, and the exception may be part of a reference cycle.
         traceback.clear_frames(error.__traceback__)
 
-    def _make_checked_reader(self, reader: PartReader, epoch: int) -> Any:
+    def _make_checked_reader(self, reader: PartReader, epoch: Epoch) -> Any:
         """An external effect cannot be discarded afterwards, so its inputs are copied and checked first."""
 
         def read_checked(version: Any, region: Region) -> NDArray[Any]:

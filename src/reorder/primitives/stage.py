@@ -28,7 +28,7 @@ from reorder.protocol.grid import (
     ravel_index,
     split_region,
 )
-from reorder.protocol.version import Placement, Version
+from reorder.protocol.version import BlockKey, Placement, Version
 
 
 class Loop(Struct, frozen=True, array_like=True, gc=False):
@@ -154,9 +154,9 @@ class Stage(Struct, array_like=True, gc=False):
         return reads
 
 
-def group_reads(reads: Reads) -> dict[tuple[int, int], tuple[Version, Region]]:
+def group_reads(reads: Reads) -> dict[BlockKey, tuple[Version, Region]]:
     """Return, for each block key that reads touch, its version and the bounding box of what they touch."""
-    parts: dict[tuple[int, int], tuple[Version, Region]] = {}
+    parts: dict[BlockKey, tuple[Version, Region]] = {}
     for version, region in reads:
         for block, overlap in split_region(version.blocks, region):
             key = (version.id, block)

@@ -9,6 +9,7 @@ from importlib import metadata
 from msgspec import Struct, field
 
 from reorder.protocol.dispatch_level import DispatchLevel
+from reorder.protocol.identifiers import Epoch
 from reorder.protocol.version import Version
 
 MAX_BINDING_BYTES = 1 << 27
@@ -107,7 +108,7 @@ class Catalog(Struct):
 class View(Struct, tag=True, array_like=True):
     """One epoch of the cluster. A majority has recorded it, so no cut of an older epoch can still commit."""
 
-    epoch: int
+    epoch: Epoch
     members: tuple[Member, ...]
     shards: tuple[Shard, ...]
     """Never shrinks. A shard has fewer than replica_count holders only if there are too few members."""
@@ -157,14 +158,14 @@ class View(Struct, tag=True, array_like=True):
 class CutCommitted(Struct, tag=True, array_like=True):
     """A majority has recorded the cut."""
 
-    epoch: int
+    epoch: Epoch
     number: int
 
 
 class ShardsReleased(Struct, tag=True, array_like=True):
     """The holders of these shards have every committed block, so a former holder may discard its copies."""
 
-    epoch: int
+    epoch: Epoch
     shards: list[int]
 
 

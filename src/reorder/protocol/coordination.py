@@ -7,6 +7,7 @@ import zlib
 from msgspec import Struct, field, msgpack
 
 from reorder.protocol.cluster import Cut, CutCommitted, Member, Rejected, ShardsReleased, Shutdown, View
+from reorder.protocol.identifiers import Epoch
 
 HEARTBEAT_INTERVAL = 0.5
 """Seconds between the heartbeats of a node or driver."""
@@ -73,7 +74,7 @@ class StartDrain(ControlMessage):
 class Heartbeat(ControlMessage):
     """Repeats all of the sender's reports about epoch, so a new leader needs nothing from the old one."""
 
-    epoch: int
+    epoch: Epoch
     """Of the newest view that the sender has, or 0."""
     contact_term: int
     contact_time: float
@@ -100,14 +101,14 @@ class DetachRequest(ControlMessage):
 
 
 class CommitRequest(ControlMessage):
-    epoch: int
+    epoch: Epoch
     cut: Cut
 
 
 class EncodedView(ControlMessage):
     """A view that is encoded and compressed once for all of its receivers."""
 
-    epoch: int
+    epoch: Epoch
     data: bytes
     fan_out: int = 0
     """If not 0, the receiver forwards the message to its children in the tree with this fan-out."""
@@ -149,7 +150,7 @@ class MemberStatus(Struct):
     member: Member
     heartbeat_age: float
     """Seconds since the last heartbeat."""
-    epoch: int
+    epoch: Epoch
     """Of the newest view that the node has confirmed."""
     metrics: dict[str, float]
     is_draining: bool = False
@@ -159,7 +160,7 @@ class ClusterStatus(ControlMessage):
     leader: str
     term: int
     replicas: list[ReplicaStatus]
-    epoch: int
+    epoch: Epoch
     """0 until the first expected_node_count nodes have joined."""
     epoch_reason: str
     members: list[MemberStatus]

@@ -10,6 +10,7 @@ VersionId = NewType("VersionId", int)
 """A version's name on the nodes. Each dispatch, including a replay, assigns ids that were never used."""
 SequenceNumber = NewType("SequenceNumber", int)
 """The number of a Dispatch or Replicate command. It starts again from 1 in each epoch."""
+NO_SEQUENCE = SequenceNumber(0)
 LaunchPosition = NewType("LaunchPosition", int)
 """An entry's position in program order. It survives epochs, and a squash does not free it for reuse."""
 RequestId = NewType("RequestId", int)

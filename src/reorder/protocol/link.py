@@ -33,6 +33,7 @@ from reorder.protocol.coordination import (
     StartDrain,
     decode_view,
 )
+from reorder.protocol.identifiers import Epoch
 from reorder.protocol.network import Network
 from reorder.protocol.tree import get_subtrees
 
@@ -87,7 +88,7 @@ class CoordinatorLink:
         self._heartbeat_deadline = -inf
         self._unanswered_since = inf
         self._metrics: dict[str, float] = {}
-        self._epoch = 0
+        self._epoch = Epoch(0)
         self._suspects: list[str | None] = []
         self._repaired_shards: set[int] = set()
         self._former_shards: set[int] = set()
@@ -116,7 +117,7 @@ class CoordinatorLink:
         """Set the values that the following heartbeats carry to the status command."""
         self._metrics = {name: float(value) for name, value in metrics.items()}
 
-    def request_commit(self, epoch: int, cut: Cut) -> None:
+    def request_commit(self, epoch: Epoch, cut: Cut) -> None:
         """Retry cut until CutCommitted, or a newer View whose catalog.cut_number tells the outcome.
 
         Raise CatalogFullError, and change nothing, if the catalog cannot take the bindings of cut.
@@ -131,14 +132,14 @@ class CoordinatorLink:
         if len(self._commit_requests) == 1:
             self._send_commit_request()
 
-    def report_suspect(self, epoch: int, address: str | None) -> None:
+    def report_suspect(self, epoch: Epoch, address: str | None) -> None:
         """Ask for a new epoch, because the link to address failed or, with None, for a local reason."""
         if epoch == self._epoch and address not in self._suspects:
             self._suspects.append(address)
             if len(self._suspects) <= PROMPT_REPORT_COUNT:
                 self._send_heartbeat()
 
-    def report_repaired(self, epoch: int, shards: list[int]) -> None:
+    def report_repaired(self, epoch: Epoch, shards: list[int]) -> None:
         """Report that this node has every committed block of shards.
 
         Report every shard that the node holds, in every epoch: a view does not list absent former holders.

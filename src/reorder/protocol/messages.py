@@ -9,10 +9,13 @@ from enum import IntEnum, IntFlag
 from msgspec import Struct, field
 
 from reorder.protocol.grid import Region, get_region_shape
+from reorder.protocol.identifiers import NO_SEQUENCE, Epoch, RequestId, SequenceNumber, VersionId
 from reorder.protocol.version import BlockKey, Version
 
-TaskKey = tuple[int, int, int]
+TaskKey = tuple[SequenceNumber, int, int]
 """(sequence, stage, linear tile index): the total order in which faults count as earlier."""
+FIRST_TASK_KEY: TaskKey = (NO_SEQUENCE, 0, 0)
+"""Precedes every task."""
 
 FRAGMENT_BYTES = 1 << 20
 DIGEST_MODULUS = 1 << 64
@@ -107,7 +110,7 @@ class LaunchSummary(Struct, frozen=True, array_like=True, gc=False):
 
 
 class Message(Struct, tag=True, array_like=True):
-    epoch: int
+    epoch: Epoch
 
 
 class Command(Message):
@@ -117,7 +120,7 @@ class Command(Message):
 
 
 class Dispatch(Command):
-    sequence: int
+    sequence: SequenceNumber
     descriptor: bytes
     """An encoded primitives.stage.Descriptor."""
     digests: list[bytes]
@@ -145,7 +148,7 @@ class Squash(Command):
 class Replicate(Command):
     """Make every holder have its blocks of these complete versions."""
 
-    sequence: int
+    sequence: SequenceNumber
     versions: list[Version]
     durable: bool
     is_background: bool = False
@@ -157,19 +160,19 @@ class CancelReplication(Command):
 
 
 class Free(Command):
-    version_ids: list[int]
+    version_ids: list[VersionId]
 
 
 class Report(Message):
     """State of a subtree. All work that it received up to each watermark is complete or squashed."""
 
-    launch_watermark: int
-    replica_watermark: int
+    launch_watermark: SequenceNumber
+    replica_watermark: SequenceNumber
     fault: TaskFault | None
     """Present if it is lower than every fault that the subtree reported before."""
     replica_fault: TaskFault | None
     outputs: list[TaskOutput]
-    summaries: dict[int, LaunchSummary] = field(default_factory=dict)
+    summaries: dict[SequenceNumber, LaunchSummary] = field(default_factory=dict)
     """By sequence number, for the tasks that finished since the previous report."""
     statistics: dict[str, int] = field(default_factory=dict)
     """Increments since the previous report."""
@@ -182,7 +185,7 @@ class Report(Message):
 class Pull(Message):
     """Request part of a block. The primary answers once the block exists."""
 
-    request_id: int
+    request_id: RequestId
     key: BlockKey
     block_shape: tuple[int, ...]
     itemsize: int
@@ -196,7 +199,7 @@ class Pull(Message):
 
 
 class Fragment(Message):
-    request_id: int
+    request_id: RequestId
     offset: int
     data: memoryview
 
@@ -204,18 +207,18 @@ class Fragment(Message):
 class Lease(Message):
     """The whole block stays at location until Release or the end of the epoch."""
 
-    request_id: int
+    request_id: RequestId
     location: Location
 
 
 class Missing(Message):
-    request_id: int
+    request_id: RequestId
 
 
 class Release(Message):
     """End a lease, or withdraw a Pull."""
 
-    request_id: int
+    request_id: RequestId
     is_corrupt: bool = False
     """The leased segment failed its checksum."""
 
@@ -223,7 +226,7 @@ class Release(Message):
 class Upload(Message):
     """Part of a block that the driver supplies for the launch with this sequence number."""
 
-    sequence: int
+    sequence: SequenceNumber
     key: BlockKey
     block_bytes: int
     offset: int
@@ -247,7 +250,7 @@ DataMessage = (
 )
 
 
-def make_pull(epoch: int, request_id: int, version: Version, block: int, region: Region) -> Pull:
+def make_pull(epoch: Epoch, request_id: RequestId, version: Version, block: int, region: Region) -> Pull:
     """Return a plain request for the bytes of region, which is given in coordinates of the version."""
     outer = version.get_block_region(block)
     relative = tuple([(a[0] - b[0], a[1] - b[0]) for a, b in zip(region, outer, strict=True)])

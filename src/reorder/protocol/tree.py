@@ -9,8 +9,10 @@ from functools import lru_cache
 from itertools import pairwise
 from math import isqrt
 
+from reorder.protocol.identifiers import NO_SEQUENCE, Epoch, SequenceNumber
 from reorder.protocol.messages import (
     DIGEST_MODULUS,
+    FIRST_TASK_KEY,
     CancelReplication,
     Command,
     Dispatch,
@@ -50,30 +52,30 @@ class Watermark:
     """Tracks commands of one kind until this process and every child that received them has finished."""
 
     def __init__(self) -> None:
-        self.value = 0
+        self.value = NO_SEQUENCE
         """Every command received with a sequence number up to value is finished or squashed."""
         self.fault: TaskFault | None = None
         """The least fault in the subtree."""
-        self._party_counts: OrderedDict[int, int] = OrderedDict()
-        self._forwarded: dict[str, deque[int]] = {}
+        self._party_counts: OrderedDict[SequenceNumber, int] = OrderedDict()
+        self._forwarded: dict[str, deque[SequenceNumber]] = {}
 
-    def open_command(self, sequence: int, children: list[str]) -> None:
+    def open_command(self, sequence: SequenceNumber, children: list[str]) -> None:
         """Wait for each of children, and for one call of finish_command by this process."""
         self._party_counts[sequence] = len(children) + 1
         for child in children:
             self._forwarded.setdefault(child, deque()).append(sequence)
 
-    def is_open(self, sequence: int) -> bool:
+    def is_open(self, sequence: SequenceNumber) -> bool:
         return sequence in self._party_counts
 
-    def finish_command(self, sequence: int) -> None:
+    def finish_command(self, sequence: SequenceNumber) -> None:
         counts = self._party_counts
         if sequence in counts:
             counts[sequence] -= 1
         while counts and not next(iter(counts.values())):
             self.value = counts.popitem(last=False)[0]
 
-    def record_child_watermark(self, child: str, value: int) -> None:
+    def record_child_watermark(self, child: str, value: SequenceNumber) -> None:
         forwarded = self._forwarded.get(child)
         while forwarded and forwarded[0] <= value:
             self.finish_command(forwarded.popleft())
@@ -95,7 +97,7 @@ class Watermark:
 class RetireTree:
     """One process's position in the tree during one epoch."""
 
-    def __init__(self, network: Network, epoch: int, addresses: list[str], index: int) -> None:
+    def __init__(self, network: Network, epoch: Epoch, addresses: list[str], index: int) -> None:
         self._network = network
         self._epoch = epoch
         self._addresses = addresses
@@ -106,10 +108,10 @@ class RetireTree:
         self.tile_faults: list[TaskFault] = []
         self.interrupted_tile: InterruptedTile | None = None
         """The longest-running tile that the last Squash has stopped."""
-        self.summaries: dict[int, LaunchSummary] = {}
+        self.summaries: dict[SequenceNumber, LaunchSummary] = {}
         self.statistics: Counter[str] = Counter()
         """Increments of the client's statistics. Like outputs and summaries, a report empties them."""
-        self._last_report = Report(epoch, 0, 0, None, None, [])
+        self._last_report = Report(epoch, NO_SEQUENCE, NO_SEQUENCE, None, None, [])
 
     def forward_command(self, command: Command) -> None:
         """Send command into each subtree that contains a target, and start to track it."""
@@ -128,7 +130,7 @@ class RetireTree:
             self.launches.squash_commands(command.key)
             self.interrupted_tile = None
         elif type(command) is CancelReplication:
-            self.replicas.squash_commands((0, 0, 0))
+            self.replicas.squash_commands(FIRST_TASK_KEY)
 
     def record_summary(
         self,
@@ -158,7 +160,7 @@ class RetireTree:
         if self.interrupted_tile is None or tile.seconds > self.interrupted_tile.seconds:
             self.interrupted_tile = tile
 
-    def _add_summary(self, sequence: int, summary: LaunchSummary) -> None:
+    def _add_summary(self, sequence: SequenceNumber, summary: LaunchSummary) -> None:
         previous = self.summaries.get(sequence)
         self.summaries[sequence] = summary if previous is None else previous.combine(summary)
 

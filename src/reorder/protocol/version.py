@@ -9,11 +9,11 @@ import numpy as np
 from msgspec import Struct
 
 from reorder.protocol.grid import Grid, Region, get_cell_region, get_chunk_counts, get_grid_shape
-from reorder.protocol.identifiers import VersionId
+from reorder.protocol.identifiers import VersionId, VersionSerial
 
 NO_VERSION_ID = VersionId(0)
 
-BlockKey = tuple[int, int]
+BlockKey = tuple[VersionId, int]
 """(version id, linear block index). Every copy of a key has the same bytes, in every epoch."""
 
 
@@ -62,7 +62,7 @@ class Version(Struct, frozen=True, eq=False, array_like=True, gc=False):
     A block is a box of whole tiles, stored in C order. It is the unit of storage, transfer and issue.
     """
 
-    serial: int
+    serial: VersionSerial
     """Name in program order. The driver and its runahead fork assign the same serials."""
     dtype_code: str
     blocks: Grid

@@ -10,11 +10,12 @@ import struct
 import time
 import weakref
 
+from reorder.protocol.identifiers import Epoch
 from reorder.protocol.messages import Location
 from reorder.storage.interface import ArenaUnavailableError
 from reorder.storage.mapping import HUGE_PAGE_BYTES, MADV_COLLAPSE, PAGE_BYTES, Mapping, round_up
 
-CLOSED_EPOCH = -1
+CLOSED_EPOCH = Epoch(-1)
 MINIMUM_HUGE_BUFFER_BYTES = HUGE_PAGE_BYTES
 """Writers of smaller buffers would queue for one huge page, which is slower than ordinary page faults."""
 MAXIMUM_PEER_COUNT = 1024
@@ -72,7 +73,7 @@ class ArenaMapping(Mapping):
     def get_epoch(self) -> int:
         return self._fields[_EPOCH_FIELD]
 
-    def set_epoch(self, epoch: int) -> None:
+    def set_epoch(self, epoch: Epoch) -> None:
         self._fields[_EPOCH_FIELD] = epoch
 
     def get_view(self, location: Location) -> memoryview:

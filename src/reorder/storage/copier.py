@@ -6,6 +6,7 @@ from itertools import pairwise
 
 import numpy as np
 
+from reorder.protocol.identifiers import Epoch
 from reorder.protocol.messages import Location
 from reorder.storage.arena_mapping import ArenaMapping, PeerArenas
 from reorder.storage.interface import ArenaUnavailableError
@@ -26,7 +27,7 @@ class Copier:
     def start_copy(
         self,
         source: Location,
-        epoch: int,
+        epoch: Epoch,
         arena: ArenaMapping,
         target: Location,
         callback: Callable[[bool], None],

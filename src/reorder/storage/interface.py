@@ -3,10 +3,11 @@
 from collections.abc import Callable, Iterable
 from typing import Protocol
 
+from reorder.protocol.identifiers import Epoch, VersionId
 from reorder.protocol.messages import Location
 from reorder.protocol.version import BlockKey
 
-CACHE_VERSION_ID = 0
+CACHE_VERSION_ID = VersionId(0)
 """No version has this id. Its keys name blocks that the store discards before it refuses an allocation."""
 
 
@@ -67,7 +68,7 @@ class Store(Protocol):
     def discard(self, key: BlockKey) -> None:
         """Remove a name, if present, and its segment."""
 
-    def discard_version(self, version_id: int) -> None:
+    def discard_version(self, version_id: VersionId) -> None:
         """Discard every key of one version."""
 
     def __contains__(self, key: BlockKey) -> bool:
@@ -86,14 +87,14 @@ class Store(Protocol):
         """
 
     def copy_from(
-        self, location: Location, epoch: int, buffer: Buffer, callback: Callable[[bool], None]
+        self, location: Location, epoch: Epoch, buffer: Buffer, callback: Callable[[bool], None]
     ) -> None:
         """Fill buffer from a lease on this host. callback runs after this method returns.
 
         Its argument is False if the source was unavailable, corrupt or no longer in epoch.
         """
 
-    def set_epoch(self, epoch: int) -> None:
+    def set_epoch(self, epoch: Epoch) -> None:
         """Publish epoch to the readers of the arenas. Call it before ending the leases of the old epoch."""
 
     def discard_segment(self, path: str) -> None:

@@ -2,6 +2,7 @@
 
 import os
 
+from reorder.protocol.identifiers import Epoch
 from reorder.protocol.messages import Location
 from reorder.storage.arena_mapping import ArenaMapping, PeerArenas
 from reorder.storage.interface import ArenaUnavailableError
@@ -41,7 +42,7 @@ class LocationMapper:
         arena.prepare_write(location.offset, location.nbytes)
         return view
 
-    def check_epoch(self, epoch: int) -> None:
+    def check_epoch(self, epoch: Epoch) -> None:
         """Call after reading the inputs: they were valid if no peer has left epoch."""
         for arena in self._task_peers.values():
             if arena.get_epoch() != epoch:

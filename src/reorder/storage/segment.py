@@ -13,6 +13,7 @@ from typing import NamedTuple
 
 import xxhash
 
+from reorder.protocol.identifiers import VersionId
 from reorder.protocol.messages import Location
 from reorder.protocol.version import BlockKey
 from reorder.storage.interface import CorruptSegmentError, SegmentFormatError
@@ -119,7 +120,7 @@ def scan_segments(directory: Path) -> list[SegmentFile]:
             invalid_paths.append(path)
         else:
             status = path.stat()
-            key = (int(match[1]), int(match[2]))
+            key = (VersionId(int(match[1])), int(match[2]))
             segments.append((status.st_mtime_ns, SegmentFile(key, status.st_ino, location)))
     for path in invalid_paths:
         path.unlink()

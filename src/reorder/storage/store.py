@@ -5,6 +5,7 @@ from functools import partial
 from pathlib import Path
 from typing import cast
 
+from reorder.protocol.identifiers import Epoch, VersionId
 from reorder.protocol.messages import Location
 from reorder.protocol.version import BlockKey
 from reorder.storage.arena import MemoryArena, OverflowArena
@@ -108,7 +109,7 @@ class BlockStore:
                 self._persistence.dequeue(block)
             self._table.update_block(block)
 
-    def discard_version(self, version_id: int) -> None:
+    def discard_version(self, version_id: VersionId) -> None:
         for index in list(self._table.versions.get(version_id, ())):
             self.discard((version_id, index))
 
@@ -141,7 +142,7 @@ class BlockStore:
                 )
 
     def copy_from(
-        self, location: Location, epoch: int, buffer: Buffer, callback: Callable[[bool], None]
+        self, location: Location, epoch: Epoch, buffer: Buffer, callback: Callable[[bool], None]
     ) -> None:
         block = cast(Block, buffer)
         if location.nbytes != block.nbytes:
@@ -155,7 +156,7 @@ class BlockStore:
         # The caller may release its own pin while a thread still writes to the buffer.
         block.pin_count += 1
 
-    def set_epoch(self, epoch: int) -> None:
+    def set_epoch(self, epoch: Epoch) -> None:
         self._memory.mapping.set_epoch(epoch)
         self._overflow.mapping.set_epoch(epoch)
         self._copier.forget_peers()

@@ -6,6 +6,7 @@ from functools import partial
 
 from msgspec.structs import replace
 
+from reorder.protocol.identifiers import VersionId
 from reorder.protocol.messages import Location
 from reorder.protocol.version import BlockKey
 from reorder.storage.arena import MemoryArena, OverflowArena
@@ -26,7 +27,7 @@ class BlockTable:
         self.memory = memory
         self.overflow = overflow
         self.disk_bytes = disk_bytes
-        self.versions: dict[int, dict[int, Block]] = {}
+        self.versions: dict[VersionId, dict[int, Block]] = {}
         self.key_count = 0
         self.blocks_by_path: dict[str, Block] = {}
         self.eviction_queue = EvictionQueue(memory.allocator)

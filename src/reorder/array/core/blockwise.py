@@ -30,6 +30,7 @@ from reorder.primitives.payload import Payload
 from reorder.primitives.stage import AxisMap, Loop, Operand, Output, Stage
 from reorder.primitives.tiling import count_tiles, make_single_tile, subdivide_tiles
 from reorder.protocol.grid import Chunks, Grid, get_chunk_counts, get_grid_shape
+from reorder.protocol.identifiers import VersionSerial
 from reorder.protocol.version import Placement, Version, encode_dtype
 
 Labels = Sequence[Hashable]
@@ -236,7 +237,7 @@ def run_stage_on_driver(
     for shape, dtype, axes in outputs:
         check_gather_size(session, shape, dtype)
         stage_outputs.append(
-            Output(Version(0, encode_dtype(dtype), make_single_tile(shape), placement), axes)
+            Output(Version(VersionSerial(0), encode_dtype(dtype), make_single_tile(shape), placement), axes)
         )
     arrays = [
         np.empty(get_grid_shape(output.version.blocks), output.version.dtype) for output in stage_outputs

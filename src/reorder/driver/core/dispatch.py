@@ -102,7 +102,12 @@ class Dispatcher:
                 )
 
     def _iterate_uploads(
-        self, sequence: int, version: Version, version_id: int, block: int, values: NDArray[Any]
+        self,
+        sequence: SequenceNumber,
+        version: Version,
+        version_id: VersionId,
+        block: int,
+        values: NDArray[Any],
     ) -> Iterator[Upload]:
         block_values = select_region(values, version.get_block_region(block))
         for offset, data in iterate_fragments(block_values) if block_values.size else ():

@@ -13,7 +13,7 @@ from reorder.primitives.expressions import Reads
 from reorder.primitives.stage import group_reads
 from reorder.protocol.fragments import FragmentAssembler
 from reorder.protocol.grid import Region, get_region_shape
-from reorder.protocol.identifiers import RequestId, VersionId
+from reorder.protocol.identifiers import Epoch, RequestId, VersionId
 from reorder.protocol.messages import Fragment, Missing, Release, make_pull
 from reorder.protocol.network import Network
 from reorder.protocol.version import BlockKey, Version
@@ -37,7 +37,7 @@ class ReadRequest(SyncRequest):
 
     def __init__(self, reads: Reads) -> None:
         super().__init__(SyncLevel.OBSERVABLE)
-        self.versions = {version.serial: version for version, _ in reads}
+        self.versions = {VersionId(version.serial): version for version, _ in reads}
         groups = group_reads([(_rename_by_serial(version), region) for version, region in reads])
         self.missing_parts = {
             key: (region, np.empty(get_region_shape(region), version.dtype))
@@ -61,9 +61,9 @@ class BlockReader:
 
     def __init__(self, network: Network) -> None:
         self._network = network
-        self._transfers: dict[int, _PartTransfer] = {}
+        self._transfers: dict[RequestId, _PartTransfer] = {}
         self._last_request_id = RequestId(0)
-        self._epoch = 0
+        self._epoch = Epoch(0)
         self.request: ReadRequest | None = None
         self.lost_block: int | None = None
 

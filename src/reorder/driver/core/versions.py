@@ -4,7 +4,7 @@ from collections.abc import Iterable
 
 from msgspec.structs import force_setattr
 
-from reorder.protocol.identifiers import VersionId
+from reorder.protocol.identifiers import Epoch, VersionId, VersionSerial
 from reorder.protocol.version import NO_VERSION_ID, Placement, Version
 
 ID_BITS_PER_EPOCH = 36
@@ -18,7 +18,7 @@ class VersionTable:
         self._freed: list[tuple[VersionId, Placement]] = []
         self._last_id = 0
 
-    def begin_epoch(self, epoch: int) -> None:
+    def begin_epoch(self, epoch: Epoch) -> None:
         """Ids start from the epoch, so that no other epoch or driver repeats them."""
         self._last_id = epoch << ID_BITS_PER_EPOCH
         # The nodes discard uncommitted and removed versions themselves.
@@ -53,7 +53,7 @@ class VersionTable:
             self._freed.append((version.id, version.placement))
             force_setattr(version, "id", NO_VERSION_ID)
 
-    def find_version(self, serial: int) -> Version | None:
+    def find_version(self, serial: VersionSerial) -> Version | None:
         return self._by_serial.get(serial)
 
     def take_freed(self) -> list[tuple[VersionId, Placement]]:

@@ -13,8 +13,8 @@ from reorder.driver.launch import Origin
 from reorder.errors import ClusterError
 from reorder.primitives.expressions import Stored, iterate_leaves
 from reorder.primitives.stage import encode_with_digests
-from reorder.protocol.identifiers import LaunchPosition, SequenceNumber
-from reorder.protocol.messages import LaunchSummary, TaskFault
+from reorder.protocol.identifiers import LaunchPosition, SequenceNumber, VersionSerial
+from reorder.protocol.messages import FIRST_TASK_KEY, LaunchSummary, TaskFault
 from reorder.protocol.version import Version
 
 _PREDICTED_ORIGIN = Origin(0, "prediction", "", 0)
@@ -43,7 +43,7 @@ class Window:
         """The least fault so far. Its entry is the youngest running one, and nothing more is dispatched."""
         self._dispatched_load = Load()
         """What the nodes hold. A replay can queue more than fits in the window."""
-        self._by_sequence: dict[int, Entry] = {}
+        self._by_sequence: dict[SequenceNumber, Entry] = {}
         self._last_ordinal = 0
 
     @property
@@ -209,7 +209,7 @@ class Window:
                     return False
         return True
 
-    def _find_version(self, predicted: Version, outputs: dict[int, Version]) -> Version | None:
+    def _find_version(self, predicted: Version, outputs: dict[VersionSerial, Version]) -> Version | None:
         version = outputs.get(predicted.serial) or self._versions.find_version(predicted.serial)
         if version is None or (version.dtype_code, version.blocks) != (
             predicted.dtype_code,
@@ -318,7 +318,7 @@ class Window:
 
     def requeue_entries(self, retired_entries: Iterable[Entry] = ()) -> None:
         """Undo every dispatch. retired_entries, which are older than the window, join it again."""
-        self.dispatcher.squash_after((0, 0, 0))
+        self.dispatcher.squash_after(FIRST_TASK_KEY)
         self.fault = None
         self.queued_predictions.clear()
         self._drop_entries(self.running_predictions)

@@ -33,6 +33,7 @@ from reorder.driver.launch import Launch, LaunchProperties, Origin, Register
 from reorder.driver.settings import Mode
 from reorder.errors import ClusterError
 from reorder.primitives.planning import ClusterShape
+from reorder.protocol.identifiers import VersionSerial
 from reorder.protocol.version import Version
 
 SERIAL_BITS = 32
@@ -123,9 +124,9 @@ class FrontEnd:
     def wait_until(self, predicate: Callable[[], bool]) -> None:
         self.waiter.wait_until(predicate)
 
-    def allocate_serial(self) -> int:
+    def allocate_serial(self) -> VersionSerial:
         self._serial += 1
-        return self._serial
+        return VersionSerial(self._serial)
 
     def track_view(self, register: Register, parent: Any, view: Any) -> None:
         self.queue.views.track_view(register, parent, view)

@@ -4,6 +4,7 @@ from reorder.driver.entry import Entry
 from reorder.driver.frontend.failed_launch import FailedLaunch
 from reorder.driver.frontend.faults import Fault, describe_region, locate_tile
 from reorder.driver.frontend.submission import LaunchQueue
+from reorder.protocol.identifiers import SequenceNumber
 
 MIN_LAUNCH_SECONDS = 0.25
 """Nodes do not describe a tile that has run for less."""
@@ -12,7 +13,9 @@ LATER_REPORT_SECONDS = 0.03
 """After the first node's report, the others have this long."""
 
 
-def add_tile_note(interrupt: KeyboardInterrupt, queue: LaunchQueue, entry: Entry, sequence: int) -> None:
+def add_tile_note(
+    interrupt: KeyboardInterrupt, queue: LaunchQueue, entry: Entry, sequence: SequenceNumber
+) -> None:
     """entry has just been withdrawn. sequence is the number that it was dispatched with, or 0."""
     backend, channel = queue.backend, queue.channel
     if not sequence or entry.origin is None or backend.get_time() - entry.dispatch_time < MIN_LAUNCH_SECONDS:

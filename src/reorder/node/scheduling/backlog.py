@@ -5,6 +5,7 @@ from collections.abc import Iterator
 
 from reorder.node.context import EpochContext
 from reorder.node.scheduling.task import BlockTask, NodeLaunch
+from reorder.protocol.identifiers import SequenceNumber
 from reorder.protocol.messages import TaskKey
 
 
@@ -24,7 +25,7 @@ class LaunchBacklog:
         self._queue.append((launch, self._enumerate_tasks(launch)))
         self._share_backup_blocks(launch)
 
-    def is_closed(self, sequence: int) -> bool:
+    def is_closed(self, sequence: SequenceNumber) -> bool:
         return sequence <= self._last_sequence and sequence not in self.launches
 
     def get_next_task(self) -> BlockTask | None:

@@ -5,6 +5,7 @@ from heapq import heapify, heappop, heappush
 from reorder.node.scheduling.actions import KillTask, Tick
 from reorder.node.scheduling.scratch import ScratchBudget
 from reorder.node.scheduling.task import BlockTask, TaskProgress
+from reorder.protocol.identifiers import SequenceNumber
 
 USER_KILL_DELAY = 0.04
 """Seconds that a squashed task may stay in one tile. A new executor has to fault in all its memory again."""
@@ -19,7 +20,7 @@ STALL_FACTOR = 4
 """A tile is stalled after STALL_SECONDS and this many times what its task took to reach it or was
 expected to take, which bounds the work that a preemption discards."""
 
-_LAST_PRIORITY = (1 << 62, 0, 0)
+_LAST_PRIORITY = (SequenceNumber(1 << 62), 0, 0)
 
 
 class IssueQueue:

@@ -14,6 +14,7 @@ from reorder.node.scheduling.results import BlockResult
 from reorder.node.scheduling.task import BlockTask, StageCost
 from reorder.protocol.cluster import View
 from reorder.protocol.grid import Region
+from reorder.protocol.identifiers import Epoch, VersionId
 from reorder.protocol.messages import TaskKey
 from reorder.protocol.version import BlockKey
 from reorder.storage.interface import CACHE_VERSION_ID, Buffer, Store
@@ -99,11 +100,11 @@ class ResultCache:
             for key in cached.keys:
                 self._store.discard(key)
 
-    def forget_versions(self, version_ids: Iterable[int]) -> None:
+    def forget_versions(self, version_ids: Iterable[VersionId]) -> None:
         for version_id in version_ids if self._live else ():
             self._live.pop(version_id, None)
 
-    def handle_squash(self, epoch: int, key: TaskKey) -> None:
+    def handle_squash(self, epoch: Epoch, key: TaskKey) -> None:
         """Keep the results of the oldest squashed launch for a retry, and none of a younger one."""
         if not key[0]:
             self._discard_results(lambda cached: not cached.has_launch_failed)

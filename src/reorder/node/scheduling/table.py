@@ -17,7 +17,7 @@ from reorder.node.scheduling.reuse import ResultCache, can_reuse_task
 from reorder.node.scheduling.splitting import SplitBlock
 from reorder.node.scheduling.task import BlockTask
 from reorder.primitives.input_keys import has_tile_keys
-from reorder.protocol.messages import FaultKind, TaskFault, TaskKey, TaskOutput, TaskSummary
+from reorder.protocol.messages import FIRST_TASK_KEY, FaultKind, TaskFault, TaskKey, TaskOutput, TaskSummary
 from reorder.protocol.stealing import WorkResult
 from reorder.storage.interface import StorageFullError, Store
 
@@ -49,7 +49,7 @@ class TaskTable:
                 self.actions.append(RequestKeys(slot))
             if task.is_detached:
                 task.replay = task.claimant = task.deadline = None
-        self.squash_tasks((0, 0, 0))
+        self.squash_tasks(FIRST_TASK_KEY)
 
     def open_task(self, task: BlockTask) -> None:
         self.tasks[task] = None

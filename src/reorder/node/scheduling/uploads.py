@@ -4,6 +4,7 @@ from collections.abc import Callable
 
 from reorder.node.scheduling.task import BlockTask
 from reorder.protocol.fragments import FragmentAssembler
+from reorder.protocol.identifiers import SequenceNumber
 from reorder.protocol.messages import Upload
 from reorder.protocol.version import BlockKey
 from reorder.storage.interface import Buffer, StorageFullError, Store
@@ -43,7 +44,7 @@ class UploadReceiver:
             return None
         return self._blocks.pop(key).buffer
 
-    def discard_blocks(self, is_obsolete: Callable[[int], bool]) -> None:
+    def discard_blocks(self, is_obsolete: Callable[[SequenceNumber], bool]) -> None:
         """Release the blocks of the launches whose sequence number is_obsolete."""
         self._waiting_tasks = {
             key: task for key, task in self._waiting_tasks.items() if not task.is_cancelled

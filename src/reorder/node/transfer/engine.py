@@ -13,6 +13,7 @@ from reorder.node.transfer.resolver import BlockResolver
 from reorder.node.transfer.serving import BlockServer, OpenPull
 from reorder.node.transfer.verification import SegmentVerifier
 from reorder.node.transfer.waiting import BlockWaiters
+from reorder.protocol.identifiers import VersionId
 from reorder.protocol.messages import (
     CancelReplication,
     Fragment,
@@ -54,7 +55,7 @@ class TransferEngine:
             case Release():
                 self._server.handle_release(peer, message)
             case Free():
-                version_ids: set[int] = set(message.version_ids)
+                version_ids: set[VersionId] = set(message.version_ids)
                 for version_id in message.version_ids:
                     self._store.discard_version(version_id)
                 self._replicator.forget_versions(version_ids)

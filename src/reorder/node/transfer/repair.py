@@ -13,6 +13,7 @@ from reorder.node.transfer.events import BlockFailure, CopyEnded
 from reorder.node.transfer.verification import SegmentVerifier
 from reorder.node.transfer.waiting import BlockWaiters
 from reorder.protocol.cluster import Catalog
+from reorder.protocol.identifiers import VersionId
 from reorder.protocol.messages import FaultKind
 from reorder.protocol.version import BlockKey, Version
 
@@ -39,7 +40,7 @@ class Repair:
         self._active: dict[BlockKey, tuple[BlockCopy, list[int]]] = {}
         """The copy in flight, and the indices of the members to try if it fails."""
         self._active_bytes = 0
-        self._pending: dict[int, dict[int, int]] = {}
+        self._pending: dict[VersionId, dict[int, int]] = {}
         """version id -> block -> shard, for blocks that are queued, in flight, lost or unverified."""
         self._pending_counts = dict.fromkeys(context.held_shards, 0)
         self._durable_keys: dict[int, list[BlockKey]] = {}
@@ -95,7 +96,7 @@ class Repair:
             self._delayed_blocks, self._delayed_shards = {}, []
         self._retry_time = now + REPAIR_RETRY_SECONDS
 
-    def forget_versions(self, version_ids: set[int]) -> None:
+    def forget_versions(self, version_ids: set[VersionId]) -> None:
         if not self._pending:
             return
         for version_id in sorted(self._pending.keys() & version_ids):

@@ -10,6 +10,7 @@ from functools import partial
 from reorder.node.context import EpochContext
 from reorder.node.transfer.copying import BlockCopier, BlockCopy
 from reorder.node.transfer.events import BlockFailure, CopyEnded
+from reorder.protocol.identifiers import VersionId
 from reorder.protocol.messages import FaultKind, Replicate, TaskFault
 from reorder.protocol.version import BlockKey, Version
 
@@ -50,7 +51,7 @@ class Replicator:
         self._commands.clear()
         self._queue.clear()
 
-    def forget_versions(self, version_ids: set[int]) -> None:
+    def forget_versions(self, version_ids: set[VersionId]) -> None:
         """Cancel the copies of freed versions, which then count as done."""
         if not (self._commands or self._active):
             return
