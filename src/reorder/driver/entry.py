@@ -95,6 +95,8 @@ class Entry(Struct, eq=False):
     """Of the tasks that have finished since the last dispatch."""
     lost_tile_count: int = 0
     """The most tasks that had finished when a dispatch was undone."""
+    departed_tile_count: int = 0
+    """The tasks that nodes had finished when they were lost."""
     retired_digest: int | None = None
     """The digest with which the entry last retired."""
     abort_cause: Exception | None = None

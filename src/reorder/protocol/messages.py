@@ -96,8 +96,15 @@ class LaunchSummary(Struct, frozen=True, array_like=True, gc=False):
     slowest_block: tuple[float, int, int] = (0.0, 0, 0)
     """(seconds, stage, first tile)."""
     reused_tile_count: int = 0
+    member_tile_counts: dict[int, int] | None = None
+    """The tiles of slow and of reused tasks, by the index of their primary."""
 
     def combine(self, other: "LaunchSummary") -> "LaunchSummary":
+        counts = self.member_tile_counts or other.member_tile_counts
+        if self.member_tile_counts and other.member_tile_counts:
+            counts = dict(self.member_tile_counts)
+            for index, count in other.member_tile_counts.items():
+                counts[index] = counts.get(index, 0) + count
         return LaunchSummary(
             (self.digest + other.digest) % DIGEST_MODULUS,
             self.properties | other.properties if other.properties else self.properties,
@@ -106,6 +113,7 @@ class LaunchSummary(Struct, frozen=True, array_like=True, gc=False):
             self.total_seconds + other.total_seconds,
             max(self.slowest_block, other.slowest_block),
             self.reused_tile_count + other.reused_tile_count,
+            counts,
         )
 
 

@@ -29,6 +29,8 @@ from reorder.protocol.messages import (
 from reorder.protocol.network import Network
 
 ROOT = -1
+MIN_ATTRIBUTED_SECONDS = 0.02
+"""Faster tasks are left out of LaunchSummary.member_tile_counts, which keeps most reports small."""
 
 
 def _split_members(members: range, fan_out: int) -> list[range]:
@@ -153,6 +155,7 @@ class RetireTree:
                 seconds,
                 (seconds, key[1], key[2]),
                 reused_tile_count,
+                {self._index: tile_count} if reused_tile_count or seconds >= MIN_ATTRIBUTED_SECONDS else None,
             ),
         )
 

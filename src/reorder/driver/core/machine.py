@@ -195,6 +195,8 @@ class DriverCore:
         self._record_commits()
         if view.catalog.cut_number != self.tables.cut_number:
             raise RuntimeError(f"cut_number={view.catalog.cut_number} differs from {self.tables.cut_number}")
+        members, old_members = set(view.members), self.window.dispatcher.view.members
+        self.window.count_departed_tiles([i for i, member in enumerate(old_members) if member not in members])
         self.window.requeue_entries(self._discard_uncommitted())
         self.tables.forget_replication()
         for entry in self.window.queued:

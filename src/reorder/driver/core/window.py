@@ -271,7 +271,16 @@ class Window:
         if entry.lost_tile_count or entry.summary.reused_tile_count:
             reused_count = entry.summary.reused_tile_count
             self._statistics["tasks_reused"] += reused_count
-            self._statistics["tasks_recomputed"] += max(0, entry.lost_tile_count - reused_count)
+            # Reports lag, so the surviving nodes can reuse more tiles than were known to have finished.
+            self._statistics["tasks_recomputed"] += max(
+                entry.departed_tile_count, entry.lost_tile_count - reused_count
+            )
+
+    def count_departed_tiles(self, member_indices: list[int]) -> None:
+        """Record what the members that a new epoch lacks had finished of the running launches."""
+        for entry in self.running:
+            counts = entry.summary.member_tile_counts or {}
+            entry.departed_tile_count += sum(counts.get(index, 0) for index in member_indices)
 
     def _halt_after(self, fault: TaskFault) -> None:
         """Stop everything younger than a fault. Real entries are queued again: the fault may not stand."""
