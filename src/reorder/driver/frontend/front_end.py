@@ -5,6 +5,7 @@ import secrets
 import time
 from _thread import RLock
 from collections.abc import Callable, Sequence
+from functools import partial
 from typing import Any
 from weakref import ref
 
@@ -53,6 +54,7 @@ class FrontEnd:
         self.default_mode = self.settings.mode
         self.faults = history
         self.lock = lock
+        self._release_lock: Callable[[Any], None] = partial(lock.__exit__, None, None)
         self._pid = os.getpid()
         self._launch_reference: Callable[[], object] = lambda: None
         self._wait_until_attached()
@@ -192,7 +194,7 @@ class FrontEnd:
         with self.lock:
             location = self.make_origin(operation)
             # No signal handler can run between the assignment and the acquisition that its callback undoes.
-            self._launch_reference = ref(exit_reference(), self.lock.__exit__)  # type: ignore[arg-type]
+            self._launch_reference = ref(exit_reference(), self._release_lock)
             self.lock.acquire()
             return location
 
