@@ -3,6 +3,7 @@
 The same code runs on every system. Each analysis opens its files itself, so runs share nothing.
 """
 
+import os
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -10,11 +11,14 @@ from typing import Any, NamedTuple
 import numpy as np
 import pandas as pd
 import xarray as xr
+import zarr
 
 SIZES = {"small": (730, 45, 90), "large": (1461, 180, 360)}
 STEPS_PER_CHUNK = 30
 FILE_COUNT = 365
 VARIABLE_COUNT = 40
+LONG_STORE_BYTES = {"small": 1536 << 20, "large": 3072 << 20}
+"""Decoded. The cluster that reduces this store has a quarter as much memory."""
 
 
 class Files(NamedTuple):
@@ -70,6 +74,29 @@ def create_inputs(directory: Path, size: str) -> None:
         daily[["t"]].isel(time=[index]).to_netcdf(
             directory / f"day-{index:03}.nc", encoding={"t": {"zlib": True, "complevel": 1}}
         )
+    create_long_store(directory, size)
+
+
+def create_long_store(directory: Path, size: str) -> None:
+    """Repeat the whole chunks of the daily store by hard links, up to LONG_STORE_BYTES."""
+    daily = zarr.open_group(directory / "daily.zarr", mode="r")
+    group = zarr.create_group(directory / "long.zarr")
+    for name in "tuv":
+        array: Any = daily[name]
+        chunk_count = -(-LONG_STORE_BYTES[size] // (3 * array.dtype.itemsize * int(np.prod(array.chunks))))
+        shape = (chunk_count * STEPS_PER_CHUNK, *array.shape[1:])
+        group.create_array(
+            name,
+            shape=shape,
+            chunks=array.chunks,
+            dtype=array.dtype,
+            fill_value=np.nan,
+            dimension_names=("time", "lat", "lon"),
+        )
+        for index in range(chunk_count):
+            source_index = index % (array.shape[0] // STEPS_PER_CHUNK)
+            (target := directory / f"long.zarr/{name}/c/{index}/0/0").parent.mkdir(parents=True)
+            os.link(directory / f"daily.zarr/{name}/c/{source_index}/0/0", target)
 
 
 def get_area_weights(data: Any) -> xr.DataArray:
@@ -84,11 +111,15 @@ def select_derived(files: Files) -> Any:
     return chill.sel(time="2001-01", lat=slice(30, 60))
 
 
-def reduce_derived(files: Files) -> Any:
-    ds = files.open_store()
+def reduce_derived(files: Files, name: str = "daily") -> Any:
+    ds = files.open_store(name)
     energy = 0.5 * (ds.u**2 + ds.v**2)
     flux = energy * (ds.t - 273.15)
     return flux.mean("time")
+
+
+def reduce_beyond_memory(files: Files) -> Any:
+    return reduce_derived(files, "long")
 
 
 def write_netcdf(files: Files) -> Any:
@@ -130,6 +161,11 @@ def apply_stencil(files: Files) -> Any:
     neighbors = t.shift(lat=1) + t.shift(lat=-1) + t.roll(lon=1) + t.roll(lon=-1)
     laplacian = neighbors - 4 * t
     return laplacian.std("time")
+
+
+def apply_stencil_with_slow_node(files: Files) -> Any:
+    """The benchmark throttles one node while this runs."""
+    return apply_stencil(files)
 
 
 def multiply_matrices(files: Files) -> Any:
@@ -271,12 +307,14 @@ def _name_functions(*functions: Callable[[Files], Any]) -> dict[str, Callable[[F
 KNOWN_ANALYSES = _name_functions(
     select_derived,
     reduce_derived,
+    reduce_beyond_memory,
     write_netcdf,
     select_stations,
     detrend_series,
     compute_quadratic_mean,
     compute_vorticity,
     apply_stencil,
+    apply_stencil_with_slow_node,
     multiply_matrices,
     average_files,
     write_rechunked,
