@@ -165,6 +165,9 @@ class SimulatedNode(_Shell):
         delay = self._random.expovariate(1000)
         self.process.call_later(delay, self._report_exit, slot, execution, -signal.SIGKILL)
 
+    def report_squash(self, sequence):
+        """A simulated task leaves no state."""
+
     def set_dispatch_level(self, level):
         """Integer kernels give the same bits on every processor."""
 

@@ -7,7 +7,15 @@ import numpy as np
 
 from reorder.executor.worker import TaskRunner
 from reorder.node.context import EpochContext
-from reorder.node.scheduling.actions import KillTask, RequestKeys, StartTask, StopTask, TaskFinished, Tick
+from reorder.node.scheduling.actions import (
+    KillTask,
+    ReportSquash,
+    RequestKeys,
+    StartTask,
+    StopTask,
+    TaskFinished,
+    Tick,
+)
 from reorder.node.scheduling.scheduler import Scheduler
 from reorder.node.transfer.engine import TransferEngine
 from reorder.node.transfer.events import InputResolved
@@ -172,5 +180,5 @@ class ScriptedNode:
                 self.requests[action.slot] = action.request
                 for slots in slot_sets.values():
                     slots.discard(action.slot)
-            else:
+            elif not isinstance(action, ReportSquash):
                 slot_sets[type(action)].add(action.slot)

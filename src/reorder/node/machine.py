@@ -11,6 +11,7 @@ from reorder.node.scheduling.actions import (
     ExecutorExited,
     KillTask,
     PeerMessage,
+    ReportSquash,
     RequestKeys,
     StartTask,
     StopTask,
@@ -52,6 +53,8 @@ class Executors(Protocol):
     def request_keys(self, slot: int) -> None: ...
 
     def kill_task(self, slot: int) -> None: ...
+
+    def report_squash(self, sequence: int) -> None: ...
 
     def set_dispatch_level(self, level: DispatchLevel | None) -> None: ...
 
@@ -206,6 +209,8 @@ class NodeMachine:
                     self._executors.request_keys(action.slot)
                 case KillTask():
                     self._executors.kill_task(action.slot)
+                case ReportSquash():
+                    self._executors.report_squash(action.sequence)
                 case _:
                     assert_never(action)
 

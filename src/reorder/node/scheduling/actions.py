@@ -56,4 +56,10 @@ class KillTask(NamedTuple):
     slot: int
 
 
-Action = StartTask | StopTask | RequestKeys | KillTask
+class ReportSquash(NamedTuple):
+    """Executors must drop what the tasks of this launch and of all later ones have left in them."""
+
+    sequence: int
+
+
+Action = StartTask | StopTask | RequestKeys | KillTask | ReportSquash

@@ -41,4 +41,5 @@ def build_request(task: BlockTask, inputs: list[InputPart]) -> TaskRequest:
         return_time=launch.command.return_time,
         is_probe=task.is_probe,
         collects_faults=launch.command.runs_to_end,
+        sequence=launch.sequence,
     )

@@ -14,6 +14,7 @@ from reorder.node.scheduling.actions import (
     Action,
     ExecutorExited,
     PeerMessage,
+    ReportSquash,
     RequestKeys,
     StartTask,
     StopTask,
@@ -119,6 +120,7 @@ class Scheduler:
             case Squash():
                 self._squash_count += 1
                 self._table.squash_tasks(event.key)
+                self._table.actions.append(ReportSquash(event.key[0]))
                 self._adopter.abandon_unlinked_tasks()
                 self._cache.handle_squash(self._context.epoch, event.key)
                 self._uploads.discard_blocks(self._table.backlog.is_closed)
