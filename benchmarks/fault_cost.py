@@ -9,6 +9,7 @@ import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -109,11 +110,10 @@ def measure_chain_kill(trial: Trial) -> float:
     return trial.measure_with_faults({0.77: lambda: trial.cluster.kill_node(1)}, CHAIN_LENGTH)
 
 
-def measure_restarts(trial: Trial) -> float:
-    def restart_node(index: int) -> Callable[[], None]:
-        return lambda: trial.cluster.restart_node(index % trial.cluster.node_count, wait=False)
-
-    return trial.measure_with_faults({0.2: restart_node(1), 0.45: restart_node(6), 0.7: restart_node(11)})
+def measure_three_faults(trial: Trial, inject_fault: Callable[[int], None]) -> float:
+    node_count = trial.cluster.node_count
+    indices = {0.2: 1, 0.45: node_count * 2 // 5, 0.7: node_count * 3 // 4}
+    return trial.measure_with_faults({key: partial(inject_fault, index) for key, index in indices.items()})
 
 
 def measure_join(trial: Trial) -> float:
@@ -170,7 +170,9 @@ def measure_find_failures(trial: Trial) -> float:
 SCENARIOS: dict[str, Callable[[Trial], float]] = {
     "kill": measure_kill,
     "chain-kill": measure_chain_kill,
-    "restarts": measure_restarts,
+    "restarts": lambda trial: measure_three_faults(trial, partial(trial.cluster.restart_node, wait=False)),
+    "three-kills": lambda trial: measure_three_faults(trial, trial.cluster.kill_node),
+    "three-pauses": lambda trial: measure_three_faults(trial, trial.cluster.pause_node),
     "join": measure_join,
     "slow-node": measure_slow_node,
     "doubling": measure_doubling,
