@@ -1,0 +1,83 @@
+"""M4: the peak memory of all processes in the main job, and its traffic, as multiples of the archive's size.
+
+Memory is anonymous plus shared memory, without the page cache. Every run is verified.
+"""
+
+import os
+from concurrent.futures import ProcessPoolExecutor
+from multiprocessing import get_context
+from pathlib import Path
+from tempfile import TemporaryDirectory
+from typing import Any
+
+import click
+import psutil
+
+import reorder as ro
+from benchmarks.harness import cluster
+from benchmarks.harness.cluster_archive import verify_in_cluster
+from benchmarks.harness.processes import MemorySampler
+from benchmarks.harness.report import output_option, print_line, write_report
+from reorder.demo.archive import write_archive
+from reorder.demo.generator import GeneratedArchive
+from reorder.demo.runner import time_job
+
+BYTE_STATISTICS = ("bytes_read", "bytes_replicated", "bytes_transferred")
+
+
+def measure_job(
+    archive: GeneratedArchive, tile_shape: tuple[int, int], directory: Path, node_count: int, **options: Any
+) -> dict[str, float]:
+    """Run the job once on a new cluster."""
+    inputs = archive.make_inputs(tile_shape)
+    with (
+        cluster.open_cluster(None, node_count, **options) as (address, _),
+        ro.connect(address, progress_bar=False) as client,
+    ):
+        initial_bytes = psutil.net_io_counters().bytes_sent
+        with MemorySampler([os.getpid()]) as sampler:
+            run = time_job(client, lambda: ro.from_zarr(directory / "archive.zarr"), inputs, directory)
+        members = cluster.get_settled_status(address).members
+        byte_counts = {name: client.get_stats()[name] for name in BYTE_STATISTICS} | {
+            "kernel_bytes_sent": psutil.net_io_counters().bytes_sent - initial_bytes,
+            "idle_memory": sampler.initial_bytes,
+            "peak_memory": sampler.peak_bytes,
+            "peak_blocks": sum(entry.metrics["memory_peak_bytes"] for entry in members),
+        }
+        verify_in_cluster(run.result, archive, inputs)
+        ratios = {name: count / run.result.anomaly.nbytes for name, count in byte_counts.items()}
+        return {"seconds": run.wall_seconds, **ratios}
+
+
+@click.command(help=__doc__)
+@click.option("--shape", type=int, nargs=3, default=(240, 511, 1020), show_default=True)
+@click.option("--tile-shape", type=click.IntRange(min=1), nargs=2, default=(16, 28), show_default=True)
+@click.option("--hosts", "host_count", type=click.IntRange(min=1), help="Host labels.  [default: one]")
+@click.option("--rounds", "round_count", type=click.IntRange(min=1), default=3, show_default=True)
+@click.option("--directory", type=click.Path(exists=True, file_okay=False), default="/dev/shm")
+@cluster.cores_option
+@cluster.make_nodes_option()
+@output_option
+def main(
+    shape: tuple[int, int, int],
+    tile_shape: tuple[int, int],
+    host_count: int | None,
+    round_count: int,
+    directory: str,
+    core_count: int,
+    node_count: int,
+    output: Path | None,
+) -> None:
+    archive, runs = GeneratedArchive(shape, 0), []
+    with TemporaryDirectory(prefix="main-job-", dir=directory) as path:
+        # Another process, so that the generator's temporaries do not count as the client's memory.
+        with ProcessPoolExecutor(1, get_context("spawn")) as pool:
+            pool.submit(write_archive, archive, Path(path, "archive.zarr")).result()
+        for _ in range(round_count):
+            runs.append(measure_job(archive, tile_shape, Path(path), node_count, hosts=host_count))
+            print_line(" ".join(f"{name}={value:.2f}" for name, value in runs[-1].items()))
+    write_report("main_job_memory M4", {"runs": runs}, output)
+
+
+if __name__ == "__main__":
+    main()
