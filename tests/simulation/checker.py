@@ -16,7 +16,6 @@ from tests.simulation.cluster import SimulatedCluster
 from tests.simulation.cluster_faults import FaultInjector, Profile
 from tests.simulation.front_end_adapter import PUBLISHED_PREFIX, get_register_key
 from tests.simulation.kernels import TileError
-from tests.simulation.membership_adapter import MAX_QUARANTINE_SECONDS
 from tests.simulation.model import Model, Snapshot
 from tests.simulation.node_adapter import REPAIR_RETRY_SECONDS
 from tests.simulation.predictions import SimulatedRunahead
@@ -541,8 +540,6 @@ class CheckedProgram:
         while not self._injector.is_idle:
             self._session.backend.sleep(0.2)
         self.cluster.network.heal()
-        # A quarantine doubles only after the previous one, so it cannot exceed the time that has passed.
-        self.cluster.record_progress(min(MAX_QUARANTINE_SECONDS, self.cluster.scheduler.now))
         while not self.cluster.is_stable():
             self._session.backend.sleep(0.2)
         self.cluster.record_progress()

@@ -92,8 +92,8 @@ class SimulatedCluster:
         driver_adapter.observe_cuts(self.backend.core, self._check_copies)
         return self.backend
 
-    def record_progress(self, extra_seconds=0.0):
-        self._deadline = self.scheduler.now + PROGRESS_TIMEOUT + extra_seconds
+    def record_progress(self):
+        self._deadline = self.scheduler.now + PROGRESS_TIMEOUT
 
     def run_until(self, predicate):
         try:
