@@ -1,13 +1,15 @@
 """Looks for leaks: samples resource use during a long run with task errors and node failures.
 
-Each cycle runs the main job without files and verifies it, raises 4,800 task errors at once and runs small
-launches. Meanwhile nodes of a local cluster are killed, wiped and paused. One node never fails, so that its
-leaks can accumulate. With --address nothing is injected, and no remote process is sampled.
+Each cycle runs the main job without files and verifies it, raises 4,800 task errors at once, runs small
+launches, repairs and retries a slow launch, and overwrites a store that an expression reads. Meanwhile nodes
+of a local cluster are killed, wiped, paused and drained. One node never fails, so that its leaks can
+accumulate. With --address nothing is injected, no file is written, and no remote process is sampled.
 """
 
 import gc
 import itertools
 import os
+import tempfile
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -24,13 +26,17 @@ from benchmarks.harness import cluster, faults, workloads
 from benchmarks.harness.cluster_archive import generate_archive, verify_in_cluster
 from benchmarks.harness.processes import get_process_tree, measure_memory
 from benchmarks.harness.report import output_option, print_line, write_report
+from reorder.consensus.log import MIN_COMPACTION_BYTES
 from reorder.demo.generator import GeneratedArchive
 from reorder.demo.runner import time_job
+from reorder.transport.process_log import LOG_FILE_NAME
 
 SHAPE, TILE_SHAPE = (48, 91, 180), (8, 14)
 TILE_COUNT, LAUNCHES_PER_CYCLE = 4800, 50
 ALLOWED_RELATIVE_GROWTH = 0.1
-ALLOWED_ABSOLUTE_GROWTH = {"bytes": 32e6, "count": 16}
+ALLOWED_ABSOLUTE_GROWTH = {"bytes": 32e6, "count": 16, "size": 3 * MIN_COMPACTION_BYTES}
+"""By the last word of a sample's name. Each of the three coordinators compacts its log at its own time."""
+SLOW_TILE_COUNT, SLOW_TILE_SECONDS = 16, 0.12
 
 
 def run_cycle(client: ro.Client, seed: int) -> None:
@@ -47,16 +53,55 @@ def run_cycle(client: ro.Client, seed: int) -> None:
     workloads.check_increments(array, 2 * LAUNCHES_PER_CYCLE)
 
 
+def run_retry(seed: int) -> None:
+    """The function differs in each cycle. In every other cycle its kept results are never adopted."""
+
+    def add_seed(tile: Any) -> Any:
+        time.sleep(SLOW_TILE_SECONDS)
+        return workloads.reject_tile(0 * tile) if tile.flat[0] == SLOW_TILE_COUNT - 1 else tile + seed
+
+    array = workloads.create_array(SLOW_TILE_COUNT)
+    workloads.expect_first_tile_error(lambda: workloads.map_tiles(add_seed, array))
+    if seed % 2:
+        failures = ro.get_fault().find_failures()
+        expected = workloads.create_values(SLOW_TILE_COUNT)
+        for failure in failures:
+            array[failure.tile_slices] = expected[failure.tile_slices] = 0
+        np.testing.assert_array_equal(workloads.map_tiles(add_seed, array), expected + seed)
+
+
+def run_overwrite(client: ro.Client) -> None:
+    with tempfile.TemporaryDirectory() as directory:
+        path = Path(directory, "values.zarr")
+        ro.to_zarr(workloads.create_array(SLOW_TILE_COUNT), path)
+        doubled, expected = 2 * ro.from_zarr(path), 2 * workloads.create_values(SLOW_TILE_COUNT)
+        doubled[0] = expected[0] = -1
+        ro.to_zarr(doubled + 1, path, overwrite=True)
+        np.testing.assert_array_equal(ro.from_zarr(path) + doubled, 2 * expected + 1)
+        client.sync()  # A replay must not need the directory.
+
+
 def inject_faults(local_cluster: ro.LocalCluster, interval: float, is_stopped: threading.Event) -> int:
     fault_count = 0
-    for kind in itertools.cycle(["kill", "wipe", "pause"]):
+    for kind in itertools.cycle(["kill", "wipe", "pause", "drain"]):
         if is_stopped.wait(interval):
             break
-        index = 1 + fault_count // 2 % (local_cluster.node_count - 1)
+        index = 1 + fault_count // 3 % (local_cluster.node_count - 1)
+        if kind == "drain":
+            local_cluster.drain_node(index)
         faults.fail_node(local_cluster, index, kind)
         faults.restore_node(local_cluster, index, kind)
         fault_count += 1
     return fault_count
+
+
+def measure_files(directories: list[Path], is_process_log: bool) -> int:
+    total_bytes = 0
+    for path in itertools.chain.from_iterable(directory.rglob("*") for directory in directories):
+        with suppress(FileNotFoundError):
+            if path.is_file() and (path.name == LOG_FILE_NAME) == is_process_log:
+                total_bytes += path.stat().st_size
+    return total_bytes
 
 
 def sample_resources(address: str, local_cluster: ro.LocalCluster | None) -> dict[str, float]:
@@ -70,6 +115,12 @@ def sample_resources(address: str, local_cluster: ro.LocalCluster | None) -> dic
     if local_cluster:
         groups["coordinators"] = [psutil.Process(pid) for pid in local_cluster.coordinator_pids]
         groups["node 0"] = get_process_tree(local_cluster.node_pids[0])
+        coordinator_directories, node_directory = (
+            local_cluster.coordinator_directories,
+            local_cluster.node_directories[0],
+        )
+        sample["consensus log size"] = measure_files(coordinator_directories, False)
+        sample["process log size"] = measure_files([*coordinator_directories, node_directory], True)
         sample["process count"] = len(get_process_tree(os.getpid()))
     for name, processes in groups.items():
         sample[f"{name} anonymous bytes"] = measure_memory(processes, ("Anonymous",))
@@ -125,6 +176,9 @@ def main(
         try:
             while not is_stopped.is_set() or (injection and not injection.done()):
                 run_cycle(client, seed=len(samples))
+                run_retry(seed=len(samples))
+                if local_cluster:
+                    run_overwrite(client)
                 gc.collect()
                 client.sync()
                 samples.append(sample_resources(address, local_cluster))
