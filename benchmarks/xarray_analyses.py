@@ -1,21 +1,25 @@
-"""Ordinary xarray analyses beside Dask with flox and frisky, from compressed files to a result.
+"""B1: ordinary xarray analyses beside Dask with flox and frisky, from compressed files to a result.
 
 Each run opens its files, and ends when its result is in the client or in a file. Every result is compared
 with NumPy-backed xarray. Each node of reorder counts as a separate host, so its data moves through sockets.
+frisky runs with dask.array, and as frisky-expressions with the dask-array package. A peer that fails an
+analysis is reported and left out of its ratio. Only reorder has a memory limit in reduce_beyond_memory.
 
 The peers need flox and SciPy. Leave out numbagg: flox would compile kernels in each worker during timed runs.
 """
 
+import importlib
 import itertools
 import math
+import os
 import shutil
 import statistics
 import time
 import warnings
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager, nullcontext
 from pathlib import Path
-from tempfile import TemporaryDirectory
+from tempfile import TemporaryDirectory, mkdtemp
 from typing import Any
 
 import click
@@ -27,12 +31,15 @@ import reorder as ro
 from benchmarks import xarray_workloads
 from benchmarks.harness import cluster, comparison
 from benchmarks.harness.comparison import Run
+from benchmarks.harness.processes import get_process_tree
 from benchmarks.harness.report import print_line, write_report
+from benchmarks.harness.throttling import throttle_processes
 from benchmarks.peers import start_peer
 from benchmarks.xarray_workloads import (
     ANALYSES,
     HELD_OUT_ANALYSES,
     KNOWN_ANALYSES,
+    LONG_STORE_BYTES,
     SIZES,
     Files,
     create_inputs,
@@ -42,21 +49,17 @@ from benchmarks.xarray_workloads import (
 cloudpickle.register_pickle_by_value(xarray_workloads)
 
 TOLERANCE = 1e-3
-PEERS = ("dask", "frisky")
-UNSUPPORTED = {("frisky", "write_netcdf")}
-"""frisky cannot pickle the lock of the target."""
-
-_output_numbers = itertools.count()
+PEERS = ("dask", "frisky", "frisky-expressions")
 
 
-def run_analysis(directory: str, variant: str, is_chunked: bool) -> Run:
+def run_analysis(directory: str, variant: str, is_chunked: bool = True, slow_pids: Sequence[int] = ()) -> Run:
     size, name = variant.split()
-    output_directory = Path(directory, f"output-{next(_output_numbers)}")
-    output_directory.mkdir()
-    start = time.perf_counter()
-    result = ANALYSES[name](Files(Path(directory, size), output_directory / "result.zarr", is_chunked))
-    result = result if isinstance(result, Path) else result.compute()
-    seconds = time.perf_counter() - start
+    output_directory = Path(mkdtemp(dir=directory))
+    with throttle_processes(slow_pids) if slow_pids and name.endswith("slow_node") else nullcontext():
+        start = time.perf_counter()
+        result = ANALYSES[name](Files(Path(directory, size), output_directory / "result.zarr", is_chunked))
+        result = result if isinstance(result, Path) else result.compute()
+        seconds = time.perf_counter() - start
     summary = summarize_result(xr.load_dataarray(result) if isinstance(result, Path) else result)
     shutil.rmtree(output_directory)
     return {"seconds": seconds, "variant": variant, "summary": summary}
@@ -73,23 +76,58 @@ def summarize_result(result: xr.DataArray) -> list[float]:
 def serve_reorder(
     address: str | None, node_count: int, directory: str, **_: Any
 ) -> Iterator[Callable[[str], Run]]:
+    def run_variant(variant: str) -> Run:
+        size, name = variant.split()
+        if local is None:
+            return run_analysis(directory, variant)
+        if name != "reduce_beyond_memory":
+            slow_pids = [process.pid for process in get_process_tree(local.node_pids[-1])]
+            return run_analysis(directory, variant, slow_pids=slow_pids)
+        memory_limit = LONG_STORE_BYTES[size] // (4 * node_count)
+        with (
+            ro.LocalCluster(nodes=node_count, hosts=node_count, memory_limit=memory_limit) as limited,
+            ro.connect(limited.address),
+        ):
+            return run_analysis(directory, variant)
+
     warnings.simplefilter("ignore")
-    with cluster.open_cluster(address, node_count, hosts=node_count) as (address, _), ro.connect(address):
-        yield lambda variant: run_analysis(directory, variant, is_chunked=True)
+    with cluster.open_cluster(address, node_count, hosts=node_count) as (address, local), ro.connect(address):
+        yield run_variant
+
+
+def get_worker_pid(index: int) -> int:
+    time.sleep(0.05)
+    return os.getpid()
 
 
 @contextmanager
-def serve_peer(system: str, core_count: int, directory: str, **_: Any) -> Iterator[Callable[[str], Run]]:
+def serve_peer(
+    system: str, core_count: int, node_count: int, directory: str, **_: Any
+) -> Iterator[Callable[[str], Run]]:
     import flox  # noqa: F401  # Without it, xarray would silently take its slow path.
 
     def run_variant(variant: str) -> Run:
-        if (system, variant.split()[1]) in UNSUPPORTED:
-            return {"seconds": math.inf}
-        return run_analysis(directory, variant, is_chunked=True)
+        try:
+            return run_analysis(directory, variant, slow_pids=worker_pids[: core_count // node_count])
+        except Exception as error:
+            return {"seconds": math.inf, "variant": variant, "error": repr(error)[:200]}
 
     warnings.simplefilter("ignore")
-    with start_peer(system, core_count), xr.set_options(chunk_manager="dask"):
+    if system == "frisky-expressions":
+        importlib.import_module("dask_array.xarray").register()
+    with start_peer(system.partition("-")[0], core_count) as peer, xr.set_options(chunk_manager="dask"):
+        worker_pids = sorted(set(peer.gather(peer.map(get_worker_pid, list(range(8 * core_count))))))
         yield run_variant
+
+
+def find_error(run: Run, expected: list[float]) -> str | None:
+    """Return why run has no correct result."""
+    if "error" in run:
+        return str(run["error"])
+    actual, tolerance = run["summary"], TOLERANCE * expected[0]
+    if len(actual) == len(expected) and np.allclose(actual, expected, TOLERANCE, tolerance, equal_nan=True):
+        return None
+    return "the result differs from NumPy's"
 
 
 def print_speedups(seconds: dict[str, dict[str, float]], variants: list[str]) -> dict[str, float]:
@@ -108,7 +146,7 @@ def print_speedups(seconds: dict[str, dict[str, float]], variants: list[str]) ->
         if (own := summaries.pop("reorder", None)) and summaries:
             speedups[variant] = min(item["p50"] for item in summaries.values()) / own["p50"]
             columns.append(f"{speedups[variant]:5.2f}x")
-        print_line(f"{variant:<34}{'  '.join(columns)}")
+        print_line(f"{variant:<36}{'  '.join(columns)}")
     for size, (label, names) in itertools.product(
         SIZES, {"known": KNOWN_ANALYSES, "held-out": HELD_OUT_ANALYSES}.items()
     ):
@@ -120,41 +158,48 @@ def print_speedups(seconds: dict[str, dict[str, float]], variants: list[str]) ->
     return speedups
 
 
-@click.command(help=__doc__)
+@click.command(help=__doc__, context_settings={"default_map": {"node_count": 3, "core_count": 6}})
 @click.option("--size", "sizes", type=click.Choice(list(SIZES)), multiple=True, default=list(SIZES))
 @click.option("--analysis", "names", type=click.Choice(list(ANALYSES)), multiple=True, default=list(ANALYSES))
-@comparison.add_comparison_options(["reorder", *PEERS], default="reorder,dask,frisky")
-def main(sizes: list[str], names: list[str], output: Path | None, **parameters: Any) -> None:
+@comparison.add_comparison_options(["reorder", *PEERS], default=",".join(["reorder", *PEERS]))
+def main(
+    sizes: list[str],
+    names: list[str],
+    output: Path | None,
+    warmup_count: int,
+    round_count: int,
+    **parameters: Any,
+) -> None:
     warnings.simplefilter("ignore")
     variants = [f"{size} {name}" for size in sizes for name in names]
     with TemporaryDirectory() as directory:
         for size in sizes:
             create_inputs(Path(directory, size), size)
-        expected = {
-            variant: run_analysis(directory, variant, is_chunked=False)["summary"] for variant in variants
-        }
-
-        def verify_run(run: Run) -> Run:
-            if "summary" not in run:
-                return run
-            reference = expected[run["variant"]]
-            np.testing.assert_allclose(
-                run.pop("summary"), reference, TOLERANCE, TOLERANCE * reference[0], err_msg=run["variant"]
-            )
-            return run
-
+        expected = {variant: run_analysis(directory, variant, False)["summary"] for variant in variants}
+        # The warm-up runs are verified and reported too.
+        parameters |= {"directory": directory, "warmup_count": 0, "round_count": warmup_count + round_count}
         runs = comparison.compare_systems(
-            "xarray_analyses",
-            {"reorder": variants, "peer": variants},
-            parameters | {"directory": directory},
-            verify_run,
+            "xarray_analyses", {"reorder": variants, "peer": variants}, parameters
         )
-    seconds = comparison.summarize_runs(
-        {name: group for name, group in runs.items() if "variant" in group[0]}
-    )
-    write_report(
-        "xarray_analyses", {"seconds": seconds, "speedups": print_speedups(seconds, variants)}, output
-    )
+    errors = {
+        name: error
+        for name, group in runs.items()
+        for run in group
+        if (error := find_error(run, expected[run["variant"]]))
+    }
+    for name, error in errors.items():
+        print_line(f"{name} failed: {error}")
+        del runs[name]
+    if any(name.startswith("reorder") for name in errors):
+        raise click.ClickException("reorder returned a wrong result")
+    seconds = comparison.summarize_runs({name: group[warmup_count:] for name, group in runs.items()})
+    results = {
+        "seconds": seconds,
+        "first_seconds": {name: group[0]["seconds"] for name, group in runs.items()},
+        "errors": errors,
+        "speedups": print_speedups(seconds, variants),
+    }
+    write_report("xarray_analyses", results, output)
 
 
 if __name__ == "__main__":

@@ -81,6 +81,13 @@ def _sum_pieces(
         target[...] = total
 
 
+def _spans_loop(operand: Operand, loop: Loop) -> bool:
+    """Return whether distinct pieces of loop read distinct parts of operand, unlike in a matrix product."""
+    spanned = {axis.loop_axis for axis in operand.axes if axis is not None}
+    lengths = enumerate(get_grid_shape(loop.tiles))
+    return bool(spanned) and all(axis in spanned for axis, length in lengths if length > 1)
+
+
 def add_block_sum(
     launch: Launch,
     loop: Loop,
@@ -94,7 +101,7 @@ def add_block_sum(
 
     function returns the other axes of the loop followed by trailing_shape, and so does the result.
     """
-    is_streaming = bool(loop.tiles) and any(has_source(operand.expression) for operand in operands)
+    is_streaming = any(has_source(item.expression) and _spans_loop(item, loop) for item in operands)
     kernel = pack_kernel(_reshape_partial_sum, function)
     if is_streaming:
         state_bytes = max(1, prod(trailing_shape) * dtype.itemsize)
