@@ -253,3 +253,30 @@ def test_selections_of_one_file_are_joined_as_one_read(archive, select, is_merge
     assert_same(joined, join_selections(VALUES))
     source_count = sum(type(node) is Source for node in iterate_nodes(joined.get_expression()))
     assert (source_count < 6) == is_merged
+
+
+def test_join_that_no_launch_can_carry_is_refused(archive, monkeypatch):
+    monkeypatch.setattr(materialization, "MAX_LAUNCH_TERMS", 10)
+    with pytest.raises(ValueError, match="term_count="):
+        np.stack([archive[:, 1, index % 8 : index % 8 + 4] for index in range(50)])
+    assert_same(archive[0], VALUES[0])
+
+
+def test_polynomial_of_stored_coefficients_stays_an_expression(client, archive, monkeypatch):
+    monkeypatch.setattr(materialization, "MIN_EXPANDED_ELEMENTS", 1)
+    monkeypatch.setattr(materialization, "MIN_OUTER_PRODUCT_ELEMENTS", 1)
+
+    def subtract_polynomial(values, coefficients):
+        times = np.arange(24.0)[:, None, None]
+        polynomial = np.zeros_like(times) + coefficients[0]
+        polynomial *= times
+        polynomial += coefficients[1]
+        return polynomial, values - polynomial
+
+    coefficients = ro.asarray(VALUES[:2], chunks=5)
+    stored_bytes = get_stored_bytes(client)
+    results = subtract_polynomial(archive, coefficients)
+    coefficients[...] = 0
+    assert get_stored_bytes(client) < stored_bytes + VALUES.nbytes
+    for actual, expected in zip(results, subtract_polynomial(VALUES, VALUES[:2]), strict=True):
+        assert_same(actual, expected)

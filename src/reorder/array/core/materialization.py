@@ -11,6 +11,7 @@ from math import prod
 from reorder.driver.frontend.session import Session
 from reorder.primitives.expressions import (
     Expression,
+    Formula,
     Map,
     Stored,
     get_read_amplification,
@@ -31,11 +32,17 @@ SOFT_TERM_LIMIT, HARD_TERM_LIMIT, TERMS_PER_SOURCE = 256, 4096, 16
 SOFT_DEPTH_LIMIT, HARD_DEPTH_LIMIT = 16, 64
 """Above a soft limit a file-backed expression is stored if it fits, and above a hard limit in any case."""
 
+MAX_LAUNCH_TERMS = 250_000
+"""A node cannot answer heartbeats while it decodes and plans a larger expression."""
+
 MAX_PINNED_VERSIONS = 8
 """A file-backed expression may keep this many versions alive, however large they are."""
 
 MIN_EXPANDED_ELEMENTS = 1 << 16
 """A smaller function of an expanding view is evaluated at once."""
+
+MIN_OUTER_PRODUCT_ELEMENTS = 1 << 22
+"""A smaller function of operands that all broadcast is evaluated at once."""
 
 WORKING_SET_FACTOR = 3
 """Operations on a stored array store their results too, so it must leave room for them."""
@@ -89,8 +96,17 @@ class MaterializationPolicy:
         return self.is_oversized(expression) or (not has_source(expression) and _pins_excess(expression, 1))
 
     def should_store_join(self, expression: Expression) -> bool:
-        """Stored pieces are joined at once, so that they can be freed."""
-        return not has_source(expression) or self.is_oversized(expression)
+        """Stored pieces are joined at once, so that they can be freed. Refuse what no launch can carry."""
+        if not has_source(expression):
+            return True
+        term_count, _, source_count = measure_expression(expression)
+        if term_count > MAX_LAUNCH_TERMS + 4 * TERMS_PER_SOURCE * source_count:
+            raise ValueError(
+                f"the joined arrays have term_count={term_count} reads and operations on {source_count} "
+                f"sources, above the limit of {MAX_LAUNCH_TERMS}; select with an array of indices, or call "
+                "persist() before selecting"
+            )
+        return self.is_oversized(expression)
 
     def should_store_selection(self, expression: Expression, base: Expression) -> bool:
         """A selection by indices from stored data is compacted, unless it repeats its elements."""
@@ -109,30 +125,39 @@ class MaterializationPolicy:
         )
 
     def can_defer_function(self, function: Map) -> bool:
-        """Return whether function mainly reads a file, or maps a view that is much larger than its data."""
+        """Return whether function mainly reads a file, or is much larger than the data that it reads."""
+        files = [child for child in function.operands if has_source(child)]
+        if not files:
+            return self._is_expansion(function)
+        stored_sizes = [
+            min(prod(child.shape), prod(version.shape))
+            for child in function.operands
+            if child not in files
+            for version in get_versions(child)
+        ]
+        return max([prod(child.shape) for child in files]) >= max(stored_sizes, default=0)
+
+    def _is_expansion(self, function: Map) -> bool:
+        """Return whether function maps a sliding window or a broadcast, or is a large outer product."""
         size = prod(function.shape)
-        if (
-            function.dtype == bool
-            and not self.can_keep(function)
-            and all(2 * count_leaf_elements(child) <= size for child in function.operands)
-        ):
-            return True  # xarray builds masks of the shape of a file from constants and vectors.
-        if all(type(child) is Stored or not child.shape for child in function.operands) and function.shape:
+        is_unfit_mask = function.dtype == bool and not self.can_keep(function)
+        if size < MIN_EXPANDED_ELEMENTS and not is_unfit_mask:
             return False
-        file_sizes, stored_sizes = [], [0]
-        for child in function.operands:
-            if has_source(child):
-                file_sizes.append(prod(child.shape))
-            else:
-                stored_sizes += [min(prod(child.shape), prod(item.shape)) for item in get_versions(child)]
-        if file_sizes:
-            return max(file_sizes) >= max(stored_sizes)
-        spanning = [child for child in function.operands if child.shape == function.shape]
-        return (
-            size >= MIN_EXPANDED_ELEMENTS
-            and 0 < 2 * max(map(count_leaf_elements, spanning), default=0) <= size
-            and not any(type(child) is Stored and 2 * prod(child.shape) > size for child in function.operands)
+        counts = list(map(count_leaf_elements, function.operands))
+        if 2 * max(counts) > size:
+            return False
+        if is_unfit_mask:
+            return True  # xarray builds masks of the shape of a file from constants and vectors.
+        return any(
+            count and (child.shape == function.shape or size >= MIN_OUTER_PRODUCT_ELEMENTS)
+            for child, count in zip(function.operands, counts, strict=True)
         )
+
+    def can_defer_assignment(self, current: Expression, value: Expression) -> bool:
+        """Return whether value may stay an expression when it replaces the whole of current."""
+        if has_source(current) or (has_source(value) and not get_versions(current)):
+            return True
+        return type(current) is Formula and type(value) is Map and self.can_defer_function(value)
 
     def is_amplified(self, expression: Expression, blocks: Grid) -> bool:
         """Return whether tasks that read blocks of expression would decode the same chunks too often."""

@@ -31,7 +31,7 @@ from reorder.array.core.views import (
     reshape_expression,
 )
 from reorder.driver.launch import Launch
-from reorder.primitives.expressions import Expression, Map, Overlay, Stored, get_versions, has_source
+from reorder.primitives.expressions import Expression, Map, Overlay, Stored, has_source
 from reorder.protocol.grid import Grid, Region
 from reorder.protocol.version import encode_dtype
 
@@ -92,12 +92,12 @@ def write_expression(launch: Launch, target: Array, value: Expression, region: R
     if not target.size:
         return
     current, policy = target.register.get_value().expression, get_policy(launch)
-    is_partial, is_file_backed = target.size < prod(target.register_shape), has_source(current)
-    if is_partial and is_file_backed:
+    is_partial = target.size < prod(target.register_shape)
+    if is_partial and has_source(current):
         write_deferred(launch, target, prepare_patch(launch, value, target.tiles))
     elif (
         not is_partial
-        and (is_file_backed or (has_source(value) and not get_versions(current)))
+        and policy.can_defer_assignment(current, value)
         and (deferred := defer_expression(launch, value))
         and not policy.should_store_copy(deferred)
     ):
