@@ -84,12 +84,12 @@ class ArenaMapping(Mapping):
             return self.view[offset : offset + nbytes]
         return Mapping(self._descriptor, nbytes, writable=not self.view.readonly, offset=offset).view
 
-    def prepare_write(self, offset: int, nbytes: int) -> None:
+    def prepare_write(self, offset: int, nbytes: int, min_bytes: int = MINIMUM_HUGE_BUFFER_BYTES) -> None:
         """Request huge pages for a range, unless some process already has. See journal/arena-page-faults.md.
 
         The request preserves the contents, so it is safe while other processes use the same chunks.
         """
-        if nbytes < MINIMUM_HUGE_BUFFER_BYTES or self.is_file_backed:
+        if nbytes < min_bytes or self.is_file_backed:
             return
         chunks = get_chunks(offset, nbytes)
         states = bytes(self._chunk_states[chunks.start : chunks.stop])

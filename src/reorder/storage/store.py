@@ -20,6 +20,8 @@ from reorder.storage.workers import Scheduler, WorkerPool
 
 READER_THREAD_COUNT = 4
 COPIER_THREAD_COUNT = 8
+MINIMUM_HUGE_PART_BYTES = 64 << 10
+"""For what the node writes itself. It is a single writer, so even the parts of a shuffle gain."""
 
 
 class BlockStore:
@@ -122,7 +124,9 @@ class BlockStore:
         ]
 
     def get_memory(self, buffer: Buffer) -> memoryview:
-        return cast(Block, buffer).get_arena_view()
+        block = cast(Block, buffer)
+        block.get_arena().mapping.prepare_write(block.location.offset, block.nbytes, MINIMUM_HUGE_PART_BYTES)
+        return block.get_arena_view()
 
     def open_memory(self, buffer: Buffer, callback: Callable[[memoryview | None], None]) -> None:
         block = cast(Block, buffer)
