@@ -96,7 +96,7 @@ class NodeMachine:
     @property
     def is_busy(self) -> bool:
         """While this is true, call handle_busy_tick at short intervals."""
-        return bool(self._scheduler.issue.running)
+        return any(task.needs_frequent_ticks for task in self._scheduler.issue.running.values())
 
     def handle_message(self, peer: str, message: Message | LinkMessage, now: float) -> None:
         if not isinstance(message, Message):

@@ -149,6 +149,13 @@ class BlockTask(InputSet):
     def __lt__(self, other: "BlockTask") -> bool:
         return self.priority < other.priority
 
+    @property
+    def needs_frequent_ticks(self) -> bool:
+        """Whether this running task may soon have to be stopped, killed, split or asked for its keys."""
+        if self.is_cancelled or self.launch.limit is not None:
+            return True
+        return not self.is_piece and (self.stage.per_tile or not self.progress.has_requested_keys)
+
     def get_output_keys(self) -> list[BlockKey]:
         return [(output.version.id, self.block) for output in self.stage.outputs]
 
