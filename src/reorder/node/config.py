@@ -7,6 +7,8 @@ from reorder.transport.credentials import ConnectionInfo
 
 ARENA_FRACTION = 0.75
 """Share of memory_limit that holds blocks, after PROCESS_BYTES. The rest is for the temporaries of tasks."""
+HEAP_DIVISOR = 6
+"""Between tasks, the executors together keep private memory of this fraction of the arena."""
 PROCESS_BYTES = 20 << 20
 """Private memory of the node's process and of each executor."""
 

@@ -12,7 +12,7 @@ from typing import Any
 from reorder.errors import ClusterError
 from reorder.executor.dispatch_level import get_dispatch_level
 from reorder.executor.messages import TaskResult
-from reorder.node.config import NodeConfig
+from reorder.node.config import HEAP_DIVISOR, NodeConfig
 from reorder.node.machine import NodeMachine
 from reorder.node.pool import ExecutorPool
 from reorder.node.scheduling.actions import ExecutorExited, TaskFinished
@@ -42,7 +42,7 @@ class NodeServer:
         self._store = BlockStore(
             config.data_directory / "blocks", config.arena_bytes, config.disk_limit, self._post_callback
         )
-        heap_bytes = config.arena_bytes // (6 * config.executor_count)
+        heap_bytes = config.arena_bytes // (HEAP_DIVISOR * config.executor_count)
         self._pool = ExecutorPool(
             self._store.get_arena_descriptors(), heap_bytes, self._handle_result, self._handle_exit
         )

@@ -19,6 +19,8 @@ STALL_SECONDS = 2.0
 STALL_FACTOR = 4
 """A tile is stalled after STALL_SECONDS and this many times what its task took to reach it or was
 expected to take, which bounds the work that a preemption discards."""
+MAX_AFFINITY_TASKS = 256
+"""More ready tasks than this read more than any cache holds."""
 
 _LAST_PRIORITY = (SequenceNumber(1 << 62), 0, 0)
 
@@ -52,7 +54,25 @@ class IssueQueue:
     def pop_issuable_task(self) -> BlockTask | None:
         """Remove and return the oldest ready task, if there is a slot and memory for it."""
         task = self.get_oldest_task()
-        return heappop(self.ready) if task is not None and self._can_start(task) else None
+        if task is None or not self._can_start(task):
+            return None
+        if task.stage.lazy_operands and (sibling := self._find_affine_task(task)) is not None:
+            self.remove_task(sibling)
+            return sibling
+        return heappop(self.ready)
+
+    def _find_affine_task(self, oldest: BlockTask) -> BlockTask | None:
+        """Return a task of the same stage whose usual executor, which may cache its file chunks, is idle."""
+        if oldest.block % self._slot_count in self._idle_slots or len(self.ready) > MAX_AFFINITY_TASKS:
+            return None
+        candidates = [
+            task
+            for task in self.ready
+            if task.priority[:2] == oldest.priority[:2]
+            and task.block % self._slot_count in self._idle_slots
+            and not task.is_cancelled
+        ]
+        return min(candidates) if candidates and self._can_start(min(candidates)) else None
 
     def _can_start(self, task: BlockTask) -> bool:
         return bool(self._idle_slots) and self._budget.can_start(task, self.running.values())

@@ -3,8 +3,9 @@
 from collections.abc import Collection
 from math import prod
 
-from reorder.node.config import ARENA_FRACTION
+from reorder.node.config import ARENA_FRACTION, HEAP_DIVISOR
 from reorder.node.scheduling.task import BlockTask
+from reorder.primitives.decoded_cache import get_cache_capacity
 from reorder.primitives.expressions import Reads, collect_reads, has_source
 from reorder.primitives.stage import Stage
 from reorder.protocol.grid import get_region_shape
@@ -23,7 +24,8 @@ class ScratchBudget:
 
     def __init__(self, arena_bytes: int, store: Store) -> None:
         self._store = store
-        self._reserved_bytes = arena_bytes * (1 - ARENA_FRACTION) / ARENA_FRACTION
+        cache_bytes = get_cache_capacity(arena_bytes // HEAP_DIVISOR)
+        self._reserved_bytes = arena_bytes * (1 - ARENA_FRACTION) / ARENA_FRACTION - cache_bytes
 
     def can_start(self, task: BlockTask, running: Collection[BlockTask]) -> bool:
         if not running:
