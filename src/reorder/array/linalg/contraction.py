@@ -1,8 +1,8 @@
 """Lowers a sum of products to a partial contraction per block and a sum of the partial results."""
 
-from collections.abc import Hashable, Mapping, Sequence
+from collections.abc import Callable, Hashable, Mapping, Sequence
 from functools import partial
-from math import prod
+from math import gcd, prod
 from typing import Any
 
 import numpy as np
@@ -19,14 +19,17 @@ from reorder.array.core.lowering import (
     find_session,
     load_input,
 )
+from reorder.array.core.materialization import get_nbytes
 from reorder.array.core.partial_sums import add_block_sum
+from reorder.array.core.redistribution import get_policy, store_file_chunks
 from reorder.array.core.safety import are_numeric
 from reorder.array.core.views import transpose_expression
 from reorder.array.core.writing import cast_expression
 from reorder.array.linalg.einsum_kernel import Subscripts, evaluate_einsum
 from reorder.driver.launch import Launch
+from reorder.primitives.expressions import Strided, get_structure_key, has_source
 from reorder.primitives.planning import get_output_blocks
-from reorder.primitives.stage import Loop, make_identity_axes
+from reorder.primitives.stage import Loop, Operand, make_identity_axes
 from reorder.primitives.tiling import get_max_chunk
 from reorder.protocol.grid import get_chunk_counts, get_grid_shape, make_regular_chunks
 from reorder.protocol.version import Placement
@@ -69,7 +72,7 @@ def _plan_streaming_loop(
 def _plan_balanced_loop(
     launch: Launch, inputs: Sequence[tuple[Tiled, Subscripts]], output: Subscripts
 ) -> tuple[Loop, Subscripts]:
-    """Repeatedly halve the label that leaves a task the fewest elements to read and write."""
+    """Repeatedly split the label that leaves a task the fewest elements to read and write."""
     cluster = launch.session.cluster_shape
     sizes = get_label_sizes(inputs)
     labels = (*output, *(label for _, labels in inputs for label in labels))
@@ -84,14 +87,62 @@ def _plan_balanced_loop(
 
     block_sizes, task_count = sizes, 1
     while task_count < min_task_count or count_task_elements(block_sizes) > 8 * cluster.max_block_elements:
-        halved = [{**block_sizes, label: -(-size // 2)} for label, size in block_sizes.items() if size > 1]
-        if not halved:
+        # Tasks take equally long, so their count should be a multiple of the executor count.
+        remaining = min_task_count // gcd(min_task_count, task_count)
+        factor = next((prime for prime in (2, 3, 5, 7) if remaining % prime == 0), 2)
+        split = [
+            {**block_sizes, label: -(-size // factor)} for label, size in block_sizes.items() if size > 1
+        ]
+        if not split:
             break
-        block_sizes, task_count = min(halved, key=count_task_elements), 2 * task_count
+        block_sizes, task_count = min(split, key=count_task_elements), factor * task_count
     tiles = tuple(make_regular_chunks(sizes[label], block_sizes[label]) for label in labels)
     counts = get_chunk_counts(tiles)
     blocks = tuple(make_regular_chunks(count, 1) for count in counts)
     return Loop(tiles, blocks, Placement(prod(counts), cluster.shard_count, 0)), labels
+
+
+def _remove_transposition(item: tuple[Tiled, Subscripts]) -> tuple[Tiled, Subscripts]:
+    """Permute the labels instead of the axes, so that x and x.T are the same operand."""
+    (expression, tiles), labels = item
+    if type(expression) is not Strided or len(expression.base.shape) != len(labels):
+        return item
+    order = tuple(row.index(1) if 1 in row else -1 for row in expression.steps)
+    if sorted(order) != list(range(len(labels))):
+        return item
+    if get_structure_key(transpose_expression(expression.base, order)) != get_structure_key(expression):
+        return item
+    axes = np.argsort(order).tolist()
+    return Tiled(expression.base, tuple(tiles[axis] for axis in axes)), tuple(labels[axis] for axis in axes)
+
+
+def _buffer_files(
+    launch: Launch, inputs: Sequence[tuple[Tiled, Subscripts]]
+) -> Sequence[tuple[Tiled, Subscripts]]:
+    """Store each distinct file-backed operand if all fit, because many tasks read each of its chunks."""
+    files = {
+        get_structure_key(value.expression): value for value, _ in inputs if has_source(value.expression)
+    }
+    if sum(get_nbytes(value.expression) for value in files.values()) > get_policy(launch).get_buffer_bytes():
+        return inputs
+    buffers = {key: Tiled(store_file_chunks(launch, *value), value.tiles) for key, value in files.items()}
+    return [(buffers.get(get_structure_key(value.expression), value), labels) for value, labels in inputs]
+
+
+def _read_same_regions(loop: Loop, operands: Sequence[Operand]) -> bool:
+    if len(operands) != 2 or len({get_structure_key(operand.expression) for operand in operands}) > 1:
+        return False
+    counts = get_chunk_counts(loop.tiles)
+    first, second = (
+        [axis if axis and counts[axis.loop_axis] > 1 else None for axis in item.axes] for item in operands
+    )
+    return first == second
+
+
+def _call_with_duplicate(function: Callable[..., Any], block: Any) -> Any:
+    """Given one buffer twice, NumPy calls BLAS's syrk, which computes only half of a symmetric product."""
+    block = np.ascontiguousarray(block)
+    return function(block, block)
 
 
 def _add_contraction(
@@ -100,15 +151,21 @@ def _add_contraction(
     plan = _plan_streaming_loop(launch, inputs, output)
     if plan is None and len(inputs) > 2:
         return _add_contraction(launch, _contract_cheapest_pair(launch, inputs, output, dtype), output, dtype)
+    if plan is None:
+        inputs = _buffer_files(launch, list(map(_remove_transposition, inputs)))
     loop, loop_labels = plan or _plan_balanced_loop(launch, inputs, output)
     sizes = get_label_sizes(inputs)
     trailing = [label for label in output if label not in loop_labels]
     stored_labels = (*(label for label in loop_labels if label in output), *trailing)
+    function = partial(evaluate_einsum, tuple(labels for _, labels in inputs), stored_labels, dtype)
+    operands = make_operands(inputs, loop_labels)
+    if plan is None and _read_same_regions(loop, operands):
+        function, operands = partial(_call_with_duplicate, function), operands[:1]
     result = add_block_sum(
         launch,
         loop,
-        partial(evaluate_einsum, tuple(labels for _, labels in inputs), stored_labels, dtype),
-        make_operands(inputs, loop_labels),
+        function,
+        operands,
         [axis for axis, label in enumerate(loop_labels) if label not in output],
         tuple(sizes[label] for label in trailing),
         dtype,

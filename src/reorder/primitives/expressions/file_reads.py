@@ -1,7 +1,7 @@
 """Relates the regions of an expression to the chunks of the files that it reads."""
 
 from bisect import bisect_left, bisect_right
-from itertools import chain
+from itertools import chain, pairwise, product
 from math import prod
 
 import numpy as np
@@ -30,14 +30,19 @@ from reorder.protocol.grid import (
     Chunks,
     Grid,
     Region,
+    encode_chunks,
     get_bounds,
     get_region_shape,
     make_regular_chunks,
+    merge_regions,
     replace_range,
 )
 
 MAX_PIECE_ELEMENTS = 1 << 22
 """A region that reads more than this from files is evaluated in pieces, if it spans several chunks."""
+
+MAX_EDGE_OPERANDS = 3
+"""A concatenation of at most this many operands may be one array with other edges."""
 
 UNSORTED_CELL_CHUNKS = 8
 """Indices that keep revisiting chunks have no aligned partition. Their cells are this many chunks long."""
@@ -70,11 +75,10 @@ def get_read_grid(expression: Expression) -> Grid:
     if type(expression) is Concatenate:
         grids, axis = list(map(get_read_grid, expression.operands)), expression.axis
         grid = grids[expression.operands.index(max(children, key=lambda child: child.shape[axis]))]
-        return (
-            *grid[:axis],
-            merge_runs(chain.from_iterable(item[axis] for item in grids)),
-            *grid[axis + 1 :],
-        )
+        chunks = merge_runs(chain.from_iterable(item[axis] for item in grids))
+        if len(grids) <= MAX_EDGE_OPERANDS:
+            chunks = _join_edge_cells(expression, chunks)
+        return (*grid[:axis], chunks, *grid[axis + 1 :])
     child = max(children, key=lambda child: prod(child.shape))
     grid = get_read_grid(child)
     if isinstance(expression, Elementwise):
@@ -103,6 +107,32 @@ def get_read_grid(expression: Expression) -> Grid:
         kept = [chunks for axis, chunks in enumerate(grid) if axis not in expression.axes]
         return (*kept[:first], make_regular_chunks(shape[first], cell_size), *kept[first:])
     return grid
+
+
+def _join_edge_cells(expression: Concatenate, chunks: Chunks) -> Chunks:
+    """Remove the bounds between operands that separate no file chunks, as in a pad, a roll or a gradient."""
+    operands = [operand for operand in expression.operands if operand.shape[expression.axis]]
+
+    def find_edge_reads(operand: Expression, index: int) -> list[tuple[Source, Region]]:
+        corner = replace_range(((0, 1),) * len(operand.shape), expression.axis, index, index + 1)
+        return collect_source_reads(operand, corner)
+
+    removed, bound = [], 0
+    for before, after in pairwise(operands):
+        bound += (length := before.shape[expression.axis])
+        reads = find_edge_reads(before, length - 1), find_edge_reads(after, 0)
+        if not all(reads) or any(_share_chunk(*pair) for pair in product(*reads)):
+            removed.append(bound)
+    if not removed:
+        return chunks
+    return encode_chunks(np.diff(np.setdiff1d(get_bounds(chunks), removed, assume_unique=True)).tolist())
+
+
+def _share_chunk(first: tuple[Source, Region], second: tuple[Source, Region]) -> bool:
+    if first[0].source.data != second[0].source.data:
+        return False
+    merged = count_decoded_elements(first[0], merge_regions(first[1], second[1]))
+    return merged < count_decoded_elements(*first) + count_decoded_elements(*second)
 
 
 def _take_chunks(chunks: Chunks, index_bytes: bytes) -> Chunks:

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from numpy.lib.stride_tricks import as_strided
 from numpy.typing import NDArray
 
+from reorder.primitives.decoded_cache import decoded_cache
 from reorder.primitives.expressions.instructions import (
     STRIP_ELEMENTS,
     ErrorState,
@@ -114,17 +115,34 @@ class Literal(_Typed):
 
 
 class Source(_Typed):
-    """External data. source is indexed with a tuple of slices, in the task that uses the region."""
+    """External data. source is indexed with a tuple of slices, in the task that uses the region.
+
+    Its values may be cached if it has a method check_region(region), which raises if they have changed.
+    """
 
     source: Payload
     chunks: Grid | None = None
     """The units in which the data is decoded. None is a single chunk."""
 
     def read_region(self, region: Region) -> NDArray[Any]:
+        """The values must not be written."""
+        if (values := self._find_cached_values(region)) is not None:
+            return values
         values = np.asarray(self.source.load()[get_region_slices(region)], self.dtype)
         if values.shape != get_region_shape(region):
             raise ValueError(f"source returned shape={values.shape} for region={region}")
+        if self._is_cacheable(region):
+            decoded_cache.add_values(self.source.data, region, values)
         return values
+
+    def _find_cached_values(self, region: Region) -> NDArray[Any] | None:
+        if (values := decoded_cache.find_values(self.source.data, region)) is not None:
+            self.source.load().check_region(region)
+        return values
+
+    def _is_cacheable(self, region: Region) -> bool:
+        nbytes = prod(get_region_shape(region)) * self.dtype.itemsize
+        return decoded_cache.can_hold(nbytes) and hasattr(self.source.load(), "check_region")
 
     def _get_shared_values(self, region: Region, reader: Reader) -> NDArray[Any] | None:
         get_values = getattr(reader, "get_shared_values", None)
@@ -136,9 +154,10 @@ class Source(_Typed):
 
     def evaluate_into(self, region: Region, reader: Reader, out: NDArray[Any]) -> None:
         """This saves a copy if source has a method read_into(region, out)."""
-        if (values := self._get_shared_values(region, reader)) is not None:
+        values = self._get_shared_values(region, reader)
+        if values is not None or (values := self._find_cached_values(region)) is not None:
             out[...] = values
-        elif read_into := getattr(self.source.load(), "read_into", None):
+        elif not self._is_cacheable(region) and (read_into := getattr(self.source.load(), "read_into", None)):
             read_into(region, out)
         else:
             out[...] = self.read_region(region)
