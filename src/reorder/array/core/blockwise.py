@@ -22,6 +22,7 @@ from reorder.array.core.lowering import (
 )
 from reorder.array.core.passes import is_operand_amplified as is_operand_amplified
 from reorder.array.core.reading import check_gather_size
+from reorder.array.core.strip_kernels import wrap_in_strips
 from reorder.driver.frontend.session import Session
 from reorder.driver.launch import Launch, OutputSpec
 from reorder.primitives.execution import PROGRESS_BYTES, PartReader, run_block
@@ -136,17 +137,16 @@ def add_blockwise(
     output must list them in the same order. The kernel sees all other axes whole. sizes gives the length of
     output labels that are new or change length, and tiles overrides the loop's tiles.
     """
+    options: dict[str, Any] = {
+        "per_tile": per_tile,
+        "takes_context": takes_context,
+        "exact_dtypes": exact_dtypes,
+    }
+    if tiles is None:
+        kernel, options = wrap_in_strips(kernel, [value.shape for value, _ in inputs], options)
     tiles, operands, specs, output_tiles = _plan_blockwise(inputs, outputs, whole, sizes, tiles)
     loop, operands = plan_file_reads(launch, tiles, operands, per_tile)
-    results: list[Stored] = launch.add_stage(
-        loop,
-        kernel,
-        operands,
-        specs,
-        per_tile=per_tile,
-        takes_context=takes_context,
-        exact_dtypes=exact_dtypes,
-    )
+    results: list[Stored] = launch.add_stage(loop, kernel, operands, specs, **options)
     return list(map(Tiled, results, output_tiles))
 
 
@@ -181,6 +181,8 @@ def apply_blockwise(
         loaded = [(load_input(launch, value), labels) for value, labels in values]
         return _plan_blockwise(loaded, outputs, whole, sizes, tiles)
 
+    if tiles is None:
+        kernel, stage_options = wrap_in_strips(kernel, [value.shape for value, _ in values], stage_options)
     begin_launch = partial(session.begin_launch, operation, fallible=fallible)
     return launch_stage(begin_launch, plan_stage, kernel, **stage_options)
 

@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 
 from reorder.array.core.array import Array
 from reorder.array.core.blockwise import add_blockwise, get_output_tiles
+from reorder.array.core.core_axes import apply_to_axes, is_long_axis
 from reorder.array.core.creation import asarray
 from reorder.array.core.dispatch import implements
 from reorder.array.core.file_stages import plan_file_reads
@@ -17,8 +18,11 @@ from reorder.array.core.safety import are_numeric
 from reorder.driver.launch import OutputSpec
 from reorder.primitives.execution import TaskContext
 from reorder.primitives.stage import AxisMap, Operand, make_identity_axes
-from reorder.primitives.tiling import merge_runs
+from reorder.primitives.tiling import get_max_chunk, merge_runs
 from reorder.protocol.grid import get_bounds
+
+MIN_SELECTIVITY = 4
+"""Unless a tile is this many times longer than k, its candidates and their indices save nothing."""
 
 
 def _find_extremes(values: NDArray[Any], k: int, axis: int) -> NDArray[np.intp]:
@@ -32,15 +36,26 @@ def _select_candidates(k: int, axis: int, context: TaskContext, tile: NDArray[An
     return np.take_along_axis(tile, positions, axis), positions + context.region[axis][0]
 
 
-def _select_best(k: int, axis: int, values: NDArray[Any], indices: NDArray[np.intp] | None = None) -> Any:
+def _locate_best(k: int, axis: int, values: NDArray[Any]) -> NDArray[np.intp]:
     positions = _find_extremes(values, k, axis)
-    return np.take_along_axis(
-        values if indices is None else indices, np.flip(positions, axis) if k > 0 else positions, axis
-    )
+    return np.flip(positions, axis) if k > 0 else positions
+
+
+def _select_best(k: int, axis: int, values: NDArray[Any], indices: NDArray[np.intp] | None = None) -> Any:
+    return np.take_along_axis(values if indices is None else indices, _locate_best(k, axis, values), axis)
 
 
 def _launch_selection(operation: str, array: Array, k: int, axis: int) -> Array:
     axis, k = normalize_axis_index(axis, array.ndim), operator.index(k)
+    dtype = array.dtype if operation == "topk" else np.dtype(np.intp)
+    if get_max_chunk(array.tiles[axis]) <= MIN_SELECTIVITY * abs(k) and not is_long_axis(
+        array, array.shape[axis]
+    ):
+        shape = (*array.shape[:axis], min(abs(k), array.shape[axis]), *array.shape[axis + 1 :])
+        kernel = pack_cached(_select_best if operation == "topk" else _locate_best, k, axis)
+        return apply_to_axes(
+            operation, kernel, array, [axis], shape, dtype, fallible=not are_numeric([array.dtype])
+        )
     chunks = tuple((min(size, abs(k)), count) for size, count in array.tiles[axis])
     identity, labels = make_identity_axes(array.ndim), range(array.ndim)
     axes = (*identity[:axis], AxisMap(axis, chunks), *identity[axis + 1 :])
@@ -56,7 +71,7 @@ def _launch_selection(operation: str, array: Array, k: int, axis: int) -> Array:
             launch,
             pack_cached(_select_best, k, axis),
             inputs,
-            [(labels, inputs[-1][0].dtype)],
+            [(labels, dtype)],
             whole=[axis],
             sizes={axis: min(abs(k), array.shape[axis])},
         )

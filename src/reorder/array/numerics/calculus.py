@@ -20,14 +20,16 @@ from reorder.array.core.lowering import (
     pack_kernel,
 )
 from reorder.array.core.safety import are_numeric
+from reorder.array.core.strip_kernels import STRIP_ELEMENTS
 from reorder.array.elementwise.functions import apply_elementwise
 from reorder.array.manipulation.shapes import slice_axis
+from reorder.array.reductions.strips import iterate_series
 from reorder.driver.launch import OutputSpec
-from reorder.primitives.execution import TaskContext
+from reorder.primitives.execution import RegionReader, TaskContext
 from reorder.primitives.expressions import has_source
 from reorder.primitives.stage import AxisMap, Operand, make_identity_axes
 from reorder.primitives.tiling import merge_runs
-from reorder.protocol.grid import encode_chunks, get_bounds, get_relative_slices
+from reorder.protocol.grid import encode_chunks, get_bounds, get_region_shape, get_relative_slices
 
 
 def _split_neighbors(array: Array, axis: int) -> tuple[Array, Array]:
@@ -66,10 +68,16 @@ def _differentiate_whole(spacing: Any, axis: int, edge_order: Any, block: NDArra
 
 
 def _differentiate_with_halo(
-    spacing: Any, axis: int, edge_order: Any, context: TaskContext, block: NDArray[Any]
-) -> Any:
-    interior = get_relative_slices(context.region, context.get_operand_region(0))
-    return _differentiate_whole(spacing, axis, edge_order, block)[interior]
+    spacing: Any, axis: int, edge_order: Any, context: TaskContext, reader: RegionReader
+) -> None:
+    """Read stored values strip by strip, so that the block is never copied together with its halo."""
+    (output,), region = context.outputs, reader.region
+    read = reader.read if has_source(context.stage.operands[0].expression) else reader.evaluate_piece
+    interior = (*[slice(None)] * axis, get_relative_slices(context.region, region)[axis])
+    for strip in iterate_series(get_region_shape(region), [axis], STRIP_ELEMENTS):
+        spans = [range(*span)[part] for span, part in zip(region, strip, strict=True)]
+        values = read(tuple([(span.start, span.stop) for span in spans]))
+        output[strip] = _differentiate_whole(spacing, axis, edge_order, values)[interior]
 
 
 def _divide_difference(high: NDArray[Any], low: NDArray[Any], distance: Any) -> Any:
@@ -132,7 +140,7 @@ def _differentiate_axis(array: Array, spacing: Any, axis: int, edge_order: int) 
         operands = [Operand(array.get_expression(), halo_axes)]
         kernel = pack_kernel(_differentiate_with_halo, spacing, axis, edge_order)
         loop, outputs = launch.plan_loop(array.tiles, operands), [OutputSpec(array.shape, dtype, axes)]
-        (result,) = launch.add_stage(loop, kernel, operands, outputs, takes_context=True)
+        (result,) = launch.add_stage(loop, kernel, operands, outputs, takes_context=True, lazy_operands=True)
         return create_array(launch, result, array.tiles)
 
 

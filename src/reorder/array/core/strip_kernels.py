@@ -1,0 +1,57 @@
+"""Calls a built-in kernel on strips of a large block, which bounds its temporaries whatever the tiles are."""
+
+from collections.abc import Callable, Iterable
+from math import prod
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from reorder.array.core.lowering import pack_kernel
+from reorder.primitives.casts import copy_checked
+from reorder.primitives.execution import TaskContext
+from reorder.primitives.payload import Payload
+from reorder.primitives.regions import slice_array
+from reorder.primitives.stage import Axes
+from reorder.primitives.tiling import count_tiles, fit_tiles
+from reorder.protocol.grid import get_cell_region, get_region_shape, get_region_slices
+
+STRIP_ELEMENTS = 1 << 19
+"""Of the largest operand or result of one call."""
+
+MIN_STRIP_LENGTH = 64
+"""Elements of the loop. Fewer would make the inner loops of NumPy short."""
+
+
+def wrap_in_strips(
+    kernel: Payload, shapes: Iterable[tuple[int, ...]], stage_options: dict[str, Any]
+) -> tuple[Payload, dict[str, Any]]:
+    """Return the kernel and the options of a stage over operands of shapes.
+
+    kernel must treat the elements of the loop independently, and every output must span the loop.
+    """
+    if any(stage_options.values()) or max(map(prod, shapes)) <= 2 * STRIP_ELEMENTS or kernel.get_manifest():
+        return kernel, stage_options
+    return pack_kernel(_call_in_strips, kernel.load()), {"takes_context": True}
+
+
+def _call_in_strips(function: Callable[..., Any], context: TaskContext, *blocks: NDArray[Any]) -> Any:
+    shape, stage = get_region_shape(context.region), context.stage
+    inputs = [(block, operand.axes) for block, operand in zip(blocks, stage.operands, strict=True)]
+    outputs = [(block, output.axes) for block, output in zip(context.outputs, stage.outputs, strict=True)]
+    largest_size = max(block.size for block, _ in (*inputs, *outputs))
+    # Each call repeats the work on an operand that is not split, such as sorting a lookup table.
+    strip_size = max([STRIP_ELEMENTS, *[block.size for block, axes in inputs if not any(axes)]])
+    if largest_size <= 2 * strip_size:
+        return function(*blocks)
+    strips = fit_tiles(shape, max(MIN_STRIP_LENGTH, prod(shape) * strip_size // largest_size))
+    for index in range(count_tiles(strips)):
+        slices = get_region_slices(get_cell_region(strips, index))
+        results = function(*[_select_strip(*item, slices) for item in inputs])
+        for item, values in zip(outputs, results if len(outputs) > 1 else [results], strict=True):
+            copy_checked(_select_strip(*item, slices), np.asarray(values))
+    return None
+
+
+def _select_strip(block: NDArray[Any], axes: Axes, slices: tuple[slice, ...]) -> NDArray[Any]:
+    return slice_array(block, [slice(None) if axis is None else slices[axis.loop_axis] for axis in axes])

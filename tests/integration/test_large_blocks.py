@@ -1,0 +1,33 @@
+"""Built-in kernels run on strips of a large block, with the results and the errors of the whole."""
+
+import numpy as np
+import pytest
+
+import reorder as ro
+from reorder.array.core.strip_kernels import STRIP_ELEMENTS
+from tests.array_support import assert_same
+
+pytestmark = pytest.mark.usefixtures("client")
+
+VALUES = np.random.default_rng(0).random((3, STRIP_ELEMENTS // 1000 + 7, 1000), "f4")
+CALLS = {
+    "sort": lambda x: np.sort(x, axis=0),
+    "fft": lambda x: np.fft.rfft(x, axis=2),
+    "quantile": lambda x: np.quantile(x, [0.0, 0.5], axis=0),
+    "searchsorted": lambda x: np.searchsorted(np.linspace(0, 1, 9), x),
+    "divmod": lambda x: np.stack(np.divmod(x, x[:, :1] + 1)),
+    "gradient": lambda x: np.gradient(x, axis=0),
+}
+
+
+@pytest.mark.parametrize("name", CALLS)
+def test_result_equals_numpy(name):
+    assert_same(CALLS[name](ro.asarray(VALUES, chunks=-1)), CALLS[name](VALUES), 1e-5)
+
+
+def test_error_of_the_last_strip_names_its_tile():
+    matrices = np.tile(np.eye(2, dtype="f4"), (STRIP_ELEMENTS, 1, 1))
+    matrices[-1] = 0
+    with pytest.raises(np.linalg.LinAlgError) as caught:
+        np.linalg.inv(ro.asarray(matrices, chunks=(STRIP_ELEMENTS // 2, 2, 2)))
+    assert ro.get_fault(caught.value).tile_slices[0] == slice(STRIP_ELEMENTS // 2, STRIP_ELEMENTS)
