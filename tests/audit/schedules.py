@@ -214,6 +214,12 @@ SCHEDULES = {
         make_random_round("crash_node", "crash_node", "slow_down_node", "signal_executor"), "slow"
     ),
     "slow_drains": Schedule(make_random_round("drain_nodes"), "slow", nodes=5),
+    "slow_interrupts": Schedule(
+        make_random_round("interrupt_driver", "interrupt_driver", "crash_node"), "slow"
+    ),
+    "slow_overlapping_pauses": Schedule(pause_at_random, "slow", Tolerance.ERRORS),
+    "slow_small_memory": Schedule(inject_single_failure, "slow", memory_limit=8 * 2**20),
+    "dataset_interrupts": Schedule(make_random_round("interrupt_driver"), "dataset"),
     "slow_joins": Schedule(replace_node, "slow", nodes=3),
     "drains": Schedule(make_random_round("drain_nodes"), nodes=6),
     "rare_commits": Schedule(inject_single_failure, options=RARE_COMMITS),
