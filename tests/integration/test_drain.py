@@ -13,6 +13,7 @@ import reorder as ro
 from reorder.cli import main
 from reorder.cli.logs import merge_logs
 from reorder.coordinator.admin import wait_for_members
+from reorder.transport.process_log import MAX_LOG_BYTES, MAX_TAIL_BYTES
 from tests.support import wait_until
 
 SMALL = {"executors_per_node": 1, "memory_limit": "128MiB"}
@@ -71,6 +72,17 @@ def test_node_command_drains_on_sigterm_and_serves_its_log():
                     np.testing.assert_array_equal(array.compute(), VALUES + 1)
             finally:
                 process.kill()
+
+
+def test_long_log_keeps_its_last_lines_and_its_writer(shared_cluster):
+    path = shared_cluster.coordinator_directories[0] / "process.log"
+    with path.open("ab", buffering=0) as writer:
+        writer.write(b"".join(b"%099d\n" % number for number in range(MAX_LOG_BYTES // 99)))
+        wait_until(lambda: MAX_TAIL_BYTES // 2 < path.stat().st_size < MAX_LOG_BYTES)
+        writer.write(b"after the trim\n")
+    first, second, *lines = path.read_text().splitlines()
+    assert (first, len(second)) == ("[older lines were removed]", 99)
+    assert {f"{MAX_LOG_BYTES // 99 - 1:099}", "after the trim"} <= set(lines)
 
 
 def test_logs_are_merged_by_time_with_tracebacks_intact():

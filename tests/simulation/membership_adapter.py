@@ -1,10 +1,7 @@
 """The whole-system simulator's only access to the internals of the coordinators."""
 
-from reorder.coordinator import suspicion
 from reorder.coordinator.config import ClusterSettings
 from reorder.protocol.cluster import Member, get_software_versions
-
-MAX_QUARANTINE_SECONDS = suspicion.MAX_QUARANTINE
 
 
 def make_cluster_settings(node_count):

@@ -83,6 +83,7 @@ def serve_requests(control: socket.socket, service: LauncherService, parent_pid:
     # also fire when the thread that started this process exits.
     while os.getppid() == parent_pid and not received_signals:
         service.reap_processes()
+        service.trim_logs_if_due()
         if not select.select([control], [], [], POLL_SECONDS)[0]:
             continue
         packet = control.recv(MAX_PACKET_BYTES)

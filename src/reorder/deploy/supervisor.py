@@ -15,11 +15,13 @@ import psutil
 from reorder.deploy.directories import create_private_directory, lock_directory
 from reorder.errors import ClusterError
 from reorder.linux import become_subreaper, request_kill_on_parent_exit
-from reorder.transport.process_log import LOG_FILE_NAME
+from reorder.transport.process_log import LOG_FILE_NAME, trim_log
 
 logger = logging.getLogger(__name__)
 
 STOP_SIGNALS = {signal.SIGTERM, signal.SIGINT, signal.SIGHUP}
+
+LOG_TRIM_INTERVAL_SECONDS = 5.0
 
 _LOG_FORMAT = "%(asctime)s %(process)d %(levelname)s %(name)s: %(message)s"
 
@@ -32,6 +34,8 @@ class Supervisor:
         self._private_descriptors = private_descriptors
         self._pids: dict[str, int] = {}
         self._exit_codes: dict[str, int] = {}
+        self._directories: set[Path] = set()
+        self._next_trim_time = 0.0
         # Orphaned executors become children of this process, so that it can wait for them.
         become_subreaper()
 
@@ -53,7 +57,14 @@ class Supervisor:
         os.setpgid(pid, pid)
         self._pids[name] = pid
         self._exit_codes.pop(name, None)
+        self._directories.add(directory)
         return pid
+
+    def trim_logs_if_due(self) -> None:
+        if time.monotonic() >= self._next_trim_time:
+            self._next_trim_time = time.monotonic() + LOG_TRIM_INTERVAL_SECONDS
+            for directory in self._directories:
+                trim_log(directory)
 
     def signal_processes(self, names: list[str], signal_number: int) -> None:
         """Signal each running server in names, and its descendants."""
