@@ -7,6 +7,7 @@ import cloudpickle
 import numpy as np
 import pytest
 
+from reorder.primitives.code_facts import analyze_code
 from reorder.primitives.payload import pack_object
 from reorder.primitives.user_modules import is_user_module
 
@@ -45,6 +46,13 @@ def test_each_change_that_a_function_can_see_gives_a_new_payload(monkeypatch):
         assert repr(call_unpickled(lambda: factor)) == repr(factor)  # noqa: B023
     for table[0] in (1, 2):
         assert call_unpickled(lambda: table[0]) == table[0]
+
+
+def test_equal_code_gives_equal_bytes_whatever_else_refers_to_its_constants():
+    first, second = (eval("lambda tile: tile[:, :2] * 2.5 + len('two words')") for _ in range(2))
+    constants = list(first.__code__.co_consts)
+    data = {analyze_code.__wrapped__(item.__code__, "").data for item in (first, second)}
+    assert 2.5 in constants and len(data) == 1
 
 
 def test_recursive_functions_share_their_cells_and_globals():

@@ -21,8 +21,6 @@ _FUNCTION_ATTRIBUTES = (
     "__annotations__",
     "__dict__",
 )
-_MARSHAL_VERSION = 2
-"""Later versions encode reference counts, so that equal code could give different bytes."""
 
 
 class CodeFacts(NamedTuple):
@@ -44,7 +42,8 @@ def analyze_code(code: CodeType, _filename: str) -> CodeFacts:
     constants = [item.argval for item in instructions if item.opname == "LOAD_CONST"]
     items = [item for value in constants for item in (value if isinstance(value, tuple) else [value])]
     return CodeFacts(
-        marshal.dumps(code, _MARSHAL_VERSION),
+        # The format encodes reference counts, which are the same in every fresh copy of equal code.
+        marshal.dumps(marshal.loads(marshal.dumps(code))),
         frozenset(name for part in parts for name in part.co_names),
         tuple(dict.fromkeys(item.argval for item in instructions if item.opname in _GLOBAL_OPERATIONS)),
         tuple(item for item in items if isinstance(item, str)),
