@@ -1,6 +1,7 @@
 """Runs tasks in real executor processes, without a node or a driver."""
 
 import ctypes
+import decimal
 import os
 import random
 import signal
@@ -230,6 +231,12 @@ def test_an_executor_is_replaced_only_if_a_library_may_hold_changes_of_a_discard
         assert not has_changes(sequence=4, squashed_sequence=1)
         executor.run_task(count_calls, sequence=6)
         assert not has_changes(sequence=5)
+
+
+def test_a_task_leaves_no_precision_of_decimal(executor):
+    executor.run_task(lambda tile: (setattr(decimal.getcontext(), "prec", 3), tile)[1])
+    executor.run_task(lambda tile: tile * 0 + decimal.getcontext().prec)
+    assert (executor.values == decimal.Context().prec).all()
 
 
 def make_counter():

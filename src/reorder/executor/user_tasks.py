@@ -3,6 +3,7 @@
 See journal/reproducible-tasks.md.
 """
 
+import decimal
 import gc
 import inspect
 import pickle
@@ -117,6 +118,7 @@ class UserTaskMonitor:
         on_failure: FailureHandler | None,
     ) -> bool:
         digest = manifest.code_digest
+        decimal.setcontext(decimal.Context())  # The value of its context variable is mutable.
         if len(self._is_stateful) > MAX_KNOWN_FUNCTIONS:
             self._is_stateful.clear()
             self._is_random.clear()

@@ -33,6 +33,7 @@ from reorder.executor.messages import (
 from reorder.executor.user_tasks import UserTaskMonitor
 from reorder.linux import request_kill_on_parent_exit
 from reorder.primitives.code_pickling import CodeManifest
+from reorder.primitives.decoded_cache import decoded_cache, get_cache_capacity
 from reorder.primitives.exceptions import encode_exception
 from reorder.primitives.execution import (
     CURRENT_TILE,
@@ -104,6 +105,8 @@ class TaskRunner:
         manifest = None if request.is_probe else get_user_manifest(stage)
         if monitor.is_executor_stale(request, manifest):
             return TaskResult(TaskStatus.STALE_EXECUTOR, 0, b"", [])
+        decoded_cache.can_read = get_user_manifest(stage) is None
+        decoded_cache.can_add = decoded_cache.can_read and stage.lazy_operands
         network_access.can_move_task = monitor.is_confined and manifest is None
         blocks: list[ref[NDArray[Any]]] = []
         result = self._run_on_blocks(request, stage, manifest, blocks)
@@ -240,7 +243,8 @@ def _refuse_breakpoint(*arguments: object, **keywords: object) -> NoReturn:
 def run_executor(config: ExecutorConfig) -> None:
     """Serve tasks until the node closes the connection. Call this in a new child process of the node."""
     request_kill_on_parent_exit()
-    heap = ExecutorHeap(config.heap_bytes)
+    decoded_cache.set_capacity(cache_bytes := get_cache_capacity(config.heap_bytes))
+    heap = ExecutorHeap(config.heap_bytes - cache_bytes)
     sys.dont_write_bytecode = True
     threadpool_limits(1)
     connection = socket.socket(fileno=config.connection)
