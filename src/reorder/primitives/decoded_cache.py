@@ -18,7 +18,7 @@ from reorder.protocol.grid import (
     is_empty_region,
 )
 
-MIN_CAPACITY_BYTES, MAX_CAPACITY_BYTES = 32 << 20, 1 << 30
+MIN_CAPACITY_BYTES, MAX_CAPACITY_BYTES = 32 << 20, 256 << 20
 MIN_ENTRY_BYTES = 1 << 16
 """A smaller read costs mainly the system calls, which a hit repeats."""
 MAX_ENTRY_COUNT = 512

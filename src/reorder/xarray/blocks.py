@@ -15,7 +15,7 @@ from reorder.array.core.blockwise import apply_blockwise
 from reorder.array.core.lowering import create_array, find_session, pack_kernel
 from reorder.array.sorting.columnsort import differs_ignoring_nan
 from reorder.driver.launch import Launch, OutputSpec
-from reorder.primitives.execution import TaskContext
+from reorder.primitives.execution import DtypeMismatchError, TaskContext
 from reorder.primitives.expressions import Stored
 from reorder.primitives.payload import pack_object
 from reorder.primitives.stage import AxisMap, Operand
@@ -142,7 +142,16 @@ def map_blocks(
         plan = _infer_template(call, variables, chunks, objects)
     else:
         plan = _convert_template(template, chunks)
-    return plan.partial_object.assemble_object(_launch_tiles(call, variables, chunks, plan), {})
+    while True:
+        faults = find_session(item.data for item in variables).faults
+        previous_faults = list(faults)
+        try:
+            return plan.partial_object.assemble_object(_launch_tiles(call, variables, chunks, plan), {})
+        except DtypeMismatchError as error:
+            if list(faults) != previous_faults:
+                raise  # Only the mismatch of an earlier, deferred launch is recorded as a fault.
+            # Libraries pass their input as the template, whatever the dtype of the result.
+            plan = plan._replace(dtypes=list(error.args[1]))
 
 
 def _is_split(chunks: Chunks) -> bool:
@@ -309,6 +318,13 @@ class TileKernel:
                 self.output_dimensions.items(), context.outputs, strict=True
             )
         ]
+        declared = tuple(output.dtype for output in context.outputs)
+        dtypes = tuple(
+            dtype if np.can_cast(item.dtype, dtype, "same_kind") else np.promote_types(item.dtype, dtype)
+            for item, dtype in zip(values, declared, strict=True)
+        )
+        if dtypes != declared:
+            raise DtypeMismatchError(f"the function returned dtypes {dtypes}, not {declared}", dtypes)
         return values[0] if len(values) == 1 else values
 
 

@@ -46,7 +46,7 @@ class ReorderManager(ChunkManagerEntrypoint[Any]):
         return self._operations.normalize_chunk_sizes(*args, **options)
 
     def from_array(self, data: Any, chunks: Any, **dask_options: Any) -> Any:
-        return self._operations.create_from_array(data, chunks)
+        return _map_magnitude(self._operations.create_from_array, data, chunks)
 
     def rechunk(self, data: Any, chunks: Any, **dask_options: Any) -> Any:
         return _map_magnitude(self._operations.rechunk_array, data, chunks)

@@ -36,11 +36,12 @@ def _fill_block(axis: int, limit: int, values: NDArray[Any]) -> NDArray[Any]:
 def interpolate_linearly(array: Array, axis: int, known: NDArray[Any], targets: NDArray[Any]) -> Array:
     """Interpolate from the increasing coordinates known to targets. Outside them the result is NaN."""
     lower = np.searchsorted(known, targets).clip(1, len(known) - 1) - 1
-    weights = (targets - known[lower]) / (known[lower + 1] - known[lower])
-    weights[(targets < known[0]) | (targets > known[-1])] = np.nan
-    weights = weights.reshape(-1, *[1] * (array.ndim - 1 - axis))
+    widths = known[lower + 1] - known[lower]
+    weights = np.stack([known[lower + 1] - targets, targets - known[lower]]) / widths
+    weights[:, (targets < known[0]) | (targets > known[-1])] = np.nan
+    weights = weights.reshape(2, -1, *[1] * (array.ndim - 1 - axis))
     if array.numblocks[axis] > 1 or has_source(array.get_expression()):
-        operands = [np.take(array, lower, axis), np.take(array, lower + 1, axis), weights]
+        operands = [np.take(array, lower, axis), np.take(array, lower + 1, axis), *weights]
         return apply_elementwise(
             "interp", pack_cached(_blend_neighbors), operands, array.dtype, fallible=False
         )
@@ -57,12 +58,13 @@ def interpolate_linearly(array: Array, axis: int, known: NDArray[Any], targets: 
     )[0]
 
 
-def _blend_neighbors(low: NDArray[Any], high: NDArray[Any], weights: NDArray[Any]) -> Any:
-    """The form with a slope is exact for equal neighbors, but loses an infinite one."""
+def _blend_neighbors(
+    low: NDArray[Any], high: NDArray[Any], low_weights: NDArray[Any], high_weights: NDArray[Any]
+) -> Any:
+    """Unlike the form with a slope, this is exact at the known coordinates and keeps an infinite neighbor."""
     with np.errstate(invalid="ignore"):
-        result = np.subtract(high, low, dtype=np.result_type(low, weights)) * weights + low
-        if np.isinf(low).any():
-            result = np.where(np.isinf(low), low * (1 - weights) + high * weights, result)
+        result = high * high_weights
+        result += low * low_weights
     return result
 
 
@@ -71,7 +73,7 @@ def _interpolate_block(
 ) -> None:
     for key in iterate_series(values.shape, [axis], STRIP_ELEMENTS):
         neighbors = np.take(values[key], lower, axis), np.take(values[key], lower + 1, axis)
-        context.outputs[0][key] = _blend_neighbors(*neighbors, weights)
+        context.outputs[0][key] = _blend_neighbors(*neighbors, *weights)
 
 
 def fit_series(
