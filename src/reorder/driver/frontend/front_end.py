@@ -54,7 +54,6 @@ class FrontEnd:
         self.default_mode = self.settings.mode
         self.faults = history
         self.lock = lock
-        self._release_lock: Callable[[Any], None] = partial(lock.__exit__, None, None)
         self._pid = os.getpid()
         self._launch_reference: Callable[[], object] = lambda: None
         self._wait_until_attached()
@@ -194,7 +193,7 @@ class FrontEnd:
         with self.lock:
             location = self.make_origin(operation)
             # No signal handler can run between the assignment and the acquisition that its callback undoes.
-            self._launch_reference = ref(exit_reference(), self._release_lock)
+            self._launch_reference = ref(exit_reference(), partial(self.lock.__exit__, None, None))
             self.lock.acquire()
             return location
 
