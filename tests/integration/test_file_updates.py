@@ -11,7 +11,7 @@ from xarray import save_mfdataset
 
 import reorder as ro
 from reorder.errors import CorruptSourceError, SourceChangedError
-from reorder.files import zarr_transaction
+from reorder.files import sessions
 
 pytestmark = [
     pytest.mark.usefixtures("client"),
@@ -212,7 +212,7 @@ def test_empty_chunks_follow_the_option_and_remove_old_files(tmp_path):
 def test_concurrent_region_writes_conflict_only_in_one_file(tmp_path, monkeypatch, other_start, is_conflict):
     expected = make_dataset().drop_vars("y")
     expected.to_zarr(tmp_path, encoding={"t": {"chunks": (2, 3)}})
-    launch_sinks = zarr_transaction.launch_sinks
+    launch_sinks = sessions.launch_sinks
 
     def write_row(start, is_chunked):
         data = -expected.isel(time=[start])
@@ -224,7 +224,7 @@ def test_concurrent_region_writes_conflict_only_in_one_file(tmp_path, monkeypatc
         with ThreadPoolExecutor(1) as pool:
             pool.submit(write_row, other_start, is_chunked=False).result()
 
-    monkeypatch.setattr(zarr_transaction, "launch_sinks", launch_and_interleave)
+    monkeypatch.setattr(sessions, "launch_sinks", launch_and_interleave)
     if is_conflict:
         with pytest.raises(FileExistsError, match="another writer"):
             write_row(0, is_chunked=True)

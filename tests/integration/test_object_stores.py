@@ -1,10 +1,18 @@
 """Reads and writes against an S3 server on the loopback interface, and against Icechunk."""
 
+import copy
+import json
 import logging
+import signal
+import subprocess
+import sys
 import threading
+import traceback
 import uuid
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import msgspec
 import numpy as np
 import pytest
 import xarray as xr
@@ -12,10 +20,12 @@ import zarr
 
 import reorder as ro
 from reorder.errors import CorruptSourceError, SourceChangedError
-from reorder.files.object_store import clients, staging
+from reorder.files.object_store import clients, publication, staging
+from reorder.files.object_store.event_loop import wait_for
 
 s3fs = pytest.importorskip("s3fs")
-moto_server = pytest.importorskip("moto.server")
+moto_application = pytest.importorskip("moto.moto_server.werkzeug_app")
+serving = pytest.importorskip("werkzeug.serving")
 
 pytestmark = pytest.mark.filterwarnings("ignore::zarr.errors.ZarrUserWarning")
 
@@ -23,23 +33,43 @@ SECRET = "dummy-secret-key"
 VALUES = np.arange(1.0, 49).reshape(8, 6)
 
 
+CLIENT_PROGRAM = """
+import json, sys
+import reorder as ro
+
+address, url, options = sys.argv[1], sys.argv[2], json.loads(sys.argv[3])
+with ro.connect(address):
+    ro.to_zarr(-ro.from_zarr(url, storage_options=options), url, overwrite=True, storage_options=options)
+"""
+
+request_hooks = {}
+"""The server removes a hook and calls it before the first PUT request whose path ends with its key."""
+
+
 @pytest.fixture(scope="module")
 def options():
+    application = moto_application.create_backend_app("s3")
+
+    def handle_request(environment, start_response):
+        for suffix in list(request_hooks):
+            if environment["REQUEST_METHOD"] == "PUT" and environment["PATH_INFO"].endswith(suffix):
+                request_hooks.pop(suffix)()
+        return application(environment, start_response)
+
     logging.getLogger("werkzeug").setLevel(logging.ERROR)
-    server = moto_server.ThreadedMotoServer("127.0.0.1", 0, verbose=False)
+    server = serving.make_server("127.0.0.1", 0, handle_request, threaded=True)
     with pytest.MonkeyPatch.context() as patch:
         patch.setenv("AWS_EC2_METADATA_DISABLED", "true")
-        server.start()
-        endpoint_url = f"http://127.0.0.1:{server.get_host_and_port()[1]}"
+        threading.Thread(target=server.serve_forever, daemon=True).start()
         options = {
             "key": "dummy",
             "secret": SECRET,
-            "endpoint_url": endpoint_url,
+            "endpoint_url": f"http://127.0.0.1:{server.server_port}",
             "use_listings_cache": False,
         }
         s3fs.S3FileSystem(**options).mkdir("bucket")
         yield options
-        server.stop()
+        server.shutdown()
 
 
 @pytest.fixture(scope="module")
@@ -113,7 +143,7 @@ def test_failed_append_changes_nothing_and_readers_survive_the_retry(tmp_path, u
 
 def test_next_reader_completes_an_abandoned_publication(url, options, monkeypatch):
     zarr.create_array(url, data=VALUES, chunks=(2, 6), storage_options=options)
-    copy_object = clients.FsspecClient.copy_object
+    copy_object = clients.S3Client.copy_object
 
     async def copy_or_fail(client, source_key, destination_key):
         if destination_key == "c/1/0":
@@ -125,7 +155,7 @@ def test_next_reader_completes_an_abandoned_publication(url, options, monkeypatc
             ro.to_zarr(ro.asarray(-VALUES, chunks=(4, 6)), url, overwrite=True, storage_options=options)
 
     with monkeypatch.context() as patch:
-        patch.setattr(clients.FsspecClient, "copy_object", copy_or_fail)
+        patch.setattr(clients.S3Client, "copy_object", copy_or_fail)
         patch.setattr(staging.ObjectStagingArea, "close", lambda area: None)
         (thread := threading.Thread(target=write_and_vanish)).start()
         thread.join()
@@ -187,3 +217,65 @@ def test_icechunk_session_gets_a_whole_write_or_nothing(client, tmp_path, is_in_
     np.testing.assert_array_equal(opened.t, values + 1)
     session.commit("third")
     np.testing.assert_array_equal(xr.open_zarr(repository.readonly_session("main").store).t, (values + 1) * 2)
+
+
+def test_failed_overwrite_of_the_source_changes_nothing_and_shows_no_credential(
+    client, cluster, url, options
+):
+    xr.Dataset({"t": (("time", "x"), VALUES)}).chunk(time=2).to_zarr(url, storage_options=options)
+    opened, before = xr.open_zarr(url, storage_options=options), read_objects(url, options)
+    encoding = {"t": {"dtype": "int8", "_FillValue": -1}}
+    with pytest.raises(ValueError, match="cannot be stored") as caught:
+        (opened * 3).to_zarr(url, mode="w", encoding=encoding, storage_options=options)
+    assert read_objects(url, options) == before
+    np.testing.assert_array_equal(opened.t, VALUES)
+    fault = client.get_faults()[-1]
+    texts = [
+        repr(opened),
+        opened._repr_html_(),
+        repr(fault),
+        str(fault),
+        fault.output,
+        repr(client.list_arrays()),
+    ]
+    assert SECRET not in "".join([*texts, *traceback.format_exception(caught.value)])
+    for directory in (*cluster.coordinator_directories, *cluster.node_directories):
+        logs = list(Path(directory).rglob("*.log"))
+        assert logs
+        assert not [path for path in logs if SECRET.encode() in path.read_bytes()]
+
+
+def test_abandoned_publication_has_one_successor(url, options):
+    client = clients.make_client(zarr.storage.FsspecStore.from_url(url, storage_options=options))
+    owner_name, staged_prefix = "0" * 16 + "-1-1-" + "0" * 12, ".reorder-staging/1-a/staged"
+    plan = publication.Plan(owner_name, 0.0, staged_prefix)
+    wait_for(client.write_object(".reorder-staging/plan.json", msgspec.json.encode(plan)))
+    assert publication._take_over_plan(client, copy.copy(plan))
+    with ThreadPoolExecutor(1) as pool:
+        assert not pool.submit(publication._take_over_plan, client, copy.copy(plan)).result()
+
+
+@pytest.mark.parametrize(("suffix", "sign"), [("/staged/c/2/0", 1), ("store.zarr/c/2/0", -1)])
+def test_killed_client_leaves_the_old_or_the_new_store(client, cluster, url, options, suffix, sign):
+    zarr.create_array(url, data=VALUES, chunks=(2, 6), storage_options=options)
+    client.close()
+    arguments = [cluster.address, url, json.dumps(options)]
+    with subprocess.Popen([sys.executable, "-c", CLIENT_PROGRAM, *arguments]) as process:
+        request_hooks[suffix] = process.kill
+    assert process.returncode == -signal.SIGKILL
+    with ro.connect(cluster.address):
+        array = ro.from_zarr(url, storage_options=options)
+        np.testing.assert_array_equal(array.compute(), sign * VALUES)
+        ro.to_zarr(array + 1, url, overwrite=True, storage_options=options)
+    np.testing.assert_array_equal(zarr.open_array(url, mode="r", storage_options=options), sign * VALUES + 1)
+
+
+def test_write_completes_after_a_node_is_killed(cluster, url, options):
+    zarr.create_array(url, data=VALUES, chunks=(2, 6), storage_options=options)
+    array = -ro.from_zarr(url, storage_options=options)
+    cluster.add_node()
+    request_hooks["/staged/c/2/0"] = lambda: cluster.kill_node(0)
+    ro.to_zarr(array, url, overwrite=True, storage_options=options)
+    assert not request_hooks
+    np.testing.assert_array_equal(zarr.open_array(url, mode="r", storage_options=options), -VALUES)
+    np.testing.assert_array_equal(array.compute(), -VALUES)

@@ -15,7 +15,10 @@ from zarr.storage import LocalStore, StorePath
 from reorder.errors import SourceChangedError
 from reorder.files.chunk_files import Snapshot
 from reorder.files.locations import Location, join_key, resolve_location
-from reorder.files.object_store.clients import StoreClient, make_client, wait_for
+from reorder.files.object_store.clients import StoreClient, make_client
+from reorder.files.object_store.event_loop import (
+    wait_for,
+)
 from reorder.files.object_store.publication import wait_for_publication
 from reorder.files.object_store.snapshots import take_object_snapshot
 from reorder.files.posix.snapshots import take_directory_snapshot

@@ -7,19 +7,41 @@ from typing import Self
 import xxhash
 from zarr.abc.store import ByteRequest, Store
 from zarr.core.buffer import Buffer, BufferPrototype, default_buffer_prototype
-from zarr.storage import StorePath
+from zarr.storage import MemoryStore, StorePath
 
 from reorder.files.locations import join_key
-from reorder.files.object_store.clients import run_concurrently
+from reorder.files.object_store.event_loop import (
+    run_concurrently,
+)
 from reorder.files.zarr_keys import is_at_or_below, is_foreign_entry
+
+MAX_BUFFERED_BYTES = 16 << 20
 
 
 def _get_digest(value: Buffer | None) -> bytes | None:
     return None if value is None else xxhash.xxh3_128_digest(value.to_bytes())
 
 
+class _Buffers:
+    def __init__(self) -> None:
+        self.is_active = True
+        self.target_values: dict[str, Buffer | None] = {}
+        self.staged_values: dict[str, Buffer] = {}
+        self._free_bytes = MAX_BUFFERED_BYTES
+
+    def reserve_bytes(self, value: Buffer | None) -> bool:
+        byte_count = 0 if value is None else len(value)
+        if has_room := self.is_active and byte_count <= self._free_bytes:
+            self._free_bytes -= byte_count
+        return has_room
+
+
 class OverlayStore(Store):
-    """An empty staged value marks a removal, so that another process can stage one too."""
+    """An empty staged value marks a removal, so that another process can stage one too.
+
+    Until flush_values, only this process may use the store. It keeps small values in memory, because xarray
+    makes several calls per variable, one after another, and each would be a round trip.
+    """
 
     supports_writes = supports_deletes = supports_listing = True
 
@@ -31,6 +53,7 @@ class OverlayStore(Store):
         """Nothing of the target remains at or below these."""
         self.changed_keys: set[str] = set()
         self._read_digests: dict[tuple[str, ByteRequest | None], bytes | None] = {}
+        self._buffers = _Buffers()
 
     def __eq__(self, other: object) -> bool:
         return isinstance(other, OverlayStore) and other._staged == self._staged
@@ -51,16 +74,38 @@ class OverlayStore(Store):
         return any(is_at_or_below(key, prefix) for prefix in self.replaced_prefixes)
 
     async def _read_target(self, key: str, byte_range: ByteRequest | None = None) -> Buffer | None:
-        return (
-            None
-            if self.is_replaced(key)
-            else await self._target.get(key, default_buffer_prototype(), byte_range)
-        )
+        if self.is_replaced(key):
+            return None
+        if byte_range is None and key in self._buffers.target_values:
+            return self._buffers.target_values[key]
+        value = await self._target.get(key, default_buffer_prototype(), byte_range)
+        if byte_range is None and self._buffers.reserve_bytes(value):
+            self._buffers.target_values[key] = value
+        return value
+
+    async def _read_staged(self, key: str, byte_range: ByteRequest | None) -> Buffer | None:
+        if key in self._buffers.staged_values:
+            return await MemoryStore(self._buffers.staged_values).get(key, byte_range=byte_range)
+        if self._buffers.is_active and key not in self.changed_keys:
+            return None
+        return await (self._staged / key).get(byte_range=byte_range)
+
+    async def _remove_staged(self, key: str) -> None:
+        is_stored = key in self.changed_keys or not self._buffers.is_active
+        if self._buffers.staged_values.pop(key, None) is None and is_stored:
+            await (self._staged / key).delete()
+        self.changed_keys.discard(key)
+
+    async def flush_values(self) -> None:
+        """Write the buffered values to the staging area, and each later value at once."""
+        values, self._buffers.is_active = self._buffers.staged_values, False
+        await run_concurrently(lambda key: (self._staged / key).set(values[key]), values)
+        values.clear()
 
     async def get(
         self, key: str, prototype: BufferPrototype, byte_range: ByteRequest | None = None
     ) -> Buffer | None:
-        if (value := await (self._staged / key).get(prototype, byte_range)) is not None:
+        if (value := await self._read_staged(key, byte_range)) is not None:
             return value if len(value) else None
         value = await self._read_target(key, byte_range)
         if not self.is_replaced(key):
@@ -99,20 +144,24 @@ class OverlayStore(Store):
         if (value is None or not self.is_replaced(key)) and _get_digest(
             await self._read_target(key)
         ) == _get_digest(value):
-            if await (self._staged / key).exists():
-                await (self._staged / key).delete()
-            self.changed_keys.discard(key)
+            await self._remove_staged(key)
+            return
+        value = default_buffer_prototype().buffer.create_zero_length() if value is None else value
+        if self._buffers.reserve_bytes(value):
+            if key in self.changed_keys:
+                await self._remove_staged(key)
+            # An uncompressed chunk is a view of the caller's array.
+            self._buffers.staged_values[key] = type(value).from_bytes(value.to_bytes())
         else:
-            empty_value = default_buffer_prototype().buffer.create_zero_length()
-            await (self._staged / key).set(empty_value if value is None else value)
-            self.changed_keys.add(key)
+            self._buffers.staged_values.pop(key, None)
+            await (self._staged / key).set(value)
+        self.changed_keys.add(key)
 
     async def delete_dir(self, prefix: str) -> None:
         self._check_writable()
         prefix = prefix.strip("/")
         for key in [key for key in self.changed_keys if is_at_or_below(key, prefix)]:
-            await (self._staged / key).delete()
-            self.changed_keys.remove(key)
+            await self._remove_staged(key)
         if not self.is_replaced(prefix):
             self.replaced_prefixes -= {
                 item for item in self.replaced_prefixes if is_at_or_below(item, prefix)

@@ -17,8 +17,12 @@ from reorder.array.core.array import Array
 from reorder.errors import SourceChangedError
 from reorder.files.chunk_files import FileWriter, Snapshot, make_conflict_error
 from reorder.files.locations import Location, join_key
-from reorder.files.object_store.clients import IcechunkClient, make_client, wait_for
+from reorder.files.object_store.clients import IcechunkClient, make_client
 from reorder.files.object_store.credentials import pack_source
+from reorder.files.object_store.event_loop import (
+    wait_for,
+    wait_for_all,
+)
 from reorder.files.object_store.icechunk_staging import IcechunkStagingArea
 from reorder.files.object_store.staging import ClientStagingArea, begin_object_staging
 from reorder.files.patching import surround_patch
@@ -97,11 +101,11 @@ class ZarrTransaction:
         return wait_for(_has_item(self.store.list_dir(prefix)))
 
     def is_node(self, prefix: str) -> bool:
-        return any(wait_for(self.store.exists(join_key(prefix, name))) for name in NODE_METADATA_NAMES)
+        return any(wait_for_all(*[self.store.exists(join_key(prefix, name)) for name in NODE_METADATA_NAMES]))
 
     def check_replaceable(self, prefix: str) -> None:
         """Raise if prefix holds anything other than a Zarr array or group."""
-        if self.has_entries(prefix) and not self.is_node(prefix):
+        if not self.is_node(prefix) and self.has_entries(prefix):
             raise FileExistsError(
                 f"{self.get_path(prefix)} exists and is not a Zarr store, so it is not overwritten"
             )
@@ -164,6 +168,7 @@ class ZarrTransaction:
                 key for key in self.store.changed_keys | self._written_keys if not self.store.is_replaced(key)
             )
             self._barrier.protect_readers(replaced_paths, list(map(self.get_path, keys)))
+        wait_for(self.store.flush_values())
         for write in self._client_writes:
             write()
         self._area.prepare_tasks(self.store.replaced_prefixes)

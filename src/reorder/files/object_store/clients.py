@@ -3,24 +3,22 @@
 The libraries below the store handle credentials and retries.
 """
 
-import asyncio
+import errno
 import pickle
-from collections.abc import Awaitable, Callable, Coroutine, Iterable
-from typing import Any, NamedTuple, TypeVar
+from collections.abc import Collection
+from functools import lru_cache
+from typing import Any, NamedTuple
 
-from zarr.abc.store import ByteRequest, Store
+from zarr.abc.store import ByteRequest, OffsetByteRequest, RangeByteRequest, Store, SuffixByteRequest
 from zarr.core.buffer import default_buffer_prototype
 from zarr.core.buffer.cpu import Buffer
-from zarr.core.sync import sync
 from zarr.storage import FsspecStore, MemoryStore, ObjectStore
 
 from reorder.files.locations import get_protocols, join_key, remove_credentials
+from reorder.files.object_store.event_loop import MAX_CONCURRENT_REQUESTS, run_concurrently
 
-MAX_CONCURRENT_REQUESTS = 32
-
+_MAX_S3_DELETE_COUNT = 1000
 _VERSION_FIELDS = ("ETag", "etag", "e_tag", "generation", "mtime", "last_modified")
-
-Item = TypeVar("Item")
 
 
 class ObjectInfo(NamedTuple):
@@ -31,27 +29,7 @@ class ObjectInfo(NamedTuple):
 
 def _make_object_info(fields: Any) -> ObjectInfo:
     version = next((str(fields[name]).strip('"') for name in _VERSION_FIELDS if fields.get(name)), "")
-    return ObjectInfo(fields.get("size"), version)
-
-
-async def run_concurrently(
-    function: Callable[[Item], Awaitable[Any]], items: Iterable[Item], limit: int = MAX_CONCURRENT_REQUESTS
-) -> None:
-    """Call function on each item. No call is still running when an error is raised."""
-    iterator, errors = iter(items), []
-
-    async def run_calls() -> None:
-        for item in iterator:
-            try:
-                await function(item)
-            except Exception as error:
-                errors.append(error)
-            if errors:
-                return
-
-    await asyncio.gather(*[run_calls() for _ in range(limit)])
-    if errors:
-        raise errors[0]
+    return ObjectInfo(fields.get("size", fields.get("Size")), version)
 
 
 class StoreClient:
@@ -76,8 +54,17 @@ class StoreClient:
         buffer = await self.store.get(key, default_buffer_prototype(), byte_range)
         return None if buffer is None else buffer.to_bytes()
 
+    async def read_with_version(
+        self, key: str, byte_range: ByteRequest | None
+    ) -> tuple[bytes | None, str | None]:
+        """Also return the version that was read, if the same response tells it."""
+        return await self.read_object(key, byte_range), None
+
     async def write_object(self, key: str, data: bytes) -> None:
         await self.store.set(key, Buffer.from_bytes(data))
+
+    async def delete_objects(self, keys: Collection[str]) -> None:
+        await run_concurrently(self.store.delete, keys)
 
     async def list_objects(self, prefix: str) -> dict[str, ObjectInfo]:
         """Return the objects below prefix, by their names relative to it."""
@@ -140,6 +127,88 @@ class FsspecClient(StoreClient):
 
     async def create_object(self, key: str, data: bytes) -> None:
         await self.store.fs._pipe_file(self._get_path(key), data, mode="create")
+
+
+class S3Client(FsspecClient):
+    """Makes one request per operation. s3fs precedes each read and copy with a HEAD request."""
+
+    async def read_with_version(
+        self, key: str, byte_range: ByteRequest | None
+    ) -> tuple[bytes | None, str | None]:
+        file_system = _widen_connection_pool(self.store.fs)
+        bucket, path, _ = file_system.split_path(self._get_path(key))
+        options = {**file_system.req_kw, **_get_range_option(byte_range)}
+        try:
+            response = await file_system._call_s3("get_object", Bucket=bucket, Key=path, **options)
+        except FileNotFoundError:
+            return None, None
+        try:
+            return await response["Body"].read(), _make_object_info(response).version
+        except Exception:
+            # s3fs knows after which errors a broken transfer is to be retried.
+            return await super().read_object(key, byte_range), None
+        finally:
+            response["Body"].close()
+
+    async def read_object(self, key: str, byte_range: ByteRequest | None = None) -> bytes | None:
+        return (await self.read_with_version(key, byte_range))[0]
+
+    async def write_object(self, key: str, data: bytes) -> None:
+        await _widen_connection_pool(self.store.fs)._pipe_file(self._get_path(key), data)
+
+    async def delete_objects(self, keys: Collection[str]) -> None:
+        bucket = self.store.fs.split_path(self.store.path)[0]
+        objects = [{"Key": self.store.fs.split_path(self._get_path(key))[1]} for key in keys]
+
+        async def delete_batch(start: int) -> None:
+            batch = {"Objects": objects[start : start + _MAX_S3_DELETE_COUNT], "Quiet": True}
+            response = await self.store.fs._call_s3("delete_objects", Bucket=bucket, Delete=batch)
+            for error in response.get("Errors", ()):
+                raise OSError(f"cannot delete s3://{bucket}/{error['Key']}: {error['Message']}")
+
+        await run_concurrently(delete_batch, range(0, len(objects), _MAX_S3_DELETE_COUNT), limit=4)
+
+    async def list_objects(self, prefix: str) -> dict[str, ObjectInfo]:
+        bucket, root, _ = self.store.fs.split_path(self._get_path(prefix))
+        file_system, root = _widen_connection_pool(self.store.fs), root and root + "/"
+        objects, options = {}, {"Bucket": bucket, "Prefix": root, **file_system.req_kw}
+        while True:
+            page = await file_system._call_s3("list_objects_v2", **options)
+            for item in page.get("Contents", ()):
+                if not item["Key"].endswith("/"):
+                    objects[item["Key"].removeprefix(root)] = _make_object_info(item)
+            if not page.get("IsTruncated"):
+                return objects
+            options["ContinuationToken"] = page["NextContinuationToken"]
+
+    async def copy_object(self, source_key: str, destination_key: str) -> None:
+        paths = self._get_path(source_key), self._get_path(destination_key)
+        try:
+            await _widen_connection_pool(self.store.fs)._copy_basic(*paths)
+        except OSError as error:
+            if error.errno != errno.EINVAL:
+                raise
+            # One request copies at most 5 GiB.
+            await super().copy_object(source_key, destination_key)
+
+
+@lru_cache(maxsize=8)
+def _widen_connection_pool(file_system: Any) -> Any:
+    """Return a file system with the same options. The default pool has 10 connections."""
+    config = {"max_pool_connections": MAX_CONCURRENT_REQUESTS, **file_system.config_kwargs}
+    options = {**file_system.storage_options, "config_kwargs": config, "use_listings_cache": False}
+    return type(file_system)(*file_system.storage_args, **options)
+
+
+def _get_range_option(byte_range: ByteRequest | None) -> dict[str, str]:
+    match byte_range:
+        case RangeByteRequest(start, end):
+            return {"Range": f"bytes={start}-{end - 1}"}
+        case OffsetByteRequest(offset):
+            return {"Range": f"bytes={offset}-"}
+        case SuffixByteRequest(length):
+            return {"Range": f"bytes=-{length}"}
+    return {}
 
 
 class ObstoreClient(StoreClient):
@@ -207,28 +276,5 @@ def make_client(store: Store) -> StoreClient:
     if type(store).__module__.startswith("icechunk."):
         return IcechunkClient(store)
     if isinstance(store, FsspecStore):
-        return FsspecClient(store)
+        return S3Client(store) if "s3" in get_protocols(store) else FsspecClient(store)
     return ObstoreClient(store) if isinstance(store, ObjectStore) else StoreClient(store)
-
-
-def wait_for(coroutine: Coroutine[Any, Any, Item]) -> Item:
-    """Run coroutine on zarr-python's event loop, to which the connections of a store belong.
-
-    After KeyboardInterrupt it is cancelled, so that it cannot overlap the caller's clean-up.
-    """
-    tasks: list[asyncio.Task[Any] | None] = []
-
-    async def run_coroutine() -> Item:
-        tasks.append(asyncio.current_task())
-        return await coroutine
-
-    async def cancel_task() -> None:
-        for task in filter(None, tasks):
-            task.cancel()
-            await asyncio.wait([task])
-
-    try:
-        return sync(run_coroutine())
-    except KeyboardInterrupt:
-        sync(cancel_task())
-        raise

@@ -9,7 +9,10 @@ from collections.abc import Callable, Collection, Iterable, Sequence
 from typing import Any
 
 from reorder.files.chunk_files import FileWrite
-from reorder.files.object_store.clients import IcechunkClient, wait_for
+from reorder.files.object_store.clients import IcechunkClient
+from reorder.files.object_store.event_loop import (
+    wait_for,
+)
 from reorder.files.object_store.staging import ApplyingClient, ClientStagingArea, ObjectWriter
 from reorder.primitives.execution import send_result
 

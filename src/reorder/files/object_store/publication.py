@@ -6,19 +6,24 @@ outlive it. A store that is being replaced has no metadata between the first ste
 
 import asyncio
 import time
-from collections.abc import Awaitable, Callable, Collection, Mapping
+from collections.abc import Collection, Mapping, Sequence
 from itertools import groupby
 
 from msgspec import Struct, field, json
 
 from reorder.files.locations import join_key
-from reorder.files.object_store.clients import StoreClient, make_client, run_concurrently, wait_for
+from reorder.files.object_store.clients import StoreClient, make_client
+from reorder.files.object_store.event_loop import (
+    run_concurrently,
+    wait_for,
+)
 from reorder.files.owners import LOCK_IDLE_TIMEOUT, has_owner_ended, make_owner_name
 from reorder.files.zarr_keys import STAGING_PREFIX, get_publication_rank, is_foreign_entry, is_metadata_key
 
 STAGING_ROOT = f"{STAGING_PREFIX}staging"
 _PLAN_KEY = f"{STAGING_ROOT}/plan.json"
 _POLL_SECONDS = 0.2
+_DELETE_BATCH_SIZE = 4000
 
 
 class Steps(Struct):
@@ -55,16 +60,6 @@ async def plan_steps(
     )
 
 
-async def apply_steps(
-    client: StoreClient, steps: Steps, copy_object: Callable[[str], Awaitable[None]]
-) -> None:
-    for _, keys in groupby(steps.removed_metadata, get_publication_rank):
-        await run_concurrently(client.store.delete, keys)
-    await run_concurrently(client.store.delete, steps.removed_chunks)
-    for _, keys in groupby(steps.copied, get_publication_rank):
-        await run_concurrently(copy_object, keys)
-
-
 async def acquire_lock(client: StoreClient, owner_name: str, staged_prefix: str) -> Plan | None:
     """Return the empty plan that now holds the lock, or None if another plan does."""
     plan = Plan(owner_name, time.time(), staged_prefix)
@@ -91,21 +86,67 @@ async def run_plan(client: StoreClient, plan: Plan) -> None:
         plan.heartbeat_time = time.time()
         await client.write_object(_PLAN_KEY, json.encode(plan))
 
-    async def copy_object(key: str) -> None:
+    async def renew_lock() -> None:
         async with record_lock:
             if time.time() - plan.heartbeat_time > LOCK_IDLE_TIMEOUT / 4:
-                if await read_plan(client) != plan:
+                recorded = await read_plan(client)
+                if recorded is None or recorded.owner_name != plan.owner_name:
                     raise TimeoutError(f"another client has taken over the publication of {client.get_url()}")
                 await record_plan()
+
+    async def delete_objects(keys: Sequence[str]) -> None:
+        for start in range(0, len(keys), _DELETE_BATCH_SIZE):
+            await renew_lock()
+            await client.delete_objects(keys[start : start + _DELETE_BATCH_SIZE])
+
+    async def copy_object(key: str) -> None:
+        await renew_lock()
         await client.copy_object(f"{plan.staged_prefix}/{key}", key)
 
+    await renew_lock()
     await record_plan()
-    await apply_steps(client, plan.steps, copy_object)
-    await client.store.delete(_PLAN_KEY)
+    for _, keys in groupby(plan.steps.removed_metadata, get_publication_rank):
+        await delete_objects(list(keys))
+    await delete_objects(plan.steps.removed_chunks)
+    for _, keys in groupby(plan.steps.copied, get_publication_rank):
+        await run_concurrently(copy_object, keys)
+    await delete_objects([_PLAN_KEY])
 
 
 def is_abandoned(plan: Plan) -> bool:
     return has_owner_ended(plan.owner_name) or time.time() - plan.heartbeat_time > LOCK_IDLE_TIMEOUT
+
+
+def _take_over_plan(client: StoreClient, plan: Plan) -> bool:
+    """Make this thread the owner of plan, unless another client is first or plan has ended.
+
+    A second client that ran plan would remove metadata after the first had removed the staged objects. The
+    successor of an owner is the client that creates the claim with that owner's name.
+    """
+    claim, previous = Plan(make_owner_name(), time.time(), plan.staged_prefix), plan
+    while is_abandoned(previous):
+        key = f"{get_attempt_prefix(plan.staged_prefix)}/successors/{previous.owner_name}"
+        try:
+            wait_for(client.create_object(key, json.encode(claim)))
+        except FileExistsError:
+            if (data := wait_for(client.read_object(key))) is None:
+                return False
+            previous = json.decode(data, type=Plan)
+            continue
+        if wait_for(read_plan(client)) != plan:
+            wait_for(client.delete_objects([key]))
+            return False
+        plan.owner_name, plan.heartbeat_time = claim.owner_name, claim.heartbeat_time
+        return True
+    return False
+
+
+def get_attempt_prefix(staged_prefix: str) -> str:
+    return staged_prefix.rpartition("/")[0]
+
+
+async def delete_prefix(client: StoreClient, prefix: str) -> None:
+    await client.delete_objects([join_key(prefix, name) for name in await client.list_objects(prefix)])
 
 
 def wait_for_publication(client: StoreClient) -> None:
@@ -118,10 +159,10 @@ def wait_for_publication(client: StoreClient) -> None:
             return
         if plan is None:
             return
-        if is_abandoned(plan):
-            plan.owner_name = make_owner_name()
-            writer = make_client(client.store.with_read_only(False))
+        if is_abandoned(plan) and _take_over_plan(
+            writer := make_client(client.store.with_read_only(False)), plan
+        ):
             wait_for(run_plan(writer, plan))
-            wait_for(writer.store.delete_dir(plan.staged_prefix))
+            wait_for(delete_prefix(writer, get_attempt_prefix(plan.staged_prefix)))
         else:
             time.sleep(_POLL_SECONDS)

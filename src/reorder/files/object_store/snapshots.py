@@ -3,7 +3,7 @@
 from collections.abc import Collection, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
-from typing import NamedTuple, Self
+from typing import Self
 
 import numpy as np
 import xxhash
@@ -13,21 +13,31 @@ from zarr.abc.store import ByteRequest, RangeByteRequest, SuffixByteRequest
 from reorder.errors import SourceChangedError
 from reorder.files.chunk_files import FileRead
 from reorder.files.locations import join_key
-from reorder.files.object_store.clients import MAX_CONCURRENT_REQUESTS, IcechunkClient, StoreClient, wait_for
+from reorder.files.object_store.clients import IcechunkClient, StoreClient
+from reorder.files.object_store.event_loop import (
+    MAX_CONCURRENT_REQUESTS,
+    wait_for,
+)
 from reorder.primitives.source_io import read_counter
 
 MAX_BYTES_IN_FLIGHT = 128 << 20
 
 
-class StoredObject(NamedTuple):
+class StoredObject:
     """See chunk_files.ChunkFile."""
 
-    client: StoreClient
-    key: str
+    def __init__(self, client: StoreClient, key: str) -> None:
+        self._client = client
+        self._key = key
+        self.version_hashes: list[int | None] = []
+        """For each request, that of the version that it read, if the response told it."""
 
     def read_all(self, byte_range: ByteRequest | None = None) -> bytes:
-        if (data := wait_for(self.client.read_object(self.key, byte_range))) is None:
+        self.version_hashes.append(None)
+        data, version = wait_for(self._client.read_with_version(self._key, byte_range))
+        if data is None:
             raise AbsentObjectError
+        self.version_hashes[-1] = None if version is None else _hash_text(version)
         read_counter.add_bytes(len(data))
         return data
 
@@ -74,22 +84,25 @@ class ObjectSnapshot:
                 read(None)
                 return
             expected_version = int(self.versions[1, index])
+        file = StoredObject(self.client, key)
         try:
-            read(StoredObject(self.client, key))
+            read(file)
         except AbsentObjectError:
             if expected_version is not None:
                 raise self._make_change_error(name, "removed") from None
             read(None)
         finally:
             if expected_version is not None:
-                self._check_version(name, expected_version)
+                self._check_versions(name, file.version_hashes, expected_version)
 
-    def _check_version(self, name: str, expected_version: int) -> None:
-        try:
-            version = wait_for(self.client.read_version(join_key(self.prefix, name)))
-        except FileNotFoundError:
-            raise self._make_change_error(name, "removed") from None
-        if _hash_text(version) != expected_version:
+    def _check_versions(self, name: str, read_versions: list[int | None], expected_version: int) -> None:
+        versions = set(read_versions)
+        if not versions or None in versions:
+            try:
+                versions.add(_hash_text(wait_for(self.client.read_version(join_key(self.prefix, name)))))
+            except FileNotFoundError:
+                raise self._make_change_error(name, "removed") from None
+        if versions - {None, expected_version}:
             raise self._make_change_error(name, "modified")
 
     def _make_change_error(self, name: str, change: str) -> SourceChangedError:

@@ -15,16 +15,20 @@ from zarr.storage import LocalStore, StorePath
 from reorder.files.chunk_files import FileWrite, FileWriter
 from reorder.files.locations import join_key
 from reorder.files.object_store import publication
-from reorder.files.object_store.clients import (
+from reorder.files.object_store.clients import StoreClient
+from reorder.files.object_store.event_loop import (
     MAX_CONCURRENT_REQUESTS,
-    StoreClient,
     run_concurrently,
     wait_for,
+    wait_for_all,
 )
 from reorder.files.object_store.publication import STAGING_ROOT
 from reorder.files.object_store.snapshots import MAX_BYTES_IN_FLIGHT
 from reorder.files.owners import STAGING_IDLE_TIMEOUT, has_owner_ended, make_owner_name
 from reorder.files.zarr_keys import get_publication_rank
+
+_MARKER_NAME = "active"
+"""Is removed before the other objects of an attempt, so that its owner never publishes a part of them."""
 
 _STAGING_TIMEOUT = 7 * STAGING_IDLE_TIMEOUT
 """Seconds from the beginning of a write on another host to the removal of its objects."""
@@ -55,9 +59,11 @@ class ObjectStagingArea:
     def __init__(self, client: StoreClient) -> None:
         self._client = client
         self._owner_name = make_owner_name()
-        self._prefix = f"{STAGING_ROOT}/{int(time.time())}-{self._owner_name}"
+        self._name = f"{int(time.time())}-{self._owner_name}"
+        self._marker_key = f"{STAGING_ROOT}/{self._name}/{_MARKER_NAME}"
+        self._published_keys: list[str] = []
         self.target = client.store
-        self.staged = StorePath(client.store, f"{self._prefix}/staged")
+        self.staged = StorePath(client.store, f"{STAGING_ROOT}/{self._name}/staged")
 
     def get_path(self, key: str) -> str:
         return self._client.get_url(key)
@@ -69,41 +75,57 @@ class ObjectStagingArea:
         pass
 
     def begin(self) -> None:
-        publication.wait_for_publication(self._client)
-        for name in {key.partition("/")[0] for key in wait_for(self._client.list_objects(STAGING_ROOT))}:
+        client = self._client
+        objects, _ = wait_for_all(
+            client.list_objects(STAGING_ROOT), client.write_object(self._marker_key, b"1")
+        )
+        names = {key.partition("/")[0] for key in objects} - {self._name}
+        if names:
+            publication.wait_for_publication(client)
+        for name in names:
             start_time = name.partition("-")[0]
             if start_time.isdigit() and (
                 has_owner_ended(name) or time.time() - int(start_time) > _STAGING_TIMEOUT
             ):
-                self._remove_objects(f"{STAGING_ROOT}/{name}")
-        wait_for(self._client.write_object(f"{self._prefix}/active", b"1"))
+                self._remove_attempt(f"{STAGING_ROOT}/{name}")
 
     def publish(
         self, replaced: Collection[str], validate: Callable[[], None], task_results: Sequence[str]
     ) -> None:
-        client = self._client
-        objects = wait_for(client.list_objects(self.staged.path))
-        if wait_for(client.read_object(f"{self._prefix}/active")) is None:
-            raise FileNotFoundError(f"the staged objects of {client.get_url()} were removed during the write")
-        while not (plan := wait_for(publication.acquire_lock(client, self._owner_name, self.staged.path))):
+        client, staged_prefix = self._client, self.staged.path
+        objects, plan = wait_for_all(
+            client.list_objects(staged_prefix),
+            publication.acquire_lock(client, self._owner_name, staged_prefix),
+        )
+        while plan is None:
             publication.wait_for_publication(client)
+            plan = wait_for(publication.acquire_lock(client, self._owner_name, staged_prefix))
         validate()
         sizes = {key: info.size for key, info in objects.items()}
-        plan.steps = wait_for(publication.plan_steps(client, sizes, replaced))
+        marker, steps = wait_for_all(
+            client.read_object(self._marker_key), publication.plan_steps(client, sizes, replaced)
+        )
+        if marker is None:
+            raise FileNotFoundError(f"the staged objects of {client.get_url()} were removed during the write")
+        plan.steps = steps
         wait_for(publication.run_plan(client, plan))
+        self._published_keys = [self._marker_key, *[join_key(staged_prefix, key) for key in objects]]
 
     def close(self) -> None:
         """Complete a publication that was interrupted, and remove the staged objects."""
+        if self._published_keys:
+            wait_for(self._client.delete_objects(self._published_keys))
+            return
         plan = wait_for(publication.read_plan(self._client))
         if plan is not None and plan.staged_prefix == self.staged.path:
             publication.wait_for_publication(self._client)
-        self._remove_objects(self._prefix)
+        self._remove_attempt(publication.get_attempt_prefix(self.staged.path))
 
-    def _remove_objects(self, prefix: str) -> None:
+    def _remove_attempt(self, prefix: str) -> None:
         plan = wait_for(publication.read_plan(self._client))
-        if plan is None or not plan.staged_prefix.startswith(prefix):
-            wait_for(self.target.delete(f"{prefix}/active"))
-            wait_for(self.target.delete_dir(prefix))
+        if plan is None or publication.get_attempt_prefix(plan.staged_prefix) != prefix:
+            wait_for(self._client.delete_objects([f"{prefix}/{_MARKER_NAME}"]))
+            wait_for(publication.delete_prefix(self._client, prefix))
 
 
 class ApplyingClient(StoreClient):
@@ -160,8 +182,8 @@ class ClientStagingArea:
 @contextmanager
 def begin_object_staging(client: StoreClient) -> Iterator[ObjectStagingArea]:
     area = ObjectStagingArea(client)
-    area.begin()
     try:
+        area.begin()
         yield area
     finally:
         area.close()

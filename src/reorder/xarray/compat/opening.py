@@ -18,7 +18,7 @@ from reorder.files.sessions import find_usable_session
 from reorder.files.zarr_opening import wait_for_writers
 from reorder.files.zarr_overlay import OverlayStore
 from reorder.xarray.compat.patching import Original, Patch
-from reorder.xarray.compat.readers import FINGERPRINT_ATTRIBUTE, opened_variables
+from reorder.xarray.compat.readers import FINGERPRINT_ATTRIBUTE, prepare_sources
 
 MIN_DISTRIBUTED_FILE_COUNT = 64
 """Fewer files are opened by the client in less time than an executor takes to import xarray."""
@@ -63,12 +63,8 @@ def _iterate_nested(paths: Any) -> Iterator[Any]:
 
 
 def chunk_variables(original: Original, backend_ds: Any, *args: Any, **options: Any) -> Any:
-    token = opened_variables.set(backend_ds.variables)
-    try:
-        with combine_clock_waits():
-            return original(backend_ds, *args, **options)
-    finally:
-        opened_variables.reset(token)
+    with combine_clock_waits(), prepare_sources(backend_ds.variables):
+        return original(backend_ds, *args, **options)
 
 
 def open_zarr_group(

@@ -5,7 +5,9 @@ Stored array descriptions name the classes of this module, and their attributes.
 
 import copy
 import os
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
+from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import contextmanager
 from contextvars import ContextVar
 from dataclasses import dataclass
 from functools import partial
@@ -17,10 +19,12 @@ from xarray.backends import CachingFileManager
 from xarray.backends.common import BackendArray
 from xarray.backends.locks import SerializableLock
 from xarray.core import indexing
+from zarr.storage import FsspecStore, ObjectStore
 
 from reorder.errors import SourceChangedError
 from reorder.files.decoding import DecodedSource, Decoder, mask_values, unpack_values
 from reorder.files.netcdf_source import NetcdfSource, check_file_read, get_netcdf_chunks
+from reorder.files.object_store.event_loop import MAX_CONCURRENT_REQUESTS
 from reorder.files.posix.fingerprints import FileFingerprint, take_fingerprint
 from reorder.files.zarr_metadata import get_chunk_grid
 from reorder.files.zarr_opening import is_readable_by_tasks, make_source
@@ -33,6 +37,9 @@ FINGERPRINT_ATTRIBUTE = "_reorder_fingerprint"
 
 opened_variables: ContextVar[Mapping[Any, Any]] = ContextVar("reorder_opened_variables")
 """Those of the dataset that is being opened. Their encodings spare the client from opening the file."""
+
+remote_sources: ContextVar[Mapping[int, Future[ZarrSource]]] = ContextVar("reorder_remote_sources")
+"""By the id of each Zarr array of that dataset. They are made concurrently, because each takes requests."""
 
 # Private classes and functions are recognized by name. One that xarray renames takes the general path.
 _TRANSPARENT_WRAPPERS = ("ImplicitToExplicitIndexingAdapter", "CopyOnWriteArray", "MemoryCachedArray")
@@ -109,6 +116,26 @@ class Version1SerializableLock(SerializableLock):
         SerializableLock.__init__(self, *(state if isinstance(state, tuple) else [state]))
 
 
+@contextmanager
+def prepare_sources(variables: Mapping[Any, Any]) -> Iterator[None]:
+    """Call this around the chunking of the variables of a dataset that has just been opened."""
+    backends = [_get_wrapper_chain(variable._data)[-1] for variable in variables.values()]
+    arrays = [backend.get_array() for backend in backends if type(backend).__name__ == "ZarrArrayWrapper"]
+    remote_arrays = [array for array in arrays if isinstance(array.store, FsspecStore | ObjectStore)]
+    with ThreadPoolExecutor(MAX_CONCURRENT_REQUESTS) as pool:
+        futures = {
+            id(array): pool.submit(make_source, array)
+            for array in remote_arrays
+            if is_readable_by_tasks(array)
+        }
+        variables_token, sources_token = opened_variables.set(variables), remote_sources.set(futures)
+        try:
+            yield
+        finally:
+            opened_variables.reset(variables_token)
+            remote_sources.reset(sources_token)
+
+
 def is_file_reader(reader: Any) -> bool:
     """Return whether reader is lazy, and tasks can read what it wraps."""
     backend = _get_wrapper_chain(reader)[-1]
@@ -131,8 +158,10 @@ def make_reader_source(reader: Any) -> tuple[object, Grid | None]:
     """Return the source for a reader for which is_file_reader holds, and its stored chunks if known."""
     *wrappers, backend = _get_wrapper_chain(reader)
     if type(backend).__name__ == "ZarrArrayWrapper":
+        stored = backend.get_array()
+        future = remote_sources.get({}).get(id(stored))
         return _wrap_source(
-            make_source(stored := backend.get_array()), get_chunk_grid(stored), wrappers, backend
+            future.result() if future else make_source(stored), get_chunk_grid(stored), wrappers, backend
         )
     datastore = getattr(backend, "datastore", None)
     manager = getattr(datastore, "_manager", None) or getattr(backend, "manager", None)

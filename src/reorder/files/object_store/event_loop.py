@@ -1,0 +1,65 @@
+"""Runs the requests of a store on zarr-python's event loop."""
+
+import asyncio
+from collections.abc import Awaitable, Callable, Coroutine, Iterable
+from typing import Any, TypeVar
+
+from zarr.core.sync import sync
+
+MAX_CONCURRENT_REQUESTS = 32
+
+Item = TypeVar("Item")
+
+
+async def run_concurrently(
+    function: Callable[[Item], Awaitable[Any]], items: Iterable[Item], limit: int = MAX_CONCURRENT_REQUESTS
+) -> None:
+    """Call function on each item. No call is still running when an error is raised."""
+    iterator, errors = iter(items), []
+
+    async def run_calls() -> None:
+        for item in iterator:
+            try:
+                await function(item)
+            except Exception as error:
+                errors.append(error)
+            if errors:
+                return
+
+    await asyncio.gather(*[run_calls() for _ in range(limit)])
+    if errors:
+        raise errors[0]
+
+
+def wait_for(coroutine: Coroutine[Any, Any, Item]) -> Item:
+    """Run coroutine on zarr-python's event loop, to which the connections of a store belong.
+
+    After KeyboardInterrupt it is cancelled, so that it cannot overlap the caller's clean-up.
+    """
+    tasks: list[asyncio.Task[Any] | None] = []
+
+    async def run_coroutine() -> Item:
+        tasks.append(asyncio.current_task())
+        return await coroutine
+
+    async def cancel_task() -> None:
+        for task in filter(None, tasks):
+            task.cancel()
+            await asyncio.wait([task])
+
+    try:
+        return sync(run_coroutine())
+    except KeyboardInterrupt:
+        sync(cancel_task())
+        raise
+
+
+def wait_for_all(*coroutines: Awaitable[Any]) -> list[Any]:
+    """Run coroutines concurrently. None is still running when an error is raised."""
+    results: list[Any] = [None] * len(coroutines)
+
+    async def store_result(index: int) -> None:
+        results[index] = await coroutines[index]
+
+    wait_for(run_concurrently(store_result, range(len(coroutines)), len(coroutines)))
+    return results
