@@ -8,7 +8,7 @@ import reorder as ro
 from tests.array_support import assert_same, make_pair, make_values
 from tests.xarray_support import disable_flox  # noqa: F401
 
-da = pytest.importorskip("dask.array")
+dask, da = pytest.importorskip("dask"), pytest.importorskip("dask.array")
 from dask.array.linalg import cholesky  # noqa: E402 (as a library would, before the client connects)
 
 pytestmark = pytest.mark.usefixtures("client")
@@ -25,6 +25,7 @@ def test_array_is_a_dask_array_only_to_modules_that_use_dask(client):
 
 DASK_CALLS = {
     "default_axis": lambda x: da.take(x, [1, 0]),
+    "positional_only": lambda x: da.where(x > 0, x, 1.0),
     "positional_keepdims": lambda x: da.max(x, 0, True),
     "graph_options": lambda x: da.cumsum(da.sum(x, axis=0, split_every=2), 0, method="blelloch"),
     "upper_factor": lambda x: cholesky(x @ x.T + np.eye(4)),
@@ -52,12 +53,30 @@ def test_dask_function_gives_the_result_of_dask(name):
     )
 
 
+def test_dask_compute_and_persist_evaluate_arrays_beside_dask_objects():
+    values, array = make_pair((4,), 2)
+    first, nested = dask.compute(xr.DataArray(array), {"arrays": [array + 1, da.ones(2)]})
+    for actual, expected in zip([first.data, *nested["arrays"]], [values, values + 1, [1, 1]], strict=True):
+        assert type(actual) is np.ndarray and (actual == expected).all()
+    assert_same(dask.persist(array + 1)[0], values + 1)
+
+
 def test_unsupported_calls_are_refused(client):
     with pytest.raises(NotImplementedError, match="sfqr has no equivalent"):
         da.linalg.sfqr(ro.ones((2, 2)))
     client.max_gather_bytes = 100
     with pytest.raises(TypeError, match="exceeds max_gather_bytes=100"):
         xr.DataArray(ro.ones(50)).where(xr.DataArray(da.ones(50, dtype=bool)), xr.DataArray(da.ones(50)))
+
+
+def test_a_template_with_a_dtype_that_cannot_hold_the_result_is_promoted():
+    mask = xr.DataArray(ro.arange(6, chunks=2) > 2)
+    assert_same(mask.map_blocks(lambda tile: tile * 0.5, template=mask).data, (np.arange(6) > 2) * 0.5)
+
+
+def test_interpolation_at_the_known_coordinates_is_exact():
+    local = xr.DataArray(make_values((50, 4)) ** 5, {"x": np.arange(50), "y": np.arange(4)})
+    xr.testing.assert_identical(local.chunk(x=20).interp(x=local.x.values).compute(), local)
 
 
 def make_temperature():
@@ -80,6 +99,10 @@ LIBRARY_CALLS = [
             t, (t > 285).rename("hot"), func="count", dim="time", expected_groups=[False, True], fill_value=0
         ),
     ),
+    (
+        "flox",
+        lambda flox, t: t.T.copy(data=flox.groupby_scan(t.T.data, t.time.dt.month.data, func="nancumsum")),
+    ),
     ("pint_xarray", lambda _, t: t.pint.quantify().pint.to("degC").chunk(lat=2).max("lon").pint.dequantify()),
     ("xgcm", interpolate_with_xgcm),
     ("xrft", lambda xrft, t: xrft.power_spectrum(t.chunk(lon=-1), dim="lon", window="hann")),
@@ -94,3 +117,9 @@ def test_library_call_stays_on_the_cluster(client, module_name, call):
     assert type(actual.data) is ro.Array
     assert client.get_stats()["bytes_gathered"] < 0.05 * local.nbytes
     xr.testing.assert_allclose(actual.compute(), call(module, local).compute())
+
+
+def test_chunking_keeps_the_units_of_a_quantity():
+    pytest.importorskip("pint_xarray")
+    quantity = make_temperature().pint.quantify().chunk(time=200).data
+    assert (str(quantity.units), type(quantity.magnitude)) == ("kelvin", ro.Array)

@@ -16,6 +16,7 @@ import reorder
 from reorder.array.core.array import Array
 from reorder.xarray.compat.patching import Original, Patch, patch_importers
 from reorder.xarray.foreign_operands import compute_foreign_operands, is_foreign_array, list_operands
+from reorder.xarray.interop import dask_evaluation
 from reorder.xarray.interop.dask_functions import call_equivalent
 
 _EXACT_TYPE_PACKAGES = sys.stdlib_module_names | {"dask", "distributed", "flox", "pint", "reorder", "xarray"}
@@ -65,7 +66,8 @@ PATCHES = [
 
 def list_patches() -> list[Patch]:
     return PATCHES + patch_importers(
-        [
+        dask_evaluation.PATCHES
+        + [
             Patch(module, name, partial(call_equivalent, namespaces, name))
             for module, namespaces in _NAMESPACES
             for name, function in vars(module).items()

@@ -54,14 +54,20 @@ def _name_arguments(
     """Pass Dask's optional arguments by name, with its defaults: NumPy's order and defaults can differ."""
     parameters = list(inspect.signature(original).parameters.values())
     optional = {item.name: item.default for item in parameters[1:] if item.default is not item.empty}
+    accepted = inspect.signature(function).parameters
     if not any(item.kind is item.VAR_POSITIONAL for item in parameters):
         inspect.signature(original).bind(*args, **options)
-        named = {
-            item.name: value for item, value in zip(parameters, args, strict=False) if item.name in optional
-        }
-        args, options = args[: len(args) - len(named)], {**named, **options}
-    accepted = inspect.signature(function).parameters
-    defaults = {key: value for key, value in optional.items() if key in accepted}
+        unnamed_count = max(
+            sum(item.name not in optional and item.kind is not item.VAR_KEYWORD for item in parameters),
+            sum(item.kind is item.POSITIONAL_ONLY for item in accepted.values()),
+        )
+        named = {item.name: value for item, value in zip(parameters, args, strict=False)}
+        args, options = args[:unnamed_count], dict(list(named.items())[unnamed_count:]) | options
+    defaults = {
+        key: value
+        for key, value in optional.items()
+        if key in accepted and accepted[key].kind is not inspect.Parameter.POSITIONAL_ONLY
+    }
     return args, {
         key: value
         for key, value in {**defaults, **options}.items()

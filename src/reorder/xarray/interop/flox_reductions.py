@@ -1,10 +1,13 @@
 """Runs flox's own API on the cluster. flox would treat an Array as a NumPy array, and gather it."""
 
+from collections.abc import Sequence
 from functools import partial
+from math import prod
 from typing import Any
 
 import flox
 import flox.core
+import flox.scan
 import numpy as np
 from numpy.lib.array_utils import normalize_axis_tuple
 from numpy.typing import NDArray
@@ -25,11 +28,7 @@ def reduce_with_flox(original: Original, array: Any, *by: Any, **options: Any) -
     ndim, label_ndim = values.ndim, labels[0].ndim
     axis = options.get("axis")
     axes = normalize_axis_tuple(range(ndim - label_ndim, ndim) if axis is None else axis, ndim)
-    check_task_size(
-        find_session([values, *labels]),
-        "groupby_reduce",
-        int(np.prod(np.take(values.shape, axes))) * values.itemsize,
-    )
+    _check_lane_size("groupby_reduce", values, labels, axes)
     options = {**options, "axis": tuple(axis - ndim for axis in axes), "method": None, "reindex": None}
     is_split = len(axes) < label_ndim or any(type(item) is Array for item in labels)
     if is_split:
@@ -81,5 +80,35 @@ def _reduce_block(options: dict[str, Any], values: NDArray[Any], *labels: NDArra
     return flox.core.groupby_reduce(values, *labels, **options)[0]
 
 
+def scan_with_flox(original: Original, array: Any, *by: Any, **options: Any) -> Any:
+    """Replace groupby_scan. Each task scans whole lanes, along every axis that the labels have."""
+    if not any(type(value) is Array for value in (array, *by)):
+        return original(array, *by, **options)
+    values, labels = convert_input(array), list(map(convert_input, by))
+    axes = range(values.ndim - labels[0].ndim, values.ndim)
+    _check_lane_size("groupby_scan", values, labels, axes)
+    options = {**options, "method": None}
+    samples = [np.zeros((1,) * (item.ndim - 1) + (2,), item.dtype) for item in (values, *labels)]
+    probe = original(*samples, **{**options, "expected_groups": None})
+    return apply_blockwise(
+        "groupby_scan",
+        pack_object(partial(flox.scan.groupby_scan, **options)),
+        [(values, range(values.ndim)), *[(item, axes) for item in labels]],
+        [(range(values.ndim), probe.dtype)],
+        whole=axes,
+        per_tile=True,
+    )[0]
+
+
+def _check_lane_size(operation: str, values: Any, labels: list[Any], axes: Sequence[int]) -> None:
+    lane_bytes = prod(values.shape[axis] for axis in axes) * values.itemsize
+    check_task_size(find_session([values, *labels]), operation, lane_bytes)
+
+
 def list_patches() -> list[Patch]:
-    return patch_importers([Patch(flox.core, "groupby_reduce", reduce_with_flox)])
+    return patch_importers(
+        [
+            Patch(flox.core, "groupby_reduce", reduce_with_flox),
+            Patch(flox.scan, "groupby_scan", scan_with_flox),
+        ]
+    )

@@ -1,0 +1,36 @@
+"""Makes dask.compute and dask.persist act on Arrays. Dask would return them unchanged, as plain objects."""
+
+from collections.abc import Callable
+from functools import partial
+from operator import methodcaller
+from typing import Any
+
+import dask
+import dask.base
+
+from reorder.array.core.array import Array
+from reorder.xarray.compat.patching import Original, Patch
+from reorder.xarray.objects import is_distributed
+
+
+def evaluate_collections(method_name: str, original: Original, *args: Any, **options: Any) -> Any:
+    evaluate = methodcaller(method_name)
+    traverses = options.get("traverse", True)
+    return original(*[_map_distributed(evaluate, item, traverses) for item in args], **options)
+
+
+def _map_distributed(function: Callable[[Any], Any], value: Any, traverses: bool) -> Any:
+    if type(value) is Array or is_distributed(value):
+        return function(value)
+    if traverses and type(value) in (list, tuple):
+        return type(value)([_map_distributed(function, item, True) for item in value])
+    if traverses and type(value) is dict:
+        return {key: _map_distributed(function, item, True) for key, item in value.items()}
+    return value
+
+
+PATCHES = [
+    Patch(module, name, partial(evaluate_collections, name))
+    for module in (dask, dask.base)
+    for name in ("compute", "persist")
+]
