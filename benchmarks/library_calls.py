@@ -65,7 +65,7 @@ def reduce_months(flox: Any, data: xr.DataArray) -> Any:
 
 
 def convert_units(pint_xarray: Any, data: xr.DataArray) -> Any:
-    return pint_xarray.quantify(data).pint.to("degC").max("time").pint.dequantify()
+    return data.pint.quantify().pint.to("degC").max("time").pint.dequantify()
 
 
 CALLS = {

@@ -7,7 +7,7 @@ from numpy.lib.stride_tricks import sliding_window_view
 from reorder.executor.compact_reader import CompactReader
 from reorder.primitives.expressions import Stored
 from reorder.primitives.stage import AxisMap, Loop, Operand, Stage
-from reorder.primitives.tiles import compact_tile
+from reorder.primitives.tiles import compact_tile, copy_rows
 from reorder.protocol.version import Placement, Version
 
 BLOCK = np.random.default_rng(0).random((300, 400), np.float32)
@@ -42,3 +42,13 @@ def test_a_local_block_gives_the_same_strides_as_a_fetched_part(piece):
         for values in (BLOCK, BLOCK[:, :200].copy())
     )
     assert local.strides == fetched.strides and np.array_equal(local, fetched)
+
+
+@pytest.mark.parametrize("dtype", ["f4", ">i2", "M8[s]", "U3", "i1,f8", object])
+@pytest.mark.parametrize("step", [1, 2, -1])
+def test_short_rows_are_copied_between_views(dtype, step):
+    values, target = np.arange(300 * 12).reshape(300, 12).astype(dtype), np.zeros((300, 9), dtype)
+    expected = target.copy()
+    expected[:, 2:7] = values[:, ::step][:, :5]
+    copy_rows(target[:, 2:7], values[:, ::step][:, :5])
+    assert (target == expected).all()

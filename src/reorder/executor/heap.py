@@ -13,14 +13,14 @@ class ExecutorHeap:
     def __init__(self, retained_bytes: int) -> None:
         self._libc = ctypes.CDLL(None)
         self._libc.mallopt(_M_MMAP_MAX, 0)
-        self._libc.mallopt(_M_TRIM_THRESHOLD, min(retained_bytes, _MAX_C_INT))
+        self._libc.mallopt(_M_TRIM_THRESHOLD, _MAX_C_INT)
         self._retained_bytes = retained_bytes
         self._statistics_descriptor = os.open("/proc/self/statm", os.O_RDONLY)
         self._used_bytes = self._measure_private_bytes()
         """The private memory at the last time that none of it was free."""
 
     def release_excess(self) -> None:
-        """Call this between tasks. malloc itself returns only the free memory at the end of the heap."""
+        """Call this between tasks. During a task, malloc returns no memory to the system."""
         # A function and its globals form a cycle, which can hold large arrays.
         gc.collect(1)
         if self._measure_private_bytes() > self._used_bytes + self._retained_bytes:

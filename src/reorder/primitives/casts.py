@@ -5,11 +5,13 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from reorder.primitives.tiles import copy_rows
+
 
 def copy_checked(output: NDArray[Any], values: NDArray[Any]) -> None:
     """Copy values into output of the same shape under same_kind casting, or raise if one does not fit."""
     if values.dtype == output.dtype:
-        output[...] = values
+        copy_rows(output, values)
         return
     is_integral = output.dtype.kind in "iu" and values.dtype.kind in "fi"  # Checked element by element.
     with np.errstate(over="ignore", invalid="ignore"):

@@ -26,6 +26,7 @@ from reorder.primitives.stage import Stage, make_identity_axes, map_tile_ranges
 from reorder.primitives.tiles import (
     allocate_scratch_outputs,
     compact_tile,
+    copy_rows,
     get_tile_indices,
     iterate_tiles,
     split_tiles,
@@ -300,6 +301,7 @@ class BlockRun:
     def _run_plain_tiles(self, caller: _KernelCaller, columns: list[_Tiles], targets: _Tiles) -> bool:
         """The loop of _run_tiles for a function from tiles to one tile, with the least work per tile."""
         progress, dtype, ndarray = self._progress, self._outputs[0].dtype, np.ndarray
+        has_short_rows = any(stop - start > 1 for start, stop in self._tile_ranges[1:])
         tile_indices = get_tile_indices(self._stage.loop.tiles, self._tile_ranges)
         for progress[CURRENT_TILE], target, inputs in zip(
             tile_indices, targets, zip(*columns, strict=True), strict=True
@@ -312,10 +314,12 @@ class BlockRun:
                 if not caller.enable_input_copies(error):
                     raise
             else:
-                if type(result) is ndarray and result.dtype == dtype and result.shape == target.shape:
-                    target[...] = result
-                else:
+                if type(result) is not ndarray or result.dtype != dtype or result.shape != target.shape:
                     _store_result(self._stage, result, (target,))
+                elif has_short_rows:
+                    copy_rows(target, result)
+                else:
+                    target[...] = result
                 continue
             _store_result(self._stage, caller.kernel(*inputs), (target,))
         return True

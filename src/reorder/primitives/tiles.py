@@ -13,6 +13,9 @@ from reorder.primitives.regions import slice_array
 from reorder.primitives.stage import Axes, Stage, map_tile_ranges
 from reorder.protocol.grid import Grid, Region, get_bounds, get_chunk_counts, get_region_shape, ravel_index
 
+MAX_MERGED_ROW_BYTES = 1024
+MIN_MERGED_ROW_COUNT = 256
+
 
 def iterate_tiles(stage: Stage, tile_ranges: Region) -> Iterator[tuple[int, Region]]:
     counts = get_chunk_counts(stage.loop.tiles)
@@ -98,6 +101,24 @@ def compact_tile(values: NDArray[Any]) -> NDArray[Any]:
         low, high = byte_bounds(distinct)
         if high - low <= distinct.nbytes:  # It has no gaps, or its elements overlap as sliding windows do.
             return values
-    copy = distinct.copy(order="K")
+    copy = np.empty_like(distinct)
+    copy_rows(copy, distinct)
     copy.flags.writeable = False
     return copy if copy.shape == values.shape else np.broadcast_to(copy, values.shape)
+
+
+def copy_rows(target: NDArray[Any], values: NDArray[Any]) -> None:
+    """Copy values of the same shape and dtype. Short rows move as single elements, which is faster.
+
+    NumPy calls its inner loop once per row, and the rows of a tile inside its block are short.
+    """
+    length, itemsize = (values.shape or (0,))[-1], values.itemsize
+    if (
+        values.size >= MIN_MERGED_ROW_COUNT * length
+        and itemsize < length * itemsize <= MAX_MERGED_ROW_BYTES
+        and values.strides[-1] == target.strides[-1] == itemsize
+        and not values.dtype.hasobject
+    ):
+        row_dtype = np.dtype((np.void, length * itemsize))
+        target, values = target.view(row_dtype), values.view(row_dtype)
+    target[...] = values
