@@ -3,6 +3,7 @@
 import signal
 import struct
 from enum import IntEnum
+from typing import Any
 
 from msgspec import Struct
 
@@ -87,7 +88,7 @@ class TaskResult(Struct, array_like=True, gc=False):
     status: TaskStatus
     tile: int
     detail: bytes
-    outputs: list[tuple[str, str]]
+    outputs: list[tuple[str, Any]]
     """(channel, text), as in protocol.messages.TaskOutput."""
     summary: TaskSummary = TaskSummary()
     """Its digest is set only on SUCCESS."""

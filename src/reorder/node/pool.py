@@ -276,7 +276,7 @@ class ExecutorPool:
     def _receive_result(self, executor: _Executor) -> None:
         data = b""
         with contextlib.suppress(ConnectionError):
-            data = executor.connection.recv(1 << 16)
+            data = executor.connection.recv(1 << 20 if executor.received else 1 << 16)
         if not data:
             self._kill_executor(executor)
             return
@@ -286,7 +286,7 @@ class ExecutorPool:
             len(received) >= FRAME_HEADER.size
             and len(received) == FRAME_HEADER.size + FRAME_HEADER.unpack_from(received)[0]
         ):
-            result = _decode_result(received[FRAME_HEADER.size :])
+            result = _decode_result(memoryview(received)[FRAME_HEADER.size :])
             received.clear()
             request, executor.request = executor.request, None
             if request is not None and result.status in _RESEND_STATUSES:

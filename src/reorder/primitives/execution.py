@@ -49,7 +49,7 @@ CURRENT_TILE, STOP_REQUESTED, KEYS_REQUESTED, LOGGED_TILE = range(4)
 PROGRESS_BYTES = 32
 
 RESULT_CHANNEL = "result"
-sent_results: list[tuple[str, str]] = []
+sent_results: list[tuple[str, Any]] = []
 """The records of send_result in the running task."""
 
 FailureHandler = Callable[[Exception], None]
@@ -345,9 +345,9 @@ def run_tile(stage: Stage, tile: int, reader: Reader) -> list[NDArray[Any]]:
     return outputs
 
 
-def send_result(text: str) -> None:
-    """In a kernel: deliver text to the driver, on the channel RESULT_CHANNEL of the task's outputs."""
-    sent_results.append((RESULT_CHANNEL, text))
+def send_result(data: str | bytes) -> None:
+    """In a kernel: deliver data to the driver, on the channel RESULT_CHANNEL of the task's outputs."""
+    sent_results.append((RESULT_CHANNEL, data))
 
 
 def load_kernel(stage: Stage) -> Any:
