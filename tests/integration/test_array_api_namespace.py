@@ -56,3 +56,11 @@ def test_invalid_arguments_are_named(client):
         xp.zeros(3).__array_namespace__(api_version="1999.12")
     with pytest.raises(TypeError, match="at least one argument"):
         xp.add(1, 2)
+
+
+@pytest.mark.filterwarnings("ignore::RuntimeWarning")
+@pytest.mark.parametrize("function", [xp.std, xp.var])
+def test_dispersion_without_a_degree_of_freedom_is_nan(client, function):
+    values = xp.asarray([[1.0, 2.0, 4.0], [3.0, 5.0, 9.0]])
+    assert xp.all(xp.isnan(function(values, axis=0, correction=2)))
+    assert not xp.any(xp.isnan(function(values, axis=1, correction=2)))

@@ -1,5 +1,8 @@
 """Statistical and utility functions."""
 
+from collections.abc import Callable
+from typing import Any
+
 import numpy as np
 
 from reorder.array_api.array_object import Array, Axes, DType, compute_array
@@ -37,12 +40,22 @@ def prod(x: Array, /, *, axis: Axes = None, keepdims: bool = False, dtype: DType
     return compute_array(np.prod, x, axis=axis, keepdims=keepdims, dtype=dtype)
 
 
+def _compute_dispersion(
+    function: Callable[..., Any], x: Array, axis: Axes, keepdims: bool, correction: float
+) -> Array:
+    """Without a degree of freedom the standard requires NaN, where NumPy can return infinity."""
+    result = compute_array(function, x, axis=axis, keepdims=keepdims, ddof=correction)
+    if x.native.size <= correction * result.native.size:
+        return compute_array(np.full_like, result, fill_value=np.nan)
+    return result
+
+
 def std(x: Array, /, *, axis: Axes = None, keepdims: bool = False, correction: float = 0.0) -> Array:
-    return compute_array(np.std, x, axis=axis, keepdims=keepdims, ddof=correction)
+    return _compute_dispersion(np.std, x, axis, keepdims, correction)
 
 
 def var(x: Array, /, *, axis: Axes = None, keepdims: bool = False, correction: float = 0.0) -> Array:
-    return compute_array(np.var, x, axis=axis, keepdims=keepdims, ddof=correction)
+    return _compute_dispersion(np.var, x, axis, keepdims, correction)
 
 
 def cumulative_sum(
