@@ -133,10 +133,14 @@ class OperationFactory:
             opened_sources=frozenset([source]),
         )
 
-    def make_upload(self):
+    def make_upload(self, chunks=None):
         values = np.arange(self._size**2).reshape(self._size, -1) * (self._step.index + 1) + self._step.seed
-        chunks = self._draw_chunks()
+        chunks = chunks or self._draw_chunks()
         return Operation(lambda x, y: ro.asarray(values, chunks=chunks), lambda x, y: make_constant(values))
+
+    def make_small_tiles(self):
+        """Only blocks of many tiles are split into pieces, and stolen."""
+        return self.make_upload(chunks=1)
 
     def make_chain(self):
         factor = 2 * self._random.randrange(50) + 1
@@ -290,6 +294,7 @@ class OperationFactory:
 
 OPERATION_WEIGHTS = {
     "upload": 2,
+    "small_tiles": 1,
     "source": 2,
     "chain": 4,
     "reduction": 1,
@@ -370,7 +375,8 @@ class Statement:
             first_values = first and values and first.select(values[first.key])
             factory = OperationFactory(step, Random(step.seed), size, first, first_values, is_doomed)
             self.operation = getattr(factory, f"make_{kind}")()
-        operand_count = 2 if kind in _BINARY_KINDS else int(kind not in ("upload", "source", "drop", "view"))
+        has_operand = kind not in ("upload", "small_tiles", "source", "drop", "view")
+        operand_count = 2 if kind in _BINARY_KINDS else int(has_operand)
         self.operand_keys = [variable.key for variable in (self.first, self.second)[:operand_count]]
 
     def execute(self):

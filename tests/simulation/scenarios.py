@@ -54,6 +54,21 @@ SCENARIOS = {
         ("restart_node", "restart_node", "add_node", "stagger_epoch", "drain_nodes", "lose_one_message"),
         mean_task_time=0.05,
     ),
+    "stolen_tasks": Scenario(
+        Profile.TRANSIENT,
+        (
+            *["small_tiles", "map"] * 3,
+            "noise",
+            "retry",
+            "failure",
+            "find_failures",
+            "cancel",
+            "crash",
+            "effect",
+            "read",
+        ),
+        mean_task_time=0.05,
+    ),
     "returning_nodes": Scenario(
         Profile.CRASHES, ("retry", "retry", "map", "save"), ("restart_node",), mean_task_time=0.05
     ),

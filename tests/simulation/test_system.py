@@ -33,6 +33,7 @@ def test_random_programs_under_random_faults(first_seed):
 def test_scenario(scenario_name):
     totals = sum((run_seed(seed, scenario_name) for seed in range(20)), Counter())
     assert totals["recoveries" if SCENARIOS[scenario_name].has_faults else "launches_committed"]
+    assert scenario_name != "stolen_tasks" or totals["tasks_stolen"] >= 20
 
 
 def test_seed_determines_the_run():
