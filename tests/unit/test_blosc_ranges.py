@@ -29,3 +29,21 @@ def test_other_blocks_are_not_decoded():
     np.testing.assert_array_equal(out, VALUES[:1])
     with pytest.raises(RuntimeError):
         codec.decode_into(data, VALUES.shape, (range(6, 7), range(101), range(303)), out)
+
+
+def test_small_selection_reads_a_small_part_of_the_file():
+    codec = DirectCodec(VALUES.dtype, (numcodecs.Blosc("zstd", 1, blocksize=4096),))
+    data, parts = codec.encode(VALUES), []
+
+    def read_range(offset, length):
+        parts.append(data[offset : offset + length])
+        return parts[-1]
+
+    selection = (range(3, 4), range(50, 52), range(303))
+    np.testing.assert_array_equal(
+        codec.decode_selection(read_range, VALUES.shape, selection), VALUES[3:4, 50:52]
+    )
+    assert sum(map(len, parts)) < len(data) / 20
+    for data in (data[:-1], data + b"00"):  # noqa: B007, B020
+        with pytest.raises(ValueError, match="encoded_length="):
+            codec.decode_selection(read_range, VALUES.shape, selection)

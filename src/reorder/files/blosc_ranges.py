@@ -5,6 +5,7 @@ numcodecs decodes only whole buffers, so the blocks of the range are given a hea
 """
 
 import struct
+from collections.abc import Callable
 from typing import Any
 
 import numcodecs
@@ -15,20 +16,31 @@ _FORMAT_VERSION = 2
 _UNCOMPRESSED_FLAG = 2
 
 
-def decode_range(data: Any, start: int, stop: int) -> memoryview:
-    """Return the decoded bytes from start to stop. The caller has checked the lengths in the header."""
-    data = memoryview(data).cast("B")
-    version, codec_version, flags, item_size, length, block_size, _ = _HEADER.unpack_from(data)
+ReadRange = Callable[[int, int], Any]
+"""Returns the encoded bytes at (offset, length), or fewer at the end of the buffer."""
+
+
+def decode_range(read_range: ReadRange, length: int, start: int, stop: int) -> memoryview:
+    """Return the bytes from start to stop of a buffer that decodes to length bytes."""
+    fields = _HEADER.unpack(read_range(0, _HEADER.size))
+    version, codec_version, flags, item_size, decoded_length, block_size, encoded_length = fields
+    # Blosc trusts its header, and would read past the end of a truncated buffer.
+    if decoded_length != length or len(read_range(encoded_length - 1, 2)) != 1:
+        raise ValueError(
+            f"the Blosc header has encoded_length={encoded_length} and decoded_length={decoded_length}, "
+            f"which do not match the data and a chunk of {length} bytes"
+        )
     if version != _FORMAT_VERSION or flags & _UNCOMPRESSED_FLAG or not 0 < 2 * block_size <= length:
-        return memoryview(numcodecs.blosc.decompress(data))[start:stop]
-    offsets = np.frombuffer(data, "<u4", -(-length // block_size), _HEADER.size)
+        return memoryview(numcodecs.blosc.decompress(read_range(0, encoded_length)))[start:stop]
+    block_count = -(-length // block_size)
+    offsets = np.frombuffer(read_range(_HEADER.size, 4 * block_count), "<u4", block_count)
     # Blosc rejects a buffer that is shorter than one block.
     first, last = min(start, length - block_size) // block_size, -(-stop // block_size)
     selected = offsets[first:last]
     # A compressor with several threads stores the blocks in the order in which they finish.
-    low, high = int(selected.min()), int(offsets[offsets > selected.max()].min(initial=len(data)))
+    low, high = int(selected.min()), int(offsets[offsets > selected.max()].min(initial=encoded_length))
     table = (selected - low + _HEADER.size + selected.nbytes).astype("<u4").tobytes()
-    blocks, origin = data[low:high], first * block_size
+    blocks, origin = read_range(low, high - low), first * block_size
     lengths = (min(length, last * block_size) - origin, block_size, _HEADER.size + len(table) + len(blocks))
     header = _HEADER.pack(version, codec_version, flags, item_size, *lengths)
     return memoryview(numcodecs.blosc.decompress(b"".join([header, table, blocks])))[

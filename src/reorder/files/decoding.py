@@ -28,6 +28,9 @@ class DecodedSource:
             values = np.asarray(decode(values))
         return values
 
+    def check_region(self, region: Region) -> None:
+        self.source.check_region(region)
+
     def allow_changes(self, names: list[str]) -> tuple[Self, Region | None]:
         """See dependents.PartlyChangeableSource."""
         source, region = self.source.allow_changes(names)

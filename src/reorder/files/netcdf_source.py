@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 from reorder.errors import CorruptSourceError
 from reorder.files.posix.fingerprints import FileFingerprint
 from reorder.primitives.source_io import open_file_cache, read_counter
-from reorder.protocol.grid import Grid, make_regular_chunks
+from reorder.protocol.grid import Grid, Region, make_regular_chunks
 
 CONTIGUOUS_READ_ELEMENTS = 1 << 16
 """A shorter read from a variable without chunks costs mainly the call and the seek."""
@@ -56,6 +56,10 @@ class NetcdfSource:
             values = np.asarray(variable[slices or ...])
         read_counter.add_bytes(values.nbytes)
         return values
+
+    def check_region(self, region: Region) -> None:
+        """Raise SourceChangedError if reading region would."""
+        self.fingerprint.check()
 
     def _open_file(self) -> Any:
         import netCDF4  # The import takes 0.1 s, which executors that read only Zarr do not pay.

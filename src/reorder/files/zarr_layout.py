@@ -3,6 +3,7 @@
 import struct
 from bisect import bisect_right
 from collections.abc import Iterator
+from functools import partial
 from itertools import product
 from math import prod
 from typing import Any, NamedTuple, Protocol
@@ -11,7 +12,7 @@ import numcodecs
 import numpy as np
 from numpy.typing import NDArray
 
-from reorder.files.blosc_ranges import decode_range
+from reorder.files.blosc_ranges import ReadRange, decode_range
 
 Selection = tuple[range, ...]
 """The selected indices on each axis. Steps are positive."""
@@ -25,6 +26,8 @@ ABSENT_CHUNK = 2**64 - 1
 SHARD_INDEX_DTYPE = np.dtype("<u8")
 SHARD_INDEX_CHECKSUM = numcodecs.get_codec({"id": "crc32c"})
 SHARD_INDEX_CHECKSUM_BYTES = 4
+
+MIN_SKIPPED_BYTES = 8 << 20
 
 _ZSTD_MAGIC = 0xFD2FB528
 
@@ -70,21 +73,37 @@ class DirectCodec(NamedTuple):
                 and index == 0
                 and length == prod(shape) * self.stored_dtype.itemsize
             ):
-                out[...] = self._decode_selection(data, shape, selection)
+                out[...] = self.decode_selection(partial(_slice_buffer, data), shape, selection)
                 return
             data = codec.decode(data)
         out[...] = np.frombuffer(data, self.stored_dtype).reshape(shape)[get_selection_slices(selection)]
 
-    def _decode_selection(self, data: Any, shape: tuple[int, ...], selection: Selection) -> NDArray[Any]:
-        """Decode only the Blosc blocks from the first to the last selected element."""
+    def should_read_range(self, shape: tuple[int, ...], selection: Selection) -> bool:
+        """Return whether decode_selection would skip so many stored bytes that more requests pay."""
+        if [type(codec) for codec in self.byte_codecs] != [numcodecs.Blosc]:
+            return False
+        _, start, stop = self._locate_selection(shape, selection)
+        return prod(shape) * self.stored_dtype.itemsize - (stop - start) >= MIN_SKIPPED_BYTES
+
+    def _locate_selection(self, shape: tuple[int, ...], selection: Selection) -> tuple[list[int], int, int]:
+        """Return the strides of a chunk, and the range of its decoded bytes that contains selection."""
         strides = [prod(shape[axis + 1 :]) * self.stored_dtype.itemsize for axis in range(len(shape))]
         start, last = (
             sum(item[end] * stride for item, stride in zip(selection, strides, strict=True))
             for end in (0, -1)
         )
-        decoded = decode_range(data, start, last + self.stored_dtype.itemsize)
+        return strides, start, last + self.stored_dtype.itemsize
+
+    def decode_selection(self, read_range: ReadRange, shape: tuple[int, ...], selection: Selection) -> Any:
+        """Read and decode only the Blosc blocks from the first to the last selected element."""
+        strides, start, stop = self._locate_selection(shape, selection)
+        decoded = decode_range(read_range, prod(shape) * self.stored_dtype.itemsize, start, stop)
         steps = [item.step * stride for item, stride in zip(selection, strides, strict=True)]
         return np.ndarray(tuple(map(len, selection)), self.stored_dtype, decoded, strides=steps)
+
+
+def _slice_buffer(data: Any, offset: int, length: int) -> memoryview:
+    return memoryview(data).cast("B")[offset : offset + length]
 
 
 def _read_decoded_length(codec: Any, data: Any) -> int | None:

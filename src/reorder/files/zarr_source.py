@@ -51,6 +51,13 @@ class ZarrSource:
     def read_into(self, region: Region, out: NDArray[Any]) -> None:
         self._read_selection(make_selection(region), out)
 
+    def check_region(self, region: Region) -> None:
+        """Raise SourceChangedError if reading region would."""
+        self.snapshot.read_files(
+            (self.layout.key_format.format(*cell.position), lambda file: None)
+            for cell in iterate_cells(make_selection(region), self.layout.file_shape)
+        )
+
     def allow_changes(self, names: list[str]) -> tuple[Self, Region | None]:
         """See dependents.PartlyChangeableSource."""
         layout, region = self.layout, None
@@ -86,6 +93,10 @@ class ZarrSource:
                 self._read_shard(file, cell, out)
                 return
             shape = layout.get_file_shape(cell.position)
+            codec = layout.codec
+            if isinstance(codec, DirectCodec) and codec.should_read_range(shape, cell.inner_selection):
+                out[...] = codec.decode_selection(file.read_range, shape, cell.inner_selection)
+                return
             is_raw = (
                 out.shape == shape and out.flags.c_contiguous and layout.codec == DirectCodec(out.dtype, ())
             )
