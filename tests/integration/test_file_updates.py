@@ -11,7 +11,7 @@ from xarray import save_mfdataset
 
 import reorder as ro
 from reorder.errors import CorruptSourceError, SourceChangedError
-from reorder.files import sessions
+from reorder.files import zarr_transaction
 
 pytestmark = [
     pytest.mark.usefixtures("client"),
@@ -212,7 +212,7 @@ def test_empty_chunks_follow_the_option_and_remove_old_files(tmp_path):
 def test_concurrent_region_writes_conflict_only_in_one_file(tmp_path, monkeypatch, other_start, is_conflict):
     expected = make_dataset().drop_vars("y")
     expected.to_zarr(tmp_path, encoding={"t": {"chunks": (2, 3)}})
-    launch_sinks = sessions.launch_sinks
+    run_staging_tasks = zarr_transaction.run_staging_tasks
 
     def write_row(start, is_chunked):
         data = -expected.isel(time=[start])
@@ -220,11 +220,12 @@ def test_concurrent_region_writes_conflict_only_in_one_file(tmp_path, monkeypatc
         expected.t[start] *= -1
 
     def launch_and_interleave(*args):
-        launch_sinks(*args)
+        results = run_staging_tasks(*args)
         with ThreadPoolExecutor(1) as pool:
             pool.submit(write_row, other_start, is_chunked=False).result()
+        return results
 
-    monkeypatch.setattr(sessions, "launch_sinks", launch_and_interleave)
+    monkeypatch.setattr(zarr_transaction, "run_staging_tasks", launch_and_interleave)
     if is_conflict:
         with pytest.raises(FileExistsError, match="another writer"):
             write_row(0, is_chunked=True)
