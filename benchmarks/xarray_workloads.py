@@ -252,10 +252,9 @@ def compute_daily_range(files: Files) -> Any:
     return (days.max() - days.min()).mean("time")
 
 
-def correlate_with_index(files: Files) -> Any:
-    t = files.open_store().t
-    index = t.sel(lat=slice(40, 60)).mean(["lat", "lon"])
-    return xr.corr(t, index, "time")
+def compute_daily_changes(files: Files) -> Any:
+    changes = files.open_store().t.diff("time")
+    return abs(changes).groupby("time.year").max()
 
 
 def compute_error(files: Files) -> Any:
@@ -332,7 +331,7 @@ KNOWN_ANALYSES = _name_functions(
 HELD_OUT_ANALYSES = _name_functions(
     count_hot_days,
     compute_daily_range,
-    correlate_with_index,
+    compute_daily_changes,
     compute_error,
     find_smoothed_maximum,
     coarsen_to_store,

@@ -36,6 +36,8 @@ REDUCTIONS = {
     "weighted_time": lambda t: t.weighted(TIME_WEIGHTS).mean("time"),
     "weighted_std": lambda t: t.weighted(TIME_WEIGHTS).std("time"),
     "covariance": lambda t: xr.cov(t, t.isel(lat=0, lon=0, drop=True), "time"),
+    "correlation": lambda t: xr.corr(t, t.isel(lat=0, lon=0, drop=True), "time"),
+    "trend": lambda t: t.polyfit("time", 1, skipna=False).polyfit_coefficients,
     "integrate": lambda t: t.integrate("time", datetime_unit="h"),
     "month": lambda t: t.groupby("time.month").mean(),
     "month_std": lambda t: t.groupby("time.month").std(),

@@ -28,10 +28,10 @@ from reorder.array.core.streaming import PieceGrid, plan_pieces, plan_streaming_
 from reorder.driver.launch import Launch, OutputSpec
 from reorder.primitives.execution import RegionReader, TaskContext
 from reorder.primitives.expressions import Stored, has_source
-from reorder.primitives.planning import make_per_block_chunks, plan_tile_loop
+from reorder.primitives.planning import ClusterShape, make_per_block_chunks, plan_tile_loop
 from reorder.primitives.regions import slice_array
 from reorder.primitives.stage import AxisMap, Loop, Operand, make_identity_axes
-from reorder.primitives.tiling import subdivide_tiles
+from reorder.primitives.tiling import get_tile_elements, subdivide_tiles
 from reorder.protocol.grid import (
     Grid,
     get_chunk_counts,
@@ -88,6 +88,20 @@ def _spans_loop(operand: Operand, loop: Loop) -> bool:
     return bool(spanned) and all(axis in spanned for axis, length in lengths if length > 1)
 
 
+def _divide_large_tiles(
+    cluster: ClusterShape, loop: Loop, operands: Sequence[Operand], summed_axes: Sequence[int]
+) -> PieceGrid | None:
+    """Return pieces of stored tiles that are so much larger than a block that temporaries would not fit."""
+    factor = get_tile_elements(loop.tiles) // cluster.max_block_elements
+    if factor < 2 or any(
+        has_source(item.expression) or any(axis and axis.chunks for axis in item.axes) for item in operands
+    ):
+        return None
+    if not any(_spans_loop(item, loop) for item in operands):
+        return None
+    return PieceGrid(subdivide_tiles(loop.tiles, 2 * factor), (1,) * len(loop.tiles), tuple(summed_axes))
+
+
 def add_block_sum(
     launch: Launch,
     loop: Loop,
@@ -110,6 +124,8 @@ def add_block_sum(
         kernel = pack_kernel(
             _sum_pieces, function, plan_pieces(launch.session.cluster_shape, loop.tiles, summed_axes)
         )
+    elif pieces := _divide_large_tiles(launch.session.cluster_shape, loop, operands, summed_axes):
+        is_streaming, kernel = True, pack_kernel(_sum_pieces, function, pieces)
     block_counts, loop_shape = get_chunk_counts(loop.blocks), get_grid_shape(loop.tiles)
     axes = [axis for axis, count in enumerate(block_counts) if axis not in summed_axes or count > 1]
     lengths = [block_counts[axis] if axis in summed_axes else loop_shape[axis] for axis in axes]

@@ -11,9 +11,19 @@ from collections.abc import Collection, Iterator, Sequence
 from itertools import pairwise, product
 from math import prod
 from typing import NamedTuple
+from zlib import crc32
 
 from reorder.driver.launch import Launch
-from reorder.primitives.expressions import Expression, Reads, collect_reads, get_read_grid, has_source
+from reorder.primitives.expressions import (
+    Expression,
+    Reads,
+    Source,
+    Stored,
+    collect_reads,
+    get_read_grid,
+    has_source,
+    iterate_leaves,
+)
 from reorder.primitives.planning import ClusterShape, plan_loop
 from reorder.primitives.stage import Loop, Operand
 from reorder.primitives.tiling import count_tiles, get_tile_elements, subdivide_tiles
@@ -106,7 +116,7 @@ def plan_streaming_loop(
     """
     cluster, loop = launch.session.cluster_shape, launch.plan_loop(tiles, operands)
     if loop.placement.block_count <= cluster.executor_count:
-        return loop
+        return _rotate_by_source(cluster, loop, operands)
     kept_tiles = tuple(((1, 1),) if axis in reduced_axes else chunks for axis, chunks in enumerate(tiles))
     reduced_tiles = tuple(chunks if axis in reduced_axes else ((1, 1),) for axis, chunks in enumerate(tiles))
     max_cells = max(1, get_task_budget(cluster) // 8 // state_bytes)
@@ -129,6 +139,20 @@ def plan_streaming_loop(
         if _count_stored_bytes(candidate, operands) <= read_limit:
             return candidate
         split_count *= 2
+
+
+def _rotate_by_source(cluster: ClusterShape, loop: Loop, operands: Sequence[Operand]) -> Loop:
+    """Start a loop that leaves executors idle at a shard that depends on its first source.
+
+    The variables of a dataset then use all executors, and each returns to those that cache its chunks.
+    """
+    block_count = loop.placement.block_count
+    leaves = [leaf for operand in operands for leaf in iterate_leaves(operand.expression)]
+    if not 1 < block_count < cluster.executor_count or any(type(leaf) is Stored for leaf in leaves):
+        return loop
+    key = next((crc32(leaf.source.data) for leaf in leaves if type(leaf) is Source), 0)
+    offset = key % cluster.executor_count * cluster.shards_per_executor
+    return Loop(loop.tiles, loop.blocks, Placement(block_count, cluster.shard_count, offset))
 
 
 def _choose_split_count(kept_count: int, tile_count: int, state_fraction: float, executor_count: int) -> int:

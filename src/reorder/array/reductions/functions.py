@@ -34,6 +34,7 @@ from reorder.array.reductions.reducers import (
     MeanReducer,
     Reducer,
     UfuncReducer,
+    ValidWeightedMeanReducer,
     VarianceReducer,
     WeightedMeanReducer,
 )
@@ -182,7 +183,7 @@ def reduce_array(
     else:
         fallible = array.dtype.kind in "mM" or (function in _ARG_FUNCTIONS[2:] and array.dtype.kind in "fc")
         name = getattr(function, "__self__", function).__name__
-        (result,) = _launch_reduction(name, plan, array, masks, keepdims, fallible)
+        (result,) = launch_reduction(name, plan, array, masks, keepdims, fallible)
     return store_output(result, out, "unsafe")
 
 
@@ -209,7 +210,7 @@ def _normalize_options(options: dict[str, Any]) -> dict[str, Any]:
     return options
 
 
-def _launch_reduction(
+def launch_reduction(
     operation: str, plan: ReductionPlan, array: Array, extras: list[Input], keepdims: bool, fallible: bool
 ) -> list[Array]:
     with find_session([array, *extras]).begin_launch(operation, fallible=fallible) as launch:
@@ -293,5 +294,14 @@ def average(
         [array.dtype, weights.dtype],
         [dtype] * (1 + returned),
     )
-    results = _launch_reduction("average", plan, array, [weights], keepdims, True)
+    results = launch_reduction("average", plan, array, [weights], keepdims, True)
     return tuple(results) if returned else results[0]
+
+
+def average_valid_elements(array: Array, weights: Any, axes: AxisTuple) -> Array:
+    """Return the mean along axes of the elements that are not NaN. weights broadcast against array."""
+    weights = convert_input(weights)
+    dtype = np.result_type(array.dtype, weights.dtype)
+    input_dtypes = [array.dtype, weights.dtype]
+    plan = plan_reduction(ValidWeightedMeanReducer(dtype), axes, array.ndim, input_dtypes, [dtype])
+    return launch_reduction("weighted mean", plan, array, [weights], False, False)[0]

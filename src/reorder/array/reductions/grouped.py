@@ -25,6 +25,7 @@ from reorder.array.reductions import group_kernels as kernels
 from reorder.array.reductions.functions import choose_reducer
 from reorder.array.reductions.reducers import Reducer, narrow_state_dtypes
 from reorder.driver.launch import Launch, OutputSpec
+from reorder.primitives.decoded_cache import MAX_CAPACITY_BYTES
 from reorder.primitives.expressions import Expression, has_source
 from reorder.primitives.layout import count_leaf_elements
 from reorder.primitives.payload import pack_object
@@ -40,6 +41,9 @@ MAX_READS_PER_CHUNK = 8
 
 MAX_STATE_FRACTION = 0.04
 """Of a file. Partial states are large if they exceed this, and also the budgets of all executors."""
+
+MAX_UNORDERED_FRACTION = 0.125
+"""Of a small file. Up to this size of the partial states, its chunks are not ordered by group."""
 
 
 def reduce_groups(
@@ -115,7 +119,14 @@ def _add_streaming_stages(
     dtypes, budget = _get_state_dtypes(reducer, values.dtype, len(codes)), get_task_budget(cluster)
     state_bytes = sum(item.itemsize for item in dtypes)
     values = values._replace(tiles=choose_streaming_tiles(cluster, [values.expression], values.tiles))
-    values, codes = _order_tiles_by_group(values, axis, codes)
+    # In file order, each executor gets the chunks that it may have cached for another reduction.
+    unordered_state_bytes = cluster.executor_count * (int(codes.max()) + 1) * state_bytes
+    is_cacheable = prod(values.shape) * values.dtype.itemsize <= cluster.executor_count * MAX_CAPACITY_BYTES
+    if (
+        not is_cacheable
+        or unordered_state_bytes > MAX_UNORDERED_FRACTION * len(codes) * values.dtype.itemsize
+    ):
+        values, codes = _order_tiles_by_group(values, axis, codes)
     tile_bounds = np.array(get_bounds(values.tiles[axis]))
     tile_groups = int(_count_groups(codes, tile_bounds).max())
     operands = [Operand(values.expression, identity)]

@@ -18,6 +18,7 @@ from reorder.array.reductions.reducers import (
     State,
     UfuncReducer,
     allocate_totals,
+    fold_layer,
     fold_state,
 )
 from reorder.array.reductions.strips import iterate_strips
@@ -102,8 +103,11 @@ class StreamingKernel(NamedTuple):
             for index, piece in enumerate(pieces):
                 readers = [partial(_read_strip, item.evaluate_piece(piece), piece) for item in operands]
                 for strip in _split_kept_axes(piece, axes):
-                    state = _reduce_strips(self.reducer, axes, strip, readers)
                     parts = [total[self._get_kept_slices(strip, lane)] for total in totals]
+                    is_layer = len(readers) == 1 and parts[0].shape == get_region_shape(strip)
+                    if index and is_layer and fold_layer(self.reducer, axes, parts, readers[0](strip)):
+                        continue
+                    state = _reduce_strips(self.reducer, axes, strip, readers)
                     if index:
                         fold_state(self.reducer, axes[0], parts, state)
                     else:

@@ -8,7 +8,7 @@ import warnings
 from collections.abc import Sequence
 from dataclasses import dataclass
 from math import prod
-from typing import Any, Protocol
+from typing import Any, ClassVar, Protocol
 
 import numpy as np
 from numpy.typing import NDArray
@@ -68,18 +68,18 @@ def _sum_in_runs(values: NDArray[Any], axes: AxisTuple, dtype: Any, outer_axes: 
     axis, *others = outer_axes
     step = max(1, MAX_SEQUENTIAL_TERMS // prod(values.shape[other] for other in others))
     first, *runs = np.split(values, range(step, values.shape[axis], step), axis)
-    result = _sum(first, axes, dtype)
+    result = sum_axes(first, axes, dtype)
     total = result.astype(np.promote_types(result.dtype, np.float64))
     for run in runs:
-        total += _sum(run, axes, dtype)
+        total += sum_axes(run, axes, dtype)
     return total.astype(result.dtype)
 
 
-def _sum(values: NDArray[Any], axes: AxisTuple, dtype: Any = None) -> NDArray[Any]:
+def sum_axes(values: NDArray[Any], axes: AxisTuple, dtype: Any = None) -> NDArray[Any]:
     return _reduce_axes(np.add, values, axes, dtype)
 
 
-def _find_valid(values: NDArray[Any], mask: Any, skips_nan: bool) -> Any:
+def find_valid(values: NDArray[Any], mask: Any, skips_nan: bool) -> Any:
     """Return the mask of the elements that take part, or True if all do."""
     if not skips_nan or values.dtype.kind not in "fc":
         return mask
@@ -89,7 +89,7 @@ def _find_valid(values: NDArray[Any], mask: Any, skips_nan: bool) -> Any:
     return True if valid.all() else valid
 
 
-def _zero_invalid(values: NDArray[Any], valid: Any) -> NDArray[Any]:
+def zero_invalid(values: NDArray[Any], valid: Any) -> NDArray[Any]:
     if valid is True:
         return values
     if values.dtype.kind == "f" and values.itemsize in (4, 8):
@@ -100,11 +100,18 @@ def _zero_invalid(values: NDArray[Any], valid: Any) -> NDArray[Any]:
     return np.where(valid, values, np.zeros((), values.dtype))
 
 
-def _count_valid(shape: tuple[int, ...], axes: AxisTuple, valid: Any) -> NDArray[Any]:
+def _count_narrowly(shape: tuple[int, ...], axes: AxisTuple, valid: Any) -> Any:
+    """Return the count in the smallest dtype that holds it, or as one integer if valid is True."""
     count = prod([shape[axis] for axis in axes])
     if valid is True:
-        return np.full([1 if axis in axes else length for axis, length in enumerate(shape)], count)
-    return _sum(np.asarray(valid).view(np.uint8), axes, np.min_scalar_type(count)).astype(np.intp)
+        return count
+    flags = np.asarray(valid).view(np.uint8)
+    return flags if count == 1 else sum_axes(flags, axes, np.min_scalar_type(count))
+
+
+def count_valid(shape: tuple[int, ...], axes: AxisTuple, valid: Any) -> NDArray[Any]:
+    state_shape = [1 if axis in axes else length for axis, length in enumerate(shape)]
+    return np.full(state_shape, _count_narrowly(shape, axes, valid), np.intp)
 
 
 @dataclass(frozen=True)
@@ -123,15 +130,15 @@ class UfuncReducer:
             self.ufunc is np.add and values.dtype == bool and self.dtype == np.intp and extra is True
         )
         if self.counts_nonzero or is_boolean_sum:
-            return (_count_valid(values.shape, axes, values != 0 if values.dtype != bool else values),)
+            return (count_valid(values.shape, axes, values != 0 if values.dtype != bool else values),)
         options = {}
         if self.ufunc.identity is None:
             if extra is not True:
                 options = {"where": extra, "initial": self.initial}
         elif self.ufunc is np.add:
-            values = _zero_invalid(values, _find_valid(values, extra, self.skips_nan))
+            values = zero_invalid(values, find_valid(values, extra, self.skips_nan))
         else:
-            options = {"where": _find_valid(values, extra, self.skips_nan)}
+            options = {"where": find_valid(values, extra, self.skips_nan)}
         dtype = None if self.dtype.kind in "mM" else self.dtype
         if not options:
             return (_reduce_axes(self.ufunc, values, axes, dtype),)
@@ -153,15 +160,16 @@ class UfuncReducer:
 class MeanReducer:
     """State: (sum, count)."""
 
+    count_index: ClassVar[int] = 1
     dtype: np.dtype[Any]
     skips_nan: bool
 
     def reduce(self, axes: AxisTuple, region: Region, values: NDArray[Any], extra: Any = True) -> State:
-        valid = _find_valid(values, extra, self.skips_nan)
-        return _sum(_zero_invalid(values, valid), axes, self.dtype), _count_valid(values.shape, axes, valid)
+        valid = find_valid(values, extra, self.skips_nan)
+        return sum_axes(zero_invalid(values, valid), axes, self.dtype), count_valid(values.shape, axes, valid)
 
     def merge(self, axes: AxisTuple, state: State) -> State:
-        return tuple([_sum(part, axes) for part in state])
+        return tuple([sum_axes(part, axes) for part in state])
 
     def finish(self, state: State) -> NDArray[Any]:
         total, count = state
@@ -179,15 +187,36 @@ class WeightedMeanReducer:
     dtype: np.dtype[Any]
 
     def reduce(self, axes: AxisTuple, region: Region, values: NDArray[Any], extra: Any = True) -> State:
-        return _sum(np.multiply(values, extra, dtype=self.dtype), axes), _sum(extra, axes, self.dtype)
+        return sum_axes(np.multiply(values, extra, dtype=self.dtype), axes), sum_axes(extra, axes, self.dtype)
 
     def merge(self, axes: AxisTuple, state: State) -> State:
-        return tuple([_sum(part, axes) for part in state])
+        return tuple([sum_axes(part, axes) for part in state])
 
     def finish(self, state: State) -> NDArray[Any]:
         if not state[1].all():
             raise ZeroDivisionError("Weights sum to zero, can't be normalized")
         return np.asarray(state[0] / state[1])
+
+
+@dataclass(frozen=True)
+class ValidWeightedMeanReducer(WeightedMeanReducer):
+    """Skips NaN and its weight. The mean is NaN where the remaining weights sum to zero."""
+
+    def reduce(self, axes: AxisTuple, region: Region, values: NDArray[Any], extra: Any = True) -> State:
+        # Along an axis on which the weights are broadcast, adding first saves most multiplications.
+        constant_axes = tuple(axis for axis in axes if not extra.strides[axis])
+        weights = extra[tuple(slice(1 if axis in constant_axes else None) for axis in range(extra.ndim))]
+        valid = find_valid(values, True, skips_nan=True)
+        totals, counts = zero_invalid(values, valid), valid
+        if constant_axes:
+            totals = sum_axes(totals, constant_axes, self.dtype)
+            counts = count_valid(values.shape, constant_axes, valid)
+        return tuple(
+            sum_axes(np.multiply(part, weights, dtype=self.dtype), axes) for part in (totals, counts)
+        )
+
+    def finish(self, state: State) -> NDArray[Any]:
+        return np.asarray(state[0] / np.where(state[1] != 0, state[1], np.nan))
 
 
 def _multiply_real(first: NDArray[Any], second: NDArray[Any]) -> NDArray[Any]:
@@ -202,34 +231,35 @@ class VarianceReducer:
     so the result is as accurate as a two-pass algorithm's.
     """
 
+    count_index: ClassVar[int] = 0
     dtype: np.dtype[Any]
     skips_nan: bool
     ddof: float
     takes_root: bool
 
     def reduce(self, axes: AxisTuple, region: Region, values: NDArray[Any], extra: Any = True) -> State:
-        valid = _find_valid(values, extra, self.skips_nan)
-        count = _count_valid(values.shape, axes, valid)
+        valid = find_valid(values, extra, self.skips_nan)
+        count = count_valid(values.shape, axes, valid)
         center = np.asarray(
-            _sum(_zero_invalid(values, valid), axes, self.dtype) / np.maximum(count, 1), self.dtype
+            sum_axes(zero_invalid(values, valid), axes, self.dtype) / np.maximum(count, 1), self.dtype
         )
-        deviations = _zero_invalid(np.asarray(values - center), valid)
+        deviations = zero_invalid(np.asarray(values - center), valid)
         wide = np.promote_types(self.dtype, np.float64)
-        squares = _sum(_multiply_real(deviations, deviations), axes).astype(np.finfo(wide).dtype)
-        return count, center.astype(wide), _sum(deviations, axes).astype(wide), squares
+        squares = sum_axes(_multiply_real(deviations, deviations), axes).astype(np.finfo(wide).dtype)
+        return count, center.astype(wide), sum_axes(deviations, axes).astype(wide), squares
 
     @np.errstate(under="ignore")
     def merge(self, axes: AxisTuple, state: State) -> State:
         counts, centers, deviations, squares = state
-        count = _sum(counts, axes)
-        center = _sum(centers * (counts / np.maximum(count, 1)), axes)
+        count = sum_axes(counts, axes)
+        center = sum_axes(centers * (counts / np.maximum(count, 1)), axes)
         shifts = centers - center
         moved = deviations + counts * shifts
         return (
             count,
             center,
-            _sum(moved, axes),
-            _sum(squares + _multiply_real(shifts, deviations + moved), axes),
+            sum_axes(moved, axes),
+            sum_axes(squares + _multiply_real(shifts, deviations + moved), axes),
         )
 
     def finish(self, state: State) -> NDArray[Any]:
@@ -256,7 +286,7 @@ class ArgReducer:
     """The shape of the input if axis is None."""
 
     def reduce(self, axes: AxisTuple, region: Region, values: NDArray[Any], extra: Any = True) -> State:
-        valid = _find_valid(values, True, self.skips_nan)
+        valid = find_valid(values, True, self.skips_nan)
         if valid is not True:
             values = np.where(valid, values, -np.inf if self.is_maximum else np.inf)
         locate: Any = np.argmax if self.is_maximum else np.argmin
@@ -296,13 +326,33 @@ def fold_state(reducer: Reducer, axis: int, totals: Sequence[NDArray[Any]], stat
         total[...] = part
 
 
+def fold_layer(
+    reducer: Reducer, axes: AxisTuple, totals: Sequence[NDArray[Any]], values: NDArray[Any]
+) -> bool:
+    """Merge values, which have the shape of totals, without a state in between. Return False if it needs one.
+
+    This is a file whose chunks have one time step.
+    """
+    is_mean = isinstance(reducer, MeanReducer)
+    if not isinstance(reducer, MeanReducer | UfuncReducer) or values.dtype != reducer.dtype:
+        return False
+    ufunc = reducer.ufunc if isinstance(reducer, UfuncReducer) else np.add
+    if values.dtype.kind != "f" or (ufunc is not np.add and ufunc.identity is not None):
+        return False
+    valid = find_valid(values, True, reducer.skips_nan and ufunc is np.add)
+    ufunc(totals[0], zero_invalid(values, valid), out=totals[0])
+    if is_mean:
+        np.add(totals[1], _count_narrowly(values.shape, axes, valid), out=totals[1])
+    return True
+
+
 def narrow_state_dtypes(
     reducer: Reducer, dtypes: Sequence[np.dtype[Any]], element_count: int
 ) -> tuple[np.dtype[Any], ...]:
     """Return the dtypes in which to store a state of at most element_count elements per result."""
-    if isinstance(reducer, UfuncReducer) or element_count > np.iinfo(np.int32).max:
+    if element_count > np.iinfo(np.int32).max:
         return tuple(dtypes)
-    count_index = {MeanReducer: 1, VarianceReducer: 0}.get(type(reducer))
+    count_index = getattr(reducer, "count_index", None)
     return tuple(np.dtype(np.int32) if index == count_index else dtype for index, dtype in enumerate(dtypes))
 
 
@@ -310,9 +360,7 @@ def allocate_totals(
     reducer: Reducer, shape: Sequence[int], dtypes: Sequence[np.dtype[Any]], piece_count: int
 ) -> list[NDArray[Any]]:
     """Return the arrays into which piece_count states are folded. Long sums get double precision."""
-    is_sum = (
-        isinstance(reducer, MeanReducer | WeightedMeanReducer) or getattr(reducer, "ufunc", None) is np.add
-    )
+    is_sum = not isinstance(reducer, ArgReducer) and getattr(reducer, "ufunc", np.add) is np.add
     is_wide = is_sum and (piece_count > MAX_SEQUENTIAL_TERMS // 4 or prod(shape) <= STRIP_ELEMENTS)
     return [
         np.empty(shape, np.promote_types(dtype, float) if is_wide and dtype.kind in "fc" else dtype)

@@ -15,6 +15,8 @@ FEATURES = (
     Feature(f"{_PACKAGE}.other_managers", "combining with Dask arrays"),
     Feature(f"{_PACKAGE}.rolling", "rolling"),
     Feature(f"{_PACKAGE}.series", "interp, ffill, bfill, polyfit and quantile"),
+    Feature(f"{_PACKAGE}.statistics", "weighted means, cov and corr"),
+    Feature(f"{_PACKAGE}.wrapping", "small reductions"),
     Feature(
         f"{_PACKAGE}.mapping",
         "calling a function on each tile",

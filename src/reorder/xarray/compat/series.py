@@ -1,6 +1,7 @@
 """Replaces the operations along a dimension that would gather an Array or need it in one tile."""
 
 from collections.abc import Hashable
+from contextvars import ContextVar
 from typing import Any
 
 import xarray as xr
@@ -9,8 +10,12 @@ from xarray.core import missing, variable
 from xarray.core.missing import _floatize_x
 
 from reorder.array.core.array import Array
-from reorder.array.numerics.series import fill_forward, fit_series, interpolate_linearly
+from reorder.array.numerics.series import fill_forward, interpolate_linearly
+from reorder.array.reductions.least_squares import fit_coefficients, fit_series
 from reorder.xarray.compat.patching import Original, Patch
+from reorder.xarray.objects import is_distributed
+
+_needs_residuals = ContextVar("needs_residuals", default=True)
 
 
 def push_values(original: Original, array: Any, n: int | None, axis: int, **options: Any) -> Any:
@@ -46,12 +51,34 @@ def _is_rectilinear(dimension: Hashable, known: xr.Variable, targets: xr.Variabl
     return is_signed and bool((known.values[1:] > known.values[:-1]).all())
 
 
+def fit_polynomial(
+    original: Original,
+    obj: Any,
+    dim: Hashable,
+    deg: int,
+    skipna: bool | None = None,
+    rcond: Any = None,
+    w: Any = None,
+    full: bool = False,
+    cov: Any = False,
+) -> Any:
+    """Omit the residuals unless they are used, and the pass in which xarray searches for a NaN."""
+    skipna = True if skipna is None and is_distributed(obj) else skipna
+    token = _needs_residuals.set(bool(full or cov))
+    try:
+        return original(obj, dim, deg, skipna, rcond, w, full, cov)
+    finally:
+        _needs_residuals.reset(token)
+
+
 def solve_least_squares(
     original: Original, lhs: Any, rhs: Any, rcond: Any = None, skipna: bool = False
 ) -> Any:
     if type(rhs) is not Array:
         return original(lhs, rhs, rcond, skipna)
-    return fit_series(lhs, rhs, rcond, skipna)
+    if _needs_residuals.get():
+        return fit_series(lhs, rhs, rcond, skipna)
+    return fit_coefficients(lhs, rhs, rcond, skipna), None
 
 
 def is_module_available(original: Original, module: str, minversion: str | None = None) -> bool:
@@ -65,6 +92,7 @@ def is_module_available(original: Original, module: str, minversion: str | None 
 PATCHES = [
     Patch(missing, "interp", interpolate),
     Patch(missing, "push", push_values),
+    Patch(fit, "polyfit", fit_polynomial),
     Patch(fit, "least_squares", solve_least_squares),
     Patch(variable, "module_available", is_module_available),
 ]

@@ -1,0 +1,82 @@
+"""The covariance or correlation of two arrays along some axes, in one pass over both."""
+
+from dataclasses import dataclass
+from typing import Any, ClassVar
+
+import numpy as np
+from numpy.typing import NDArray
+
+from reorder.array.core.array import Array
+from reorder.array.reductions.functions import launch_reduction
+from reorder.array.reductions.reducers import (
+    AxisTuple,
+    State,
+    count_valid,
+    find_valid,
+    sum_axes,
+    zero_invalid,
+)
+from reorder.array.reductions.reduction_tree import plan_reduction
+from reorder.protocol.grid import Region
+
+
+def covary_valid_elements(
+    first: Array, second: Any, axes: AxisTuple, ddof: float | None, dtype: Any
+) -> Array:
+    """Return the covariance of the pairs without NaN, or with ddof=None their correlation.
+
+    Both are floating-point, and second broadcasts against first.
+    """
+    reducer = CovarianceReducer(np.result_type(first.dtype, second.dtype), ddof)
+    plan = plan_reduction(reducer, axes, first.ndim, [first.dtype, second.dtype], [np.dtype(dtype)])
+    return launch_reduction("corr" if ddof is None else "cov", plan, first, [second], False, False)[0]
+
+
+@dataclass(frozen=True)
+class CovarianceReducer:
+    """State: (count, both means in double precision, the sums of the products of deviations in pairs)."""
+
+    count_index: ClassVar[int] = 0
+    dtype: np.dtype[Any]
+    ddof: float | None
+
+    @property
+    def pairs(self) -> list[tuple[int, int]]:
+        return [(0, 1), (0, 0), (1, 1)] if self.ddof is None else [(0, 1)]
+
+    def reduce(self, axes: AxisTuple, region: Region, values: NDArray[Any], extra: Any = True) -> State:
+        valid = find_valid(values, find_valid(extra, True, skips_nan=True), skips_nan=True)
+        count = count_valid(values.shape, axes, valid)
+        divisor = np.maximum(count, 1)
+        means, deviations, shifts = [], [], []
+        for operand in (values, extra):
+            center = (sum_axes(zero_invalid(operand, valid), axes, self.dtype) / divisor).astype(self.dtype)
+            deviations.append(zero_invalid(operand - center, valid))
+            # The shift corrects the rounding of center.
+            shifts.append(sum_axes(deviations[-1], axes) / divisor)
+            means.append(center + shifts[-1])
+        products = [
+            sum_axes(deviations[left] * deviations[right], axes) - count * shifts[left] * shifts[right]
+            for left, right in self.pairs
+        ]
+        return count, *means, *[product.astype(self.dtype) for product in products]
+
+    @np.errstate(under="ignore")
+    def merge(self, axes: AxisTuple, state: State) -> State:
+        counts, part_means, part_products = state[0], state[1:3], state[3:]
+        count = sum_axes(counts, axes)
+        fractions = counts / np.maximum(count, 1)
+        means = [sum_axes(part * fractions, axes) for part in part_means]
+        shifts = [part - mean for part, mean in zip(part_means, means, strict=True)]
+        products = [
+            sum_axes(part + counts * shifts[left] * shifts[right], axes)
+            for part, (left, right) in zip(part_products, self.pairs, strict=True)
+        ]
+        return count, *means, *products
+
+    @np.errstate(divide="ignore", invalid="ignore")
+    def finish(self, state: State) -> NDArray[Any]:
+        count, _, _, product, *squares = state
+        if self.ddof is None:
+            return np.asarray(product / (np.sqrt(squares[0]) * np.sqrt(squares[1])))
+        return np.asarray(product / count * (count / (count - self.ddof)))

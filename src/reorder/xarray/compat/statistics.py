@@ -1,0 +1,85 @@
+"""Reads a file once for a weighted mean, a covariance or a correlation. xarray takes two to five passes."""
+
+from collections.abc import Callable, Sequence
+from functools import partial
+from typing import Any
+
+import numpy as np
+import xarray as xr
+from xarray.computation import computation
+from xarray.computation.weighted import Weighted
+from xarray.core.indexing import ExplicitlyIndexed
+from xarray.core.options import OPTIONS
+from xarray.core.utils import parse_dims_as_set
+
+from reorder.array.core.array import Array
+from reorder.array.reductions.covariance import covary_valid_elements
+from reorder.array.reductions.functions import average_valid_elements
+from reorder.primitives.expressions import has_source
+from reorder.xarray.compat.patching import Original, Patch
+
+
+def average_weighted(original: Original, weighted: Any, da: Any, dim: Any = None, skipna: Any = None) -> Any:
+    weights = weighted.weights
+    if not _can_reduce_together(da, weights) or not (skipna or skipna is None):
+        return original(weighted, da, dim, skipna)
+    join: Any = "exact" if OPTIONS["arithmetic_join"] == "exact" else "inner"
+    mean = _reduce_together(average_valid_elements, xr.align(da, weights, join=join, copy=False), dim)
+    return original(weighted, da, dim, skipna) if mean is None else mean
+
+
+def compute_covariance(
+    original: Original,
+    da_a: Any,
+    da_b: Any,
+    weights: Any = None,
+    dim: Any = None,
+    ddof: int = 0,
+    method: Any = None,
+) -> Any:
+    """Replace the function behind xr.cov and xr.corr."""
+    order = 1 if _can_reduce_together(da_a, da_b) else -1
+    if weights is None and _can_reduce_together(*(da_a, da_b)[::order]):
+        operands = xr.align(da_a, da_b, join="inner", copy=False)
+        # xarray checks dim, and chooses the name, the attributes, the dtype and the order of the dimensions.
+        probes = [
+            xr.DataArray(np.ones((2,) * item.ndim, item.dtype), None, item.dims, item.name, item.attrs)
+            for item in operands
+        ]
+        with np.errstate(all="ignore"):
+            template = original(*probes, None, dim, ddof, method)
+        reduce = partial(covary_valid_elements, ddof=ddof if method == "cov" else None, dtype=template.dtype)
+        if (result := _reduce_together(reduce, operands[::order], dim)) is not None:
+            return result.transpose(*template.dims).rename(template.name).assign_attrs(template.attrs)
+    return original(da_a, da_b, weights, dim, ddof, method)
+
+
+def _can_reduce_together(data: Any, other: Any) -> bool:
+    """Return whether both are plain floating-point arrays, and data reads a file and has every dimension."""
+    array, other_array = data.variable._data, other.variable._data
+    return (
+        type(array) is Array
+        and (type(other_array) in (Array, np.ndarray) or isinstance(other_array, ExplicitlyIndexed))
+        and {data.dtype.char, other.dtype.char} <= set("fd")
+        and set(other.dims) <= set(data.dims)
+        and has_source(array.get_expression())
+    )
+
+
+def _reduce_together(reduce: Callable[..., Array], operands: Sequence[Any], dim: Any) -> Any:
+    """Apply reduce to the arrays and the axes of the aligned operands. Return None if there is no work."""
+    data, other = operands
+    dimensions = parse_dims_as_set(... if dim is None else dim, set(data.dims), check_exists=False)
+    axes = tuple(axis for axis, name in enumerate(data.dims) if name in dimensions)
+    if not data.size or not axes:
+        return None
+    array = reduce(data.data, other.variable.set_dims(data.dims).data, axes)
+    coordinates = data.coords.merge(other.coords).drop_dims(dimensions, errors="ignore").coords
+    return xr.DataArray(array, coordinates, [name for name in data.dims if name not in dimensions])
+
+
+PATCHES = [
+    Patch(Weighted, "_weighted_mean", average_weighted),
+    Patch(computation, "_cov_corr", compute_covariance),
+]
+PRIVATE_ATTRIBUTES = ["xarray:Variable._data"]
