@@ -2,9 +2,10 @@
 
 import fcntl
 import os
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
+from functools import partial
 from math import prod
 from typing import Any
 
@@ -12,6 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from reorder.errors import CorruptSourceError
+from reorder.files.hdf5_chunks import get_dataset, read_dataset
 from reorder.files.posix.fingerprints import FileFingerprint
 from reorder.primitives.source_io import open_file_cache, read_counter
 from reorder.protocol.grid import Grid, Region, make_regular_chunks
@@ -40,31 +42,45 @@ class NetcdfSource:
     fingerprint: FileFingerprint
     variable_path: str
     is_auto_complex: bool
+    hdf5_shape: tuple[int, ...] | None = None
+    """The shape of a variable that h5py can read, which opens a file without reading all its metadata."""
 
     @property
     def path(self) -> str:
         return self.fingerprint.path
 
     def __getitem__(self, slices: tuple[slice, ...]) -> NDArray[Any]:
-        with (
-            check_file_read(self.fingerprint),
-            open_file_cache.use_file(self.fingerprint[:2], self._open_file) as file,
-        ):
+        with check_file_read(self.fingerprint):
+            if not self.hdf5_shape or (values := self._read_with_h5py(slices)) is None:
+                values = self._read_with_netcdf(slices)
+        read_counter.add_bytes(values.nbytes)
+        return values
+
+    def _read_with_h5py(self, slices: tuple[slice, ...]) -> NDArray[Any] | None:
+        import h5py
+
+        open_file = partial(self._open_file, h5py.File)
+        with open_file_cache.use_file(("h5py", *self.fingerprint[:2]), open_file) as file:
+            dataset = get_dataset(file, self.variable_path)
+            # NetCDF pads a variable that is shorter than its unlimited dimension.
+            return read_dataset(dataset, slices) if dataset.shape == self.hdf5_shape else None
+
+    def _read_with_netcdf(self, slices: tuple[slice, ...]) -> NDArray[Any]:
+        import netCDF4  # The import takes 0.1 s, which executors that read only Zarr do not pay.
+
+        open_file = partial(self._open_file, partial(netCDF4.Dataset, auto_complex=self.is_auto_complex))
+        with open_file_cache.use_file(self.fingerprint[:2], open_file) as file:
             variable = file[self.variable_path]
             variable.set_auto_maskandscale(False)
             variable.set_auto_chartostring(False)
-            values = np.asarray(variable[slices or ...])
-        read_counter.add_bytes(values.nbytes)
-        return values
+            return np.asarray(variable[slices or ...])
 
     def check_region(self, region: Region) -> None:
         """Raise SourceChangedError if reading region would."""
         self.fingerprint.check()
 
-    def _open_file(self) -> Any:
-        import netCDF4  # The import takes 0.1 s, which executors that read only Zarr do not pay.
-
-        file = netCDF4.Dataset(self.path, auto_complex=self.is_auto_complex)
+    def _open_file(self, open_path: Callable[[str], Any]) -> Any:
+        file = open_path(self.path)
         try:
             self.fingerprint.check()
         except BaseException:

@@ -3,11 +3,13 @@
 import struct
 from bisect import bisect_right
 from collections.abc import Iterator
+from contextlib import suppress
 from functools import partial
 from itertools import product
 from math import prod
 from typing import Any, NamedTuple, Protocol
 
+import deflate
 import numcodecs
 import numpy as np
 from numpy.typing import NDArray
@@ -30,6 +32,10 @@ SHARD_INDEX_CHECKSUM_BYTES = 4
 MIN_SKIPPED_BYTES = 8 << 20
 
 _ZSTD_MAGIC = 0xFD2FB528
+_LIBDEFLATE_FUNCTIONS: dict[type, Any] = {
+    numcodecs.Zlib: (deflate.zlib_compress, deflate.zlib_decompress),
+    numcodecs.GZip: (deflate.gzip_compress, deflate.gzip_decompress),
+}
 
 # There is one executor per core.
 numcodecs.blosc.use_threads = False
@@ -57,7 +63,8 @@ class DirectCodec(NamedTuple):
         # Blosc takes its shuffle width from the item size. Not every dtype supports the buffer protocol.
         data = data.view(f"u{data.itemsize}" if data.itemsize in (2, 4, 8) else np.uint8)
         for codec in self.byte_codecs:
-            data = codec.encode(data)
+            functions = _LIBDEFLATE_FUNCTIONS.get(type(codec))
+            data = functions[0](data, codec.level) if functions and codec.level > 0 else codec.encode(data)
         return data
 
     def decode_into(self, data: Any, shape: tuple[int, ...], selection: Selection, out: NDArray[Any]) -> None:
@@ -75,6 +82,13 @@ class DirectCodec(NamedTuple):
             ):
                 out[...] = self.decode_selection(partial(_slice_buffer, data), shape, selection)
                 return
+            if index == 0 and (functions := _LIBDEFLATE_FUNCTIONS.get(type(codec))):
+                # numcodecs reads a gzip stream of several members, and describes a damaged one.
+                with suppress(deflate.DeflateError, ValueError):
+                    length = prod(shape) * self.stored_dtype.itemsize
+                    if len(decoded := functions[1](data, length)) == length:
+                        data = decoded
+                        break
             data = codec.decode(data)
         out[...] = np.frombuffer(data, self.stored_dtype).reshape(shape)[get_selection_slices(selection)]
 
@@ -160,6 +174,15 @@ class ZarrLayout(NamedTuple):
         """Extend a non-empty range of elements on axis to whole files."""
         size = self.file_shape[axis]
         return self.get_file_range(axis, _find_cell(size, start)[0], _find_cell(size, stop - 1)[0])
+
+
+def read_shard_index(layout: ZarrLayout, position: tuple[int, ...], read_range: ReadRange) -> NDArray[Any]:
+    """Return the offset and length of each chunk. A negative offset of read_range counts from the end."""
+    shape = layout.get_shard_index_shape(position)
+    length = prod(shape) * SHARD_INDEX_DTYPE.itemsize + SHARD_INDEX_CHECKSUM_BYTES
+    if len(data := read_range(-length, length)) != length:
+        raise ValueError(f"the file is shorter than its index of {length} bytes")
+    return np.frombuffer(SHARD_INDEX_CHECKSUM.decode(data), SHARD_INDEX_DTYPE).reshape(shape)
 
 
 class Cell(NamedTuple):

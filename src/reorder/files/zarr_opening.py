@@ -83,14 +83,19 @@ def make_source(array: zarr.Array[Any]) -> ZarrSource:
         )
         snapshot = take_object_snapshot(client, array.path, file_bytes)
         document = wait_for(client.read_object(join_key(array.path, metadata_name)))
-    if document is None or not holds_same_chunks(
-        type(array.metadata).from_dict(json.loads(document)), array.metadata
-    ):
+    if document is None or not _describes_same_chunks(json.loads(document), array.metadata):
         raise SourceChangedError(
             f"{snapshot.path}/{metadata_name} differs from the metadata that was opened; open the store "
             "again, with consolidated=False if its consolidated metadata is out of date"
         )
     return ZarrSource(snapshot, layout, getattr(array.config, "read_missing_chunks", True))
+
+
+def _describes_same_chunks(document: dict[str, Any], opened: Any) -> bool:
+    """Parse document only if it is not what zarr-python would write, because parsing takes a millisecond."""
+    encoded = next(iter(opened.to_buffer_dict(default_buffer_prototype()).values()))
+    is_verbatim = {**json.loads(encoded.to_bytes()), "attributes": None} == {**document, "attributes": None}
+    return is_verbatim or holds_same_chunks(type(opened).from_dict(document), opened)
 
 
 def holds_same_chunks(current: Any, opened: Any) -> bool:

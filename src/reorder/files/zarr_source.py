@@ -3,7 +3,6 @@
 import re
 from dataclasses import dataclass, replace
 from functools import partial
-from math import prod
 from typing import Any, Self
 
 import numpy as np
@@ -14,15 +13,13 @@ from reorder.files.chunk_files import ChunkFile, Snapshot
 from reorder.files.zarr_keys import is_metadata_key
 from reorder.files.zarr_layout import (
     ABSENT_CHUNK,
-    SHARD_INDEX_CHECKSUM,
-    SHARD_INDEX_CHECKSUM_BYTES,
-    SHARD_INDEX_DTYPE,
     Cell,
     DirectCodec,
     Selection,
     ZarrLayout,
     iterate_cells,
     make_selection,
+    read_shard_index,
 )
 from reorder.protocol.grid import Region
 
@@ -111,14 +108,7 @@ class ZarrSource:
 
     def _read_shard(self, file: ChunkFile, shard: Cell, out: NDArray[Any]) -> None:
         layout = self.layout
-        index_shape = layout.get_shard_index_shape(shard.position)
-        index_length = prod(index_shape) * SHARD_INDEX_DTYPE.itemsize + SHARD_INDEX_CHECKSUM_BYTES
-        index_bytes = file.read_range(-index_length, index_length)
-        if len(index_bytes) != index_length:
-            raise ValueError(f"the file is shorter than its index of {index_length} bytes")
-        index = np.frombuffer(SHARD_INDEX_CHECKSUM.decode(index_bytes), SHARD_INDEX_DTYPE).reshape(
-            index_shape
-        )
+        index = read_shard_index(layout, shard.position, file.read_range)
         runs: list[list[tuple[int, int, Cell]]] = []
         for cell in iterate_cells(shard.inner_selection, layout.chunk_shape):
             offset, length = index[cell.position].tolist()

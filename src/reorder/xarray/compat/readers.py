@@ -23,6 +23,7 @@ from zarr.storage import FsspecStore, ObjectStore
 
 from reorder.errors import SourceChangedError
 from reorder.files.decoding import DecodedSource, Decoder, mask_values, unpack_values
+from reorder.files.hdf5_chunks import has_known_filters
 from reorder.files.netcdf_source import NetcdfSource, check_file_read, get_netcdf_chunks
 from reorder.files.object_store.event_loop import MAX_CONCURRENT_REQUESTS
 from reorder.files.posix.fingerprints import FileFingerprint, take_fingerprint
@@ -177,12 +178,14 @@ def make_reader_source(reader: Any) -> tuple[object, Grid | None]:
         ), None
     variable_path = os.path.join("/", backend.datastore._group or "", backend.variable_name)
     is_auto_complex = bool(getattr(manager, "_kwargs", {}).get("auto_complex"))
-    source = NetcdfSource(fingerprint, variable_path, is_auto_complex)
     if (variable := opened_variables.get({}).get(backend.variable_name)) is not None:
-        chunk_shape = variable.encoding.get("chunksizes")
+        chunk_shape, filters = variable.encoding.get("chunksizes"), variable.encoding
     else:
         with backend.datastore.lock:
-            chunk_shape = backend.get_array(needs_lock=False).chunking()
+            stored = backend.get_array(needs_lock=False)
+            chunk_shape, filters = stored.chunking(), stored.filters()
+    hdf5_shape = backend.shape if has_known_filters(filters, backend.dtype) else None
+    source = NetcdfSource(fingerprint, variable_path, is_auto_complex, hdf5_shape)
     return _wrap_source(source, get_netcdf_chunks(backend.shape, chunk_shape), wrappers, backend)
 
 

@@ -4,20 +4,35 @@ import os
 import shutil
 from collections.abc import Callable, Sequence
 from contextlib import ExitStack
+from dataclasses import dataclass
 from functools import partial
 from typing import Any, NamedTuple
 
 import xarray as xr
 
+from reorder.array.core.array import Array
 from reorder.durability import sync_path
+from reorder.files.hdf5_chunks import has_known_filters
 from reorder.files.locations import is_remote_url, resolve_path
+from reorder.files.netcdf_sinks import VariableWrite, write_variables
 from reorder.files.posix.staging import Attempt, begin_attempt
 from reorder.files.sessions import WriteBarrier
+from reorder.xarray.compat.patching import Original
 from reorder.xarray.compat.writing.encoding import holds_times
 from reorder.xarray.compat.writing.groups import Tree, copy_arrays, get_groups, get_sessions
 from reorder.xarray.compat.writing.update_checks import check_coordinates, decode_shared_variables
-from reorder.xarray.storing import PendingWrite, handle_writes, write_through_client
+from reorder.xarray.storing import (
+    ArrayWrite,
+    PendingWrite,
+    handle_writes,
+    write_handler,
+    write_through_client,
+)
 
+MIN_TASK_WRITE_BYTES = 1 << 20
+"""A smaller variable passes through the client."""
+
+_CHUNKED_ENCODINGS = ("chunksizes", "zlib", "compression", "fletcher32")
 _FIXED_ENCODINGS = ("dtype", "_FillValue")
 _INHERITED_ENCODINGS = ("scale_factor", "add_offset", "missing_value", "_Unsigned")
 
@@ -28,6 +43,70 @@ class NetcdfWrite(NamedTuple):
     data: Tree
     path: Any
     options: dict[str, Any]
+
+
+@dataclass(frozen=True)
+class TaskWriteCollector:
+    """Adds the variables that tasks can write to task_writes, and writes the others."""
+
+    attempt: Attempt
+    task_writes: dict[Attempt, list[VariableWrite]]
+
+    def __call__(self, writes: list[ArrayWrite]) -> None:
+        other_writes = []
+        for write in writes:
+            if (variable_path := _find_variable_path(write)) is None:
+                other_writes.append(write)
+            else:
+                self.task_writes.setdefault(self.attempt, []).append(
+                    VariableWrite(write.array, variable_path)
+                )
+        write_through_client(other_writes)
+
+
+def _is_large_array(array: Any) -> bool:
+    return isinstance(array, Array) and array.dtype.kind in "iuf" and array.nbytes >= MIN_TASK_WRITE_BYTES
+
+
+def _find_variable_path(write: ArrayWrite) -> str | None:
+    """Return the path of the target in its file, if tasks can write it."""
+    if (
+        not _is_large_array(write.array)
+        or write.region
+        or type(write.target).__name__ != "NetCDF4ArrayWrapper"
+    ):
+        return None
+    with write.target.datastore.lock:
+        variable = write.target.get_array(needs_lock=False)
+        is_rounded = variable.quantization() or "least_significant_digit" in variable.ncattrs()
+        is_covered = all(
+            len(dimension) == length or (dimension.isunlimited() and len(dimension) < length)
+            for dimension, length in zip(variable.get_dims(), write.array.shape, strict=True)
+        )
+        if is_rounded or not is_covered or not has_known_filters(variable.filters(), variable.datatype):
+            return None
+        return str(os.path.join(variable.group().path, variable.name))
+
+
+def create_variable(
+    original: Original, store: Any, name: Any, variable: Any, /, *args: Any, **options: Any
+) -> Any:
+    """Do not have HDF5 fill a variable without chunks that tasks are about to write."""
+    if (
+        not isinstance(write_handler.get(), TaskWriteCollector)
+        or not _is_large_array(variable._data)
+        or not store.format.startswith("NETCDF4")
+        or any(map(variable.encoding.get, _CHUNKED_ENCODINGS))
+        or any(
+            dim not in store.ds.dimensions or store.ds.dimensions[dim].isunlimited() for dim in variable.dims
+        )
+    ):
+        return original(store, name, variable, *args, **options)
+    store.ds.set_fill_off()
+    try:
+        return original(store, name, variable, *args, **options)
+    finally:
+        store.ds.set_fill_on()
 
 
 def is_path(target: Any) -> bool:
@@ -46,9 +125,15 @@ def write_netcdf_files(writes: Sequence[NetcdfWrite], is_computed: bool) -> Pend
                 raise FileExistsError(f"{path} exists and is not a regular file, so it is not overwritten")
             attempts[path] = stack.enter_context(begin_attempt(path))
         barrier.protect_readers([path for path in attempts if os.path.exists(path)])
-        with handle_writes(write_through_client if is_computed else lambda arrays: None):
-            for item in writes:
-                _stage_file(item, attempts[item.path].staged_path)
+        task_writes: dict[Attempt, list[VariableWrite]] = {}
+        for item in writes:
+            if (attempt := attempts[item.path]) in task_writes:
+                write_variables({attempt: task_writes.pop(attempt)})
+            with handle_writes(
+                TaskWriteCollector(attempt, task_writes) if is_computed else lambda arrays: None
+            ):
+                _stage_file(item, attempt.staged_path)
+        write_variables(task_writes)
         for attempt in attempts.values():
             sync_path(attempt.staged_path)
         barrier.commit_launches()

@@ -12,7 +12,12 @@ from reorder.files.sessions import WriteBarrier
 from reorder.xarray.compat.patching import Original, Patch
 from reorder.xarray.compat.writing.encoding import encode_variable
 from reorder.xarray.compat.writing.groups import get_sessions
-from reorder.xarray.compat.writing.netcdf_writer import NetcdfWrite, is_path, write_netcdf_files
+from reorder.xarray.compat.writing.netcdf_writer import (
+    NetcdfWrite,
+    create_variable,
+    is_path,
+    write_netcdf_files,
+)
 from reorder.xarray.compat.writing.zarr_writer import write_zarr
 from reorder.xarray.storing import (
     ArrayWrite,
@@ -113,6 +118,7 @@ PATCHES = [
     Patch(writers, "_datatree_to_netcdf", stage_netcdf),
     Patch(xr, "save_mfdataset", stage_netcdf_files),
     Patch(writers, "delayed_close_after_writes", defer_close),
+    Patch(xr.backends.NetCDF4DataStore, "prepare_variable", create_variable),
     Patch(ArrayWriter, "sync", pass_writes),
     Patch(conventions, "encode_cf_variable", encode_checked),
 ]
