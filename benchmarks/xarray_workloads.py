@@ -294,9 +294,9 @@ def find_spells(files: Files) -> Any:
     )
 
 
-def bin_by_speed(files: Files) -> Any:
-    ds = files.open_store()
-    return ds.t.groupby_bins(ds.u, np.arange(1.0, 10)).mean()
+def accumulate_degree_days(files: Files) -> Any:
+    excess = (files.open_store().t - 283).clip(0)
+    return excess.cumsum("time").isel(time=slice(364, None, 365))
 
 
 def _name_functions(*functions: Callable[[Files], Any]) -> dict[str, Callable[[Files], Any]]:
@@ -338,7 +338,7 @@ HELD_OUT_ANALYSES = _name_functions(
     compute_composite,
     find_warmest_day,
     find_spells,
-    bin_by_speed,
+    accumulate_degree_days,
 )
 """They are reported separately. No optimization may be guided by them."""
 

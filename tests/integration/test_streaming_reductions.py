@@ -7,6 +7,7 @@ import xarray as xr
 from xarray.groupers import BinGrouper, UniqueGrouper
 
 import reorder as ro
+from reorder.xarray.compat.lazy_groupers import _encode_bins
 from tests.xarray_support import disable_flox  # noqa: F401
 
 pytestmark = pytest.mark.filterwarnings("ignore::RuntimeWarning")
@@ -138,3 +139,37 @@ def test_grouped_quantile(q, dimensions):
     local = make_dataset().t.drop_vars("basin")
     expected = local.groupby("time.month").quantile(q, dimensions)
     assert_close(local.chunk(time=70).groupby("time.month").quantile(q, dimensions), expected)
+
+
+@pytest.mark.parametrize("right", [True, False])
+@pytest.mark.parametrize("include_lowest", [True, False])
+@pytest.mark.parametrize("bins", [[0, 1, 3], [-np.inf, 0.1, 2, np.inf], np.linspace(0, 3, 121)])
+def test_bin_codes_equal_pandas(bins, right, include_lowest):
+    options = {"bins": bins, "right": right, "include_lowest": include_lowest, "duplicates": "raise"}
+    for values in (np.float32([-np.inf, -1, 0, 0.1, 1, 2, 3, 4, np.inf, np.nan]), np.arange(-1, 5)):
+        np.testing.assert_array_equal(_encode_bins(values, **options), pd.cut(values, **options).codes)
+
+
+@pytest.mark.parametrize("dtype", ["f4", "f8"])
+def test_chunks_of_one_time_step_are_folded_accurately(shared_cluster, tmp_path, dtype):
+    rng = np.random.default_rng(4)
+    values = rng.normal(1e4, 1, (40, 40, 60)).astype(dtype)
+    values[:25, 0, 0] = values[:, 0, 1] = values[rng.integers(40, size=9), 1] = np.nan
+    values[0, 2, 0], values[30, 2, 1] = 0, np.inf
+    local = xr.DataArray(values, {"k": ("time", np.arange(40) % 2)}, ("time", "y", "x"), "t")
+    local.to_zarr(tmp_path / "store", encoding={"t": {"chunks": (1, 40, 60)}}, consolidated=False)
+    reductions = [
+        lambda t: t.std("time"),
+        lambda t: t.var("time", skipna=False),
+        lambda t: t.mean("time"),
+        lambda t: t.min("time"),
+        lambda t: t.groupby("k").std(),
+        lambda t: t.groupby("k").sum(),
+        lambda t: xr.corr(t[:, 3:], t[:, 3:] + t[:, 1, 0], "time"),
+    ]
+    with ro.connect(shared_cluster.address, max_block_elements=4000):
+        opened = xr.open_zarr(tmp_path / "store", consolidated=False).t.assign_coords(k=local.k)
+        for reduce in reductions[:-1]:
+            tolerance = 1e-5 if dtype == "f4" else 1e-11
+            np.testing.assert_allclose(reduce(opened), reduce(local.astype(float)), rtol=tolerance)
+        np.testing.assert_allclose(reductions[-1](opened), reductions[-1](local), atol=tolerance * 10)

@@ -49,6 +49,9 @@ MAX_PIECE_TILES = 64
 MAX_STATE_FRACTION = 0.01
 """Of the input. Up to this size, a reduction may store several partial states per executor."""
 
+STATE_MEMORY_DIVISOR = 4
+"""The states of one task take at most this fraction of the memory of its executor."""
+
 MAX_TASKS_PER_EXECUTOR = 4
 STATE_BYTE_COST = 4
 """The time to store, send and merge one byte of a partial state, relative to reading one byte of input."""
@@ -103,6 +106,16 @@ def plan_pieces(cluster: ClusterShape, tiles: Grid, reduced_axes: Collection[int
     return PieceGrid(tiles, tuple(counts), tuple(reduced_axes))
 
 
+def limit_state_size(
+    cluster: ClusterShape, tiles: Grid, reduced_axes: Collection[int], state_bytes: int
+) -> Grid:
+    """Split the kept axes until the state of a tile fits in a task, although several then decode a chunk."""
+    kept_tiles = tuple(((1, 1),) if axis in reduced_axes else chunks for axis, chunks in enumerate(tiles))
+    max_bytes = max(1, min(cluster.executor_bytes // STATE_MEMORY_DIVISOR, 2 * get_task_budget(cluster)))
+    split_tiles = subdivide_tiles(kept_tiles, -(-get_tile_elements(kept_tiles) * state_bytes // max_bytes))
+    return tuple((tiles if axis in reduced_axes else split_tiles)[axis] for axis in range(len(tiles)))
+
+
 def plan_streaming_loop(
     launch: Launch,
     tiles: Grid,
@@ -114,7 +127,9 @@ def plan_streaming_loop(
 
     A partial state has state_bytes for each element of the kept axes.
     """
-    cluster, loop = launch.session.cluster_shape, launch.plan_loop(tiles, operands)
+    cluster = launch.session.cluster_shape
+    tiles = limit_state_size(cluster, tiles, reduced_axes, state_bytes)
+    loop = launch.plan_loop(tiles, operands)
     if loop.placement.block_count <= cluster.executor_count:
         return _rotate_by_source(cluster, loop, operands)
     kept_tiles = tuple(((1, 1),) if axis in reduced_axes else chunks for axis, chunks in enumerate(tiles))

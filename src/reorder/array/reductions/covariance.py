@@ -1,5 +1,6 @@
 """The covariance or correlation of two arrays along some axes, in one pass over both."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Any, ClassVar
 
@@ -60,6 +61,19 @@ class CovarianceReducer:
             for left, right in self.pairs
         ]
         return count, *means, *[product.astype(self.dtype) for product in products]
+
+    def add_layer(self, totals: Sequence[NDArray[Any]], *layers: NDArray[Any]) -> None:
+        """Update totals by Welford's algorithm."""
+        count, means, products = totals[0], totals[1:3], totals[3:]
+        valid = find_valid(layers[0], find_valid(layers[1], True, skips_nan=True), skips_nan=True)
+        count += valid
+        fraction = 1 / np.maximum(count, 1)
+        deviations = [zero_invalid(layer - mean, valid) for layer, mean in zip(layers, means, strict=True)]
+        steps = [deviation * fraction for deviation in deviations]
+        for mean, step in zip(means, steps, strict=True):
+            mean += step
+        for product, (left, right) in zip(products, self.pairs, strict=True):
+            product += deviations[left] * (deviations[right] - steps[right])
 
     @np.errstate(under="ignore")
     def merge(self, axes: AxisTuple, state: State) -> State:

@@ -11,11 +11,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from reorder.array.core.streaming import PieceGrid
-from reorder.array.reductions.kernels import store_totals
+from reorder.array.reductions.kernels import fold_layers, store_totals
 from reorder.array.reductions.reducers import (
     MIN_ROW_ELEMENTS,
     Reducer,
     allocate_totals,
+    can_add_layers,
     fold_state,
 )
 from reorder.array.reductions.strips import iterate_strips
@@ -93,6 +94,7 @@ class StreamingGroupKernel(NamedTuple):
                 piece_codes = codes[get_relative_slices(piece, region)[axis]]
                 if piece_codes.max() >= 0:
                     inputs = [np.moveaxis(operand.evaluate_piece(piece), axis, 0)]
+                    piece_codes = self._add_known_layers(totals, piece_codes, has_total, inputs[0])
                     for groups, strip, state in _reduce_batches(function, piece_codes, inputs):
                         self._fold_batch(
                             [total[(slice(None), *strip)] for total in totals], groups, has_total, state
@@ -100,6 +102,17 @@ class StreamingGroupKernel(NamedTuple):
                     has_total[piece_codes[piece_codes >= 0]] = True
                     del inputs
             store_totals(self.reducer if self.is_last else None, totals, targets)
+
+    def _add_known_layers(
+        self, totals: Sequence[Values], codes: Values, has_total: Values, values: Values
+    ) -> Values:
+        """Merge the rows of a short piece whose groups have a total. Return codes with -1 for those rows."""
+        if values[0].size < MIN_ROW_ELEMENTS or not can_add_layers(self.reducer, [values.dtype], len(values)):
+            return codes
+        is_known = (codes >= 0) & has_total[codes]
+        for row in np.flatnonzero(is_known):
+            fold_layers(self.reducer, 0, [total[codes[row], None] for total in totals], [values[row, None]])
+        return np.where(is_known, -1, codes)
 
     def _fold_batch(
         self, totals: Sequence[Values], groups: Values, has_total: Values, state: Sequence[Values]

@@ -17,6 +17,7 @@ from reorder.array.core.redistribution import get_policy, store_file_chunks
 from reorder.array.core.streaming import (
     choose_streaming_tiles,
     get_task_budget,
+    limit_state_size,
     plan_pieces,
     plan_streaming_loop,
 )
@@ -150,6 +151,8 @@ def _add_streaming_stages(
         return None
     else:
         bounds = _find_bounds(part_codes, bounds)[0]
+    task_groups = int(_count_groups(part_codes, bounds).max())
+    other_blocks = limit_state_size(cluster, other_blocks, [axis], task_groups * state_bytes)
     pieces = plan_pieces(cluster, values.tiles, [axis])
     kernel = kernels.StreamingGroupKernel(reducer, pieces, part_codes.astype(np.int32), dtypes, is_last)
     loop = plan_tile_loop(

@@ -18,12 +18,15 @@ from reorder.array.reductions.reducers import (
     State,
     UfuncReducer,
     allocate_totals,
-    fold_layer,
+    can_add_layers,
     fold_state,
 )
 from reorder.array.reductions.strips import iterate_strips
 from reorder.primitives.execution import RegionReader, TaskContext
 from reorder.protocol.grid import Region, get_region_shape, get_relative_slices, replace_range
+
+LAYER_STRIP_ELEMENTS = 1 << 15
+"""A state of this size in double precision stays in the L2 cache."""
 
 
 def _choose_strip_axis(shape: tuple[int, ...], axes: AxisTuple) -> tuple[int, int]:
@@ -90,7 +93,7 @@ class StreamingKernel(NamedTuple):
     is_last: bool
 
     def __call__(self, context: TaskContext, *operands: RegionReader) -> None:
-        region, axes = operands[0].region, self.pieces.reduced_axes
+        region = operands[0].region
         outputs = [output.reshape(self._get_state_shape(region), copy=False) for output in context.outputs]
         for lane, pieces in self.pieces.iterate_lanes(region):
             shape = self._get_state_shape(lane)
@@ -101,20 +104,27 @@ class StreamingKernel(NamedTuple):
                     new if old.dtype != new.dtype else old for old, new in zip(targets, totals, strict=True)
                 ]
             for index, piece in enumerate(pieces):
-                readers = [partial(_read_strip, item.evaluate_piece(piece), piece) for item in operands]
-                for strip in _split_kept_axes(piece, axes):
-                    parts = [total[self._get_kept_slices(strip, lane)] for total in totals]
-                    is_layer = len(readers) == 1 and parts[0].shape == get_region_shape(strip)
-                    if index and is_layer and fold_layer(self.reducer, axes, parts, readers[0](strip)):
-                        continue
-                    state = _reduce_strips(self.reducer, axes, strip, readers)
-                    if index:
-                        fold_state(self.reducer, axes[0], parts, state)
-                    else:
-                        for part, values in zip(parts, state, strict=True):
-                            part[...] = values
-                del readers
+                parts = [total[self._get_kept_slices(piece, lane)] for total in totals]
+                self._fold_piece(parts, piece, [item.evaluate_piece(piece) for item in operands], not index)
             store_totals(self.reducer if self.is_last else None, totals, targets)
+
+    def _fold_piece(
+        self, totals: Sequence[NDArray[Any]], piece: Region, values: Sequence[NDArray[Any]], is_first: bool
+    ) -> None:
+        axes, dtypes = self.pieces.reduced_axes, [item.dtype for item in values]
+        length = values[0].size // totals[0].size
+        if not is_first and len(axes) == 1 and can_add_layers(self.reducer, dtypes, length):
+            fold_layers(self.reducer, axes[0], totals, values)
+            return
+        readers = [partial(_read_strip, item, piece) for item in values]
+        for strip in _split_kept_axes(piece, axes):
+            parts = [total[self._get_kept_slices(strip, piece)] for total in totals]
+            state = _reduce_strips(self.reducer, axes, strip, readers)
+            if is_first:
+                for part, result in zip(parts, state, strict=True):
+                    part[...] = result
+            else:
+                fold_state(self.reducer, axes[0], parts, state)
 
     def _get_state_shape(self, region: Region) -> list[int]:
         return [
@@ -125,6 +135,17 @@ class StreamingKernel(NamedTuple):
     def _get_kept_slices(self, region: Region, outer: Region) -> tuple[slice, ...]:
         slices = enumerate(get_relative_slices(region, outer))
         return tuple([slice(None) if axis in self.pieces.reduced_axes else part for axis, part in slices])
+
+
+def fold_layers(
+    reducer: Any, axis: int, totals: Sequence[NDArray[Any]], operands: Sequence[NDArray[Any]]
+) -> None:
+    """Merge each index of operands along axis into totals, in place. can_add_layers must hold."""
+    for strip in iterate_strips(totals[0].shape, LAYER_STRIP_ELEMENTS):
+        parts = [total[strip] for total in totals]
+        for index in range(operands[0].shape[axis]):
+            key = (*strip[:axis], slice(index, index + 1), *strip[axis + 1 :])
+            reducer.add_layer(parts, *[item[key] for item in operands])
 
 
 def store_totals(

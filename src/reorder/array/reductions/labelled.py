@@ -15,7 +15,7 @@ from reorder.array.core.lowering import Input, create_array, load_input
 from reorder.array.core.streaming import (
     PieceGrid,
     choose_streaming_tiles,
-    get_task_budget,
+    limit_state_size,
     plan_pieces,
     plan_streaming_loop,
 )
@@ -38,7 +38,6 @@ from reorder.primitives.execution import RegionReader, TaskContext
 from reorder.primitives.expressions import has_source
 from reorder.primitives.payload import pack_importable
 from reorder.primitives.stage import Loop, Operand, make_identity_axes
-from reorder.primitives.tiling import get_tile_elements, subdivide_tiles
 from reorder.protocol.grid import get_relative_slices
 
 LABELLED_FUNCTIONS = frozenset(
@@ -79,11 +78,7 @@ def reduce_by_codes(
         operands = [Operand(expression, identity) for expression in expressions]
         is_streaming = any(map(has_source, expressions))
         tiles = choose_streaming_tiles(cluster, expressions, array.tiles) if is_streaming else array.tiles
-        kept_tiles = tuple(((1, 1),) if axis in axes else chunks for axis, chunks in enumerate(tiles))
-        split_tiles = subdivide_tiles(
-            kept_tiles, -(-get_tile_elements(kept_tiles) * state_bytes // get_task_budget(cluster))
-        )
-        tiles = tuple((tiles if axis in axes else split_tiles)[axis] for axis in range(array.ndim))
+        tiles = limit_state_size(cluster, tiles, axes, state_bytes)
         if is_streaming:
             loop = plan_streaming_loop(launch, tiles, operands, axes, state_bytes)
         else:

@@ -25,6 +25,7 @@ MIN_ROW_ELEMENTS = 2048
 """Shorter contiguous rows make NumPy's per-row overhead noticeable."""
 
 MAX_UNROLLED_LENGTH = 8
+MAX_LAYER_COUNT = 8
 MAX_SEQUENTIAL_TERMS = 1024
 """Bounds the error of a single-precision sum, which would otherwise grow with the length of a block."""
 
@@ -100,18 +101,11 @@ def zero_invalid(values: NDArray[Any], valid: Any) -> NDArray[Any]:
     return np.where(valid, values, np.zeros((), values.dtype))
 
 
-def _count_narrowly(shape: tuple[int, ...], axes: AxisTuple, valid: Any) -> Any:
-    """Return the count in the smallest dtype that holds it, or as one integer if valid is True."""
+def count_valid(shape: tuple[int, ...], axes: AxisTuple, valid: Any) -> NDArray[Any]:
     count = prod([shape[axis] for axis in axes])
     if valid is True:
-        return count
-    flags = np.asarray(valid).view(np.uint8)
-    return flags if count == 1 else sum_axes(flags, axes, np.min_scalar_type(count))
-
-
-def count_valid(shape: tuple[int, ...], axes: AxisTuple, valid: Any) -> NDArray[Any]:
-    state_shape = [1 if axis in axes else length for axis, length in enumerate(shape)]
-    return np.full(state_shape, _count_narrowly(shape, axes, valid), np.intp)
+        return np.full([1 if axis in axes else length for axis, length in enumerate(shape)], count)
+    return sum_axes(np.asarray(valid).view(np.uint8), axes, np.min_scalar_type(count)).astype(np.intp)
 
 
 @dataclass(frozen=True)
@@ -144,6 +138,10 @@ class UfuncReducer:
             return (_reduce_axes(self.ufunc, values, axes, dtype),)
         return (np.asarray(self.ufunc.reduce(values, axes, dtype, keepdims=True, **options)),)
 
+    def add_layer(self, totals: Sequence[NDArray[Any]], values: NDArray[Any]) -> None:
+        valid = find_valid(values, True, self.skips_nan and self.ufunc is np.add)
+        self.ufunc(totals[0], zero_invalid(values, valid), out=totals[0])
+
     def merge(self, axes: AxisTuple, state: State) -> State:
         return (np.asarray(self.ufunc.reduce(state[0], axes, keepdims=True), self.dtype),)
 
@@ -167,6 +165,12 @@ class MeanReducer:
     def reduce(self, axes: AxisTuple, region: Region, values: NDArray[Any], extra: Any = True) -> State:
         valid = find_valid(values, extra, self.skips_nan)
         return sum_axes(zero_invalid(values, valid), axes, self.dtype), count_valid(values.shape, axes, valid)
+
+    def add_layer(self, totals: Sequence[NDArray[Any]], values: NDArray[Any]) -> None:
+        total, count = totals
+        valid = find_valid(values, True, self.skips_nan)
+        total += zero_invalid(values, valid)
+        count += valid
 
     def merge(self, axes: AxisTuple, state: State) -> State:
         return tuple([sum_axes(part, axes) for part in state])
@@ -248,6 +252,17 @@ class VarianceReducer:
         squares = sum_axes(_multiply_real(deviations, deviations), axes).astype(np.finfo(wide).dtype)
         return count, center.astype(wide), sum_axes(deviations, axes).astype(wide), squares
 
+    def add_layer(self, totals: Sequence[NDArray[Any]], values: NDArray[Any]) -> None:
+        """The center stays, or becomes the first valid value. The sums are in double precision."""
+        count, center, deviations, squares = totals
+        valid = find_valid(values, True, self.skips_nan)
+        if not count.all():
+            np.copyto(center, values, where=(count == 0) & valid)
+        deviation = zero_invalid(values - center, valid)
+        count += valid
+        deviations += deviation
+        squares += np.square(deviation, out=deviation)
+
     @np.errstate(under="ignore")
     def merge(self, axes: AxisTuple, state: State) -> State:
         counts, centers, deviations, squares = state
@@ -266,7 +281,9 @@ class VarianceReducer:
         count, _, deviations, squares = state
         with np.errstate(under="ignore"):
             correction = _multiply_real(deviations, deviations / np.maximum(count, 1))
-        squares = np.maximum(squares - np.where(np.isinf(squares), 0, correction), 0)
+        squares = np.maximum(
+            squares - np.where(np.isinf(squares) & np.isfinite(deviations), 0, correction), 0
+        )
         freedom = np.maximum(count - self.ddof, 0)
         if not freedom.all():
             warnings.warn("Degrees of freedom <= 0 for slice", RuntimeWarning, stacklevel=1)
@@ -326,24 +343,17 @@ def fold_state(reducer: Reducer, axis: int, totals: Sequence[NDArray[Any]], stat
         total[...] = part
 
 
-def fold_layer(
-    reducer: Reducer, axes: AxisTuple, totals: Sequence[NDArray[Any]], values: NDArray[Any]
-) -> bool:
-    """Merge values, which have the shape of totals, without a state in between. Return False if it needs one.
+def can_add_layers(reducer: Reducer, dtypes: Sequence[np.dtype[Any]], length: int) -> bool:
+    """Return whether to merge length elements per result one at a time, with add_layer.
 
-    This is a file whose chunks have one time step.
+    For chunks of few time steps, building and merging a state costs many times as much as the arithmetic.
     """
-    is_mean = isinstance(reducer, MeanReducer)
-    if not isinstance(reducer, MeanReducer | UfuncReducer) or values.dtype != reducer.dtype:
+    if not hasattr(reducer, "add_layer") or any(dtype.char not in "fd" for dtype in dtypes):
         return False
-    ufunc = reducer.ufunc if isinstance(reducer, UfuncReducer) else np.add
-    if values.dtype.kind != "f" or (ufunc is not np.add and ufunc.identity is not None):
-        return False
-    valid = find_valid(values, True, reducer.skips_nan and ufunc is np.add)
-    ufunc(totals[0], zero_invalid(values, valid), out=totals[0])
-    if is_mean:
-        np.add(totals[1], _count_narrowly(values.shape, axes, valid), out=totals[1])
-    return True
+    if isinstance(reducer, UfuncReducer | MeanReducer):
+        ufunc = getattr(reducer, "ufunc", np.add)
+        return length == 1 and dtypes[0] == reducer.dtype and (ufunc is np.add or ufunc.identity is None)
+    return length <= MAX_LAYER_COUNT
 
 
 def narrow_state_dtypes(

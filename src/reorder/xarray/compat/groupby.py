@@ -262,7 +262,9 @@ def _reduce_by_codes(grouped: Any, name: str, dim: Any, options: Mapping[str, An
     reduce = partial(_reduce_variable_by_codes, labels=labels, dimensions=dimensions, group_sizes=group_sizes)
     results = {key: reduce(item, name=name, options=options) for key, item in variables.items()}
     is_partial = not set(labels.dims) <= set(dimensions)
-    if labels.chunks is not None or (is_partial and name in ("max", "min")):
+    # The moments of a group without elements are NaN already.
+    needs_mask = labels.chunks is not None and name not in ("mean", "std", "var")
+    if needs_mask or (is_partial and name in ("max", "min")):
         has_members = reduce(labels >= 0, name="any", options={})
         has_members = has_members if is_partial else has_members.compute()
         if not has_members.all():

@@ -17,6 +17,8 @@ from reorder.xarray.compat.patching import Original
 MAX_GATHERED_LABELS = 1 << 21
 """Of labels with several dimensions. xarray encodes gathered labels serially, at about 0.2 s per million."""
 
+MAX_COMPARED_EDGES = 100
+
 
 @dataclasses.dataclass
 class LazyGrouper(Grouper):
@@ -50,7 +52,17 @@ class LazyGrouper(Grouper):
 
 
 def _encode_bins(values: NDArray[Any], **options: Any) -> NDArray[np.int32]:
-    return np.asarray(pd.cut(np.ravel(values), **options).codes, np.int32).reshape(np.shape(values))
+    """Return the codes of pd.cut. Comparing with a few edges is several times as fast as its search."""
+    edges = np.asarray(options["bins"])
+    if edges.dtype.kind not in "if" or len(edges) > MAX_COMPARED_EDGES or (np.diff(edges) <= 0).any():
+        return np.asarray(pd.cut(np.ravel(values), **options).codes, np.int32).reshape(np.shape(values))
+    values = np.asarray(values, np.result_type(values, edges))
+    counts, compare = np.zeros(values.shape, np.int8), np.greater if options["right"] else np.greater_equal
+    for edge in edges:
+        counts += np.asarray(compare(values, edge)).view(np.int8)
+    if options["include_lowest"]:
+        counts[values == edges[0]] = 1
+    return np.asarray(counts * (counts < len(edges)) - 1, np.int32)
 
 
 def _encode_labels(values: NDArray[Any], labels: NDArray[Any]) -> NDArray[np.int32]:
