@@ -163,10 +163,12 @@ def sample_result(result: xr.DataArray | Path) -> np.ndarray:
     return (field.sel(SAMPLE) if "lat" in field.dims else field).values
 
 
-def make_runner(directory: str, get_counters: Callable[[], dict[str, int]]) -> Callable[[str], Run]:
+def make_runner(
+    directory: str, archive_directory: str, get_counters: Callable[[], dict[str, int]]
+) -> Callable[[str], Run]:
     def run_variant(variant: str) -> Run:
         layout, name = variant.split()
-        path, output = Path(directory, layout), Path(directory, "output")
+        path, output = Path(archive_directory, layout), Path(directory, "output")
         if name == "append":
             shutil.copytree(path, output, copy_function=link_chunk)
         before, start = get_counters(), time.perf_counter()
@@ -196,7 +198,7 @@ def link_chunk(source: str, target: str) -> None:
 
 @contextmanager
 def serve_reorder(
-    address: str | None, node_count: int, memory_mib: int, directory: str, **_: Any
+    address: str | None, node_count: int, memory_mib: int, directory: str, archive_directory: str, **_: Any
 ) -> Iterator[Callable[[str], Run]]:
     limits = {"memory_limit": memory_mib << 20, "disk_limit": DISK_LIMIT_BYTES, "hosts": node_count}
     with cluster.open_cluster(address, node_count, **limits) as (address, _), ro.connect(address) as client:
@@ -205,29 +207,38 @@ def serve_reorder(
             client.sync()
             return {key: client.get_stats()[key] for key in COUNTERS}
 
-        yield make_runner(directory, get_counters)
+        yield make_runner(directory, archive_directory, get_counters)
 
 
 @contextmanager
-def serve_peer(system: str, core_count: int, directory: str, **_: Any) -> Iterator[Callable[[str], Run]]:
+def serve_peer(
+    system: str, core_count: int, directory: str, archive_directory: str, **_: Any
+) -> Iterator[Callable[[str], Run]]:
     with start_peer(system, core_count), xr.set_options(chunk_manager="dask"):
-        yield make_runner(directory, dict)
+        yield make_runner(directory, archive_directory, dict)
 
 
 @click.command(help=__doc__)
 @click.option("--layout", "layouts", type=click.Choice(list(LAYOUTS)), multiple=True, default=list(LAYOUTS))
 @click.option("--analysis", "names", type=click.Choice(list(ANALYSES)), multiple=True, default=list(ANALYSES))
 @click.option("--memory-mib", default=512, show_default=True, help="memory_limit of each node.")
+@click.option(
+    "--archive-directory",
+    type=click.Path(exists=True, file_okay=False, resolve_path=True),
+    help="Keeps the archives for later runs with the same --nodes and --memory-mib.",
+)
 @comparison.add_comparison_options(["reorder", "dask"], default="reorder,dask")
 def main(layouts: list[str], names: list[str], output: Path | None, **parameters: Any) -> None:
     nbytes = ARCHIVE_RATIO * parameters["node_count"] * ((parameters["memory_mib"] << 20) + DISK_LIMIT_BYTES)
     variants = [f"{layout} {name}" for layout, name in itertools.product(layouts, names)]
     with TemporaryDirectory() as directory:
-        for layout in layouts:
-            create_archive(Path(directory, layout), layout, nbytes)
+        parameters["archive_directory"] = parameters["archive_directory"] or directory
+        paths = {layout: Path(parameters["archive_directory"], layout) for layout in layouts}
+        for layout, path in paths.items():
+            if not path.exists():
+                create_archive(path, layout, nbytes)
         file_bytes = {
-            layout: sum(path.stat().st_size for path in Path(directory, layout).rglob("*"))
-            for layout in layouts
+            layout: sum(path.stat().st_size for path in paths[layout].rglob("*")) for layout in layouts
         }
         runs = comparison.compare_systems(
             "large_archive", {"reorder": variants, "peer": variants}, parameters | {"directory": directory}

@@ -1,5 +1,7 @@
 """The functions and methods that programs written for dask.array expect."""
 
+import threading
+
 import numpy as np
 import pytest
 
@@ -121,3 +123,20 @@ def test_chunks_of_map_overlap_include_the_halo():
         assert_same(stacked, [np.arange(6.0)] * 2)
     with pytest.raises(ValueError, match="cannot be represented"):
         ro.arange(6, chunks=3).map_overlap(abs, 1, 0.5)
+
+
+def test_balanced_rechunk_has_no_short_tile():
+    assert ro.zeros((220, 7, 0)).rechunk((100, 3, 1), balance=True).chunks == ((110, 110), (4, 3), (0,))
+
+
+def test_store_holds_the_lock_while_it_writes():
+    lock, states = threading.Lock(), []
+
+    class Target:
+        shape = (4,)
+
+        def __setitem__(self, key, values):
+            states.append(lock.locked())
+
+    ro.store(ro.arange(4), Target(), lock=lock)
+    assert states == [True]

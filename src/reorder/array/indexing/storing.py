@@ -1,5 +1,6 @@
 """store: copies Arrays through the driver into objects that support assignment to slices."""
 
+from contextlib import nullcontext
 from typing import Any
 
 from reorder.array.core.array import Array
@@ -12,10 +13,11 @@ SLAB_BYTES = 128 << 20
 
 
 @implements("Array.store")
-def store(sources: Any, targets: Any, regions: Any = None) -> None:
+def store(sources: Any, targets: Any, regions: Any = None, *, lock: Any = None) -> None:
     """Assign each source to its target, or to a tuple of slices of it, one slab of tiles at a time.
 
-    The write is not atomic: after an error, a target holds the slabs before the one that failed.
+    The write is not atomic: after an error, a target holds the slabs before the one that failed. A lock
+    object is held during each assignment. True and False have no effect, because the writes are sequential.
     """
     if isinstance(sources, Array):
         sources, targets = [sources], [targets]
@@ -31,7 +33,9 @@ def store(sources: Any, targets: Any, regions: Any = None) -> None:
             slices = get_region_slices(get_box_region(source.tiles, box))
             parts = map(range.__getitem__, ranges, slices)
             key = tuple(slice(part.start, None if part.stop < 0 else part.stop, part.step) for part in parts)
-            target[key] = source[(*slices, ...)].compute()
+            values = source[(*slices, ...)].compute()
+            with nullcontext() if lock is None or isinstance(lock, bool) else lock:
+                target[key] = values
 
 
 def _select_ranges(source: Array, target: Any, region: tuple[slice, ...] | None) -> list[range]:

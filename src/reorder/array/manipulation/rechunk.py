@@ -9,15 +9,22 @@ from reorder.array.core.lowering import copy_expression, create_array, evaluate_
 from reorder.array.core.redistribution import get_policy, plan_blocks, redistribute
 from reorder.primitives.expressions import has_source
 from reorder.primitives.layout import count_leaf_elements
+from reorder.primitives.tiling import get_max_chunk
+from reorder.protocol.grid import Chunks, make_regular_chunks
 
 
 @implements("Array.rechunk")
-def rechunk(array: Array, chunks: Any = "auto", *, block_size_limit: int | None = None) -> Array:
+def rechunk(
+    array: Array, chunks: Any = "auto", *, block_size_limit: int | None = None, balance: bool = False
+) -> Array:
     """Return a copy with other tiles. No data moves if the blocks already consist of whole new tiles.
 
     A file is read and shuffled now if the new tiles cut across its chunks and the result fits in the cluster.
+    With balance, a short last tile is spread over the others.
     """
     tiles = normalize_chunks(chunks, array.shape, array.dtype, array.tiles, block_size_limit)
+    if balance:
+        tiles = tuple(map(_balance_chunks, tiles, array.shape))
     with array.session.begin_launch("rechunk") as launch:
         expression, policy = array.get_expression(), get_policy(launch)
         if tiles != array.tiles and not array.dtype.hasobject and not _is_expanded(array):
@@ -30,6 +37,10 @@ def rechunk(array: Array, chunks: Any = "auto", *, block_size_limit: int | None 
         result = copy_expression(launch, expression, tiles)
         result.is_opened_variable = array.is_opened_variable
         return result
+
+
+def _balance_chunks(chunks: Chunks, length: int) -> Chunks:
+    return make_regular_chunks(length, -(-length // (length // get_max_chunk(chunks)))) if length else chunks
 
 
 def _is_expanded(array: Array) -> bool:
