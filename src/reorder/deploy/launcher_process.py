@@ -38,11 +38,12 @@ class LauncherService(Supervisor):
         self._coordinator_names: set[str] = set()
 
     def import_modules(self, module_names: list[str]) -> None:
+        gc.disable()  # Imports leave little garbage, and collections would add a fifth to their time.
         for module_name in module_names:
             importlib.import_module(module_name)
         get_software_versions()  # Cached, and slow enough to matter once per node.
-        gc.collect()
         gc.freeze()  # A collection would otherwise write to every shared page, in every server.
+        gc.enable()
 
     def lock_directory(self, directory: Path) -> None:
         self._private_descriptors.append(lock_directory(directory))
