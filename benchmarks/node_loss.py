@@ -1,4 +1,6 @@
-"""T8: the longest gap between commits when a node is killed or paused at peak load.
+"""T8: the longest gap between commits when a node is killed, paused or partitioned at peak load.
+
+--partitions needs root: in a private network namespace, one node can dial but receives nothing on its port.
 
 With --address nothing is injected. Fail the machines yourself during --duration; each gap above
 --min-stall is reported.
@@ -23,6 +25,8 @@ from benchmarks.harness.report import (
 )
 
 LAUNCHES_PER_COMMIT = 4
+PARTITION_HOLD_SECONDS = 20
+"""A partition lasts this long after the eviction, which shows whether it stalls the cluster again."""
 
 
 def run_load(client: ro.Client, tile_count: int, is_finished: Any) -> list[tuple[float, float]]:
@@ -47,6 +51,8 @@ def inject_faults(local_cluster: ro.LocalCluster, kinds: list[str]) -> list[tupl
         index = generator.randrange(local_cluster.node_count)
         fault_time = time.perf_counter()
         faults.fail_node(local_cluster, index, kind)
+        if kind == "partition":
+            time.sleep(PARTITION_HOLD_SECONDS)
         return_time = time.perf_counter()
         faults.restore_node(local_cluster, index, kind)
         events.append((kind, fault_time, return_time, time.perf_counter()))
@@ -56,6 +62,7 @@ def inject_faults(local_cluster: ro.LocalCluster, kinds: list[str]) -> list[tupl
 @click.command(help=__doc__)
 @click.option("--kills", "kill_count", type=click.IntRange(min=0), default=20, show_default=True)
 @click.option("--pauses", "pause_count", type=click.IntRange(min=0), default=5, show_default=True)
+@click.option("--partitions", "partition_count", type=click.IntRange(min=0), default=0, show_default=True)
 @click.option("--tiles", "tile_count", type=click.IntRange(min=1), default=4800, show_default=True)
 @click.option(
     "--duration", type=click.FloatRange(min=0.1), default=60, show_default=True, help="With --address."
@@ -68,6 +75,7 @@ def inject_faults(local_cluster: ro.LocalCluster, kinds: list[str]) -> list[tupl
 def main(
     kill_count: int,
     pause_count: int,
+    partition_count: int,
     tile_count: int,
     duration: float,
     min_stall: float,
@@ -77,13 +85,17 @@ def main(
     output: Path | None,
 ) -> None:
     stalls: dict[str, list[float]] = {}
+    options = {}
+    if partition_count and not address:
+        faults.enter_private_network()
+        options = {"hosts": node_count, "advertised_host": faults.PRIVATE_HOST}
     with (
-        cluster.open_cluster(address, node_count) as (address, local_cluster),
+        cluster.open_cluster(address, node_count, **options) as (address, local_cluster),
         ro.connect(address) as client,
         ThreadPoolExecutor(1) as pool,
     ):
         if local_cluster:
-            kinds = ["kill"] * kill_count + ["pause"] * pause_count
+            kinds = ["kill"] * kill_count + ["pause"] * pause_count + ["partition"] * partition_count
             injection = pool.submit(inject_faults, local_cluster, kinds)
             intervals = run_load(client, tile_count, injection.done)
             for kind, fault_time, return_time, repair_time in injection.result():
@@ -93,6 +105,8 @@ def main(
                 ):
                     gaps = [end - start for start, end in intervals if end > first and start < last]
                     stalls.setdefault(name, []).append(max(gaps))
+                    if name == "partition":
+                        stalls.setdefault("second gap", []).append(sorted(gaps)[-2])
         else:
             deadline = time.perf_counter() + duration
             intervals = run_load(client, tile_count, lambda: time.perf_counter() > deadline)
