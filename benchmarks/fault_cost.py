@@ -18,6 +18,7 @@ import numpy as np
 
 import reorder as ro
 from benchmarks.harness.report import output_option, print_line, write_report
+from reorder.driver.settings import Settings
 
 TILE_LENGTH = 16
 CHAIN_LENGTH = 5
@@ -120,6 +121,10 @@ def measure_join(trial: Trial) -> float:
     return trial.measure_with_faults({0.5: trial.cluster.add_node})
 
 
+def measure_drain(trial: Trial, node_count: int) -> float:
+    return trial.measure_with_faults({0.5: lambda: trial.cluster.drain_node(*range(node_count))})
+
+
 def measure_slow_node(trial: Trial) -> float:
     options = {"seconds": trial.seconds, "slow_node_pid": trial.cluster.node_pids[1], "dtype": float}
     return trial.measure(
@@ -174,6 +179,8 @@ SCENARIOS: dict[str, Callable[[Trial], float]] = {
     "three-kills": lambda trial: measure_three_faults(trial, trial.cluster.kill_node),
     "three-pauses": lambda trial: measure_three_faults(trial, trial.cluster.pause_node),
     "join": measure_join,
+    "drain": lambda trial: measure_drain(trial, 1),
+    "drain-half": lambda trial: measure_drain(trial, trial.cluster.node_count // 2),
     "slow-node": measure_slow_node,
     "doubling": measure_doubling,
     "last-tile": lambda trial: trial.measure_retries([trial.tile_count - 1]),
@@ -184,10 +191,10 @@ SCENARIOS: dict[str, Callable[[Trial], float]] = {
 
 
 @contextmanager
-def open_trial(node_count: int, tile_count: int, seconds: float) -> Iterator[Trial]:
+def open_trial(node_count: int, tile_count: int, seconds: float, **settings: Any) -> Iterator[Trial]:
     with (
         ro.LocalCluster(nodes=node_count, executors_per_node=1, memory_limit="256MiB") as cluster,
-        ro.connect(cluster.address, progress_bar=False) as client,
+        ro.connect(cluster.address, progress_bar=False, **settings) as client,
     ):
         yield Trial(cluster, client, tile_count, seconds)
 
@@ -198,6 +205,7 @@ def open_trial(node_count: int, tile_count: int, seconds: float) -> Iterator[Tri
 @click.option("--tiles", "tile_count", type=click.IntRange(min=20), default=640, show_default=True)
 @click.option("--seconds", type=click.FloatRange(min=0), default=0.25, show_default=True, help="Per tile.")
 @click.option("--rounds", "round_count", type=click.IntRange(min=1), default=3, show_default=True)
+@click.option("--commit-interval", type=click.FloatRange(min=0), default=Settings().commit_interval)
 @output_option
 def main(
     names: tuple[str, ...],
@@ -205,11 +213,12 @@ def main(
     tile_count: int,
     seconds: float,
     round_count: int,
+    commit_interval: float,
     output: Path | None,
 ) -> None:
     runs: dict[str, list[dict[str, float]]] = {name: [] for name in names or SCENARIOS}
     for name in list(runs) * round_count:
-        with open_trial(node_count, tile_count, seconds) as trial:
+        with open_trial(node_count, tile_count, seconds, commit_interval=commit_interval) as trial:
             trial.clean_seconds = trial.measure(trial.run_chain)
             ratio = SCENARIOS[name](trial) / trial.clean_seconds
         counts = trial.statistics

@@ -169,6 +169,16 @@ def test_split_block_has_the_values_digest_and_output_of_an_unsplit_one(node):
     assert get_printed_text(node, 1) == "0 1 2 3 4 5 6 7 "
 
 
+def test_piece_needs_frequent_ticks_only_after_a_squash(node):
+    start_launch(node, 1, node.add_version(1, VALUES.reshape(2, 4), (2, 4)), 2)
+    assert all(task.needs_frequent_ticks for task in node.scheduler.issue.running.values())
+    node.split_first_task()
+    (piece,) = node.scheduler.issue.running.values()
+    assert not piece.needs_frequent_ticks
+    node.handle_event(Squash(1, None, 2, (1, 0, 7)))
+    assert piece.needs_frequent_ticks
+
+
 def test_retry_runs_only_the_tiles_that_changed_or_had_not_finished(node):
     fail_slow_launch(node)
     values = np.where(VALUES == 3, 30, VALUES)
