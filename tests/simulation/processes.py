@@ -9,7 +9,7 @@ from reorder.driver.core.machine import DriverCore
 from reorder.executor.messages import TaskStatus
 from reorder.executor.worker import TaskRunner
 from reorder.node.machine import NodeMachine
-from reorder.node.scheduling.actions import ExecutorExited, TaskFinished
+from reorder.node.scheduling.actions import ExecutorExited, SchedulingMessage, TaskFinished
 from reorder.node.server import BUSY_TICK_INTERVAL, IDLE_TICK_INTERVAL
 from reorder.primitives.execution import KEYS_REQUESTED, STOP_REQUESTED
 from reorder.primitives.stage import Stage, make_decoder
@@ -17,7 +17,6 @@ from reorder.protocol.cluster import get_software_versions
 from reorder.protocol.grid import get_chunk_counts, ravel_index
 from reorder.protocol.link import DriverIdentity, LinkMessage
 from reorder.protocol.messages import DataMessage, Message
-from reorder.protocol.stealing import StealingMessage
 from tests.simulation.block_stores import POISON, SimulatedMapper, SimulatedStore, Violation
 from tests.simulation.kernels import TaskCapture, TaskState
 from tests.simulation.network import SimulatedProcess
@@ -35,7 +34,7 @@ class _Shell:
     """Passes events to a state machine, and calls its advance after each batch of them."""
 
     def __init__(self, cluster, name):
-        self.process = SimulatedProcess(cluster.network, name, DataMessage | StealingMessage | LinkMessage)
+        self.process = SimulatedProcess(cluster.network, name, DataMessage | SchedulingMessage | LinkMessage)
         self.machine = None
         self._cluster = cluster
         self._scheduler = cluster.scheduler

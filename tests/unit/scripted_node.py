@@ -101,12 +101,12 @@ class ScriptedNode:
             self.sent.append(message)
         on_done()
 
-    def begin_epoch(self, driver="driver"):
+    def begin_epoch(self, driver="driver", holders=(0, 1)):
         if self.context is not None:
             self.context.is_current = False
             self._perform_actions(self.scheduler.end_epoch())
         epoch = self.context.epoch + 1 if self.context else 1
-        view = View(epoch, self.members, (Shard((0, 1)),), 2, driver, Catalog())
+        view = View(epoch, self.members, (Shard(holders),), 2, driver, Catalog())
         self.context = EpochContext(view, self.index, self, self.store, lambda: None)
         self.tree = self.context.tree
         self.transfers = TransferEngine(self.context, set())
@@ -146,6 +146,7 @@ class ScriptedNode:
             if isinstance(event, InputResolved):
                 self._perform_actions(self.scheduler.handle_event(event))
         self._perform_actions(self.scheduler.advance(self.now))
+        self.scheduler.result_receiver.request_results()
         if self.transfers.events:
             self.advance()
 

@@ -316,3 +316,39 @@ def test_thief_returns_a_piece_if_it_has_seen_another_number_of_squashes(busy_an
     deliver_messages(thief, primary)
     primary.finish_all_tasks()
     assert (calls, primary.read_block(output)) == (VALUES.tolist(), EXPECTED)
+
+
+@pytest.fixture
+def previous_and_new_primary(make_node):
+    """The previous primary had finished two tiles, and its third was running."""
+    previous, new = make_node(), make_node(index=1)
+    source = new.add_version(1, VALUES, (8,))
+    start_launch(previous, 1, previous.add_version(1, VALUES, (8,)), 2)
+    previous.split_first_task()
+    for node in (previous, new):
+        node.begin_epoch(holders=(1, 0))
+    previous.sent.clear()
+    deliver_messages(new, previous)
+    output = start_launch(new, 1, source, 3, serial=2)
+    assert not previous.sent and not new.requests
+    previous.pass_time(0.01, 2)
+    previous.pass_time(0.05, 2)
+    assert previous.killed == {0}
+    exit_executor(previous, signal.SIGKILL, 2)
+    return previous, new, output
+
+
+@pytest.mark.parametrize(("has_squash", "repeated_tiles"), [(False, []), (True, [0, 1])])
+def test_new_primary_adopts_the_tiles_of_the_previous_one(
+    previous_and_new_primary, has_squash, repeated_tiles
+):
+    previous, new, output = previous_and_new_primary
+    if has_squash:
+        squash_after(new, (2, -1, -1))
+    while previous.sent:
+        deliver_messages(previous, new)
+        deliver_messages(new, previous)
+    new.finish_all_tasks()
+    assert (new.read_block(output), get_printed_text(new, 1)) == (EXPECTED, "0 1 2 3 4 5 6 7 ")
+    assert calls == [0, 1, *repeated_tiles, *range(2, 8)]
+    assert previous.store.get_metrics()["memory_used_bytes"] == VALUES.nbytes

@@ -8,7 +8,7 @@ from reorder.protocol.grid import is_empty_region
 from reorder.protocol.network import EpochNetwork, Network
 from reorder.protocol.tree import RetireTree
 from reorder.protocol.version import Placement, Version
-from reorder.storage.interface import Store
+from reorder.storage.interface import Buffer, Store
 
 MAX_CACHED_PLACEMENTS = 256
 
@@ -53,6 +53,11 @@ class EpochContext:
             for block in chain(*self.get_blocks(version.placement)):
                 if not is_empty_region(version.get_block_region(block)):
                     yield version, block
+
+    def release_buffers(self, buffers: list[Buffer]) -> None:
+        """Unpin buffers and empty the list."""
+        while buffers:
+            self.store.release(buffers.pop())
 
     def discard_corrupt_segment(self, path: str) -> None:
         self.store.discard_segment(path)

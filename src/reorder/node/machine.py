@@ -13,6 +13,7 @@ from reorder.node.scheduling.actions import (
     PeerMessage,
     ReportSquash,
     RequestKeys,
+    SchedulingMessage,
     StartTask,
     StopTask,
     TaskFinished,
@@ -37,7 +38,6 @@ from reorder.protocol.messages import (
     Upload,
 )
 from reorder.protocol.network import Network
-from reorder.protocol.stealing import StealingMessage
 from reorder.storage.interface import CACHE_VERSION_ID, Store
 
 logger = logging.getLogger(__name__)
@@ -70,6 +70,8 @@ class _EpochState:
         self.transfers = transfers
         self.parent: str | None = None
         """The peer above this node in the retire tree, once it has sent a command."""
+        self.repaired_shards: list[int] = []
+        """Not yet reported. The report lets a drained node leave, so it waits for that node's results."""
 
 
 class NodeMachine:
@@ -130,7 +132,7 @@ class NodeMachine:
             case Free():
                 self._perform_actions(self._scheduler.handle_event(message))
                 epoch.transfers.handle_message(peer, message)
-            case _ if isinstance(message, StealingMessage):
+            case _ if isinstance(message, SchedulingMessage):
                 self._perform_actions(self._scheduler.handle_event(PeerMessage(peer, message)))
             case _:
                 epoch.transfers.handle_message(peer, message)
@@ -179,12 +181,18 @@ class NodeMachine:
         while True:
             for action in epoch.transfers.advance():
                 if isinstance(action, ShardsRepaired):
-                    self.link.report_repaired(epoch.context.epoch, action.shards)
+                    epoch.repaired_shards += action.shards
                 else:
                     self._perform_actions(self._scheduler.handle_event(action))
             self._perform_actions(self._scheduler.advance(now))
             if not epoch.transfers.events:
                 break
+        # Committed blocks come first, because a draining node may be killed before it has finished.
+        if epoch.transfers.repair.is_idle:
+            self._scheduler.result_receiver.request_results()
+        if epoch.repaired_shards and not self._scheduler.result_receiver.shards_by_peer:
+            self.link.report_repaired(epoch.context.epoch, epoch.repaired_shards)
+            epoch.repaired_shards = []
         if epoch.parent is not None:
             if byte_count := self.traffic.take_bytes():
                 epoch.context.tree.statistics["bytes_transferred"] += byte_count

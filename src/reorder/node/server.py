@@ -15,11 +15,10 @@ from reorder.executor.messages import TaskResult
 from reorder.node.config import HEAP_DIVISOR, NodeConfig
 from reorder.node.machine import NodeMachine
 from reorder.node.pool import ExecutorPool
-from reorder.node.scheduling.actions import ExecutorExited, TaskFinished
+from reorder.node.scheduling.actions import ExecutorExited, SchedulingMessage, TaskFinished
 from reorder.protocol.cluster import Member, Rejected, get_software_versions
 from reorder.protocol.link import LinkMessage
 from reorder.protocol.messages import DataMessage
-from reorder.protocol.stealing import StealingMessage
 from reorder.storage.interface import CACHE_VERSION_ID
 from reorder.storage.store import BlockStore
 from reorder.transport.endpoint import Endpoint
@@ -48,7 +47,7 @@ class NodeServer:
         )
         self._endpoint = Endpoint(
             config.connection.credentials,
-            DataMessage | StealingMessage | LinkMessage | LogRequest,
+            DataMessage | SchedulingMessage | LinkMessage | LogRequest,
             self._handle_message,
             self._handle_link_failure,
             on_bytes_sent=lambda peer, byte_count: self._machine.traffic.add_bytes(peer, byte_count),

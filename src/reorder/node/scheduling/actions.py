@@ -3,7 +3,11 @@
 from typing import NamedTuple
 
 from reorder.executor.messages import TaskRequest, TaskResult
+from reorder.protocol.result_transfer import ResultMessage
 from reorder.protocol.stealing import StealingMessage
+
+SchedulingMessage = StealingMessage | ResultMessage
+"""What the schedulers of two nodes send to each other."""
 
 
 class TaskFinished(NamedTuple):
@@ -30,7 +34,7 @@ class Tick(NamedTuple):
 
 class PeerMessage(NamedTuple):
     peer: str
-    message: StealingMessage
+    message: SchedulingMessage
 
 
 class StartTask(NamedTuple):

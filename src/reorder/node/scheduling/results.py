@@ -1,5 +1,8 @@
 """What is known of the finished tiles of one block, besides their bytes."""
 
+from collections.abc import Sequence
+from typing import Any
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -55,3 +58,18 @@ class BlockResult:
 
     def get_outputs(self) -> Outputs:
         return [item for units in sorted(self.outputs, key=min) for item in self.outputs[units]]
+
+    def get_state(self) -> tuple[Any, ...]:
+        """Return the argument of restore_result, in the types of MessagePack."""
+        outputs = [(units.start, units.stop, items) for units, items in self.outputs.items()]
+        return self.input_keys.tobytes(), self.is_reusable.tobytes(), outputs, self.properties, self.digest
+
+
+def restore_result(state: Sequence[Any]) -> BlockResult:
+    input_keys, is_reusable, outputs, properties, digest = state
+    result = BlockResult(len(is_reusable))
+    result.input_keys[:] = np.frombuffer(input_keys, result.input_keys.dtype)
+    result.is_reusable[:] = np.frombuffer(is_reusable, bool)
+    result.outputs = {range(start, stop): list(map(tuple, items)) for start, stop, items in outputs}
+    result.properties, result.digest = TaskProperties(properties), digest
+    return result

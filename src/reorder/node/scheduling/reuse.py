@@ -8,9 +8,12 @@ of it. Any other launch may adopt only the reproducible results of a launch that
 """
 
 from collections.abc import Callable, Iterable
-from itertools import count
+from itertools import chain, count
+from typing import cast
 
-from reorder.node.scheduling.results import BlockResult
+from msgspec import Struct, msgpack
+
+from reorder.node.scheduling.results import BlockResult, restore_result
 from reorder.node.scheduling.task import BlockTask, StageCost
 from reorder.protocol.cluster import View
 from reorder.protocol.grid import Region
@@ -28,19 +31,39 @@ def can_reuse_task(task: BlockTask) -> bool:
     return bool(task.stage.outputs) and (task.stage.per_tile or not task.launch.command.side_effects)
 
 
-class CachedResult:
-    def __init__(self, task: BlockTask, result: BlockResult) -> None:
-        launch = task.launch
-        self.result = result
-        self.block = (task.block, task.stage.loop.get_tile_ranges(task.block))
-        self.signature = launch.get_signature(task.key[1])
-        self.serial = task.stage.outputs[0].version.serial
-        self.launch = (launch.context.epoch, launch.sequence)
-        self.cost: StageCost | None = launch.costs.get(task.key[1])
-        self.is_reproducible = not (result.properties or launch.command.side_effects)
-        self.has_launch_failed = False
-        self.keys = task.get_output_keys()
-        self.expiry_time: float | None = None
+class CachedResult(Struct, eq=False):
+    result: BlockResult
+    block: tuple[int, Region]
+    """Its index and its tile ranges."""
+    shard: int
+    signature: bytes
+    serial: int
+    launch: tuple[int, int]
+    """(epoch, sequence)."""
+    cost: StageCost | None
+    is_reproducible: bool
+    keys: list[BlockKey]
+    has_launch_failed: bool = False
+    expiry_time: float | None = None
+
+
+def _describe_result(task: BlockTask, result: BlockResult) -> CachedResult:
+    launch = task.launch
+    return CachedResult(
+        result,
+        (task.block, task.stage.loop.get_tile_ranges(task.block)),
+        task.shard,
+        launch.get_signature(task.key[1]),
+        task.stage.outputs[0].version.serial,
+        (launch.context.epoch, launch.sequence),
+        launch.costs.get(task.key[1]),
+        not (result.properties or launch.command.side_effects),
+        task.get_output_keys(),
+    )
+
+
+encode_cached_result = msgpack.Encoder(enc_hook=BlockResult.get_state).encode
+decode_cached_result = msgpack.Decoder(CachedResult, dec_hook=lambda _, state: restore_result(state)).decode
 
 
 class ResultCache:
@@ -59,7 +82,7 @@ class ResultCache:
         launch = task.launch
         if not can_reuse_task(task) or not result.is_reusable.any():
             return
-        cached = CachedResult(task, result)
+        cached = _describe_result(task, result)
         has_failed = launch.command.runs_to_end or (launch.limit or (0,))[0] == launch.sequence
         if buffers is None:
             if has_failed:
@@ -68,10 +91,23 @@ class ResultCache:
                 self._live.setdefault(cached.keys[0][0], []).append(cached)
         elif (has_failed and cached.is_reproducible) or not launch.context.is_current:
             cached.has_launch_failed = has_failed and cached.is_reproducible
-            cached.keys = [self._allocate_key() for _ in buffers]
-            for key, buffer in zip(cached.keys, buffers, strict=True):
-                self._store.insert(key, buffer)
-            self._retained.setdefault(cached.block, []).append(cached)
+            self.insert_result(cached, buffers)
+
+    def insert_result(self, cached: CachedResult, buffers: list[Buffer]) -> None:
+        """Retain a result whose blocks have no names."""
+        cached.keys, cached.expiry_time = [self._allocate_key() for _ in buffers], None
+        for key, buffer in zip(cached.keys, buffers, strict=True):
+            self._store.insert(key, buffer)
+        self._retained.setdefault(cached.block, []).append(cached)
+
+    def take_result(self, shards: set[int]) -> tuple[CachedResult, list[Buffer]] | None:
+        """Remove a retained result of shards, and return it with its pinned blocks."""
+        for cached in chain.from_iterable(self._retained.values()):
+            if cached.shard in shards and self.has_blocks(cached):
+                buffers = [cast(Buffer, self._store.acquire(key)) for key in cached.keys]
+                self.discard_result(cached)
+                return cached, buffers
+        return None
 
     def find_result(self, task: BlockTask) -> CachedResult | None:
         """Return the result that task may adopt, as far as their input keys are equal."""

@@ -16,6 +16,7 @@ from reorder.node.scheduling.actions import (
     PeerMessage,
     ReportSquash,
     RequestKeys,
+    SchedulingMessage,
     StartTask,
     StopTask,
     TaskFinished,
@@ -23,6 +24,7 @@ from reorder.node.scheduling.actions import (
 )
 from reorder.node.scheduling.adoption import ResultAdopter
 from reorder.node.scheduling.issue import IssueQueue
+from reorder.node.scheduling.migration import ResultReceiver, ResultSender
 from reorder.node.scheduling.outcomes import (
     find_result_fault,
     has_finished_tiles,
@@ -40,7 +42,7 @@ from reorder.node.scheduling.uploads import UploadReceiver
 from reorder.node.transfer.events import InputResolved
 from reorder.node.transfer.resolver import BlockResolver
 from reorder.primitives.stage import group_reads
-from reorder.protocol.cluster import Member
+from reorder.protocol.cluster import Member, View
 from reorder.protocol.grid import is_empty_region
 from reorder.protocol.messages import (
     DefinePayloads,
@@ -52,8 +54,8 @@ from reorder.protocol.messages import (
     TaskSummary,
     Upload,
 )
+from reorder.protocol.result_transfer import ResultFragment, ResultHeader, ResultRequest, ResultsExhausted
 from reorder.protocol.stealing import (
-    StealingMessage,
     WorkGrant,
     WorkOffer,
     WorkOutput,
@@ -78,19 +80,22 @@ class Scheduler:
     _resolver: BlockResolver
     _donor: WorkDonor
     _thief: WorkThief
+    _result_sender: ResultSender
+    result_receiver: ResultReceiver
 
     def __init__(self, member: Member, store: Store) -> None:
         self._store = store
         self.issue = IssueQueue(member.executor_count, ScratchBudget(member.memory_bytes, store))
         self.finished_count = 0
         self._cache = ResultCache(store)
-        self._table = TaskTable(store, self.issue, self._cache)
+        self._table = TaskTable(self.issue, self._cache)
         self._adopter = ResultAdopter(store, self.issue, self._cache, self._table)
         self._uploads = UploadReceiver(store)
         self._max_admitted = ADMITTED_TASKS_PER_EXECUTOR * member.executor_count
         self._max_fetch_bytes = FETCH_FRACTION * member.memory_bytes
         self._payloads: dict[bytes, bytes] = {}
         self._squash_count = 0
+        self._view: View | None = None
 
     def begin_epoch(self, context: EpochContext, resolver: BlockResolver) -> None:
         """Call this before the uncommitted blocks of earlier epochs are discarded."""
@@ -99,9 +104,13 @@ class Scheduler:
         self._table.begin_epoch(context)
         self._donor = WorkDonor(context, self.issue, self._table)
         self._thief = WorkThief(context, resolver, self.issue, self._table)
+        self._result_sender = ResultSender(context, self.issue, self._cache)
+        self.result_receiver = ResultReceiver(context, self._view, self._table, self._cache)
+        self._view = context.view
 
     def end_epoch(self) -> list[Action]:
         self._table.end_epoch()
+        self.result_receiver.close()
         self._uploads.discard_blocks(lambda sequence: True)
         return self._take_actions()
 
@@ -155,13 +164,14 @@ class Scheduler:
                 self._issue_task(task, now)
             else:
                 self._thief.request_work()
+                self._result_sender.answer_requests(self._squash_count)
                 return self._take_actions()
 
     def _take_actions(self) -> list[Action]:
         actions, self._table.actions = self._table.actions, []
         return actions
 
-    def _handle_peer_message(self, peer: str, message: StealingMessage) -> None:
+    def _handle_peer_message(self, peer: str, message: SchedulingMessage) -> None:
         match message:
             case WorkOffer():
                 self._thief.handle_offer(peer)
@@ -175,6 +185,10 @@ class Scheduler:
             case WorkOutput() | WorkResult():
                 if answer := self._donor.handle_answer(peer, message):
                     self._handle_result(*answer)
+            case ResultRequest():
+                self._result_sender.handle_request(peer, message)
+            case ResultHeader() | ResultFragment() | ResultsExhausted():
+                self.result_receiver.handle_answer(peer, message, self._squash_count)
 
     # From admission to issue
 
@@ -219,7 +233,7 @@ class Scheduler:
             table.continue_split(table.splits[task])
         elif task.is_piece:
             self.issue.add_task(task)
-        elif not self._adopter.claim_running_task(task):
+        elif not self.result_receiver.delay_task(task) and not self._adopter.claim_running_task(task):
             task.is_probe = self._cache.find_result(task) is not None
             self.issue.add_task(task)
 

@@ -191,7 +191,7 @@ class WorkThief:
         answer = WorkResult(context.epoch, request_id, msgpack.encode(result), piece.seconds, output_bytes)
         self._table.end_task(piece)
         context.network.send_bulk(
-            peer, self._iterate_messages(answer, buffers), partial(self._release, buffers)
+            peer, self._iterate_messages(answer, buffers), partial(context.release_buffers, buffers)
         )
 
     def _iterate_messages(self, answer: WorkResult, buffers: list[Buffer]) -> Iterator[Struct]:
@@ -200,7 +200,3 @@ class WorkThief:
             for offset, data in iterate_fragments(values) if buffer.nbytes else ():
                 yield WorkOutput(answer.epoch, answer.request_id, index, offset, data)
         yield answer
-
-    def _release(self, buffers: list[Buffer]) -> None:
-        for buffer in buffers:
-            self._context.store.release(buffer)

@@ -19,14 +19,13 @@ from reorder.node.scheduling.task import BlockTask
 from reorder.primitives.input_keys import has_tile_keys
 from reorder.protocol.messages import FIRST_TASK_KEY, FaultKind, TaskFault, TaskKey, TaskOutput, TaskSummary
 from reorder.protocol.stealing import WorkResult
-from reorder.storage.interface import StorageFullError, Store
+from reorder.storage.interface import StorageFullError
 
 
 class TaskTable:
     backlog: LaunchBacklog
 
-    def __init__(self, store: Store, issue: IssueQueue, cache: ResultCache) -> None:
-        self._store = store
+    def __init__(self, issue: IssueQueue, cache: ResultCache) -> None:
         self._issue = issue
         self._cache = cache
         self.tasks: dict[BlockTask, None] = {}
@@ -123,8 +122,7 @@ class TaskTable:
         if task.is_cancelled and task in self.splits and not self.splits[task].open_count:
             split = self.splits.pop(task)
             self._cache.add_result(task, split.result, split.buffers)
-            for buffer in split.buffers:
-                self._store.release(buffer)
+            task.launch.context.release_buffers(split.buffers)
 
     # Success
 

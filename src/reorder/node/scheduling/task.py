@@ -150,6 +150,11 @@ class BlockTask(InputSet):
         return self.priority < other.priority
 
     @property
+    def shard(self) -> int:
+        """Meaningless for a piece, whose derived stage has another placement."""
+        return self.stage.loop.placement.get_shard(self.block)
+
+    @property
     def needs_frequent_ticks(self) -> bool:
         """Whether this running task may soon have to be stopped, killed, split or asked for its keys."""
         if self.is_cancelled or self.launch.limit is not None:
@@ -167,10 +172,8 @@ class BlockTask(InputSet):
             self.output_buffers.append(store.allocate(nbytes))
 
     def release_buffers(self) -> None:
-        store = self.launch.context.store
-        for buffers in (self.input_buffers, self.output_buffers):
-            while buffers:
-                store.release(buffers.pop())
+        self.launch.context.release_buffers(self.input_buffers)
+        self.launch.context.release_buffers(self.output_buffers)
 
 
 @lru_cache(maxsize=4096)

@@ -65,6 +65,10 @@ class Repair:
         self._complete_shards = [shard for shard, count in self._pending_counts.items() if not count]
         self.pending_count = sum(self._pending_counts.values())
 
+    @property
+    def is_idle(self) -> bool:
+        return not (self._queue or self._active)
+
     def advance(self) -> list[int]:
         """Start copies and writes, and return the shards that have been repaired since the last call."""
         if self.pending_count:
