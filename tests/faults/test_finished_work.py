@@ -3,6 +3,7 @@
 import os
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 
 import numpy as np
 import pytest
@@ -72,23 +73,54 @@ def test_idle_nodes_run_the_tiles_of_a_slow_block(client):
     assert len(set(pids[: TILE_COUNT // 3])) > 1
 
 
-def test_replay_adopts_the_tiles_of_the_surviving_nodes(cluster, client, capsys):
-    def kill_node_once_every_block_has_run():
-        def count_tasks():
-            return sum(entry.metrics.get("finished_block_tasks", 0) for entry in cluster.get_status().members)
+def test_retry_adopts_the_tiles_of_a_node_that_has_been_drained(cluster, client):
+    array = fail_and_repair(add_slowly)
+    cluster.drain_node(0)
+    np.testing.assert_array_equal(ro.map_blocks(add_slowly, array, dtype=float), VALUES + 1)
+    assert client.get_stats()["tasks_reused"] > 2 * TILE_COUNT // 3
+    cluster.restart_node(0)
 
+
+@contextmanager
+def kill_node_during_launch(cluster):
+    """Kill node 1 once it has finished some tasks, and restart it afterwards."""
+
+    def count_tasks():
+        members = {entry.member.node_id: entry for entry in cluster.get_status().members}
+        return members["node-1"].metrics.get("finished_block_tasks", 0)
+
+    def kill_node():
         initial_count = count_tasks()
-        wait_until(lambda: count_tasks() >= initial_count + 12)
+        wait_until(lambda: count_tasks() >= initial_count + 8)
         cluster.kill_node(1)
 
+    with ThreadPoolExecutor(1) as pool:
+        kill = pool.submit(kill_node)
+        yield
+        kill.result()
+    cluster.restart_node(1)
+
+
+def test_replay_adopts_the_tiles_of_the_surviving_nodes(cluster, client, capsys):
     values = np.arange(3.0 * TILE_COUNT)
     array = ro.asarray(values, chunks=1)
     client.sync()
-    with ThreadPoolExecutor(1) as pool:
-        kill = pool.submit(kill_node_once_every_block_has_run)
+    with kill_node_during_launch(cluster):
         result = ro.map_blocks(add_slowly, array, dtype=float).compute()
-        kill.result()
     np.testing.assert_array_equal(result, values + 1)
     assert capsys.readouterr().out.split() == [str(tile) for tile in range(len(values))]
-    assert client.get_stats()["tasks_reused"] > 0
-    cluster.restart_node(1)
+    statistics = client.get_stats()
+    assert statistics["tasks_reused"] > 0 and 0 < statistics["tasks_recomputed"] <= len(values) // 2
+
+
+def test_random_function_with_effects_has_one_value_after_a_kill(cluster, client, tmp_path):
+    def save_random_number(tile):
+        result = add_random_number(tile)
+        np.save(tmp_path / str(int(tile[0])), result)
+        return result
+
+    array = ro.arange(2.0 * TILE_COUNT, chunks=1).persist()
+    client.sync()
+    with kill_node_during_launch(cluster):
+        result = ro.map_blocks(save_random_number, array, dtype=float, side_effects=True).compute()
+    assert result.tolist() == [np.load(tmp_path / f"{tile}.npy")[0] for tile in range(len(result))]
