@@ -6,6 +6,7 @@ import functools
 import itertools
 import os
 import random
+import socket
 import struct
 import subprocess
 import sys
@@ -18,7 +19,7 @@ import pytest
 import uvloop
 from msgspec import Struct
 
-from reorder.transport import connection, framing
+from reorder.transport import connection, dialing, framing
 from reorder.transport import endpoint as endpoint_module
 from reorder.transport.address import parse_address
 from reorder.transport.credentials import Credentials
@@ -264,6 +265,54 @@ async def test_control_message_passes_between_the_segments_of_a_bulk_message():
         client.endpoint.send(server.endpoint.name, Control(1))
         await wait_until(lambda: len(server.messages) == 2)
         assert server.messages[0][1] == Control(1)
+
+
+@run_on_uvloop
+async def test_silent_peers_fill_the_dial_slots_only_for_a_while(monkeypatch):
+    monkeypatch.setattr(dialing, "MAX_CONCURRENT_DIALS", 2)
+    monkeypatch.setattr(dialing, "SLOT_SECONDS", 0.05)
+    with socket.create_server(("127.0.0.1", 0)) as first, socket.create_server(("127.0.0.1", 0)) as second:
+        async with open_pair() as (server, client):
+            for listener in (first, second):
+                client.endpoint.send(f"127.0.0.1:{listener.getsockname()[1]}", Control(0))
+            await asyncio.sleep(0)
+            client.endpoint.send(server.endpoint.name, Control(1))
+            await wait_until(lambda: server.messages)
+            assert client.failures == []
+
+
+@run_on_uvloop
+async def test_waiting_dial_is_cancelled_when_the_peer_dials_first(monkeypatch):
+    monkeypatch.setattr(dialing, "MAX_CONCURRENT_DIALS", 1)
+    monkeypatch.setattr(dialing, "SLOT_SECONDS", 600)
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        silent_peer = f"127.0.0.1:{listener.getsockname()[1]}"
+        async with open_pair() as (first, second):
+            first.endpoint.send(silent_peer, Control(0))
+            await asyncio.sleep(0)
+            first.endpoint.send(second.endpoint.name, Control(1))
+            await asyncio.sleep(0.05)
+            assert second.messages == []
+            second.endpoint.send(first.endpoint.name, Control(2))
+            await wait_until(lambda: first.messages and second.messages)
+            first.endpoint.disconnect(silent_peer)
+            await asyncio.sleep(0.05)
+            assert len(first.endpoint._link_by_connection) == 1
+
+
+@run_on_uvloop
+async def test_dial_slot_is_released_by_success_and_by_failure(monkeypatch):
+    monkeypatch.setattr(dialing, "MAX_CONCURRENT_DIALS", 1)
+    monkeypatch.setattr(dialing, "SLOT_SECONDS", 600)
+    client, *servers = (Recorder() for _ in range(7))
+    addresses = [await recorder.listen() for recorder in (client, *servers)][1:]
+    for server in servers[:3]:
+        server.endpoint.close()
+    for address in addresses:
+        client.endpoint.send(address, Control(0))
+    await wait_until(lambda: len(client.failures) == 3 and all(server.messages for server in servers[3:]))
+    for recorder in (client, *servers):
+        recorder.endpoint.close()
 
 
 @run_on_uvloop

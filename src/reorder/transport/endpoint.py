@@ -22,6 +22,7 @@ from reorder.transport.address import format_address, parse_address
 from reorder.transport.compression import Compressor
 from reorder.transport.connection import LINK_TIMEOUT_SECONDS, Connection
 from reorder.transport.credentials import Credentials
+from reorder.transport.dialing import DialQueue
 from reorder.transport.framing import ProtocolError, allocate_receive_buffer, make_frame
 from reorder.transport.link import LinkIdentity, PeerLink
 from reorder.transport.runtime import raise_descriptor_limit
@@ -89,6 +90,7 @@ class Endpoint:
         self._on_link_failure = on_link_failure
         self._on_bytes_sent = on_bytes_sent
         self._compressor = Compressor(thread_pool)
+        self._dial_queue = DialQueue(partial(self._start_connecting, timeout=LINK_TIMEOUT_SECONDS))
         self._bulk_links: set[PeerLink] = set()
         self._id = secrets.randbits(63)
         self._link_numbers = count()
@@ -191,7 +193,12 @@ class Endpoint:
         if self._is_closed:
             link.is_open = False
             return link
-        self._start_connecting(link, LINK_TIMEOUT_SECONDS if ":" in peer else 0)
+        if ":" not in peer:
+            self._start_connecting(link, 0)
+        elif self._server is None:  # No peer can dial first.
+            self._start_connecting(link, LINK_TIMEOUT_SECONDS)
+        else:
+            self._dial_queue.add_link(link)
         self._links[peer] = link
         if len(self._links) == MANY_LINKS_COUNT:
             raise_descriptor_limit()
@@ -226,6 +233,7 @@ class Endpoint:
         self._fail_link(link)
 
     def _stop_connecting(self, link: PeerLink) -> None:
+        self._dial_queue.remove_link(link)
         if link.connect_task is not None:
             link.connect_task.cancel()
             link.connect_task = None
@@ -318,6 +326,7 @@ class Endpoint:
             link.stream.acknowledge_next_frame()  # This shows the peer that the new connection delivers.
         link.peer_identity = greeting.identity
         link.connections[connection] = True
+        self._dial_queue.remove_link(link)
         connection.set_frame_handler(partial(self._handle_frame, link))
 
     def _adopt_connection(self, connection: Connection, greeting: _Greeting) -> PeerLink | None:
