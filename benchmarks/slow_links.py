@@ -14,7 +14,6 @@ import multiprocessing
 import os
 import subprocess
 import time
-from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import psutil
@@ -84,11 +83,10 @@ async def exchange_data(index, credentials, fragments, options, barrier):
         handle_message,
         lambda peer: None,
         on_bytes_sent=lambda _, count: sent_bytes.append(count),
-        thread_pool=ThreadPoolExecutor(2),
     )
     await endpoint.listen(get_host(index), PORT, get_host(index))
     await asyncio.to_thread(barrier.wait)
-    start_time, start_cpu_time, start_loop_time = time.perf_counter(), time.process_time(), time.thread_time()
+    start_time, start_cpu_time = time.perf_counter(), time.process_time()
     for peer in peers:
         messages = (Data(fragments[number % len(fragments)]) for number in range(fragment_count))
         endpoint.send_bulk(peer, messages, lambda: None)
@@ -101,7 +99,6 @@ async def exchange_data(index, credentials, fragments, options, barrier):
     return {
         "megabytes_per_second": array_bytes / seconds / 1e6,
         "cpu_seconds_per_gigabyte": (time.process_time() - start_cpu_time) / array_bytes * 1e9,
-        "loop_seconds_per_gigabyte": (time.thread_time() - start_loop_time) / array_bytes * 1e9,
         "round_trip_p50_ms": np.median(round_trips) * 1e3,
         "kernel_bytes_per_array_byte": kernel_bytes / array_bytes,
         "counted_bytes_per_kernel_byte": sum(sent_bytes) / kernel_bytes,

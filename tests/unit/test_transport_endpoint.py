@@ -10,7 +10,6 @@ import socket
 import struct
 import subprocess
 import sys
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import asynccontextmanager, suppress
 
 import msgspec
@@ -44,9 +43,6 @@ class Text(Struct, tag=True, array_like=True):
     data: bytes
 
 
-THREAD_POOL = ThreadPoolExecutor(2)
-
-
 class Recorder:
     def __init__(self, name=None, credentials=CREDENTIALS, force_tls=False):
         self.messages = []
@@ -60,7 +56,6 @@ class Recorder:
             name,
             force_tls=force_tls,
             on_bytes_sent=lambda peer, byte_count: self.byte_counts.append(byte_count),
-            thread_pool=THREAD_POOL,
         )
 
     def record_message(self, peer, message):

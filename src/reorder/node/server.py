@@ -7,7 +7,6 @@ import secrets
 import signal
 import time
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 from reorder.errors import ClusterError
@@ -28,7 +27,6 @@ from reorder.transport.runtime import run_server
 
 IDLE_TICK_INTERVAL = 0.25
 BUSY_TICK_INTERVAL = 0.02
-MAX_COMPRESSION_THREADS = 3
 
 
 class NodeServer:
@@ -53,9 +51,6 @@ class NodeServer:
             self._handle_message,
             self._handle_link_failure,
             on_bytes_sent=lambda peer, byte_count: self._machine.traffic.add_bytes(peer, byte_count),
-            thread_pool=ThreadPoolExecutor(
-                min(MAX_COMPRESSION_THREADS, config.executor_count), "compression"
-            ),
         )
 
     async def serve(self) -> None:

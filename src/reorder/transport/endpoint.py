@@ -10,7 +10,6 @@ import logging
 import secrets
 import socket
 from collections.abc import Callable, Iterator
-from concurrent.futures import Executor
 from functools import partial
 from itertools import count
 from typing import Any
@@ -63,7 +62,6 @@ class Endpoint:
     peer until then is dropped, and the next send dials again. An endpoint that does not listen needs a name
     without a colon. force_tls encrypts loopback connections too, and must be equal at both ends.
     on_bytes_sent(peer, byte_count) is told of each write, after compression and encryption.
-    thread_pool compresses bulk data, which otherwise takes a quarter of the loop's time.
     """
 
     def __init__(
@@ -76,7 +74,6 @@ class Endpoint:
         *,
         force_tls: bool = False,
         on_bytes_sent: Callable[[str, int], None] | None = None,
-        thread_pool: Executor | None = None,
     ) -> None:
         if name is not None and (not name or ":" in name):
             raise ValueError(f"name={name!r} must be non-empty and contain no colon, which marks an address")
@@ -89,8 +86,8 @@ class Endpoint:
         self._on_message = on_message
         self._on_link_failure = on_link_failure
         self._on_bytes_sent = on_bytes_sent
-        self._compressor = Compressor(thread_pool)
         self._dial_queue = DialQueue(partial(self._start_connecting, timeout=LINK_TIMEOUT_SECONDS))
+        self._compressor = Compressor()
         self._bulk_links: set[PeerLink] = set()
         self._id = secrets.randbits(63)
         self._link_numbers = count()
@@ -154,10 +151,6 @@ class Endpoint:
             asyncio.get_running_loop().call_soon(self._flush_links)
         self._unflushed_links[link] = None
 
-    def _resume_bulk(self, link: PeerLink) -> None:
-        if link in self._bulk_links:
-            self._schedule_flush(link)
-
     def _flush_links(self) -> None:
         links, self._unflushed_links = self._unflushed_links, {}
         for link in links:
@@ -169,9 +162,7 @@ class Endpoint:
     def _write_bulk(self, link: PeerLink) -> None:
         credit_bytes = max(MIN_LINK_CREDIT_BYTES, BULK_CREDIT_BYTES // len(self._bulk_links))
         try:
-            may_continue = link.write_bulk_frames(
-                credit_bytes, self._compressor, partial(self._resume_bulk, link)
-            )
+            may_continue = link.write_bulk_frames(credit_bytes, self._compressor)
         except Exception as error:
             context = {"message": "A bulk iterator raised", "exception": error}
             asyncio.get_running_loop().call_exception_handler(context)
@@ -285,8 +276,9 @@ class Endpoint:
             self._send_greeting(self._link_by_connection[connection], connection, is_sender=True)
 
     def handle_writable(self, connection: Connection) -> None:
-        if (link := self._link_by_connection.get(connection)) is not None:
-            self._resume_bulk(link)
+        link = self._link_by_connection.get(connection)
+        if link is not None and link in self._bulk_links:
+            self._schedule_flush(link)
 
     def handle_closed(self, connection: Connection, is_broken: bool) -> None:
         self._pending_handshakes.pop(connection, None)

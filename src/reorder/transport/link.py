@@ -27,7 +27,6 @@ class LinkIdentity(Struct, frozen=True, array_like=True):
 
 class PeerLink:
     __slots__ = (
-        "_is_compressing",
         "_on_bytes_sent",
         "_stall",
         "bulk_streams",
@@ -55,11 +54,10 @@ class PeerLink:
         self._stall: tuple[int, float] | None = None
         """(number, time) of the oldest unacknowledged frame when a connection first broke before it."""
         self._on_bytes_sent = on_bytes_sent
-        self._is_compressing = False
 
     @property
     def has_bulk_data(self) -> bool:
-        return bool(self.bulk_streams) or self.stream.has_bulk_segments or self._is_compressing
+        return bool(self.bulk_streams) or self.stream.has_bulk_segments
 
     def set_sender(self, connection: Connection) -> None:
         self.sender = connection
@@ -78,40 +76,26 @@ class PeerLink:
         if self.sender is not None:
             self._write_frames(self.stream.take_control_frames())
 
-    def write_bulk_frames(
-        self, credit_bytes: int, compressor: Compressor, resume: Callable[[], None]
-    ) -> bool:
-        """Write one step of the oldest streams. Return False if the link must wait.
-
-        resume is called when a wait for the compressor has ended.
-        """
+    def write_bulk_frames(self, credit_bytes: int, compressor: Compressor) -> bool:
+        """Write one step of the oldest streams. Return False if the link must wait for the network."""
         stream, step_bytes = self.stream, 0
-
-        def queue_batch(data: memoryview, is_compressed: bool) -> None:
-            self._is_compressing = False
-            # Between hosts, a control message must not wait for a whole fragment.
-            stream.queue_bulk_batch(data, is_compressed, UNSENT_BYTES)
-            resume()
-
         while self.has_bulk_data and step_bytes < BULK_STEP_BYTES:
-            if (sender := self.sender) is None or self._is_compressing:
+            if (sender := self.sender) is None:
                 return False
             if not sender.is_writable or stream.unacknowledged_bytes >= credit_bytes:
                 compressor.record_stall()
                 return False
-            if stream.has_bulk_segments:
-                frame = stream.take_bulk_frame()
+            if not stream.has_bulk_segments:
+                self._encode_bulk_batch()
+            # Between hosts, a control message must not wait for a whole fragment.
+            frame = (
+                stream.take_bulk_frame(UNSENT_BYTES, compressor)
+                if sender.is_encrypted
+                else stream.take_bulk_frame(MAX_SEGMENT_BYTES, None)
+            )
+            if frame is not None:
                 self._write_frames([frame])
                 step_bytes += max(len(frame), UNSENT_BYTES)
-                continue
-            self._encode_bulk_batch()
-            if (batch := stream.take_bulk_batch()) is None:
-                continue
-            if sender.is_encrypted:
-                self._is_compressing = True
-                compressor.compress_batch(batch, queue_batch)
-            else:
-                stream.queue_bulk_batch(batch, False, MAX_SEGMENT_BYTES)
         return True
 
     def _encode_bulk_batch(self) -> None:

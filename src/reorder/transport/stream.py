@@ -15,7 +15,7 @@ from collections import deque
 from msgspec import Struct
 
 from reorder.transport.batching import BatchWriter
-from reorder.transport.compression import decompress_batch
+from reorder.transport.compression import Compressor, decompress_segment
 from reorder.transport.framing import LENGTH_BYTES, ProtocolError, retain_frame
 
 MAX_SEGMENT_BYTES = 2 << 20
@@ -71,29 +71,26 @@ class FrameStream:
             if len(batch) <= MAX_SEGMENT_BYTES:
                 frames.append(self._finish_frame(batch, _IS_LAST_SEGMENT))
             else:
-                segments = _split_batch(memoryview(batch)[_PREFIX.size :], MAX_SEGMENT_BYTES, 0)
-                frames += [self._make_frame(*segment) for segment in segments]
+                frames += [self._make_frame(*segment) for segment in _split_batch(batch, MAX_SEGMENT_BYTES)]
         if self.is_acknowledgement_due:
             self._unreported_bytes = 0
             frames.append(_PREFIX.pack(_HEADER.size, _IS_ACKNOWLEDGEMENT, 0, self._received_count))
         return frames
 
-    def take_bulk_batch(self) -> memoryview | None:
-        """Return what bulk_writer has encoded, which must be at most one batch."""
-        if not (batches := self.bulk_writer.take_batches()):
-            return None
-        (batch,) = batches
-        return memoryview(batch)[_PREFIX.size :]
-
-    def queue_bulk_batch(self, data: memoryview, is_compressed: bool, segment_bytes: int) -> None:
-        """data is a result of take_bulk_batch, or its compressed form."""
-        self._bulk_segments += _split_batch(data, segment_bytes, _IS_BULK | _IS_COMPRESSED * is_compressed)
-
-    def take_bulk_frame(self) -> bytearray:
+    def take_bulk_frame(self, segment_bytes: int, compressor: Compressor | None) -> bytearray | None:
+        """Return the next frame of what bulk_writer has encoded, if there is any."""
+        if not self._bulk_segments:
+            batches = self.bulk_writer.take_batches()
+            if compressor is None and len(batches) == 1 and len(batches[0]) <= segment_bytes:
+                return self._finish_frame(batches[0], _IS_BULK | _IS_LAST_SEGMENT)
+            for batch in batches:
+                self._bulk_segments += _split_batch(batch, segment_bytes)
+            if not batches:
+                return None
         segment, flags = self._bulk_segments.popleft()
-        if isinstance(batch := segment.obj, bytearray) and len(batch) == _PREFIX.size + len(segment):
-            return self._finish_frame(batch, flags)
-        return self._make_frame(segment, flags)
+        if compressor is not None and (data := compressor.compress_segment(segment)) is not None:
+            return self._make_frame(data, flags | _IS_BULK | _IS_COMPRESSED)
+        return self._make_frame(segment, flags | _IS_BULK)
 
     def acknowledge_next_frame(self) -> None:
         self._is_next_frame_urgent = True
@@ -122,12 +119,15 @@ class FrameStream:
         segments = self._received_segments[bool(flags & _IS_BULK)]
         if flags & _IS_LAST_SEGMENT and not segments and not flags & _IS_COMPRESSED:
             return segment
-        segments.append(retain_frame(segment))
+        if flags & _IS_COMPRESSED:
+            segments.append(decompress_segment(segment))
+        else:
+            segments.append(retain_frame(segment))
         if not flags & _IS_LAST_SEGMENT:
             return None
         batch = b"".join(segments)
         segments.clear()
-        return memoryview(decompress_batch(batch) if flags & _IS_COMPRESSED else batch)
+        return memoryview(batch)
 
     def _make_frame(self, segment: bytes | memoryview, flags: int) -> bytearray:
         frame = bytearray(_PREFIX.size)
@@ -143,10 +143,11 @@ class FrameStream:
         return frame
 
 
-def _split_batch(data: memoryview, max_bytes: int, flags: int) -> list[tuple[memoryview, int]]:
+def _split_batch(batch: bytearray, max_bytes: int) -> list[tuple[memoryview, int]]:
     """Return (segment, flags) for segments of equal size."""
+    data = memoryview(batch)[_PREFIX.size :]
     step = -(-len(data) // -(-len(data) // max_bytes))
     return [
-        (data[start : start + step], flags | _IS_LAST_SEGMENT * (start + step >= len(data)))
+        (data[start : start + step], _IS_LAST_SEGMENT if start + step >= len(data) else 0)
         for start in range(0, len(data), step)
     ]
