@@ -1,14 +1,19 @@
 """Opens many NetCDF files in tasks. xarray takes about 10 ms per file, which one process would add up."""
 
+import base64
 import os
 import pickle
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from functools import partial
 from typing import Any
 
 import xarray as xr
 
-from reorder.driver.frontend import item_mapping
+from reorder.driver.frontend.session import get_session
+from reorder.driver.launch import Launch
+from reorder.files.task_results import collect_results
+from reorder.primitives.execution import TaskContext, send_result
+from reorder.primitives.payload import pack_object
 
 MAX_HEADER_BYTES = 1 << 20
 """A file with larger index coordinates is opened by the client, so that the results stay small."""
@@ -30,12 +35,31 @@ def _read_header(options: Mapping[str, Any], path: str) -> tuple[tuple[int, int]
     return (version, data) if len(data) <= MAX_HEADER_BYTES else None
 
 
+def _send_headers(paths: Sequence[str], options: Mapping[str, Any], context: TaskContext) -> None:
+    for path in paths[slice(*context.region[0])]:
+        send_result(base64.b64encode(pickle.dumps((path, _read_header(options, path)))).decode())
+
+
+def _read_headers(paths: Sequence[str], options: Mapping[str, Any]) -> dict[str, Any]:
+    """The stage is built in: an executor in which a user function has read files is replaced."""
+
+    def run_launch(begin_launch: Callable[..., Launch]) -> None:
+        with begin_launch() as launch:
+            loop = launch.plan_loop((((1, len(paths)),),), (), per_tile=True)
+            launch.add_stage(
+                loop, pack_object(partial(_send_headers, paths, options)), (), (), takes_context=True
+            )
+
+    results = collect_results(get_session(), "open_mfdataset", run_launch)
+    return dict(pickle.loads(base64.b64decode(text)) for text in results)
+
+
 def make_header_backend(
     paths: Sequence[str], options: Mapping[str, Any]
 ) -> type[xr.backends.BackendEntrypoint]:
     """Open paths in one launch, and return an engine that gives what open_dataset(path, **options) gives."""
     options = {**options, "cache": False}
-    headers = dict(zip(paths, item_mapping.map(partial(_read_header, options), paths), strict=True))
+    headers = _read_headers(paths, options)
 
     class HeaderBackend(xr.backends.BackendEntrypoint):
         def open_dataset(self, filename_or_obj: Any, *, drop_variables: Any = None) -> xr.Dataset:

@@ -18,20 +18,17 @@ from reorder.array.core.chunking import fit_tiles
 from reorder.files.contiguous_sink import ContiguousSink, get_run_axis
 from reorder.files.hdf5_chunks import find_codec, get_dataset
 from reorder.files.posix.staging import Attempt, StagedFileWriter
-from reorder.files.sessions import run_staging_tasks
+from reorder.files.task_results import Sink, run_staging_tasks
 from reorder.files.zarr_layout import ZarrLayout, iterate_cells, read_shard_index
 from reorder.files.zarr_metadata import get_file_grid
 from reorder.files.zarr_sink import ZarrSink
-from reorder.primitives.expressions import Expression
-from reorder.primitives.payload import Payload, pack_object
-from reorder.protocol.grid import Grid, make_full_region
+from reorder.primitives.payload import pack_object
+from reorder.protocol.grid import make_full_region
 
 MIN_RUN_BYTES = 256 << 10
 """Tiles whose contiguous runs in the file are shorter are regrouped into slabs of PART_BYTES."""
 
 PART_BYTES = 8 << 20
-
-Sink = tuple[Expression, Grid, Payload]
 
 
 class VariableWrite(NamedTuple):

@@ -1,17 +1,11 @@
 """Orders a write after the launches that precede it."""
 
-from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
-from contextlib import contextmanager, suppress
-from typing import cast
+from collections.abc import Collection, Iterable
+from contextlib import suppress
 
-from reorder.array.core.file_stages import launch_sinks
 from reorder.driver.frontend.session import Session, get_session
-from reorder.driver.launch import Launch
 from reorder.errors import ClusterError
 from reorder.files.dependents import materialize_dependents
-from reorder.primitives.expressions import Expression
-from reorder.primitives.payload import Payload
-from reorder.protocol.grid import Grid
 
 
 def find_usable_session() -> Session | None:
@@ -20,28 +14,6 @@ def find_usable_session() -> Session | None:
         (session := get_session()).check_open()
         return session
     return None
-
-
-def run_staging_tasks(
-    session: Session, operation: str, sinks: Sequence[tuple[Expression, Grid, Payload]]
-) -> list[str]:
-    """Run sinks, which write only to a staging area, and return the results that they have sent."""
-    release = session.queue.output_release
-
-    @contextmanager
-    def begin_launch(wait: bool = True) -> Iterator[Launch]:
-        with session.begin_launch(operation, is_staging=True, wait=True) as launch:
-            release.result_origin = launch.origin
-            yield launch
-        session.wait_until_observable()
-
-    with session.lock:
-        try:
-            release.results = []
-            launch_sinks(cast(Callable[..., Launch], begin_launch), sinks)
-            return release.results
-        finally:
-            release.result_origin, release.results = None, []
 
 
 class WriteBarrier:

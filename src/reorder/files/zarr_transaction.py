@@ -27,8 +27,9 @@ from reorder.files.object_store.icechunk_staging import IcechunkStagingArea
 from reorder.files.object_store.staging import ClientStagingArea, begin_object_staging
 from reorder.files.patching import surround_patch
 from reorder.files.posix.zarr_staging import begin_directory_staging
-from reorder.files.sessions import WriteBarrier, run_staging_tasks
+from reorder.files.sessions import WriteBarrier
 from reorder.files.streaming import stream_array
+from reorder.files.task_results import Sink, run_staging_tasks
 from reorder.files.zarr_keys import NODE_METADATA_NAMES
 from reorder.files.zarr_layout import ZarrLayout, iterate_cells, make_selection
 from reorder.files.zarr_metadata import get_chunk_grid, get_file_grid, get_layout
@@ -36,9 +37,9 @@ from reorder.files.zarr_opening import make_source
 from reorder.files.zarr_overlay import OverlayStore
 from reorder.files.zarr_sink import ZarrSink
 from reorder.files.zarr_source import ZarrSource
-from reorder.primitives.expressions import Expression, Source
-from reorder.primitives.payload import Payload, pack_object
-from reorder.protocol.grid import Grid, Region, get_region_shape
+from reorder.primitives.expressions import Source
+from reorder.primitives.payload import pack_object
+from reorder.protocol.grid import Region, get_region_shape
 from reorder.protocol.version import encode_dtype
 
 
@@ -72,7 +73,7 @@ class _TaskWrite(NamedTuple):
     old_values: Source | None
     """Supplies the rest of the files that region covers in part."""
 
-    def describe_sink(self) -> tuple[Expression, Grid, Payload]:
+    def describe_sink(self) -> Sink:
         expression = self.array.get_expression()
         if self.old_values is not None:
             expression = surround_patch(expression, self.region, self.old_values, self.aligned_region)

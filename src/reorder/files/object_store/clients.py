@@ -96,7 +96,12 @@ class FsspecClient(StoreClient):
 
     @property
     def is_readable_by_tasks(self) -> bool:
-        return "memory" not in get_protocols(self.store)
+        options = getattr(self.store.fs, "sync_fs", self.store.fs).storage_options
+        protocols = set(get_protocols(self.store))
+        while options:
+            protocols.add(options.get("target_protocol"))
+            options = options.get("target_options")
+        return "memory" not in protocols
 
     @property
     def is_writable_by_tasks(self) -> bool:  # type: ignore[override]

@@ -5,6 +5,7 @@ Stored array descriptions name the classes of this module, and their attributes.
 
 import copy
 import os
+import pickle
 from collections.abc import Iterator, Mapping
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import contextmanager
@@ -25,6 +26,7 @@ from reorder.errors import SourceChangedError
 from reorder.files.decoding import DecodedSource, Decoder, mask_values, unpack_values
 from reorder.files.hdf5_chunks import has_known_filters
 from reorder.files.netcdf_source import NetcdfSource, check_file_read, get_netcdf_chunks
+from reorder.files.object_store.credentials import pack_source
 from reorder.files.object_store.event_loop import MAX_CONCURRENT_REQUESTS
 from reorder.files.posix.fingerprints import FileFingerprint, take_fingerprint
 from reorder.files.zarr_metadata import get_chunk_grid
@@ -142,7 +144,23 @@ def is_file_reader(reader: Any) -> bool:
     backend = _get_wrapper_chain(reader)[-1]
     if type(backend).__name__ == "ZarrArrayWrapper":
         return is_readable_by_tasks(backend.get_array())
-    return isinstance(backend, BackendArray)
+    if not isinstance(backend, BackendArray) or isinstance(_find_file(backend)[1], str):
+        return isinstance(backend, BackendArray)
+    try:
+        pack_source(reader)
+    except (TypeError, NotImplementedError, pickle.PicklingError):
+        # The reader holds an open file of this process.
+        return False
+    return True
+
+
+def _find_file(backend: Any) -> tuple[Any, Any]:
+    """Return the file manager of backend and what it opens, as far as it has them."""
+    manager = getattr(getattr(backend, "datastore", None), "_manager", None) or getattr(
+        backend, "manager", None
+    )
+    # All of xarray's NetCDF backends pass the path as the first argument of a CachingFileManager.
+    return manager, next(iter(manager._args), None) if isinstance(manager, CachingFileManager) else None
 
 
 def _get_wrapper_chain(reader: Any) -> list[Any]:
@@ -165,9 +183,7 @@ def make_reader_source(reader: Any) -> tuple[object, Grid | None]:
             future.result() if future else make_source(stored), get_chunk_grid(stored), wrappers, backend
         )
     datastore = getattr(backend, "datastore", None)
-    manager = getattr(datastore, "_manager", None) or getattr(backend, "manager", None)
-    # All of xarray's NetCDF backends pass the path as the first argument of a CachingFileManager.
-    path, *_ = (manager._args if isinstance(manager, CachingFileManager) else None) or [None]
+    manager, path = _find_file(backend)
     if not isinstance(path, str) or not os.path.isabs(path) or os.path.isdir(path):
         return ReaderSource(reader), None
     fingerprint = _take_opened_fingerprint(manager, path)
