@@ -1,5 +1,6 @@
 """Tasks read and write the variables of NetCDF-4 files. The NetCDF library checks the results."""
 
+import io
 import os
 
 import netCDF4
@@ -129,3 +130,19 @@ def test_damaged_chunk_names_the_file(tmp_path):
     path.write_bytes(path.read_bytes()[:-100] + bytes(100))
     with pytest.raises(CorruptSourceError, match=r"a\.nc"):
         xr.open_dataset(path, chunks={}).t.sum().item()
+
+
+def test_truncated_classic_file_is_refused(tmp_path):
+    xr.DataArray(VALUES, dims=DIMS, name="t").to_netcdf(path := tmp_path / "a.nc", format="NETCDF3_CLASSIC")
+    os.truncate(path, 2000)
+    with pytest.raises(CorruptSourceError, match=r"a\.nc: the file is truncated"):
+        xr.open_dataset(path, chunks={}).t.sum().item()
+
+
+@pytest.mark.parametrize("file_format", ["NETCDF3_CLASSIC", "NETCDF4"])
+def test_open_file_of_the_client_is_loaded(tmp_path, file_format):
+    pytest.importorskip("scipy" if file_format == "NETCDF3_CLASSIC" else "h5netcdf")
+    xr.DataArray(VALUES, dims=DIMS, name="t").to_netcdf(path := tmp_path / "a.nc", format=file_format)
+    with path.open("rb") as file, netCDF4.Dataset(path) as dataset:
+        for source in (file, io.BytesIO(path.read_bytes()), xr.backends.NetCDF4DataStore(dataset)):
+            np.testing.assert_array_equal(xr.open_dataset(source, chunks={}).t, VALUES)

@@ -1,8 +1,11 @@
 """Reads and writes against an S3 server on the loopback interface, and against Icechunk."""
 
 import copy
+import functools
+import http.server
 import json
 import logging
+import shutil
 import signal
 import subprocess
 import sys
@@ -243,6 +246,52 @@ def test_failed_overwrite_of_the_source_changes_nothing_and_shows_no_credential(
         logs = list(Path(directory).rglob("*.log"))
         assert logs
         assert not [path for path in logs if SECRET.encode() in path.read_bytes()]
+
+
+def test_changed_netcdf_object_is_named(url, options):
+    pytest.importorskip("h5netcdf")
+    file_system, dataset = s3fs.S3FileSystem(**options), xr.Dataset({"t": (("time", "x"), VALUES)})
+    file_system.pipe(url, bytes(dataset.to_netcdf(engine="h5netcdf")))
+    opened = xr.open_dataset(url, engine="h5netcdf", chunks={"time": 4}, storage_options=options)
+    assert opened.t.sum().item() == VALUES.sum()
+    assert SECRET.encode() not in opened.t.data.get_expression().source.public_payload.data
+    file_system.pipe(url, bytes((-dataset).to_netcdf(engine="h5netcdf")))
+    with pytest.raises(SourceChangedError, match=url):
+        opened.t.sum().item()
+
+
+def test_changes_are_detected_without_a_listing(tmp_path):
+    stored = zarr.create_array(tmp_path, shape=(12, 6), dtype=float, chunks=(4, 6))
+    stored[:8] = VALUES
+    handler = functools.partial(http.server.SimpleHTTPRequestHandler, directory=tmp_path)
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), handler) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        array = ro.from_zarr(f"http://127.0.0.1:{server.server_port}")
+        assert array.sum().item() == VALUES.sum()
+        stored[4] = 1
+        with pytest.raises(SourceChangedError, match="c/1/0 was modified"):
+            array.sum()
+        shutil.rmtree(tmp_path)
+        with pytest.raises(SourceChangedError, match=r"zarr\.json was removed"):
+            array[:4].sum()
+        server.shutdown()
+
+
+def test_zip_store_is_written_read_and_checked(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+
+    def write_archive(values):
+        xr.Dataset({"t": (("time", "x"), values)}).chunk(time=3).to_zarr(
+            store := zarr.storage.ZipStore("a.zip", mode="w")
+        )
+        store.close()
+
+    write_archive(VALUES)
+    opened = xr.open_zarr(zarr.storage.ZipStore("a.zip"))
+    np.testing.assert_array_equal(opened.t, VALUES)
+    write_archive(-VALUES[:7])
+    with pytest.raises(SourceChangedError, match=r"a\.zip"):
+        opened.t.sum().item()
 
 
 def test_abandoned_publication_has_one_successor(url, options):

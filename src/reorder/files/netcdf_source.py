@@ -66,9 +66,7 @@ class NetcdfSource:
             return read_dataset(dataset, slices) if dataset.shape == self.hdf5_shape else None
 
     def _read_with_netcdf(self, slices: tuple[slice, ...]) -> NDArray[Any]:
-        import netCDF4  # The import takes 0.1 s, which executors that read only Zarr do not pay.
-
-        open_file = partial(self._open_file, partial(netCDF4.Dataset, auto_complex=self.is_auto_complex))
+        open_file = partial(self._open_file, partial(_open_netcdf, is_auto_complex=self.is_auto_complex))
         with open_file_cache.use_file(self.fingerprint[:2], open_file) as file:
             variable = file[self.variable_path]
             variable.set_auto_maskandscale(False)
@@ -89,6 +87,23 @@ class NetcdfSource:
         if open_file_cache.is_enabled:
             _release_file_lock(self.path)
         return file
+
+
+def _open_netcdf(path: str, is_auto_complex: bool) -> Any:
+    import netCDF4  # The import takes 0.1 s, which executors that read only Zarr do not pay.
+
+    file = netCDF4.Dataset(path, auto_complex=is_auto_complex)
+    # The library returns arbitrary values for the missing end of a classic file.
+    if file.disk_format == "NETCDF3":
+        data_bytes = sum(
+            prod(variable.shape) * variable.dtype.itemsize for variable in file.variables.values()
+        )
+        if (file_bytes := os.path.getsize(path)) < data_bytes:
+            file.close()
+            raise RuntimeError(
+                f"the file is truncated: it has {file_bytes} bytes, and its variables {data_bytes}"
+            )
+    return file
 
 
 def get_netcdf_chunks(shape: tuple[int, ...], chunk_shape: Any) -> Grid:

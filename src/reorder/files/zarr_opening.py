@@ -81,7 +81,7 @@ def make_source(array: zarr.Array[Any]) -> ZarrSource:
             make_client(location),
             prod(layout.get_file_shape((0,) * array.ndim)) * array.dtype.itemsize,
         )
-        snapshot = take_object_snapshot(client, array.path, file_bytes)
+        snapshot = take_object_snapshot(client, array.path, metadata_name, file_bytes)
         document = wait_for(client.read_object(join_key(array.path, metadata_name)))
     if document is None or not _describes_same_chunks(json.loads(document), array.metadata):
         raise SourceChangedError(

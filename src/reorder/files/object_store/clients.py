@@ -4,18 +4,21 @@ The libraries below the store handle credentials and retries.
 """
 
 import errno
+import os
 import pickle
 from collections.abc import Collection
+from email.utils import parsedate_to_datetime
 from functools import lru_cache
 from typing import Any, NamedTuple
 
 from zarr.abc.store import ByteRequest, OffsetByteRequest, RangeByteRequest, Store, SuffixByteRequest
 from zarr.core.buffer import default_buffer_prototype
 from zarr.core.buffer.cpu import Buffer
-from zarr.storage import FsspecStore, MemoryStore, ObjectStore
+from zarr.storage import FsspecStore, MemoryStore, ObjectStore, ZipStore
 
 from reorder.files.locations import get_protocols, join_key, remove_credentials
 from reorder.files.object_store.event_loop import MAX_CONCURRENT_REQUESTS, run_concurrently
+from reorder.files.posix.fingerprints import get_file_state
 
 _MAX_S3_DELETE_COUNT = 1000
 _VERSION_FIELDS = ("ETag", "etag", "e_tag", "generation", "mtime", "last_modified")
@@ -27,7 +30,7 @@ class ObjectInfo(NamedTuple):
     """Changes with the contents. Empty if the store does not tell."""
 
 
-def _make_object_info(fields: Any) -> ObjectInfo:
+def make_object_info(fields: Any) -> ObjectInfo:
     version = next((str(fields[name]).strip('"') for name in _VERSION_FIELDS if fields.get(name)), "")
     return ObjectInfo(fields.get("size", fields.get("Size")), version)
 
@@ -77,6 +80,10 @@ class StoreClient:
         """Raise FileNotFoundError if the store reports that the object is absent."""
         return ""
 
+    async def read_modification_time(self, key: str) -> float | None:
+        """Return None if the store does not tell, and raise FileNotFoundError like read_version."""
+        return None
+
     async def copy_object(self, source_key: str, destination_key: str) -> None:
         raise NotImplementedError
 
@@ -118,14 +125,20 @@ class FsspecClient(StoreClient):
         root = self._get_path(prefix)
         entries = await self.store.fs._find(root, detail=True)
         return {
-            path.removeprefix(root + "/"): _make_object_info(fields)
+            path.removeprefix(root + "/"): make_object_info(fields)
             for path, fields in entries.items()
             if path.startswith(root + "/") and not path.endswith("/")
         }
 
     async def read_version(self, key: str) -> str:
         self.store.fs.invalidate_cache()
-        return _make_object_info(await self.store.fs._info(self._get_path(key))).version
+        return make_object_info(await self.store.fs._info(self._get_path(key))).version
+
+    async def read_modification_time(self, key: str) -> float | None:
+        self.store.fs.invalidate_cache()
+        fields = await self.store.fs._info(self._get_path(key))
+        time = fields.get("LastModified") or fields.get("Last-Modified")
+        return time and (parsedate_to_datetime(time) if isinstance(time, str) else time).timestamp()
 
     async def copy_object(self, source_key: str, destination_key: str) -> None:
         await self.store.fs._cp_file(self._get_path(source_key), self._get_path(destination_key))
@@ -148,7 +161,7 @@ class S3Client(FsspecClient):
         except FileNotFoundError:
             return None, None
         try:
-            return await response["Body"].read(), _make_object_info(response).version
+            return await response["Body"].read(), make_object_info(response).version
         except Exception:
             # s3fs knows after which errors a broken transfer is to be retried.
             return await super().read_object(key, byte_range), None
@@ -181,7 +194,7 @@ class S3Client(FsspecClient):
             page = await file_system._call_s3("list_objects_v2", **options)
             for item in page.get("Contents", ()):
                 if not item["Key"].endswith("/"):
-                    objects[item["Key"].removeprefix(root)] = _make_object_info(item)
+                    objects[item["Key"].removeprefix(root)] = make_object_info(item)
             if not page.get("IsTruncated"):
                 return objects
             options["ContinuationToken"] = page["NextContinuationToken"]
@@ -235,10 +248,10 @@ class ObstoreClient(StoreClient):
 
     async def list_objects(self, prefix: str) -> dict[str, ObjectInfo]:
         entries = await self.store.store.list_async(prefix or None).collect_async()
-        return {item["path"].removeprefix(prefix).lstrip("/"): _make_object_info(item) for item in entries}
+        return {item["path"].removeprefix(prefix).lstrip("/"): make_object_info(item) for item in entries}
 
     async def read_version(self, key: str) -> str:
-        return _make_object_info(await self.store.store.head_async(key)).version
+        return make_object_info(await self.store.store.head_async(key)).version
 
     async def copy_object(self, source_key: str, destination_key: str) -> None:
         await self.store.store.copy_async(source_key, destination_key)
@@ -250,6 +263,27 @@ class ObstoreClient(StoreClient):
             await self.store.store.put_async(key, data, mode="create")
         except AlreadyExistsError as error:
             raise FileExistsError(key) from error
+
+
+class ZipClient(StoreClient):
+    """Every member has the version of the archive."""
+
+    def __init__(self, store: ZipStore) -> None:
+        self._path = os.path.realpath(store.path)
+        # Nodes have another working directory.
+        super().__init__(ZipStore(self._path) if store.read_only else store)
+
+    def _get_root(self) -> str:
+        return self._path
+
+    async def list_objects(self, prefix: str) -> dict[str, ObjectInfo]:
+        await self.store._ensure_open()
+        return dict.fromkeys(
+            await super().list_objects(prefix), ObjectInfo(None, await self.read_version(""))
+        )
+
+    async def read_version(self, key: str) -> str:
+        return str(get_file_state(self._path)[1:])
 
 
 class IcechunkClient(StoreClient):
@@ -280,6 +314,8 @@ class IcechunkClient(StoreClient):
 def make_client(store: Store) -> StoreClient:
     if type(store).__module__.startswith("icechunk."):
         return IcechunkClient(store)
+    if isinstance(store, ZipStore):
+        return ZipClient(store)
     if isinstance(store, FsspecStore):
         return S3Client(store) if "s3" in get_protocols(store) else FsspecClient(store)
     return ObstoreClient(store) if isinstance(store, ObjectStore) else StoreClient(store)

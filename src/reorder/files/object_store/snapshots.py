@@ -1,7 +1,10 @@
 """Reads the objects of an array concurrently, and compares their versions with a listing taken at opening."""
 
+import math
+import time
 from collections.abc import Collection, Iterable
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from dataclasses import dataclass
 from typing import Self
 
@@ -68,6 +71,9 @@ class ObjectSnapshot:
     versions: NDArray[np.uint64] | None
     """The sorted hashes of the names, and those of their versions. None if the store cannot be listed."""
     concurrency: int
+    metadata_name: str
+    opening_time: float
+    """Without versions, an object has changed if it was modified after this."""
 
     def read_files(self, reads: Iterable[FileRead]) -> None:
         with ThreadPoolExecutor(self.concurrency) as pool:
@@ -94,6 +100,8 @@ class ObjectSnapshot:
         finally:
             if expected_version is not None:
                 self._check_versions(name, file.version_hashes, expected_version)
+            else:
+                self._check_modification_time(name)
 
     def _check_versions(self, name: str, read_versions: list[int | None], expected_version: int) -> None:
         versions = set(read_versions)
@@ -105,6 +113,18 @@ class ObjectSnapshot:
         if versions - {None, expected_version}:
             raise self._make_change_error(name, "modified")
 
+    def _check_modification_time(self, name: str) -> None:
+        """An object that is absent may be so because the whole array was removed or replaced."""
+        for checked_name in (name, self.metadata_name):
+            with suppress(FileNotFoundError):
+                modification_time = wait_for(
+                    self.client.read_modification_time(join_key(self.prefix, checked_name))
+                )
+                if (modification_time or 0) > self.opening_time:
+                    raise self._make_change_error(checked_name, "modified")
+                return
+        raise self._make_change_error(self.metadata_name, "removed")
+
     def _make_change_error(self, name: str, change: str) -> SourceChangedError:
         return SourceChangedError(f"{self.path}/{name} was {change} after it was opened; open it again")
 
@@ -112,8 +132,10 @@ class ObjectSnapshot:
         return self
 
 
-def take_object_snapshot(client: StoreClient, prefix: str, file_bytes: int) -> ObjectSnapshot:
-    versions = None
+def take_object_snapshot(
+    client: StoreClient, prefix: str, metadata_name: str, file_bytes: int
+) -> ObjectSnapshot:
+    versions, opening_time = None, time.time()
     path = client.get_url(prefix)
     if isinstance(client, IcechunkClient):
         # No write changes what this store reads, so its path matches that of no target.
@@ -122,9 +144,10 @@ def take_object_snapshot(client: StoreClient, prefix: str, file_bytes: int) -> O
         try:
             objects = wait_for(client.list_objects(prefix))
         except (NotImplementedError, PermissionError):
-            pass
+            # Modification times are in whole seconds.
+            time.sleep(max(0, math.floor(opening_time) + 1 - time.time()))
         else:
             rows = sorted((_hash_text(name), _hash_text(info.version)) for name, info in objects.items())
             versions = np.array(rows, np.uint64).reshape(-1, 2).T.copy()
     concurrency = max(2, min(MAX_CONCURRENT_REQUESTS, MAX_BYTES_IN_FLIGHT // max(1, file_bytes)))
-    return ObjectSnapshot(client, prefix, path, versions, concurrency)
+    return ObjectSnapshot(client, prefix, path, versions, concurrency, metadata_name, opening_time)

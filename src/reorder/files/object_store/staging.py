@@ -142,6 +142,7 @@ class ClientStagingArea:
         self._client = client
         self._directory = directory
         self.target: Store = client.store
+        wait_for(self.target._ensure_open())
         self.staged = StorePath(LocalStore(directory))
 
     def get_path(self, key: str) -> str:

@@ -4,6 +4,7 @@ Stored array descriptions name the classes of this module, and their attributes.
 """
 
 import copy
+import io
 import os
 import pickle
 from collections.abc import Iterator, Mapping
@@ -25,10 +26,12 @@ from zarr.storage import FsspecStore, ObjectStore
 from reorder.errors import SourceChangedError
 from reorder.files.decoding import DecodedSource, Decoder, mask_values, unpack_values
 from reorder.files.hdf5_chunks import has_known_filters
+from reorder.files.locations import remove_credentials
 from reorder.files.netcdf_source import NetcdfSource, check_file_read, get_netcdf_chunks
+from reorder.files.object_store.clients import ObjectInfo, make_object_info
 from reorder.files.object_store.credentials import pack_source
 from reorder.files.object_store.event_loop import MAX_CONCURRENT_REQUESTS
-from reorder.files.posix.fingerprints import FileFingerprint, take_fingerprint
+from reorder.files.posix.fingerprints import FileFingerprint, make_change_error, take_fingerprint
 from reorder.files.zarr_metadata import get_chunk_grid
 from reorder.files.zarr_opening import is_readable_by_tasks, make_source
 from reorder.files.zarr_source import ZarrSource
@@ -104,6 +107,36 @@ class FileSource:
         return values
 
 
+@dataclass(frozen=True)
+class FileObjectSource:
+    """A reader of a file that fsspec has opened, and opens again in each process."""
+
+    reader: Any
+    file_system: Any
+    file_path: str
+    opened_info: ObjectInfo
+
+    @property
+    def path(self) -> str:
+        return remove_credentials(self.file_system.unstrip_protocol(self.file_path)).removeprefix("file://")
+
+    def __getitem__(self, slices: tuple[slice, ...]) -> NDArray[Any]:
+        try:
+            values = np.asarray(self.reader[slices])
+        finally:
+            self._check_version()
+        read_counter.add_bytes(values.nbytes)
+        return values
+
+    def _check_version(self) -> None:
+        self.file_system.invalidate_cache(self.file_path)
+        try:
+            if make_object_info(self.file_system.info(self.file_path)) != self.opened_info:
+                raise make_change_error(self.path, exists=True)
+        except FileNotFoundError:
+            raise make_change_error(self.path, exists=False) from None
+
+
 class Version1CachingFileManager(CachingFileManager[Any]):
     """See files.version_1."""
 
@@ -144,8 +177,11 @@ def is_file_reader(reader: Any) -> bool:
     backend = _get_wrapper_chain(reader)[-1]
     if type(backend).__name__ == "ZarrArrayWrapper":
         return is_readable_by_tasks(backend.get_array())
-    if not isinstance(backend, BackendArray) or isinstance(_find_file(backend)[1], str):
+    if not isinstance(backend, BackendArray) or isinstance(opened := _find_file(backend)[1], str):
         return isinstance(backend, BackendArray)
+    # xarray's SciPy backend pickles a file object with a class that other processes lack.
+    if isinstance(opened, io.BytesIO | bytes | memoryview) or type(backend).__name__ == "ScipyArrayWrapper":
+        return False
     try:
         pack_source(reader)
     except (TypeError, NotImplementedError, pickle.PicklingError):
@@ -159,8 +195,8 @@ def _find_file(backend: Any) -> tuple[Any, Any]:
     manager = getattr(getattr(backend, "datastore", None), "_manager", None) or getattr(
         backend, "manager", None
     )
-    # All of xarray's NetCDF backends pass the path as the first argument of a CachingFileManager.
-    return manager, next(iter(manager._args), None) if isinstance(manager, CachingFileManager) else None
+    # All of xarray's NetCDF backends pass the path as the first argument of a file manager.
+    return manager, next(iter(getattr(manager, "_args", ())), None)
 
 
 def _get_wrapper_chain(reader: Any) -> list[Any]:
@@ -184,6 +220,9 @@ def make_reader_source(reader: Any) -> tuple[object, Grid | None]:
         )
     datastore = getattr(backend, "datastore", None)
     manager, path = _find_file(backend)
+    if hasattr(path, "fs") and hasattr(path, "path"):
+        details = getattr(path, "details", None) or path.fs.info(path.path)
+        return FileObjectSource(reader, path.fs, path.path, make_object_info(details)), None
     if not isinstance(path, str) or not os.path.isabs(path) or os.path.isdir(path):
         return ReaderSource(reader), None
     fingerprint = _take_opened_fingerprint(manager, path)
