@@ -4,7 +4,6 @@ Each run opens its input, and each result is compared with NumPy. Both systems n
 disk, only reorder waits for fsync.
 """
 
-import shutil
 import time
 import warnings
 from collections.abc import Callable, Iterator
@@ -86,7 +85,9 @@ class FeatureRunner:
                 self._write_dataset(self._open_dataset(source, "read"), target, "write")
                 target = self._commit_store(target)
             start = time.perf_counter()
-            result = (self._use_array if interface == "array" else self._use_dataset)(source, target, operation)
+            result = (self._use_array if interface == "array" else self._use_dataset)(
+                source, target, operation
+            )
             target = self._commit_store(target) if result is None else target
             seconds = time.perf_counter() - start
             if result is not None:
@@ -128,7 +129,9 @@ class FeatureRunner:
             zarr.create_array(target, shape=array.shape, dtype=array.dtype, chunks=array.chunksize)
             self._commit_store(target)
             stored = zarr.open_array(self._session.fork().store)
-            self._session.merge(import_module("icechunk.dask").store_dask(sources=[array - 273], targets=[stored]))
+            self._session.merge(
+                import_module("icechunk.dask").store_dask(sources=[array - 273], targets=[stored])
+            )
         return None
 
     def _open_dataset(self, source: Any, operation: str) -> xr.Dataset:
@@ -164,7 +167,13 @@ class FeatureRunner:
 
 @contextmanager
 def serve_system(
-    system: str, directory: str, sizes: list[str], latency_seconds: float, node_count: int, core_count: int, **_: Any
+    system: str,
+    directory: str,
+    sizes: list[str],
+    latency_seconds: float,
+    node_count: int,
+    core_count: int,
+    **_: Any,
 ) -> Iterator[Callable[[str], Run]]:
     warnings.simplefilter("ignore")
     with ExitStack() as stack:
@@ -185,14 +194,18 @@ serve_reorder = serve_peer = serve_system
 
 @click.command(help=__doc__)
 @click.option("--size", "sizes", type=click.Choice(list(SHAPES)), multiple=True, default=list(SHAPES))
-@click.option("--feature", "prefixes", multiple=True, default=[""], help=f"A prefix of {', '.join(FEATURES)}.")
+@click.option(
+    "--feature", "prefixes", multiple=True, default=[""], help=f"A prefix of {', '.join(FEATURES)}."
+)
 @comparison.add_comparison_options(["reorder", "dask"], default="reorder,dask")
 @latency_option
 def main(prefixes: tuple[str, ...], output: Path | None, **parameters: Any) -> None:
     if parameters["address"]:
         raise click.UsageError("the nodes of --address cannot reach a server on the loopback interface")
     warnings.simplefilter("ignore")
-    variants = [f"{size} {name}" for size in parameters["sizes"] for name in FEATURES if name.startswith(prefixes)]
+    variants = [
+        f"{size} {name}" for size in parameters["sizes"] for name in FEATURES if name.startswith(prefixes)
+    ]
     with TemporaryDirectory(prefix="file-features-") as directory:
         for size in parameters["sizes"]:
             create_inputs(Path(directory, size), size)
