@@ -1,5 +1,6 @@
 """The checks and the installation of the patches of xarray, and the isolation of the entry point."""
 
+import importlib
 import subprocess
 import sys
 import types
@@ -22,7 +23,7 @@ def get_patched_names():
 
 
 def test_every_feature_is_compatible_with_the_installed_xarray():
-    speed_features = [feature._replace(unsafe_functions=()) for feature in FEATURES]
+    speed_features = [feature._replace(unsafe_functions=(), patched_module="xarray") for feature in FEATURES]
     with warnings.catch_warnings(action="error"), install_features(speed_features):
         assert get_patched_names() == {"interp", "push", "map_blocks"}
     assert not get_patched_names()
@@ -80,3 +81,19 @@ print(*sorted(name for name in sys.modules if name.startswith("reorder")))
 """
     result = subprocess.run([sys.executable, "-c", program], capture_output=True, text=True, check=True)
     assert result.stdout.split() == ["reorder", "reorder.xarray", "reorder.xarray.manager"]
+
+
+def test_feature_of_another_library_is_installed_when_that_is_imported(monkeypatch, tmp_path):
+    for name in ("late_library", "unused_library"):
+        (tmp_path / f"{name}.py").write_text("def get_value():\n    return 1\n")
+        (tmp_path / f"{name}_feature.py").write_text(
+            f"import {name}\nfrom reorder.xarray.compat.patching import Patch\n"
+            f"PATCHES = [Patch({name}, 'get_value', lambda original: original() + 1)]\n"
+        )
+    monkeypatch.syspath_prepend(tmp_path)
+    names = ("late_library", "unused_library")
+    with install_features([Feature(f"{name}_feature", name, patched_module=name) for name in names]):
+        assert not sys.modules.keys() & set(names)
+        library = importlib.import_module("late_library")
+        assert library.get_value() == 2
+    assert library.get_value() == importlib.import_module("unused_library").get_value() == 1

@@ -5,8 +5,10 @@ from reorder.xarray.compat.patching import Feature
 _PACKAGE = "reorder.xarray.compat"
 
 FEATURES = (
-    Feature("reorder.xarray.interop.dask_arrays", "libraries that call dask.array", optional_package="dask"),
-    Feature("reorder.xarray.interop.flox_reductions", "flox's own functions", optional_package="flox"),
+    Feature(
+        "reorder.xarray.interop.dask_arrays", "libraries that call dask.array", patched_module="dask.array"
+    ),
+    Feature("reorder.xarray.interop.flox_reductions", "flox's own functions", patched_module="flox"),
     Feature(f"{_PACKAGE}.apply_ufunc", "apply_ufunc with split core dimensions"),
     Feature(f"{_PACKAGE}.arguments", "fault.indexers of groupby, rolling, coarsen and weighted"),
     Feature(f"{_PACKAGE}.datetimes", "dates and the dt accessor"),

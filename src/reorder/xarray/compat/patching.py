@@ -7,7 +7,7 @@ function has the parameters that its replacement names.
 """
 
 import functools
-import importlib.util
+import importlib
 import inspect
 import pkgutil
 import sys
@@ -17,6 +17,7 @@ from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager
 from typing import Any, NamedTuple
 
+import wrapt
 import xarray as xr
 
 from reorder.xarray.objects import is_distributed
@@ -60,8 +61,8 @@ class Feature(NamedTuple):
     """
     is_unsafe_for_all_data: bool = False
     """Whether they are refused even if no argument holds an Array."""
-    optional_package: str = "xarray"
-    """The feature is left out if this package is not installed."""
+    patched_module: str = "xarray"
+    """The feature is installed only once the program has imported this module, which may take a second."""
 
 
 class IncompatibleFeatureError(Exception):
@@ -72,9 +73,10 @@ class IncompatibleFeatureError(Exception):
 def install_features(features: Sequence[Feature]) -> Iterator[None]:
     """Patch xarray for the duration of the context. Nothing is patched before every feature is checked."""
     patches: list[Patch] = []
-    skipped = []
+    skipped, postponed = [], []
     for feature in features:
-        if importlib.util.find_spec(feature.optional_package) is None:
+        if feature.patched_module not in sys.modules:
+            postponed.append(feature)
             continue
         try:
             patches += _load_patches(feature)
@@ -97,7 +99,25 @@ def install_features(features: Sequence[Feature]) -> Iterator[None]:
             else:
                 undo_stack.callback(delattr, owner, name)
             setattr(owner, name, _bind_original(replacement, original))
+        for feature in postponed:
+            undo_stack.enter_context(_install_after_import(feature))
         yield
+
+
+@contextmanager
+def _install_after_import(feature: Feature) -> Iterator[None]:
+    is_active = True
+
+    def install_feature(module: types.ModuleType) -> None:
+        if is_active:
+            undo_stack.enter_context(install_features([feature]))
+
+    with ExitStack() as undo_stack:
+        wrapt.register_post_import_hook(install_feature, feature.patched_module)
+        try:
+            yield
+        finally:
+            is_active = False
 
 
 def _load_patches(feature: Feature) -> list[Patch]:
