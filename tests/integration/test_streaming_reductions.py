@@ -111,6 +111,16 @@ def test_reducing_one_dimension_of_the_labels():
     np.testing.assert_array_equal(grouped.max("y", method="cohorts"), masked.max("y"))
 
 
+@pytest.mark.usefixtures("client")
+@pytest.mark.parametrize("name", ["mean", "std", "max"])
+def test_conditional_statistics_of_each_cell(name):
+    local = make_dataset().isel(time=slice(30))
+    grouped = local.t.chunk(time=1).assign_coords(n=local.n % 3).groupby("n")
+    masked = xr.concat([local.t.where(local.n % 3 == label) for label in range(3)], "label")
+    expected = getattr(masked, name)("time").transpose(..., "label")
+    np.testing.assert_allclose(getattr(grouped, name)("time").transpose(..., "n"), expected, 1e-5, 1e-4)
+
+
 @pytest.mark.parametrize(
     "grouper",
     [BinGrouper([270, 280, 280.000001, 290]), BinGrouper(4, right=False), UniqueGrouper()],

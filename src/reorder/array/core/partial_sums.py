@@ -119,8 +119,7 @@ def add_block_sum(
     kernel = pack_kernel(_reshape_partial_sum, function)
     if is_streaming:
         state_bytes = max(1, prod(trailing_shape) * dtype.itemsize)
-        if loop.placement.block_count > launch.session.cluster_shape.executor_count:
-            loop = plan_streaming_loop(launch, loop.tiles, operands, summed_axes, state_bytes)
+        loop = plan_streaming_loop(launch, loop.tiles, operands, summed_axes, state_bytes)
         kernel = pack_kernel(
             _sum_pieces, function, plan_pieces(launch.session.cluster_shape, loop.tiles, summed_axes)
         )

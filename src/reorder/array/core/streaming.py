@@ -49,7 +49,7 @@ MAX_PIECE_TILES = 64
 MAX_STATE_FRACTION = 0.01
 """Of the input. Up to this size, a reduction may store several partial states per executor."""
 
-STATE_MEMORY_DIVISOR = 4
+STATE_MEMORY_DIVISOR = 8
 """The states of one task take at most this fraction of the memory of its executor."""
 
 MAX_TASKS_PER_EXECUTOR = 4
@@ -58,8 +58,13 @@ STATE_BYTE_COST = 4
 
 
 def get_task_budget(cluster: ClusterShape) -> int:
-    """Return the bytes that a streaming task may hold in states, and again in stored operands."""
+    """Return the bytes that a streaming task may hold in stored operands."""
     return 64 * cluster.max_block_elements
+
+
+def get_state_limit(cluster: ClusterShape) -> int:
+    """Return the bytes that a streaming task may hold in states, which may be private memory."""
+    return max(1, min(cluster.executor_bytes // STATE_MEMORY_DIVISOR, get_task_budget(cluster)))
 
 
 class PieceGrid(NamedTuple):
@@ -111,7 +116,7 @@ def limit_state_size(
 ) -> Grid:
     """Split the kept axes until the state of a tile fits in a task, although several then decode a chunk."""
     kept_tiles = tuple(((1, 1),) if axis in reduced_axes else chunks for axis, chunks in enumerate(tiles))
-    max_bytes = max(1, min(cluster.executor_bytes // STATE_MEMORY_DIVISOR, 2 * get_task_budget(cluster)))
+    max_bytes = get_state_limit(cluster)
     split_tiles = subdivide_tiles(kept_tiles, -(-get_tile_elements(kept_tiles) * state_bytes // max_bytes))
     return tuple((tiles if axis in reduced_axes else split_tiles)[axis] for axis in range(len(tiles)))
 

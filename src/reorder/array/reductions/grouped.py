@@ -16,6 +16,7 @@ from reorder.array.core.passes import is_operand_amplified
 from reorder.array.core.redistribution import get_policy, store_file_chunks
 from reorder.array.core.streaming import (
     choose_streaming_tiles,
+    get_state_limit,
     get_task_budget,
     limit_state_size,
     plan_pieces,
@@ -134,7 +135,8 @@ def _add_streaming_stages(
     loop = plan_streaming_loop(launch, values.tiles, operands, [axis], state_bytes * tile_groups)
     blocks = get_output_blocks(loop, identity, values.shape)
     block_bounds, other_blocks = np.array(get_bounds(blocks[axis])), _replace_axis(blocks, axis, ((1, 1),))
-    max_groups = max(budget // (get_tile_elements(other_blocks) * state_bytes), tile_groups * 5 // 4 + 1)
+    group_bytes = get_tile_elements(other_blocks) * state_bytes
+    max_groups = max(get_state_limit(cluster) // group_bytes, tile_groups * 5 // 4 + 1)
     bounds = _limit_group_count(codes, block_bounds, tile_bounds, max_groups)
 
     whole_bounds, max_length = _find_bounds(codes, bounds)

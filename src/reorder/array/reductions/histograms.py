@@ -99,8 +99,14 @@ def histogram(
 
 
 def _count_points(edges: Sequence[NDArray[Any]], *columns: NDArray[Any]) -> NDArray[Any]:
-    weights = columns[-1] if len(columns) > len(edges) else None
-    return np.histogramdd(columns[: len(edges)], edges, weights=weights)[0]
+    """np.histogramdd allocates about 20 bytes per coordinate of each point, so it is given strips."""
+    counts = np.zeros([len(axis_edges) - 1 for axis_edges in edges])
+    step = max(STRIP_ELEMENTS, counts.size)
+    for start in range(0, max(1, len(columns[0])), step):
+        parts = [column[start : start + step] for column in columns]
+        weights = parts[-1] if len(parts) > len(edges) else None
+        counts += np.histogramdd(parts[: len(edges)], edges, weights=weights)[0]
+    return counts
 
 
 @implements(np.histogramdd)

@@ -22,6 +22,7 @@ from reorder.array.core.streaming import (
 from reorder.array.core.views import broadcast_expression
 from reorder.array.reductions.functions import choose_reducer
 from reorder.array.reductions.group_kernels import ignore_empty_groups
+from reorder.array.reductions.kernels import LAYER_STRIP_ELEMENTS
 from reorder.array.reductions.reducers import (
     STRIP_ELEMENTS,
     AxisTuple,
@@ -30,6 +31,7 @@ from reorder.array.reductions.reducers import (
     State,
     UfuncReducer,
     VarianceReducer,
+    can_add_layers,
     fold_state,
 )
 from reorder.array.reductions.reduction_tree import add_merge_stages, add_state_stage, plan_reduction
@@ -131,6 +133,12 @@ class _CodeKernel(NamedTuple):
     def _fold_piece(self, totals: Sequence[NDArray[Any]], values: NDArray[Any], codes: NDArray[Any]) -> None:
         axes = self.pieces.reduced_axes
         kept_size = prod(length for axis, length in enumerate(values.shape) if axis not in axes)
+        if len(axes) == 1 and can_add_layers(self.reducer, [values.dtype], values.size // kept_size):
+            for key in iterate_strips(totals[0].shape[:-1], LAYER_STRIP_ELEMENTS):
+                for index in range(values.shape[axes[0]]):
+                    layer = (*key[: axes[0]], slice(index, index + 1), *key[axes[0] + 1 :])
+                    self._add_layer([total[key] for total in totals], values[layer], codes[layer])
+            return
         state_size = kept_size * self.group_count
         # A strip should be larger than its state, unless that makes the state large.
         limit = (
@@ -151,6 +159,15 @@ class _CodeKernel(NamedTuple):
             )
             state = self._scatter(*selected, prod(shape))
             fold_state(self.reducer, axes[0], parts, tuple(part.reshape(shape) for part in state))
+
+    def _add_layer(self, totals: Sequence[NDArray[Any]], values: NDArray[Any], codes: NDArray[Any]) -> None:
+        """Each value has a state of its own, so only the state of its group is updated."""
+        is_valid = codes >= 0
+        key = (*np.nonzero(is_valid), codes[is_valid])
+        parts = [total[key] for total in totals]
+        self.reducer.add_layer(parts, values[is_valid])
+        for total, part in zip(totals, parts, strict=True):
+            total[key] = part
 
     def _scatter(self, values: NDArray[Any], indices: NDArray[np.intp], length: int) -> State:
         """Return the state whose element i reduces the values with indices == i. Sums are float64."""
