@@ -49,7 +49,16 @@ def reduce_rolling(original: Original, rolling: Any, array_agg_func: Any, **opti
     return data._replace(xr.Variable(data.dims, array, data.attrs if options["keep_attrs"] else None))
 
 
+def reduce_with_function(original: Original, rolling: Any, *args: Any, **options: Any) -> Any:
+    """Padding with NaN would turn booleans into Python objects, which only the client can hold."""
+    if type(rolling.obj.variable._data) is Array and rolling.obj.dtype == bool and "fillna" not in options:
+        rolling = copy.copy(rolling)
+        rolling.obj = rolling.obj.astype(float)
+    return original(rolling, *args, **options)
+
+
 PATCHES = [
+    Patch(DataArrayRolling, "reduce", reduce_with_function),
     Patch(DataArrayRolling, "_array_reduce", reduce_rolling),
 ]
 PRIVATE_ATTRIBUTES = ["xarray:Variable._data", "xarray:DataArray._replace"]
