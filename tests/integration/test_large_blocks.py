@@ -31,3 +31,9 @@ def test_error_of_the_last_strip_names_its_tile():
     with pytest.raises(np.linalg.LinAlgError) as caught:
         np.linalg.inv(ro.asarray(matrices, chunks=(STRIP_ELEMENTS // 2, 2, 2)))
     assert ro.get_fault(caught.value).tile_slices[0] == slice(STRIP_ELEMENTS // 2, STRIP_ELEMENTS)
+
+
+def test_reduction_with_many_results_per_block():
+    values = np.concatenate([VALUES, VALUES], axis=2)
+    values[0, -1, -1] = np.nan
+    assert_same(np.nanmean(ro.asarray(values, chunks=-1), axis=0), np.nanmean(values, axis=0), 1e-5)

@@ -21,6 +21,9 @@ from reorder.protocol.grid import get_chunk_counts
 
 MIN_GROUP_ASPECT_RATIO = 4
 
+QR_COPY_FACTOR = 2
+"""NumPy factors several copies in double precision, so a group is this many times smaller than a block."""
+
 
 def is_tall_skinny(matrix: Array) -> bool:
     """Return whether matrix is larger than a block and can be split into at least two groups of rows."""
@@ -47,7 +50,9 @@ def decompose_tall_matrix(matrix: Array, function: Callable[..., Any]) -> list[A
     probes = probe if has_vectors else (probe,)
     dtype = compute_triangle(np.empty((0, 1, 1), matrix.dtype)).dtype
     cluster = session.cluster_shape
-    group_rows = min(cluster.max_block_elements // column_count, row_count // cluster.executor_count)
+    group_rows = min(
+        cluster.max_block_elements // (QR_COPY_FACTOR * column_count), row_count // cluster.executor_count
+    )
     group_rows = max(group_rows, MIN_GROUP_ASPECT_RATIO * column_count)
     group_count, remainder = divmod(row_count, group_rows)
     tiles = (merge_runs([(group_rows, group_count - 1), (group_rows + remainder, 1)]),)
