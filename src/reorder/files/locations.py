@@ -33,12 +33,17 @@ def remove_credentials(url: str) -> str:
     return re.sub(r"(?<=://)[^/]*:[^/]*@|\?[^/]*", "", url)
 
 
+def complete_storage_options(url: str, storage_options: Mapping[str, Any] | None) -> dict[str, Any]:
+    """With a higher max_concurrency, s3fs asks for the size of each object before it reads it."""
+    return {**({"max_concurrency": 1} if url.startswith("s3://") else {}), **(storage_options or {})}
+
+
 def resolve_location(store: Any, storage_options: Mapping[str, Any] | None = None) -> tuple[Location, str]:
     """Return the location of anything that zarr-python accepts as a store, and the path of a node in it."""
     if isinstance(store, os.PathLike) and is_remote_url(os.fspath(store)):
         store = os.fspath(store)
     if is_remote_url(store):
-        store = FsspecStore.from_url(store, storage_options=dict(storage_options or {}))
+        store = FsspecStore.from_url(store, storage_options=complete_storage_options(store, storage_options))
     elif storage_options and not (isinstance(store, str) and "://" in store):
         raise TypeError("storage_options applies only to a store that is given as a URL")
     if isinstance(store, str | os.PathLike):

@@ -17,7 +17,7 @@ from zarr.core.buffer.cpu import Buffer
 from zarr.storage import FsspecStore, MemoryStore, ObjectStore, ZipStore
 
 from reorder.files.locations import get_protocols, join_key, remove_credentials
-from reorder.files.object_store.event_loop import MAX_CONCURRENT_REQUESTS, run_concurrently
+from reorder.files.object_store.event_loop import MAX_CONCURRENT_COPIES, run_concurrently
 from reorder.files.posix.fingerprints import get_file_state
 
 _MAX_S3_DELETE_COUNT = 1000
@@ -213,7 +213,7 @@ class S3Client(FsspecClient):
 @lru_cache(maxsize=8)
 def _widen_connection_pool(file_system: Any) -> Any:
     """Return a file system with the same options. The default pool has 10 connections."""
-    config = {"max_pool_connections": MAX_CONCURRENT_REQUESTS, **file_system.config_kwargs}
+    config = {"max_pool_connections": MAX_CONCURRENT_COPIES, **file_system.config_kwargs}
     options = {**file_system.storage_options, "config_kwargs": config, "use_listings_cache": False}
     return type(file_system)(*file_system.storage_args, **options)
 

@@ -7,6 +7,8 @@ from typing import Any, TypeVar
 from zarr.core.sync import sync
 
 MAX_CONCURRENT_REQUESTS = 32
+MAX_CONCURRENT_COPIES = 128
+"""The server does the work of a copy, and one client requests those of the whole cluster."""
 
 Item = TypeVar("Item")
 

@@ -14,6 +14,7 @@ from msgspec import Struct, field, json
 from reorder.files.locations import join_key
 from reorder.files.object_store.clients import StoreClient, make_client
 from reorder.files.object_store.event_loop import (
+    MAX_CONCURRENT_COPIES,
     run_concurrently,
     wait_for,
 )
@@ -109,7 +110,7 @@ async def run_plan(client: StoreClient, plan: Plan) -> None:
         await delete_objects(list(keys))
     await delete_objects(plan.steps.removed_chunks)
     for _, keys in groupby(plan.steps.copied, get_publication_rank):
-        await run_concurrently(copy_object, keys)
+        await run_concurrently(copy_object, keys, MAX_CONCURRENT_COPIES)
     await delete_objects([_PLAN_KEY])
 
 

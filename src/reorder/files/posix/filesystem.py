@@ -3,20 +3,26 @@
 import os
 import re
 import stat
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 
 from reorder.durability import sync_path
 
+_SYNC_THREAD_COUNT = 8
 _ACL_ATTRIBUTES = ("system.posix_acl_access", "system.posix_acl_default", "system.nfs4_acl")
 
 
 def sync_tree(path: str) -> None:
     """Make a file, or a directory and everything in it, durable."""
-    for directory, subdirectory_names, file_names in os.walk(path):
-        for name in (*file_names, *subdirectory_names):
-            sync_path(os.path.join(directory, name))
-    sync_path(path)
+    paths = [
+        os.path.join(directory, name)
+        for directory, subdirectory_names, file_names in os.walk(path)
+        for name in (*file_names, *subdirectory_names)
+    ]
+    # A journaling file system serves concurrent calls with one commit.
+    with ThreadPoolExecutor(_SYNC_THREAD_COUNT) as pool:
+        list(pool.map(sync_path, [*paths, path]))
 
 
 def get_mount_id(path: str) -> str:

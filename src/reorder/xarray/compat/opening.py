@@ -12,7 +12,7 @@ from xarray.backends.common import _find_absolute_paths
 
 from reorder.driver.frontend.session import get_session
 from reorder.files.dataset_headers import make_header_backend
-from reorder.files.locations import join_key, resolve_location
+from reorder.files.locations import complete_storage_options, is_remote_url, join_key, resolve_location
 from reorder.files.posix.fingerprints import combine_clock_waits, take_fingerprint
 from reorder.files.sessions import find_usable_session
 from reorder.files.zarr_opening import wait_for_writers
@@ -73,6 +73,8 @@ def open_zarr_group(
     if store is not None and not isinstance(store, OverlayStore):
         location, node_path = resolve_location(store, storage_options)
         wait_for_writers(location, join_key(node_path, (group or "").strip("/")))
+    if is_remote_url(store):
+        storage_options = complete_storage_options(store, storage_options)
     return original(store=store, group=group, storage_options=storage_options, **options)
 
 

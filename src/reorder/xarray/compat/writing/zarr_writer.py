@@ -6,7 +6,7 @@ from typing import Any, NamedTuple
 
 import xarray as xr
 import zarr
-from zarr.storage import LocalStore, MemoryStore
+from zarr.storage import LocalStore, MemoryStore, StorePath
 
 from reorder.array.core.array import Array
 from reorder.errors import SourceChangedError
@@ -47,6 +47,7 @@ def write_zarr(write: Callable[..., Any], data: Tree, store: Any, options: dict[
                 transaction.store,
                 **{**options, "group": group or None},
             )
+        metadata = zarr.open_group(transaction.store, mode="r", path=group, use_consolidated=False).metadata
         if is_computed:
             _add_writes(transaction, writes, store_options)
         transaction.commit()
@@ -54,7 +55,12 @@ def write_zarr(write: Callable[..., Any], data: Tree, store: Any, options: dict[
         deferred_writes = [_DeferredWrite.capture(item) for item in writes]
         return PendingWrite(partial(_write_deferred, location, deferred_writes, store_options))
     target = LocalStore(location) if isinstance(location, str) else location
-    return xr.backends.ZarrStore.open_group(target, mode="r+", group=group or None, cache_members=False)
+    return xr.backends.ZarrStore(
+        zarr.Group(zarr.AsyncGroup(metadata, StorePath(target, group))),
+        mode="r+",
+        use_zarr_fill_value_as_mask=metadata.zarr_format == 2,
+        cache_members=False,
+    )
 
 
 def _choose_missing_chunks(data: Tree, options: dict[str, Any]) -> Tree:
