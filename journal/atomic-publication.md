@@ -1,7 +1,8 @@
 # Lazy sources and atomic publication
 
 **Problem.** Files are outside the reorder buffer. A squash cannot undo a write, a task can be repeated after a crash,
-and a lazy array would change if its file did. This entry is about correctness; the costs are in `zarr-chunk-path.md`.
+and a lazy array would change if its file did. This entry is about correctness on a POSIX file system; the costs are in
+`zarr-chunk-path.md` and `netcdf-tasks.md`, and stores without a rename in `object-stores.md`.
 
 ## Detecting a changed source
 
@@ -12,38 +13,55 @@ and a lazy array would change if its file did. This entry is about correctness; 
 | One time threshold against each chunk's `mtime` | Misses `cp -p` over a chunk |
 | One time threshold against `ctime` (chosen) | Also fires on `chmod` and hard links, but that is an error and not a wrong value |
 
-The task checks after reading. For an absent chunk it checks the nearest directory, which separates a chunk that was
-never written from one that was deleted. The metadata file's inode, size and `mtime` catch a store that was swapped for
-an older one. File times come from the coarse kernel clock, so a write just after opening could be stamped before it;
-opening waits for the next tick of that clock.
+The task checks after reading. For an absent chunk it lists the nearest directory, because NFS caches failed lookups.
+File times come from the coarse kernel clock, so a write just after opening could be stamped before it; opening waits
+for the next tick, or for the next second if the file system has whole seconds.
+
+Wrong guesses in the first version: that a changed metadata file means changed values (an append invalidated every
+reader), and that a path names one file (a retargeted link gave new values with old coordinates). Paths are now resolved
+at opening, and only the directory's inode identifies the store. What remains is the assumption that the file server's
+clock does not lag the client's: a store that may be read-only offers no way to read that clock.
+
+A truncated NetCDF-3 file reads without an error in the NetCDF library. One cut to 29% of its length gave a sum of
+213,063 in plain xarray and 128,132 here, for a true 215,994. A task now compares the file's size with that of its variables.
+
+## Every writer is staged
+
+At first only `ro.to_zarr` and the accessor were atomic. People type plain `ds.to_zarr` and `ds.to_netcdf`, and those
+left fill values after a failure, or destroyed their own source.
+
+| Option | Why not |
+| --- | --- |
+| Reimplement xarray's writers | Every mode, encoding and engine, and again at each release of xarray |
+| Let xarray write into a tree of hard links, and swap the tree (first version) | One link and one `fsync` per stored file for each append. The links change `ctime`, so every reader had to be loaded first. Two region writers lost one update |
+| Let xarray write into a `Store` that overlays staged files on the target (chosen) | An update is several renames, which need a redo log |
+
+With the overlay an update costs the files that it changes, and a live array loads only the box of those files. The
+overlay remembers a digest of everything that it read from the target, and publication compares them under the lock, so
+writers of different chunks run concurrently and writers of one chunk conflict.
+
+Staged metadata was synced file by file. 40 files in 40 directories on a busy ext4 disk, three runs: 175 to 317 ms, and
+32 to 72 ms with 8 threads, because the journal serves concurrent calls with one commit.
 
 ## Repeated and late tasks
 
 A paused node can resume a write task after the store was published. Writing chunks in place under a staging path is not
 enough: an open descriptor follows the directory through the rename. A task therefore creates its files in a temporary
-directory of the attempt and renames them into the store, and that directory is removed before publication. A late task
-fails to create or to rename its file. The same fence protects plain `to_zarr`, which has no staging.
+directory and renames them into the staged tree. Publication renames both, so a late task fails.
 
-A repeated task writes the same bytes without first storing its input: stored operands are committed before a launch
-with side effects starts, and a file operand that has changed raises. The exception is a region that covers part of a
-chunk, where the task would read the file that it replaces. The margins are stored by an earlier launch, so every task
-writes whole files.
+The target is only read until publication, so a task that reads its own target can be repeated. The first version
+had to store the margins of partly covered chunks in an earlier launch.
 
 ## Publication
 
-`renameat2(RENAME_EXCHANGE)` swaps the stores in one step. NFS and Lustre lack it. A symbolic link to a versioned
-directory would be atomic there, but changes what `cp`, `rm` and `tar` do to the user's path. We use two renames, and
-the next writer or reader rolls back an attempt that died between them. No NFS or Lustre mount was available: the test
-makes the exchange fail with `EINVAL` and kills the process before each rename.
+`renameat2(RENAME_EXCHANGE)` swaps two stores in one step. NFS and Lustre lack it. A symbolic link to a versioned
+directory would be atomic there, but changes what `cp`, `rm` and `tar` do to the user's path. We record the renames in a
+plan and apply them in a process of their own session, which survives the client. After a failure of the host, the next
+reader or writer completes the plan. No NFS or Lustre mount was available: the test makes the exchange fail with `EINVAL`.
 
 An earlier design recorded the intent to publish in the cut, for recovery to redo. That is unnecessary: the call has
 not returned, so either store is a correct outcome, and the coordinators need no access to the file system.
 
-An attempt holds a `flock` to show that it is alive. Where locks are local to a host, a live attempt can look dead, so
-cleanup renames the directory before it removes anything. The live writer then fails instead of publishing part of a store.
-
-## Updates
-
-An append or a region write stages a tree of hard links, which costs one call per file and no data. It relies on
-zarr-python replacing files and never writing into them. The links change `ctime`, so every live array that reads the
-store is loaded first, even for variables that the update leaves alone. Plain `to_zarr` loads only the variables it writes.
+The first version showed that an attempt was alive with `flock`. Where locks are local to a host, a reader on another
+host discarded a live write. The lock is now a directory that is taken by a rename, and its owner's name holds the boot
+id and thread id. An owner on another host ends by a timeout, and a successor first renames its directory, which fences it.

@@ -25,6 +25,7 @@ import reorder as ro
 from reorder.errors import CorruptSourceError, SourceChangedError
 from reorder.files.object_store import clients, publication, staging
 from reorder.files.object_store.event_loop import wait_for
+from reorder.files.object_store.fsspec_clients import S3Client
 
 s3fs = pytest.importorskip("s3fs")
 moto_application = pytest.importorskip("moto.moto_server.werkzeug_app")
@@ -146,7 +147,7 @@ def test_failed_append_changes_nothing_and_readers_survive_the_retry(tmp_path, u
 
 def test_next_reader_completes_an_abandoned_publication(url, options, monkeypatch):
     zarr.create_array(url, data=VALUES, chunks=(2, 6), storage_options=options)
-    copy_object = clients.S3Client.copy_object
+    copy_object = S3Client.copy_object
 
     async def copy_or_fail(client, source_key, destination_key):
         if destination_key == "c/1/0":
@@ -158,7 +159,7 @@ def test_next_reader_completes_an_abandoned_publication(url, options, monkeypatc
             ro.to_zarr(ro.asarray(-VALUES, chunks=(4, 6)), url, overwrite=True, storage_options=options)
 
     with monkeypatch.context() as patch:
-        patch.setattr(clients.S3Client, "copy_object", copy_or_fail)
+        patch.setattr(S3Client, "copy_object", copy_or_fail)
         patch.setattr(staging.ObjectStagingArea, "close", lambda area: None)
         (thread := threading.Thread(target=write_and_vanish)).start()
         thread.join()

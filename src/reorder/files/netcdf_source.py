@@ -51,7 +51,11 @@ class NetcdfSource:
 
     def __getitem__(self, slices: tuple[slice, ...]) -> NDArray[Any]:
         with check_file_read(self.fingerprint):
-            if not self.hdf5_shape or (values := self._read_with_h5py(slices)) is None:
+            values = None
+            # The NetCDF library reports a failure, or succeeds if it has the file open in the same HDF5.
+            with suppress(OSError):
+                values = self._read_with_h5py(slices) if self.hdf5_shape else None
+            if values is None:
                 values = self._read_with_netcdf(slices)
         read_counter.add_bytes(values.nbytes)
         return values

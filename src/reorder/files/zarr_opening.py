@@ -15,12 +15,13 @@ from zarr.storage import LocalStore, StorePath
 from reorder.errors import SourceChangedError
 from reorder.files.chunk_files import Snapshot
 from reorder.files.locations import Location, join_key, resolve_location
-from reorder.files.object_store.clients import StoreClient, make_client
+from reorder.files.object_store.clients import make_client
 from reorder.files.object_store.event_loop import (
     wait_for,
 )
 from reorder.files.object_store.publication import wait_for_publication
 from reorder.files.object_store.snapshots import take_object_snapshot
+from reorder.files.object_store.store_client import StoreClient
 from reorder.files.posix.snapshots import take_directory_snapshot
 from reorder.files.posix.staging import wait_for_publications
 from reorder.files.zarr_keys import NODE_METADATA_NAMES

@@ -15,7 +15,6 @@ from zarr.storage import LocalStore, StorePath
 from reorder.files.chunk_files import FileWrite, FileWriter
 from reorder.files.locations import join_key
 from reorder.files.object_store import publication
-from reorder.files.object_store.clients import StoreClient
 from reorder.files.object_store.event_loop import (
     MAX_CONCURRENT_REQUESTS,
     run_concurrently,
@@ -24,6 +23,7 @@ from reorder.files.object_store.event_loop import (
 )
 from reorder.files.object_store.publication import STAGING_ROOT
 from reorder.files.object_store.snapshots import MAX_BYTES_IN_FLIGHT
+from reorder.files.object_store.store_client import StoreClient
 from reorder.files.owners import STAGING_IDLE_TIMEOUT, has_owner_ended, make_owner_name
 from reorder.files.zarr_keys import get_publication_rank
 

@@ -28,9 +28,9 @@ from reorder.files.decoding import DecodedSource, Decoder, mask_values, unpack_v
 from reorder.files.hdf5_chunks import has_known_filters
 from reorder.files.locations import remove_credentials
 from reorder.files.netcdf_source import NetcdfSource, check_file_read, get_netcdf_chunks
-from reorder.files.object_store.clients import ObjectInfo, make_object_info
 from reorder.files.object_store.credentials import pack_source
 from reorder.files.object_store.event_loop import MAX_CONCURRENT_REQUESTS
+from reorder.files.object_store.store_client import ObjectInfo, make_object_info
 from reorder.files.posix.fingerprints import FileFingerprint, make_change_error, take_fingerprint
 from reorder.files.zarr_metadata import get_chunk_grid
 from reorder.files.zarr_opening import is_readable_by_tasks, make_source
