@@ -74,3 +74,7 @@ the shuffle, 1.0 s of computing and 1.5 s for the copy in sequence, the bound on
 - With two ways to post to the I/O thread, a read overtook the submission before it. There is now one queue.
 - Failures without a commit were counted toward `NodeLostError` even while a long launch kept finishing tasks. An hour's
   launch on 600 nodes would have been abandoned after its ninth failure.
+- "Ten times the copying time" bounds a cut's cost only if the measured time is its whole cost. On one host the policy
+  learned that 1 GB takes 50 ms, and then copied the main job's intermediates every 0.5 s: 1.0, 1.0, 2.0, 2.0 and 2.9 GB in
+  five runs, and up to 2.0 s instead of 1.6 s. Young's interval, the square root of twice the copying time times the time
+  between failures, is now a further floor. It assumes a failure every 120 s, and so matters for copies of 1 ms to 5 s.

@@ -1,12 +1,15 @@
 """When to commit. See journal/retired-observation.md."""
 
 from enum import IntEnum
+from math import sqrt
 
 from reorder.driver.entry import Entry
 from reorder.protocol.cluster import View
 
 COPY_TIME_FACTOR = 10
 """A busy cluster runs this many times as long as a cut would take before it takes one unasked."""
+FAILURE_INTERVAL_FACTOR = 240
+"""The assumed time between failures, as a multiple of commit_interval, for Young's checkpoint interval."""
 MAX_INTERVAL_FACTOR = 600
 """Whatever a cut costs, it is taken after this multiple of commit_interval."""
 MAX_UNCOMMITTED_ENTRIES = 16384
@@ -99,9 +102,9 @@ class CutPolicy:
         if now < self._retry_time:
             return CutUrgency.NONE
         copy_seconds = new_bytes * (self._measured_seconds_per_byte or self._assumed_seconds_per_byte)
-        max_age = min(
-            max(self._interval, COPY_TIME_FACTOR * copy_seconds), MAX_INTERVAL_FACTOR * self._interval
-        )
+        optimal_age = sqrt(2 * copy_seconds * FAILURE_INTERVAL_FACTOR * self._interval)
+        max_age = max(self._interval, optimal_age, COPY_TIME_FACTOR * copy_seconds)
+        max_age = min(max_age, MAX_INTERVAL_FACTOR * self._interval)
         if is_under_pressure or now - backlog.start_time >= max_age:
             return CutUrgency.FORCED
         if is_idle and now - backlog.last_retire_time >= self._interval:
