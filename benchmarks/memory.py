@@ -15,7 +15,7 @@ from benchmarks.harness.processes import MemorySampler
 from benchmarks.harness.report import output_option, print_line, write_report
 from reorder.node.config import ARENA_FRACTION, PROCESS_BYTES
 
-SMALL_TILE_SHAPE = (4, 4)
+IN_FLIGHT_TASK_COUNT = 220_000
 IN_FLIGHT_TILE_COUNT = 10_000
 IN_FLIGHT_LAUNCH_COUNT = 40
 DATA_TO_MEMORY_RATIO = 3
@@ -29,20 +29,28 @@ def delay_first_tile(tile: Any, block_id: tuple[int, ...], seconds: float) -> An
     return tile + 1.0
 
 
-def measure_tasks_in_flight(address: str) -> dict[str, Any]:
-    """One slow task holds the head of the window, so that the younger launches accumulate behind it."""
+def measure_tasks_in_flight(address: str, node_pids: list[int]) -> dict[str, Any]:
+    """One slow task holds the head of the window, so that the younger launches accumulate behind it.
+
+    The tiles are as large as the default window allows for IN_FLIGHT_TASK_COUNT tasks.
+    """
     results = {}
+    members = cluster.get_cluster_status(address).members
+    tile_bytes = sum(entry.member.memory_bytes for entry in members) // 4 // IN_FLIGHT_TASK_COUNT
     for mode in ("precise", "deferred"):
-        with ro.connect(address, mode=mode) as client:
-            array = workloads.create_array(IN_FLIGHT_TILE_COUNT, SMALL_TILE_SHAPE)
+        with ro.connect(address, mode=mode) as client, MemorySampler(node_pids) as sampler:
+            array = workloads.create_array(IN_FLIGHT_TILE_COUNT, (1, tile_bytes // 8))
             client.sync()
             array = workloads.map_tiles(partial(delay_first_tile, seconds=2.0), array)
             for _ in range(IN_FLIGHT_LAUNCH_COUNT - 1):
                 array = workloads.map_tiles(workloads.increment_tile, array)
             client.sync()
-            results[mode] = client.get_stats()
+            results[mode] = client.get_stats() | {"peak_node_bytes": sampler.peak_bytes}
             workloads.check_increments(array, IN_FLIGHT_LAUNCH_COUNT)
-        print_line(f"{mode}: {results[mode]['window_peak_tasks']:,} tasks in flight")
+        print_line(
+            f"{mode}: {results[mode]['window_peak_tasks']:,} tasks of {tile_bytes} bytes in flight; "
+            f"the largest node with its executors peaked at {sampler.peak_bytes / 1e6:,.0f} MB"
+        )
     return results
 
 
@@ -155,11 +163,11 @@ def main(
 ) -> None:
     results = {}
     with cluster.open_cluster(address, node_count, memory_limit=memory_limit) as (address, local_cluster):
+        node_pids = local_cluster.node_pids if local_cluster else []
         if "oversubscription" in parts:
-            node_pids = local_cluster.node_pids if local_cluster else []
             results["oversubscription"] = measure_oversubscription(address, node_pids, tile_bytes)
         if "in-flight" in parts:
-            results["in_flight"] = measure_tasks_in_flight(address)
+            results["in_flight"] = measure_tasks_in_flight(address, node_pids)
         if "launch-cost" in parts:
             results["launch_cost"] = measure_launch_cost(address, launch_count)
     write_report("memory T9", results, output)
