@@ -97,3 +97,16 @@ def test_feature_of_another_library_is_installed_when_that_is_imported(monkeypat
         library = importlib.import_module("late_library")
         assert library.get_value() == 2
     assert library.get_value() == importlib.import_module("unused_library").get_value() == 1
+
+
+def test_dask_is_patched_if_it_is_imported_after_connecting():
+    pytest.importorskip("flox")
+    program = """
+import sys
+from reorder.xarray import configure_xarray
+configure_xarray()
+assert not {"dask.array", "flox"} & sys.modules.keys()
+import flox.xarray, dask.array
+assert dask.array.stack.__code__ is flox.xarray.groupby_reduce.__code__
+"""
+    subprocess.run([sys.executable, "-W", "error::RuntimeWarning", "-c", program], check=True)

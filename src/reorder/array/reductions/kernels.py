@@ -23,7 +23,11 @@ from reorder.array.reductions.reducers import (
 )
 from reorder.array.reductions.strips import iterate_strips
 from reorder.primitives.execution import RegionReader, TaskContext
+from reorder.primitives.regions import slice_array
 from reorder.protocol.grid import Region, get_region_shape, get_relative_slices, replace_range
+
+MAX_STATE_ELEMENTS = 1 << 20
+"""A block with more results is finished strip by strip."""
 
 LAYER_STRIP_ELEMENTS = 1 << 15
 """A state of this size in double precision stays in the L2 cache."""
@@ -72,10 +76,20 @@ def reduce_block(
     elif _is_single_pass(reducer) and len(operands) == 1 and not operands[0].is_piecewise:
         state = reducer.reduce(axes, operands[0].region, operands[0].read(operands[0].region))
     else:
-        state = _reduce_strips(reducer, axes, operands[0].region, [item.read for item in operands])
-    for output, result in zip(
-        context.outputs, _finish_state(reducer, state) if is_last else state, strict=False
-    ):
+        region, readers = operands[0].region, [item.read for item in operands]
+        shape = [1 if axis in axes else stop - start for axis, (start, stop) in enumerate(region)]
+        # The states of all strips, and the temporaries of finish, can be several times the size of the block.
+        for strip in _split_kept_axes(region, axes) if prod(shape) > MAX_STATE_ELEMENTS else [region]:
+            slices = get_relative_slices(strip, region)
+            key = [slice(None) if axis in axes else part for axis, part in enumerate(slices)]
+            targets = [slice_array(output.reshape(shape, copy=False), key) for output in context.outputs]
+            _store_state(reducer, _reduce_strips(reducer, axes, strip, readers), is_last, targets)
+        return
+    _store_state(reducer, state, is_last, context.outputs)
+
+
+def _store_state(reducer: Reducer, state: State, is_last: bool, outputs: Sequence[NDArray[Any]]) -> None:
+    for output, result in zip(outputs, _finish_state(reducer, state) if is_last else state, strict=False):
         output[...] = result.reshape(output.shape)
 
 

@@ -110,6 +110,9 @@ def _install_after_import(feature: Feature) -> Iterator[None]:
 
     def install_feature(module: types.ModuleType) -> None:
         if is_active:
+            # The import system binds a submodule to its package only after the hook has returned.
+            if (names := module.__name__.rpartition("."))[0]:
+                setattr(sys.modules[names[0]], names[2], module)
             undo_stack.enter_context(install_features([feature]))
 
     with ExitStack() as undo_stack:
