@@ -11,6 +11,7 @@ FEATURES = (
     Feature("reorder.xarray.interop.flox_reductions", "flox's own functions", patched_module="flox"),
     Feature(f"{_PACKAGE}.apply_ufunc", "apply_ufunc with split core dimensions"),
     Feature(f"{_PACKAGE}.arguments", "fault.indexers of groupby, rolling, coarsen and weighted"),
+    Feature(f"{_PACKAGE}.coordinates", "reading coordinates"),
     Feature(f"{_PACKAGE}.datetimes", "dates and the dt accessor"),
     Feature(f"{_PACKAGE}.groupby", "groupby and resample"),
     Feature(f"{_PACKAGE}.indexing", "idxmax and idxmin"),
