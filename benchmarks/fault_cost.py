@@ -138,7 +138,7 @@ def measure_doubling(trial: Trial) -> float:
     return trial.measure(trial.run_chain)
 
 
-def measure_xarray_retries(trial: Trial) -> float:
+def measure_xarray_retries(trial: Trial, bad_tiles: list[int]) -> float:
     import xarray as xr
 
     def apply_function(field: Any) -> Any:
@@ -154,7 +154,7 @@ def measure_xarray_retries(trial: Trial) -> float:
                 field[indexers] = trial.values[indexers["time"]]
 
     trial.clean_seconds = trial.measure(lambda: apply_function(xr.DataArray(trial.array, dims="time")))
-    field = xr.DataArray(trial.upload_array(trial.get_scattered_tiles(5)), dims="time")
+    field = xr.DataArray(trial.upload_array(bad_tiles), dims="time")
     return trial.measure(retry_until_success)
 
 
@@ -185,7 +185,8 @@ SCENARIOS: dict[str, Callable[[Trial], float]] = {
     "doubling": measure_doubling,
     "last-tile": lambda trial: trial.measure_retries([trial.tile_count - 1]),
     "five-tiles": lambda trial: trial.measure_retries(trial.get_scattered_tiles(5)),
-    "five-tiles-xarray": measure_xarray_retries,
+    "last-tile-xarray": lambda trial: measure_xarray_retries(trial, [trial.tile_count - 1]),
+    "five-tiles-xarray": lambda trial: measure_xarray_retries(trial, trial.get_scattered_tiles(5)),
     "find-failures": measure_find_failures,
 }
 

@@ -67,3 +67,22 @@ four alternating runs:
 
 Waiting serializes the writers of small blocks. The choice is to claim and wait, for buffers of 2 MiB or more.
 The state bytes only affect speed, so they need no atomic update.
+
+## What the node receives
+
+Only executors and copies within a host requested huge pages. The parts of a shuffle and the second copies between hosts
+were written by the node's loop into small pages, and every executor that read them took the faults again. The node is a
+single writer, so it now requests huge pages for any part from 64 KiB. First run of the main job on 1 GB, four host
+labels with TLS, three alternating runs on a quiet host:
+
+| | System time of the nodes | Of the executors | Seconds |
+| --- | --- | --- | --- |
+| Before | 3.8, 2.1, 1.8 | 10.2, 2.1, 1.8 | 7.2, 5.5, 5.2 |
+| After | 1.5, 1.1, 1.2 | 1.7, 1.3, 1.4 | 5.6, 4.7, 4.4 |
+
+The first figure of the first row was also the machine's first touch of its memory. Second runs did not change: 4.9 to
+5.3 s before, 4.7 to 4.9 s after.
+
+In a profile of those runs the loop used 3.6 CPU-s per GB that it sent. The copy into the arena was 5% of the samples and the
+copy of strided parts 4%. TLS, the socket, the codec and the copies between frames took nearly all the rest, so receiving
+directly into the arena was not built.

@@ -26,20 +26,8 @@ neighbor waits. So a task takes the priority of its current tile only when that 
 2 s and 4 times as long as the task took to reach it. A preemption then discards a bounded multiple of little work,
 and happens once per tile, because priorities only grow. The same rule admits a task beyond the admission limit.
 
-## Temporaries
+## Polling
 
-Two nodes of 4 executors and 1 GiB each, 1 GB in 64 MB tiles, arenas full. Peak of a node with its executors:
-
-| Operation | No limit on tasks | Limited by estimated temporaries | Time without, with the limit |
-| --- | --- | --- | --- |
-| `sort` | 965 MiB | 809 MiB | 1.1 s, 1.2 s |
-| `cumsum` | 982 MiB | 820 MiB | 1.5 s, 2.5 s |
-| `median` | 975 MiB | 816 MiB | 0.5 s, 1.0 s |
-| `to_zarr` | 1,464 MiB | 960 MiB | 1.7 s, 4.1 s |
-| `from_zarr`, `max` | 1,220 MiB | 888 MiB | 0.8 s, 1.5 s |
-
-One run each, on a busy 32-core host. The limit costs time where it applies, so half of the arena's untouched pages
-count toward it: a node that holds little data is not slowed.
-
-Returning freed arena pages at once was expected to lower the main job's peak. It cannot gain much: at 0.5 GB the
-arenas' resident pages peaked at 2.8 to 3.2 times the data, only 0.1 to 0.2 above the bytes in use.
+The node reads each executor's current tile every 20 ms. In a slow launch that took 3.3% of a core per node, which is
+20 cores for 600 nodes on one host. A piece needs no such attention unless a fault is known, so it is now polled at
+4 Hz: 1.2%, against 0.25% for an idle node. One run each, 8 nodes, on a busy host.
