@@ -13,6 +13,7 @@ import pytest
 from reorder.files import owners
 from reorder.files.locations import resolve_path
 from reorder.files.posix import publication, renames
+from reorder.files.posix.filesystem import remove_tree
 from reorder.files.posix.staging import StagedFileWriter, begin_attempt, wait_for_publications
 from tests.support import wait_until
 
@@ -30,6 +31,23 @@ def write_files(directory, files):
 def read_files(directory):
     paths = (path for path in Path(directory).rglob("*") if path.is_file())
     return {str(path.relative_to(directory)): path.read_text() for path in paths}
+
+
+def test_interrupted_removal_closes_each_descriptor_once(tmp_path, monkeypatch):
+    write_files(tmp_path / "tree", OLD_FILES)
+    close, descriptors = os.close, []
+
+    def close_and_interrupt(descriptor):
+        close(descriptor)
+        descriptors.append(descriptor)
+        if len(descriptors) == 1:
+            signal.pthread_kill(threading.main_thread().ident, signal.SIGINT)
+
+    monkeypatch.setattr(os, "close", close_and_interrupt)
+    with pytest.raises(KeyboardInterrupt):
+        remove_tree(str(tmp_path / "tree"))
+        wait_until(lambda: False)
+    wait_until(lambda: not (tmp_path / "tree").exists())
 
 
 def reject_exchange(first, second):

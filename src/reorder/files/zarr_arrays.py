@@ -8,6 +8,7 @@ from typing import Any
 import numpy as np
 import zarr
 from zarr.abc.store import Store
+from zarr.api import asynchronous
 
 from reorder.array.core.array import Array
 from reorder.array.core.chunking import normalize_chunks
@@ -18,6 +19,7 @@ from reorder.errors import CorruptSourceError
 from reorder.files.locations import Location, join_key, resolve_location
 from reorder.files.object_store.clients import make_client
 from reorder.files.object_store.credentials import pack_source
+from reorder.files.object_store.event_loop import wait_for
 from reorder.files.posix.fingerprints import combine_clock_waits
 from reorder.files.sessions import WriteBarrier
 from reorder.files.zarr_metadata import get_chunk_grid
@@ -68,14 +70,16 @@ def _open_array(location: Location, node_path: str) -> zarr.Array[Any]:
         else make_client(location).get_url(node_path)
     )
     try:
-        node = zarr.open(location, path=node_path, mode="r")
+        node = wait_for(asynchronous.open(store=location, path=node_path, mode="r"))
     except FileNotFoundError as error:
         raise FileNotFoundError(errno.ENOENT, "no Zarr array or group", name) from error
     except (ValueError, KeyError, TypeError) as error:
         raise CorruptSourceError(f"cannot decode the Zarr metadata in {name}: {error!r}") from error
-    if not isinstance(node, zarr.Array):
-        raise ValueError(f"{name} is a Zarr group; pass one of {sorted(node.keys())} as component")
-    return node
+    if not isinstance(node, zarr.AsyncArray):
+        raise ValueError(
+            f"{name} is a Zarr group; pass one of {sorted(zarr.Group(node).keys())} as component"
+        )
+    return zarr.Array(node)
 
 
 def to_zarr(
@@ -97,7 +101,7 @@ def to_zarr(
             raise FileExistsError(
                 f"{transaction.get_path(node_path)} exists; pass overwrite=True to replace it"
             )
-        staged = zarr.create_array(
+        creation = asynchronous.create_array(
             transaction.store,
             name=node_path,
             shape=array.shape,
@@ -107,5 +111,5 @@ def to_zarr(
             overwrite=True,
             **choose_storage_options(array, 3),
         )
-        transaction.add_write(array, staged, (0,) * array.ndim)
+        transaction.add_write(array, zarr.Array(wait_for(creation)), (0,) * array.ndim)
         transaction.commit()

@@ -26,6 +26,7 @@ from reorder.files.object_store.event_loop import (
 from reorder.files.object_store.icechunk_staging import IcechunkStagingArea
 from reorder.files.object_store.staging import ClientStagingArea, begin_object_staging
 from reorder.files.patching import surround_patch
+from reorder.files.posix.filesystem import remove_tree
 from reorder.files.posix.zarr_staging import begin_directory_staging
 from reorder.files.sessions import WriteBarrier
 from reorder.files.streaming import stream_array
@@ -210,7 +211,7 @@ def begin_transaction(location: Location, barrier: WriteBarrier) -> Iterator[Zar
         elif (client := make_client(location)).is_writable_by_tasks:
             area = stack.enter_context(begin_object_staging(client))
         else:
-            directory = stack.enter_context(tempfile.TemporaryDirectory(prefix="reorder-staging-"))
+            stack.callback(remove_tree, directory := tempfile.mkdtemp(prefix="reorder-staging-"))
             if isinstance(client, IcechunkClient) and (fork := client.fork_session()) is not None:
                 area = IcechunkStagingArea(client, directory, fork)
             else:

@@ -1,10 +1,11 @@
 """Runs the requests of a store on zarr-python's event loop."""
 
 import asyncio
+import threading
 from collections.abc import Awaitable, Callable, Coroutine, Iterable
 from typing import Any, TypeVar
 
-from zarr.core.sync import sync
+from zarr.core.sync import _get_loop
 
 MAX_CONCURRENT_REQUESTS = 32
 MAX_CONCURRENT_COPIES = 128
@@ -36,24 +37,29 @@ async def run_concurrently(
 def wait_for(coroutine: Coroutine[Any, Any, Item]) -> Item:
     """Run coroutine on zarr-python's event loop, to which the connections of a store belong.
 
-    After KeyboardInterrupt it is cancelled, so that it cannot overlap the caller's clean-up.
+    After KeyboardInterrupt it is cancelled, so that it cannot overlap the caller's clean-up. zarr-python's
+    own function waits on a Future, whose lock KeyboardInterrupt can leave acquired or release twice.
     """
-    tasks: list[asyncio.Task[Any] | None] = []
+    loop, done_lock = _get_loop(), threading.Lock()
+    tasks: list[asyncio.Task[Item]] = []
 
-    async def run_coroutine() -> Item:
-        tasks.append(asyncio.current_task())
-        return await coroutine
+    def start_task() -> None:
+        tasks.append(loop.create_task(coroutine))
+        tasks[0].add_done_callback(lambda _: done_lock.release())
 
     async def cancel_task() -> None:
-        for task in filter(None, tasks):
+        for task in tasks:
             task.cancel()
-            await asyncio.wait([task])
+        await asyncio.gather(*tasks, return_exceptions=True)
 
+    done_lock.acquire()
     try:
-        return sync(run_coroutine())
+        loop.call_soon_threadsafe(start_task)
+        done_lock.acquire()
     except KeyboardInterrupt:
-        sync(cancel_task())
+        wait_for(cancel_task())
         raise
+    return tasks[0].result()
 
 
 def wait_for_all(*coroutines: Awaitable[Any]) -> list[Any]:

@@ -1,15 +1,18 @@
 """File system operations that the standard library lacks."""
 
+import _thread
 import os
 import re
+import shutil
 import stat
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 
 from reorder.durability import sync_path
 
-_SYNC_THREAD_COUNT = 8
+_MAX_THREAD_COUNT = 8
 _ACL_ATTRIBUTES = ("system.posix_acl_access", "system.posix_acl_default", "system.nfs4_acl")
 
 
@@ -21,8 +24,35 @@ def sync_tree(path: str) -> None:
         for name in (*file_names, *subdirectory_names)
     ]
     # A journaling file system serves concurrent calls with one commit.
-    with ThreadPoolExecutor(_SYNC_THREAD_COUNT) as pool:
-        list(pool.map(sync_path, [*paths, path]))
+    _call_in_threads(sync_path, [*paths, path])
+
+
+def remove_tree(path: str) -> None:
+    """Remove what can be removed. Interrupted in the main thread, rmtree would close a descriptor twice."""
+    _call_in_threads(partial(shutil.rmtree, ignore_errors=True), [path])
+
+
+def _call_in_threads(function: Callable[[str], None], paths: list[str]) -> None:
+    """The locks are primitive, because KeyboardInterrupt can leave those of a Future or a Thread acquired."""
+    errors: list[BaseException] = []
+
+    def run_calls(batch: list[str], lock: _thread.LockType) -> None:
+        try:
+            for path in batch:
+                function(path)
+        except BaseException as error:
+            errors.append(error)
+        finally:
+            lock.release()
+
+    locks = [_thread.allocate_lock() for _ in paths[:_MAX_THREAD_COUNT]]
+    for index, lock in enumerate(locks):
+        lock.acquire()
+        _thread.start_new_thread(run_calls, (paths[index :: len(locks)], lock))
+    for lock in locks:
+        lock.acquire()
+    if errors:
+        raise errors[0]
 
 
 def get_mount_id(path: str) -> str:

@@ -8,7 +8,6 @@ renames the directory in it, which stops the earlier owner, and completes a part
 import errno
 import json
 import os
-import shutil
 import subprocess
 import sys
 import time
@@ -19,6 +18,7 @@ from typing import NamedTuple
 from reorder.durability import sync_path
 from reorder.files.owners import LOCK_IDLE_TIMEOUT, has_owner_ended, is_owner_name, make_owner_name
 from reorder.files.posix import renames
+from reorder.files.posix.filesystem import remove_tree
 
 LOCK_SUFFIX = "publishing"
 _PLAN_NAME = "plan.json"
@@ -153,7 +153,7 @@ def release_lock(directory: str) -> None:
     os.rename(directory, discarded_path := lock_path.removesuffix(LOCK_SUFFIX) + owner_name)
     with suppress(OSError):
         os.rmdir(lock_path)
-    shutil.rmtree(discarded_path, ignore_errors=True)
+    remove_tree(discarded_path)
 
 
 def _get_remaining_steps(directory: str, plan: list[PlanStep]) -> list[Rename]:

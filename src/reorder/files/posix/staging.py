@@ -11,7 +11,6 @@ import errno
 import glob
 import os
 import secrets
-import shutil
 import stat
 from collections.abc import Callable, Collection, Iterable, Iterator
 from contextlib import contextmanager, suppress
@@ -23,7 +22,7 @@ import xxhash
 from reorder.durability import sync_ancestors, sync_path
 from reorder.files.chunk_files import FileWrite, make_conflict_error
 from reorder.files.owners import STAGING_IDLE_TIMEOUT, make_owner_name
-from reorder.files.posix.filesystem import copy_permissions, get_mount_id
+from reorder.files.posix.filesystem import copy_permissions, get_mount_id, remove_tree
 from reorder.files.posix.publication import (
     LOCK_SUFFIX,
     Rename,
@@ -201,7 +200,7 @@ def _remove_staging_directory(directory: str) -> None:
     discarded_path = directory.rpartition(STAGING_PREFIX)[0] + STAGING_PREFIX + make_owner_name()
     with suppress(FileNotFoundError):
         os.rename(directory, discarded_path)
-        shutil.rmtree(discarded_path, ignore_errors=True)
+        remove_tree(discarded_path)
 
 
 def _is_renamable(path: str) -> bool:
