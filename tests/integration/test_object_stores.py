@@ -71,7 +71,7 @@ def options():
             "endpoint_url": f"http://127.0.0.1:{server.server_port}",
             "use_listings_cache": False,
         }
-        s3fs.S3FileSystem(**options).mkdir("bucket")
+        s3fs.S3FileSystem(**options).makedirs("bucket", exist_ok=True)
         yield options
         server.shutdown()
 

@@ -39,6 +39,9 @@ _LIBDEFLATE_FUNCTIONS: dict[type, Any] = {
 
 # There is one executor per core.
 numcodecs.blosc.use_threads = False
+# Otherwise the first call creates a semaphore for those threads. That is a file in /dev/shm, so it would end
+# a confined executor, and each launch that reads Blosc chunks would run again as one with side effects.
+numcodecs.blosc._MUTEX_IS_INIT = True
 
 
 class ChunkCodec(Protocol):
