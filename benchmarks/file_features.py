@@ -153,7 +153,9 @@ class FeatureRunner:
     def _write_dataset(self, dataset: xr.Dataset, target: Any, operation: str) -> None:
         options: dict[str, Any] = {"append_dim": "time"} if operation == "append" else {}
         if isinstance(target, str) and target.endswith(".nc"):
-            dataset.to_netcdf(target, encoding={"t": ZLIB_ENCODING if operation == "write-zlib" else {}})
+            # With NetCDF's default chunks, Dask would compress each chunk once per tile that touches it.
+            encoding = {**ZLIB_ENCODING, "chunksizes": dataset.t.data.chunksize}
+            dataset.to_netcdf(target, encoding={"t": encoding if operation == "write-zlib" else {}})
         elif self._library is ro or isinstance(target, str):
             dataset.to_zarr(target, consolidated=isinstance(target, str), **options)
         else:
