@@ -4,6 +4,7 @@ import os
 import socket
 import sys
 from collections.abc import Sequence
+from importlib.util import find_spec
 from pathlib import Path
 from typing import Self
 
@@ -18,8 +19,12 @@ from reorder.notebook.markup import format_bytes, render_card, render_fields
 from reorder.protocol.coordination import ClusterStatus
 
 _DEFAULT_SETTINGS = ClusterSettings()
-_INHERITED_MODULES = ("netCDF4", "reorder.xarray.configuration", "xarray")
-"""Preloaded for the executors if this process has imported them."""
+_INHERITED_MODULES = {
+    "netCDF4": ("netCDF4", "h5py"),
+    "xarray": ("xarray",),
+    "reorder.xarray.configuration": ("reorder.xarray.configuration",),
+}
+"""If this process has imported a key, those of its modules that are installed are preloaded for executors."""
 
 
 class LocalCluster:
@@ -72,7 +77,12 @@ class LocalCluster:
             labels[:MAX_COORDINATOR_COUNT] if len(labels) >= MAX_COORDINATOR_COUNT else []
         )
         self.resources = divide_resources(nodes, data_directory, executors_per_node, memory_limit, disk_limit)
-        inherited_modules = [name for name in _INHERITED_MODULES if name in sys.modules]
+        inherited_modules = [
+            name
+            for imported_name, names in _INHERITED_MODULES.items()
+            for name in names
+            if imported_name in sys.modules and find_spec(name)
+        ]
         self.launcher = Launcher(data_directory, [*inherited_modules, *preload])
         """Its pid is the ancestor of every process of the cluster."""
         self.data_directory = self.launcher.data_directory

@@ -291,7 +291,8 @@ class Endpoint:
         elif link.drop_sender(asyncio.get_running_loop().time()) > RESUME_TIMEOUT_SECONDS:
             self._fail_link(link)
         else:
-            logger.info("The connection with %s broke; resuming", link.peer)
+            if ":" in link.peer:  # A client that exits with unread data resets its connection too.
+                logger.info("The connection with %s broke; resuming", link.peer)
             self._detach_connection(link, connection)
             self._start_connecting(link, RESUME_TIMEOUT_SECONDS)
 

@@ -1,0 +1,38 @@
+# The duration of `make test`
+
+## Problem
+
+`make test` should take under 10 minutes on two cores, set-up included. At 2,260 tests it used 2,450 CPU-seconds on a loaded
+host, plus about 100 for the installation.
+
+| Part | CPU s |
+| --- | --- |
+| 21 recorded histories under faults | 407 |
+| The whole-system simulator | 325 |
+| The manual's examples | 129 |
+| Everything else, in 100 files of at most 98 | 1,590 |
+
+Profiles showed no single waste. Imports were 57% of the manual's examples and about 30% of a history, because each starts
+interpreters and a cluster.
+
+## Changes
+
+| Change | Gain |
+| --- | --- |
+| Below 8 cores, run every n-th case of the tests whose cases are seeds or samples (`tests/sampling.py`) | About 1,200 CPU s |
+| `connect` no longer imports Dask and flox merely because they are installed | Over 1 s per client process |
+| No garbage collection while the launcher imports | About 0.5 of 3 s per cluster |
+| `pip --no-compile`, and moto's S3 extra instead of all of its services | Not measured separately |
+
+Shorter fault schedules and fewer assertions were not options: a case that runs is unchanged, and `make test-all` runs them all.
+Sharing one cluster among the fault tests was rejected, because each leaves quarantines and lost blocks behind. uv would install
+faster than pip, but ignores pip's configuration, which is how sites point to their mirror.
+
+## What the release checks found
+
+| Check | Defect |
+| --- | --- |
+| Python 3.15 | `RLock.__exit__` requires three arguments, so the callback that unlocks an interrupted launch raised, and the lock leaked |
+| Python 3.14 and later | Slices are code constants, which `marshal` version 2 refuses: a user function with `tile[:, :2]` failed |
+| A wheel on 3.15 | h5py has no wheel there, so the installation failed |
+| The lowest versions | Before uvloop 0.23, a reset connection failed its link instead of resuming |
