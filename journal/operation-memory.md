@@ -1,0 +1,65 @@
+# Memory and speed of built-in kernels on large tiles
+
+## Problem
+
+A block is limited to 1/128 of an executor's memory in elements, but it has at least one tile. A node leaves a quarter of
+`memory_limit` for temporaries. `benchmarks/operation_memory.py` runs 34 operations on 1.25 times the memory of two nodes
+of 512 MiB. With stored tiles of 66 MB, which is an eighth of a node, twelve exceeded the limit. With tiles of 1 MB from a
+file none did.
+
+## Options
+
+- **Refuse such tiles.** That would refuse the 64 MB tiles of the design point on small nodes, where they had worked.
+- **Blocks smaller than a tile.** A user function would then fetch its tile from several nodes on every launch.
+- **Strips inside the task**, which was chosen. The blocks and the transfers stay as they are.
+
+Strips cannot be applied to every stage in the executor, because some kernels, such as those of columnsort, treat a block
+as a unit. The blockwise lowering opts in: it already divides its loop arbitrarily, so its kernels treat the elements of
+the loop independently. The array tests also pass with strips of four elements.
+
+| Operation | Peak before | After | Change |
+| --- | --- | --- | --- |
+| Station lookup | 281% | 75% | It keeps the layout of its base |
+| `isin`, many keys | 214% | 85% | Strips of the blockwise kernel |
+| Mean over a sliding window | 195% | 71% | Windows are read in strips (152%), and results are finished in strips |
+| `gradient` | 169% | 73% | The block is not copied together with its halo |
+| `rfft`, `rfft2` | 146%, 139% | 89%, 80% | Strips of the blockwise kernel |
+| `topk` | 136% | 90% | No candidates are stored for tiles that are as short as k |
+| `isin`, large table | 121% | 81% | A block sum reads a large tile in pieces |
+| `median` | 120% | 93% | Strips of the blockwise kernel |
+| `svd` | 110% | 96% | Groups of half a block |
+| `reshape`, `normal` | 102%, 103% | 99%, 99% | None: they hold two tiles' worth, and the peak varies around the limit |
+
+The peak is the proportional anonymous and shared memory of a node with its executors, sampled every 0.1 s, so a shorter
+spike can be missed.
+
+## Strips did not make the main job faster
+
+In 32 tiles the main job is limited by memory bandwidth, so it seemed that its contractions should gain from keeping the
+cast mask and the result of `where` in the cache. CPU-seconds for the 1 GB array, with 16 processes at once:
+
+| Kernel | Whole tile | Strips of 3 or 6 rows | Strips of 8 time steps |
+| --- | --- | --- | --- |
+| Gram matrices from the mask | 0.40 | 0.40, 0.34 | 0.28 |
+| Moments, with `where` | 0.68 | 0.97, 0.92 | 0.62 |
+
+The best case saves 0.2 of the job's 17 CPU-s, and was not built. Replacing `np.where` by arithmetic on the bit patterns
+takes 0.40 CPU-s against 0.37 for a land mask. It wins only for a random mask, with 0.49 against 1.47.
+
+The job takes 1.51 s on 16 quiet cores (1.43 to 1.72 in six runs), against 2.64 s for precise and 2.03 s for pipelined
+Dask, and 0.44 s for its roofline. The executors' CPU time, with a commit after each step:
+
+| Step | CPU-s | Mostly |
+| --- | --- | --- |
+| Read and rechunk | 1.6 | Two copies, and two digests |
+| Climatology | 2.4 | Four passes |
+| Regression | 2.6 | `where`, the cast of the mask, and packing for BLAS |
+| Stencil | 3.2 | The user's function, and the copies of its halo and its result |
+| Filter, four times | 5.0 | The user's function; copying its result is 27%, and the digest 13% |
+| Global mean | 1.1 | Two passes |
+| Write | 3.0 | Compression |
+
+Three times precise Dask is 0.88 s, or 14 CPU-s on 16 cores. The stencil, the filter, the read and the write take 12.8 of
+them, so faster built-in kernels cannot reach it. What remains to be gained there is about 1.5 CPU-s from letting a user
+function allocate its result in the arena, and 1.2 from hashing a block while it is copied: copy and digest take 0.38
+CPU-s one after the other, and 0.22 in strips.
