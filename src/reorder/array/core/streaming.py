@@ -162,13 +162,14 @@ def plan_streaming_loop(
 
 
 def _rotate_by_source(cluster: ClusterShape, loop: Loop, operands: Sequence[Operand]) -> Loop:
-    """Start a loop that leaves executors idle at a shard that depends on its first source.
+    """Start a loop that leaves a third of the executors idle at a shard that depends on its first source.
 
     The variables of a dataset then use all executors, and each returns to those that cache its chunks.
     """
     block_count = loop.placement.block_count
     leaves = [leaf for operand in operands for leaf in iterate_leaves(operand.expression)]
-    if not 1 < block_count < cluster.executor_count or any(type(leaf) is Stored for leaf in leaves):
+    is_narrow = 1 < block_count <= 2 * cluster.executor_count / 3
+    if not is_narrow or any(type(leaf) is Stored for leaf in leaves):
         return loop
     key = next((crc32(leaf.source.data) for leaf in leaves if type(leaf) is Source), 0)
     offset = key % cluster.executor_count * cluster.shards_per_executor
