@@ -4,6 +4,8 @@ import numpy as np
 import pytest
 
 from reorder.node.transfer import replication
+from reorder.node.transfer.fetch import TRANSFER_OBJECT_BYTES
+from reorder.node.transfer.resolver import InputSet
 from reorder.protocol.messages import CancelReplication, Fragment, Free, Pull, Release, Replicate, make_pull
 from tests.unit.scripted_node import ScriptedNode, make_version
 from tests.unit.storage_harness import MIB, StoreHarness
@@ -76,3 +78,12 @@ def test_background_part_pauses_while_a_foreground_part_waits(tmp_path):
             request_ids += [message.request_id for message in messages]
             on_done()
         assert request_ids == [0, 1, 1, 2, 2, 0]
+
+
+def test_tiny_parts_count_with_their_objects_until_they_are_released(backup):
+    inputs, resolver = InputSet(), backup.transfers.resolver
+    for block in range(3):
+        resolver.request_part(inputs, VERSION, block, VERSION.get_block_region(block))
+    assert resolver.fetched_bytes > 3 * TRANSFER_OBJECT_BYTES
+    resolver.release_inputs(inputs)
+    assert resolver.fetched_bytes == 0

@@ -10,6 +10,10 @@ from reorder.protocol.messages import FaultKind, Fragment, Lease, Location, Miss
 from reorder.protocol.version import BlockKey, Version
 from reorder.storage.interface import Buffer, StorageFullError
 
+TRANSFER_OBJECT_BYTES = 1024
+HEAP_BYTE_WEIGHT = 4
+"""The budget for parts is a share of the arena. The node's own heap has much less space."""
+
 
 class Transfer:
     """One part of a remote block. When it has arrived, exactly one of source and failure is set."""
@@ -47,6 +51,13 @@ class Transfer:
     def is_lease(self) -> bool:
         """A lease covers the whole block, whatever region was requested."""
         return self.buffer is None and type(self.source) is Location
+
+    @property
+    def reserved_bytes(self) -> int:
+        """What the part counts for in the budget. A small one is kept on the heap."""
+        if self.nbytes <= MAX_INLINE_BYTES:
+            return HEAP_BYTE_WEIGHT * (self.nbytes + TRANSFER_OBJECT_BYTES)
+        return self.nbytes
 
     @property
     def has_arrived(self) -> bool:
@@ -92,7 +103,7 @@ class BlockFetcher:
             self._transfers[transfer.request_id] = transfer
             if repair_source is None and not is_background:
                 self._shared[transfer.key, region] = transfer
-            self.reserved_bytes += transfer.nbytes
+            self.reserved_bytes += transfer.reserved_bytes
             pull = make_pull(context.epoch, transfer.request_id, version, block, region)
             pull.accepts_lease = owner.memory_domain == context.member.memory_domain
             pull.is_repair = repair_source is not None
@@ -114,7 +125,7 @@ class BlockFetcher:
         del self._transfers[transfer.request_id]
         if self._shared.get((transfer.key, transfer.region)) is transfer:
             del self._shared[transfer.key, transfer.region]
-        self.reserved_bytes -= transfer.nbytes
+        self.reserved_bytes -= transfer.reserved_bytes
         if transfer.buffer is not None:
             self._store.release(transfer.buffer)
 

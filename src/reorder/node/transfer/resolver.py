@@ -28,7 +28,7 @@ class BlockResolver:
 
     @property
     def fetched_bytes(self) -> int:
-        """Bytes of all remote parts that have been requested and not yet released."""
+        """The sum of Transfer.reserved_bytes over the parts that have been requested and not released."""
         return self._fetcher.reserved_bytes
 
     def request_part(self, inputs: InputSet, version: Version, block: int, region: Region) -> None:
