@@ -1,9 +1,12 @@
 """A selection from a Blosc chunk decodes only the blocks that it spans."""
 
+import zlib
+
 import numcodecs
 import numpy as np
 import pytest
 
+from reorder.files.hdf5_chunks import Hdf5Codec
 from reorder.files.zarr_layout import DirectCodec
 
 VALUES = np.random.default_rng(0).integers(0, 500, (7, 101, 303)).astype("f4")
@@ -47,3 +50,12 @@ def test_small_selection_reads_a_small_part_of_the_file():
     for data in (data[:-1], data + b"00"):  # noqa: B007, B020
         with pytest.raises(ValueError, match="encoded_length="):
             codec.decode_selection(read_range, VALUES.shape, selection)
+
+
+@pytest.mark.parametrize("dtype", ["u1", "<i2", ">f4", "<f8"])
+def test_whole_hdf5_chunk_is_unshuffled(dtype):
+    values = np.random.default_rng(0).integers(0, 255, (131, 127)).astype(dtype)
+    codec, out = Hdf5Codec(values.dtype, True, 1), np.empty_like(values)
+    data = zlib.compress(numcodecs.Shuffle(values.itemsize).encode(values))
+    codec.decode_into(data, values.shape, tuple(map(range, values.shape)), out)
+    np.testing.assert_array_equal(out, values)

@@ -14,6 +14,11 @@ import numpy as np
 _HEADER = struct.Struct("<4B3I")
 _FORMAT_VERSION = 2
 _UNCOMPRESSED_FLAG = 2
+_SHUFFLED_BLOCK_FLAGS = 0x31
+"""Byte shuffle, blocks that are not split, and LZ4."""
+
+UNSHUFFLE_LENGTHS = range(1 << 14, 1 << 28)
+"""In bytes. A shorter buffer does not repay the call, and Blosc limits the size of a block."""
 
 
 ReadRange = Callable[[int, int], Any]
@@ -46,3 +51,12 @@ def decode_range(read_range: ReadRange, length: int, start: int, stop: int) -> m
     return memoryview(numcodecs.blosc.decompress(b"".join([header, table, blocks])))[
         start - origin : stop - origin
     ]
+
+
+def unshuffle_into(data: Any, item_size: int, out: Any) -> None:
+    """Undo a byte shuffle with Blosc's SIMD code, by presenting data as one block that did not compress."""
+    length, block_offset = len(data), _HEADER.size + 4
+    header = _HEADER.pack(
+        _FORMAT_VERSION, 1, _SHUFFLED_BLOCK_FLAGS, item_size, length, length, block_offset + 4 + length
+    )
+    numcodecs.blosc.decompress(b"".join([header, struct.pack("<2I", block_offset, length), data]), out)

@@ -8,6 +8,7 @@ import deflate
 import numpy as np
 from numpy.typing import NDArray
 
+from reorder.files.blosc_ranges import UNSHUFFLE_LENGTHS, unshuffle_into
 from reorder.files.zarr_layout import Selection, get_selection_slices, iterate_cells
 
 HAS_H5PY = find_spec("h5py") is not None
@@ -35,6 +36,14 @@ class Hdf5Codec(NamedTuple):
             data = deflate.zlib_decompress(data, prod(shape) * item_size)
         if not self.is_shuffled:
             out[...] = np.frombuffer(data, self.stored_dtype).reshape(shape)[slices]
+            return
+        if (
+            out.shape == shape
+            and out.flags.c_contiguous
+            and len(data) == out.nbytes
+            and out.nbytes in UNSHUFFLE_LENGTHS
+        ):
+            unshuffle_into(data, item_size, out.reshape(-1).view(np.uint8))
             return
         out_bytes = out[..., None].view(np.uint8)
         for index, plane in enumerate(np.frombuffer(data, np.uint8).reshape(item_size, *shape)):
