@@ -2,8 +2,8 @@
 
 Each run opens its files, and ends when its result is in the client or in a file. Every result is compared
 with NumPy-backed xarray. Each node of reorder counts as a separate host, so its data moves through sockets.
-frisky runs with dask.array, and as frisky-expressions with the dask-array package. A peer that fails an
-analysis is reported and left out of its ratio. Only reorder has a memory limit in reduce_beyond_memory.
+frisky runs with dask.array, and as frisky-expressions with the dask-array package. A peer's failed run
+is reported and left out of the ratio. Only reorder has a memory limit in reduce_beyond_memory.
 
 The peers need flox and SciPy. Leave out numbagg: flox would compile kernels in each worker during timed runs.
 """
@@ -181,18 +181,19 @@ def main(
         runs = comparison.compare_systems(
             "xarray_analyses", {"reorder": variants, "peer": variants}, parameters
         )
-    errors = {
-        name: error
-        for name, group in runs.items()
-        for run in group
-        if (error := find_error(run, expected[run["variant"]]))
-    }
+    errors: dict[str, str] = {}
+    timed_runs: dict[str, list[Run]] = {}
+    for name, group in runs.items():
+        for index, run in enumerate(group):
+            if error := find_error(run, expected[run["variant"]]):
+                errors[name] = error
+            elif index >= warmup_count:
+                timed_runs.setdefault(name, []).append(run)
     for name, error in errors.items():
         print_line(f"{name} failed: {error}")
-        del runs[name]
     if any(name.startswith("reorder") for name in errors):
         raise click.ClickException("reorder returned a wrong result")
-    seconds = comparison.summarize_runs({name: group[warmup_count:] for name, group in runs.items()})
+    seconds = comparison.summarize_runs(timed_runs)
     results = {
         "seconds": seconds,
         "first_seconds": {name: group[0]["seconds"] for name, group in runs.items()},
