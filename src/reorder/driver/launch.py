@@ -1,7 +1,8 @@
 """The interface through which the array layer describes one launch."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Hashable, Sequence
 from functools import partial
+from math import prod
 from typing import Any, NamedTuple, Protocol, Self
 from weakref import ref
 
@@ -13,7 +14,13 @@ from reorder.driver.call_site import get_source_name
 from reorder.errors import DiscardedArrayError
 from reorder.primitives.expressions import Expression, Stored, get_versions
 from reorder.primitives.payload import Payload
-from reorder.primitives.planning import ClusterShape, get_output_blocks, plan_loop
+from reorder.primitives.planning import (
+    ClusterShape,
+    can_merge_blocks,
+    get_output_blocks,
+    plan_loop,
+    plan_merged_loop,
+)
 from reorder.primitives.stage import Axes, Loop, Operand, Output, Stage, make_identity_axes
 from reorder.protocol.grid import Grid, Region, get_grid_shape
 from reorder.protocol.identifiers import VersionSerial
@@ -89,6 +96,12 @@ class OutputSpec(NamedTuple):
     """Must list the loop's axes in order. Only an axis with a single tile may be left out."""
 
 
+class MeasuredCost(Protocol):
+    is_merged: bool
+
+    def offer_sample(self, entry: Any) -> None: ...
+
+
 class LaunchSink(Protocol):
     """The part of a session that a Launch uses."""
 
@@ -98,6 +111,8 @@ class LaunchSink(Protocol):
     def allocate_serial(self) -> VersionSerial: ...
 
     def track_view(self, register: Register, parent: Any, view: Any) -> None: ...
+
+    def get_function_cost(self, key: Hashable) -> MeasuredCost: ...
 
     def enter_launch(self, operation: str, exit_reference: ref[Any]) -> tuple[Origin, str]:
         """Lock the session while the referent of exit_reference exists. Also return the user's module."""
@@ -136,6 +151,7 @@ class Launch:
 
     __slots__ = (
         "_exit_reference",
+        "cost",
         "module_name",
         "operation",
         "origin",
@@ -161,6 +177,8 @@ class Launch:
         """By index of a stage that reads partial results: the inputs that its fault should name."""
         self.reports_arguments = True
         """Whether a fault names a region of an argument of the user's call, and not of an operand."""
+        self.cost: MeasuredCost | None = None
+        """What the duration of this launch is a sample of."""
         self.writes: list[tuple[Register, Value]] = []
         self.uploads: dict[Version, NDArray[Any]] = {}
 
@@ -185,6 +203,20 @@ class Launch:
     def plan_loop(self, tiles: Grid, operands: Sequence[Operand], per_tile: bool = False) -> Loop:
         """Group tiles into blocks. Operands need not be tiled like the loop: a task reads any region."""
         return plan_loop(tiles, operands, per_tile, self.session.cluster_shape, self.origin.launch_index)
+
+    def adapt_loop(
+        self, loop: Loop, kernel: Payload, operands: Sequence[Operand], outputs: Sequence[OutputSpec]
+    ) -> Loop:
+        """Return the loop of a user's function: one block if the function is cheap and its arrays small."""
+        cluster = self.session.cluster_shape
+        if (
+            not can_merge_blocks(loop, [operand.expression for operand in operands], cluster)
+            or not 0 < sum([prod(output.shape) for output in outputs]) < cluster.small_element_count
+            or self.properties.has_side_effects
+        ):
+            return loop
+        cost = self.cost = self.session.get_function_cost((kernel.get_digest(), loop.tiles))
+        return plan_merged_loop(loop.tiles, operands, cluster) if cost.is_merged else loop
 
     def add_stage(
         self,
@@ -236,7 +268,8 @@ class Launch:
         axes = make_identity_axes(len(tiles))
         operands = (Operand(expression, axes),)
         outputs = (OutputSpec(expression.shape, expression.dtype, axes),)
-        loop = self.plan_loop(tiles, operands)
+        cluster, seed = self.session.cluster_shape, self.origin.launch_index
+        loop = plan_loop(tiles, operands, False, cluster, seed, is_elementwise=True)
         return self.add_stage(loop, None, operands, outputs, written_region=written_region, base=base)[0]
 
     def upload(self, values: NDArray[Any], tiles: Grid) -> Stored:

@@ -28,7 +28,9 @@ from reorder.protocol.grid import (
     get_region_shape,
     make_full_region,
 )
-from reorder.protocol.version import Placement
+from reorder.protocol.version import Placement, Version
+
+MAX_MERGED_BLOCKS = 64
 
 
 class Layout(NamedTuple):
@@ -38,16 +40,26 @@ class Layout(NamedTuple):
     placement: Placement
 
 
-def find_layout(expression: Expression) -> Layout | None:
-    """Return the layout of the main version that expression reads, unless expression cuts across it."""
+def is_small_version(version: Version, min_elements: int) -> bool:
+    """Return whether version has fewer than min_elements, in so few blocks that one task can read them."""
+    return version.placement.block_count <= MAX_MERGED_BLOCKS and prod(version.shape) < min_elements
+
+
+def find_layout(expression: Expression, min_elements: int = 0) -> Layout | None:
+    """Return the layout of the main version that expression reads, unless expression cuts across it.
+
+    A version that is small by min_elements has none.
+    """
     if type(expression) is Stored:
+        if min_elements and is_small_version(expression.version, min_elements):
+            return None
         return Layout(expression.version.blocks, expression.version.placement)
     if type(expression) is Overlay:
-        return find_layout(expression.operands[0])
+        return find_layout(expression.operands[0], min_elements)
     if isinstance(expression, Elementwise):
         best = None
         for child in expression.operands:
-            layout = find_layout(child) if child.shape == expression.shape else None
+            layout = find_layout(child, min_elements) if child.shape == expression.shape else None
             if layout and (best is None or layout.placement.block_count > best.placement.block_count):
                 best = layout
         return best
@@ -57,7 +69,7 @@ def find_layout(expression: Expression) -> Layout | None:
         base = expression.base
     else:
         return None
-    if (layout := find_layout(base)) is None:
+    if (layout := find_layout(base, min_elements)) is None:
         return None
     if type(expression) is Strided:
         blocks = _map_strided_blocks(layout.blocks, expression.shape, expression.steps)

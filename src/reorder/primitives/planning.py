@@ -9,8 +9,16 @@ from typing import NamedTuple
 
 import numpy as np
 
-from reorder.primitives.expressions import has_source
-from reorder.primitives.layout import Layout, count_leaf_elements, find_first_shard, find_layout, is_sparse
+from reorder.primitives.expressions import Expression, Source, Stored, has_source, iterate_leaves
+from reorder.primitives.layout import (
+    MAX_MERGED_BLOCKS,
+    Layout,
+    count_leaf_elements,
+    find_first_shard,
+    find_layout,
+    is_small_version,
+    is_sparse,
+)
 from reorder.primitives.stage import Axes, Loop, Operand
 from reorder.protocol.grid import (
     Chunks,
@@ -38,20 +46,34 @@ class ClusterShape(NamedTuple):
     def executor_count(self) -> int:
         return max(1, self.shard_count // self.shards_per_executor)
 
+    @property
+    def small_element_count(self) -> int:
+        """A built-in operation on fewer elements is one block."""
+        return min(self.min_block_elements, self.max_block_elements)
+
 
 def plan_loop(
-    tiles: Grid, operands: Sequence[Operand], per_tile: bool, cluster: ClusterShape, seed: int
+    tiles: Grid,
+    operands: Sequence[Operand],
+    per_tile: bool,
+    cluster: ClusterShape,
+    seed: int,
+    is_elementwise: bool = False,
 ) -> Loop:
     """Return the loop over tiles. A user function or a file has unknown cost, and uses every executor.
 
-    seed places small arrays that have no stored operand.
+    seed places small arrays that have no stored operand. The blocks of a small version depend on measured
+    times, so only a small elementwise result inherits them: the order of a sum must not.
     """
+    min_elements = cluster.small_element_count
+    if is_elementwise and prod(get_grid_shape(tiles)) < min_elements:
+        min_elements = 0
     element_count = 0
     aligned: tuple[Layout, Axes] | None = None
     aligned_count = -1
     for operand in operands:
         operand_count = prod(operand.expression.shape)
-        if operand_count > aligned_count and (layout := find_layout(operand.expression)):
+        if operand_count > aligned_count and (layout := find_layout(operand.expression, min_elements)):
             aligned, aligned_count = (layout, operand.axes), operand_count
         elif is_sparse(operand.expression):
             operand_count = max(operand_count, count_leaf_elements(operand.expression))
@@ -88,6 +110,27 @@ def _plan_blocks(
     return Loop(tiles, blocks, Placement(block_count, cluster.shard_count, 0)), is_movable
 
 
+def plan_merged_loop(tiles: Grid, operands: Sequence[Operand], cluster: ClusterShape) -> Loop:
+    """Return the loop with one block, at the first block of the operands."""
+    shard = find_first_shard([operand.expression for operand in operands]) or 0
+    blocks = _group_tiles(get_chunk_counts(tiles), 1)
+    return Loop(tiles, blocks, Placement(1, cluster.shard_count, shard % cluster.shard_count))
+
+
+def can_merge_blocks(loop: Loop, expressions: Sequence[Expression], cluster: ClusterShape) -> bool:
+    """Return whether loop has several blocks, although expressions are small and read only small versions."""
+    limit = cluster.small_element_count
+    if not 1 < loop.placement.block_count <= MAX_MERGED_BLOCKS:
+        return False
+    for expression in expressions:
+        if prod(expression.shape) >= limit:
+            return False
+        for leaf in iterate_leaves(expression):
+            if type(leaf) is Source or (type(leaf) is Stored and not is_small_version(leaf.version, limit)):
+                return False
+    return True
+
+
 def plan_tile_loop(tiles: Grid, shard_count: int, offset: int = 0) -> Loop:
     """Return the loop in which each tile is a block."""
     counts = get_chunk_counts(tiles)
@@ -98,8 +141,7 @@ def _choose_block_count(element_count: int, is_costly: bool, cluster: ClusterSha
     wave_count = max(1, -(-element_count // (cluster.executor_count * cluster.max_block_elements)))
     if is_costly or wave_count > 1:
         return wave_count * cluster.executor_count
-    min_elements = min(cluster.min_block_elements, cluster.max_block_elements)
-    return max(1, min(cluster.executor_count, element_count // min_elements))
+    return max(1, min(cluster.executor_count, element_count // cluster.small_element_count))
 
 
 @lru_cache(maxsize=1024)

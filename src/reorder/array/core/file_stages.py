@@ -75,6 +75,7 @@ def launch_stage(
         )
         if not boxes:
             planned = _buffer_operands(launch, tiles, operands, buffered)
+            loop = launch.adapt_loop(loop, kernel, planned, outputs) if per_tile else loop
             results = launch.add_stage(loop, kernel, planned, outputs, **stage_options)
             return [create_array(launch, *item) for item in zip(results, output_tiles, strict=True)]
         # The registers keep uploaded operands and finished passes alive, and die with this call.

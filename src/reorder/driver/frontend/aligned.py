@@ -21,6 +21,9 @@ from reorder.protocol.grid import Grid, get_grid_shape
 from reorder.protocol.version import Version
 
 MAX_CACHED_PLANS = 256
+MIN_MERGED_CHAIN = 32
+"""After this many safe launches in a row, a small array moves into one block. Until then it keeps the blocks
+of the user's function that made it, so that a block of the next function need not wait for all of them."""
 
 
 class _Plan(NamedTuple):
@@ -57,7 +60,8 @@ def launch_aligned_map(
         cluster = session.cluster_shape
         children: list[Expression] = []
         inputs = []
-        key: tuple[Any, ...] = (tiles, dtype_code, cluster)
+        keeps_blocks = origin.launch_index - session.queue.last_fallible_index <= MIN_MERGED_CHAIN
+        key: tuple[Any, ...] = (tiles, dtype_code, cluster, keeps_blocks)
         for operand in operands:
             if not isinstance(operand, Register):
                 children.append(operand)
@@ -71,7 +75,7 @@ def launch_aligned_map(
             if len(_plans) >= MAX_CACHED_PLANS:
                 _plans.clear()
             expression = Map(get_grid_shape(tiles), dtype_code, tuple(children), function)
-            plan = _plans[key] = _make_plan(expression, tiles, cluster)
+            plan = _plans[key] = _make_plan(expression, tiles, cluster, keeps_blocks)
         shape, axes, loop, blocks, load = plan
         version = Version(session.allocate_serial(), dtype_code, blocks, loop.placement)
         operand_tuple = (Operand(Map(shape, dtype_code, tuple(children), function), axes),)
@@ -88,10 +92,10 @@ def launch_aligned_map(
         return target
 
 
-def _make_plan(expression: Map, tiles: Grid, cluster: ClusterShape) -> _Plan:
+def _make_plan(expression: Map, tiles: Grid, cluster: ClusterShape, keeps_blocks: bool) -> _Plan:
     axes = make_identity_axes(len(tiles))
     # The seed places only a loop that has no stored operand.
-    loop = plan_loop(tiles, (Operand(expression, axes),), False, cluster, seed=0)
+    loop = plan_loop(tiles, (Operand(expression, axes),), False, cluster, seed=0, is_elementwise=keeps_blocks)
     blocks = get_output_blocks(loop, axes, expression.shape)
     nbytes = prod(expression.shape) * expression.dtype.itemsize
     return _Plan(expression.shape, axes, loop, blocks, Load(1, loop.tile_count, nbytes))

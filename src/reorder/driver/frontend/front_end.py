@@ -4,7 +4,7 @@ import os
 import secrets
 import time
 from _thread import RLock
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Hashable, Sequence
 from functools import partial
 from typing import Any
 from weakref import ref
@@ -24,6 +24,7 @@ from reorder.driver.entry import Entry
 from reorder.driver.frontend.admission import Admission
 from reorder.driver.frontend.arguments import capture_arguments
 from reorder.driver.frontend.batch import LogRecord, build_entry, make_log_record
+from reorder.driver.frontend.block_policy import BlockPolicy, FunctionCost
 from reorder.driver.frontend.deferred import is_in_deferred_block
 from reorder.driver.frontend.faults import FaultHistory
 from reorder.driver.frontend.interrupts import add_tile_note
@@ -82,6 +83,7 @@ class FrontEnd:
         self.registers = queue.registers
         self.waiter = Waiter(queue, self.faults)
         self.admission = Admission(queue, self.waiter, self.faults)
+        self._block_policy = BlockPolicy(queue.stop_runahead)
 
     @property
     def cluster_shape(self) -> ClusterShape:
@@ -131,6 +133,9 @@ class FrontEnd:
 
     def track_view(self, register: Register, parent: Any, view: Any) -> None:
         self.queue.views.track_view(register, parent, view)
+
+    def get_function_cost(self, key: Hashable) -> FunctionCost:
+        return self._block_policy.get_cost(key, self.queue.is_predicting)
 
     def get_free_bytes(self) -> int:
         return self.admission.get_free_bytes()
@@ -217,10 +222,13 @@ class FrontEnd:
     def _run_fallible_launch(self, launch: Launch, record: LogRecord, caller: CallerState) -> None:
         queue = self.queue
         queue.flush_batch(wakes=False)
+        queue.last_fallible_index = launch.origin.launch_index
         entry = build_entry([record])
         entry.side_effects = record.properties.has_side_effects
         entry.stages_files = record.properties.stages_files
         entry.is_deferred = self.mode == "deferred" and not record.properties.is_synchronous
+        if launch.cost is not None:
+            launch.cost.offer_sample(entry)
         if launch.reports_arguments and not queue.is_predicting:
             entry.context = capture_arguments(find_user_call()[1])
         if entry.is_deferred or queue.is_predicting:

@@ -56,6 +56,7 @@ class LaunchQueue:
         """True in the runahead fork."""
         self.is_closed = False
         self.launch_count = 0
+        self.last_fallible_index = 0
         self.ordinal = 0
         self.batch: list[LogRecord] = []
         self.submitted_load = Load()
