@@ -44,6 +44,7 @@ def test_first_failing_item_is_raised(any_mode_client, capsys):
     fault = ro.get_fault(caught.value)
     assert (caught.value.args, fault.tile_index, fault.tile_slices) == ((7,), (7,), (slice(7, 8),))
     assert fault.inputs[0][0] == 7
+    assert repr(fault).startswith(f"<Fault KeyError('7') in item 7 of launch 1 (reorder.map) at {__file__}:")
     assert [item.tile_index[0] for item in fault.find_failures()] == [7, 17, 27, 37]
     assert capsys.readouterr().out == ""
     with pytest.raises(KeyError, match="7"):

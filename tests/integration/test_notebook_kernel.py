@@ -1,5 +1,6 @@
 """What a user sees in a real Jupyter kernel."""
 
+import os
 import re
 from dataclasses import dataclass, field
 
@@ -253,3 +254,20 @@ def test_debugging_loop_with_an_edited_module(connect_kernel, shared_cluster, tm
     shown = kernel.run_valid_cell("ro.zeros(10**5) + 1")
     names = kernel.run_valid_cell("print(client.list_arrays()[0].variable_names)")
     assert names.text == f"('Out[{shown.execution_count}]',)\n"
+
+
+def test_autoreload_and_a_breakpoint_in_the_failing_task(connect_kernel, tmp_path):
+    kernel, path = connect_kernel(), tmp_path / "reloaded_helpers.py"
+    path.write_text(HELPER_MODULE.format(statement="breakpoint()"))
+    kernel.run_valid_cell(
+        f"%load_ext autoreload\n%autoreload 1\nimport sys; sys.path.insert(0, {str(tmp_path)!r})\n"
+        "%aimport reloaded_helpers\nx = ro.arange(10.0, 110.0, chunks=10)"
+    )
+    launch = "y = ro.map_blocks(reloaded_helpers.invert_tile, x, dtype=float)"
+    assert "breakpoint() was called in a task" in kernel.run_cell(launch).traceback
+    rerun = kernel.run_cell("ro.get_fault().rerun_task()", input_lines=["p f'smallest is {smallest}'", "c"])
+    assert "smallest is 40.0" in rerun.text
+
+    path.write_text(HELPER_MODULE.format(statement="return 0 * tile"))
+    os.utime(path, (path.stat().st_atime, path.stat().st_mtime + 2))
+    assert kernel.run_valid_cell(f"{launch}\n%autoreload 0\nprint((y == 0).sum().item())").text == "20\n"

@@ -1,7 +1,9 @@
 """The queries of a Fault that run tasks again. None of them changes an array or records a fault."""
 
+import sys
 import warnings
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from typing import Any
 
 import numpy as np
@@ -34,11 +36,23 @@ def rerun_task(launch: FailedLaunch, tile: int, reader: Reader) -> Any:
     """Run one tile in this process, under the error state and the raising filters of its launch."""
     stage, environment = launch.get_standalone_stage(), launch.records[-1].environment
     modes = dict(zip(_ERROR_CONDITIONS, environment.error_state, strict=True))
-    with np.errstate(**modes), warnings.catch_warnings():
+    with np.errstate(**modes), warnings.catch_warnings(), _enable_breakpoints():
         if environment.warning_filters:
             warnings.filters[:] = load_in_client(environment.warning_filters)  # type: ignore[index]
         outputs = run_tile(stage, tile, reader)
     return outputs[0] if len(outputs) == 1 else tuple(outputs) or None
+
+
+@contextmanager
+def _enable_breakpoints() -> Iterator[None]:
+    """A Jupyter kernel hands breakpoint() to debugpy, which ignores it unless a debugger is attached."""
+    hook, debugpy = sys.breakpointhook, sys.modules.get("debugpy")
+    is_ignored = debugpy and "debugpy" in getattr(hook, "__name__", "") and not debugpy.is_client_connected()
+    try:
+        sys.breakpointhook = sys.__breakpointhook__ if is_ignored else hook
+        yield
+    finally:
+        sys.breakpointhook = hook
 
 
 def find_failures(session: FrontEnd, launch: FailedLaunch) -> list[Fault]:

@@ -6,6 +6,7 @@ import sys
 from collections import deque
 from collections.abc import Callable, Hashable, Iterable, Iterator
 from dataclasses import dataclass, field
+from textwrap import shorten
 from typing import Any, Protocol
 from weakref import ref
 
@@ -19,6 +20,8 @@ from reorder.primitives.expressions import Expression
 from reorder.protocol.grid import Region, get_region_slices
 
 MAX_FAULT_HISTORY = 1000
+MAX_REPR_MESSAGE_LENGTH = 200
+MAP_OPERATION = "reorder.map"
 _FAULT_ATTRIBUTE = "__reorder_fault__"
 
 ArrayFactory = Callable[[Register], list[Any]]
@@ -37,7 +40,7 @@ class FaultSession(Protocol):
     def find_failures(self, launch: FailedLaunch) -> list["Fault"]: ...
 
 
-@dataclass(eq=False)
+@dataclass(eq=False, repr=False)
 class Fault:
     """Where an error came from, and the arrays that exist after it."""
 
@@ -54,15 +57,15 @@ class Fault:
     remote_traceback: str = ""
     indexers: dict[Hashable, slice] | None = None
     """tile_slices by dimension name, if the argument is an xarray object."""
-    output: str = field(default="", repr=False)
+    output: str = ""
     """What the failing task printed, logged and warned. After an executor crash, also its Python stack."""
-    _rerun: Callable[[], Any] | None = field(default=None, repr=False)
-    _task: tuple[FailedLaunch, int] | None = field(default=None, repr=False)
-    _session: FaultSession | None = field(default=None, repr=False)
-    _inputs: tuple[NDArray[Any], ...] | None = field(default=None, repr=False)
-    _registers: list[ref[Register]] = field(default_factory=list, repr=False)
-    _pinned_registers: list[Register] = field(default_factory=list, repr=False)
-    _has_offered_arrays: bool = field(default=False, repr=False)
+    _rerun: Callable[[], Any] | None = None
+    _task: tuple[FailedLaunch, int] | None = None
+    _session: FaultSession | None = None
+    _inputs: tuple[NDArray[Any], ...] | None = None
+    _registers: list[ref[Register]] = field(default_factory=list)
+    _pinned_registers: list[Register] = field(default_factory=list)
+    _has_offered_arrays: bool = False
 
     @property
     def inputs(self) -> tuple[NDArray[Any], ...]:
@@ -117,6 +120,12 @@ class Fault:
     def release(self) -> None:
         """Free the arrays that only this fault keeps alive. The next error does the same."""
         self._pinned_registers.clear()
+
+    def __repr__(self) -> str:
+        region = "" if self.tile_index is None else f"{describe_region(self)} of "
+        label = Origin(self.launch_index, self.operation, self.filename, self.lineno).label
+        error = f"{self.error_type}({shorten(self.message, MAX_REPR_MESSAGE_LENGTH, placeholder='...')!r})"
+        return f"<Fault {error} in {region}launch {self.launch_index} ({self.operation}) at {label}>"
 
     def __reduce__(self) -> tuple[Any, ...]:
         return Fault, tuple(value for name, value in vars(self).items() if not name.startswith("_"))
@@ -251,6 +260,8 @@ def describe_fault(fault: Fault) -> str:
 
 
 def describe_region(fault: Fault) -> str:
+    if fault.operation == MAP_OPERATION and fault.tile_index is not None and len(fault.tile_index) == 1:
+        return f"item {fault.tile_index[0]}"
     if fault.tile_slices is None:
         return f"tile {fault.tile_index} of an intermediate result"
     ranges = [f"{item.start}:{item.stop}" for item in fault.tile_slices]

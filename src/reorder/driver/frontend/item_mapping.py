@@ -7,6 +7,7 @@ from typing import Any, TypeVar
 import numpy as np
 from numpy.typing import NDArray
 
+from reorder.driver.frontend.faults import MAP_OPERATION
 from reorder.driver.frontend.session import get_session
 from reorder.driver.launch import Launch
 from reorder.primitives.exceptions import load_in_client
@@ -39,7 +40,7 @@ def map(
     release = session.queue.output_release
     with session.lock:
         try:
-            with session.begin_launch("map", side_effects=side_effects, wait=True) as launch:
+            with session.begin_launch(MAP_OPERATION, side_effects=side_effects, wait=True) as launch:
                 release.result_origin, release.results = launch.origin, []
                 operands = _upload_items(launch, pickled_items)
                 loop = launch.plan_loop((((1, len(pickled_items)),),), operands, per_tile=True)
