@@ -22,6 +22,9 @@ class InterruptInjector:
         self._repeat_index = repeat_index
 
     def _handle_event(self, frame, event, argument):
+        # Since Python 3.14 a `with` statement reports this call, but runs no signal handler at its return.
+        if event == "c_return" and argument.__name__ == "__enter__":
+            return
         if event in ("call", "c_return") and "/reorder/driver/" in frame.f_code.co_filename:
             self.event_count += 1
             if self.event_count - 1 == self._event_index:
