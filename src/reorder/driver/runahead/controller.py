@@ -6,6 +6,7 @@ import time
 from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass
+from functools import partial
 from typing import Any
 
 import psutil
@@ -23,15 +24,20 @@ from reorder.driver.runahead.predictor import (
     exit_with_reason,
     write_prediction,
 )
+from reorder.driver.runahead.repetition import RepetitionPredictor
 
 CHILD_MEMORY_BYTES = 1 << 30
 STALL_TIMEOUT_SECONDS = 0.5
 """A fork that is behind the real driver, and that has predicted nothing for this long, is blocked."""
 REAP_TIMEOUT_SECONDS = 5.0
+MIN_REPETITION_HITS = 4
+"""Fewer do not repay the misprediction at the end of the loop."""
 
 _Line = tuple[str, str, int]
 """Operation, filename and line number."""
 _FINAL_REASONS = ("end of cell", "client closed")
+_EXTERNAL_REASONS = ("fault", "interrupt", "block count")
+"""They say nothing about the next run of the line."""
 
 
 @dataclass
@@ -76,6 +82,11 @@ class RunaheadController:
         self._backend = front_end.backend
         self._core = front_end.core
         self._attempt: _Attempt | None = None
+        self._repetition = RepetitionPredictor()
+        self._initial_hit_count = 0
+        """When the repetition became active."""
+        self._has_refused_repetition = False
+        """Set on the I/O thread after a misprediction or a squash."""
         self._unreaped: list[Predictor] = []
         self._child_descriptor = -1
         self._fork_count = 0
@@ -87,6 +98,8 @@ class RunaheadController:
             self._shell.events.register("post_execute", self._handle_cell_end)
 
     def run_ahead(self, entry: Entry, is_done: Callable[[], bool]) -> None:
+        if self._predict_repetition(entry):
+            return
         if (attempt := self._attempt) is not None:
             attempt.predictor.driver_ordinal = entry.ordinal
             self._front_end.wait_until(lambda: is_done() or self._find_end_reason(attempt, entry) is not None)
@@ -108,6 +121,38 @@ class RunaheadController:
         self.policy.record_wait(line, seconds)
         if self._attempt is not None:
             self._attempt.blocking_seconds = seconds
+
+    def _predict_repetition(self, entry: Entry) -> bool:
+        """Return whether entry is part of a loop that needs no fork."""
+        repetition = self._repetition
+        if self._has_refused_repetition:
+            self._end_repetition()
+        if not (self._is_confinable and repetition.record_launch(entry) and entry.origin):
+            if repetition.is_active:
+                self._end_repetition()
+            return False
+        if not repetition.is_active:
+            if _is_debugger_attached():
+                return False
+            if self._attempt is not None:
+                self._end_attempt(self._attempt, "repetition")
+            self._initial_hit_count = self._core.statistics["runahead_hits"]
+        self.policy.record_repetition(entry.origin[1:])
+        for prediction in repetition.predict_launches():
+            self._core.commands.append(partial(self._deliver_repetition, prediction))
+        return True
+
+    def _deliver_repetition(self, prediction: Prediction) -> None:
+        self._has_refused_repetition |= not self._core.add_prediction(prediction)
+
+    def _end_repetition(self, reason: str = "") -> None:
+        is_active, self._has_refused_repetition = self._repetition.is_active, False
+        if is_active:
+            self._front_end.channel.post(self._core.discard_predictions)
+        hit_count = self._core.statistics["runahead_hits"] - self._initial_hit_count
+        self._repetition.reset(
+            is_active and hit_count < MIN_REPETITION_HITS and reason not in _EXTERNAL_REASONS
+        )
 
     def _can_fork(self, entry: Entry, is_done: Callable[[], bool]) -> bool:
         return self._is_confinable and not entry.side_effects and not is_done()
@@ -203,8 +248,7 @@ class RunaheadController:
         is_mispredicted = self._is_mispredicted(attempt)
         self._record_stop("misprediction" if is_mispredicted else attempt.predictor.end_reason or reason)
         adopted_count = min(attempt.wait_count, self._core.statistics["runahead_hits"] - attempt.initial_hits)
-        # An error or an interrupt says nothing about the next run of the line.
-        if adopted_count or reason not in ("fault", "interrupt"):
+        if adopted_count or reason not in _EXTERNAL_REASONS:
             self.policy.record_outcome(attempt.line, adopted_count, attempt.blocking_seconds, is_mispredicted)
 
     def _record_stop(self, reason: str) -> None:
@@ -223,6 +267,7 @@ class RunaheadController:
             exit_with_reason(reason)
         if self._attempt is not None:
             self._end_attempt(self._attempt, reason)
+        self._end_repetition(reason)
         self.policy.end_interval()
         if reason in _FINAL_REASONS:
             self._unreaped = [

@@ -90,6 +90,11 @@ class ForkPolicy:
             history.backoff = min(history.backoff * BACKOFF_FACTOR * cost_factor**2, MAX_BACKOFF)
         self._clear_interval()
 
+    def record_repetition(self, line: Hashable) -> None:
+        """Record that the launches after line are predicted without a fork."""
+        self._get_history(line).following_seconds = 0.0
+        self._clear_interval()
+
     def _clear_interval(self) -> None:
         self._first_waits.clear()
         self._interval_seconds = 0.0
