@@ -13,6 +13,7 @@ from tests.support import wait_until
 def force_runahead(client, lead_timeout=60.0):
     """Fork in every wait that has no fork, and hold the real driver until the fork can go no further."""
     controller = client.session.runahead
+    controller.repetition.record_launch = lambda entry: False
 
     def start_fork_and_wait(entry, line, heap_bytes):
         type(controller)._start_fork(controller, entry, line, heap_bytes)

@@ -24,9 +24,12 @@ _CONDITION_FLAGS = {"divide by zero": 1, "overflow": 2, "underflow": 4, "invalid
 _HANDLER_MODES = ("call", "log")
 
 
-def find_user_call() -> tuple[FrameType, FrameType]:
-    """Return the innermost frame outside this package and the array libraries, and the frame it called."""
-    frame = callee = sys._getframe(1)
+def find_user_call(skipped_count: int = 0) -> tuple[FrameType, FrameType]:
+    """Return the innermost frame outside this package and the array libraries, and the frame it called.
+
+    The caller and the skipped_count frames above it must belong to this package.
+    """
+    frame = callee = sys._getframe(1 + skipped_count)
     while True:
         while frame.f_code.co_filename in _library_files and (caller := frame.f_back):
             frame, callee = caller, frame

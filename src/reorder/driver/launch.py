@@ -27,13 +27,21 @@ from reorder.protocol.identifiers import VersionSerial
 from reorder.protocol.version import Version, encode_dtype
 
 
-class Origin(NamedTuple):
-    """The user's call that made a launch."""
+class Origin(Struct, frozen=True, gc=False):
+    """The user's call that made a launch. The log holds one per launch, hence gc=False."""
 
     launch_index: int
     operation: str
     filename: str
     lineno: int
+
+    @property
+    def line(self) -> tuple[str, int]:
+        return self.filename, self.lineno
+
+    @property
+    def call_site(self) -> tuple[str, str, int]:
+        return self.operation, self.filename, self.lineno
 
     @property
     def label(self) -> str:

@@ -11,6 +11,7 @@ from collections.abc import Collection, Mapping
 from functools import partial
 
 from msgspec import Struct, msgpack
+from msgspec.structs import replace
 
 from reorder.driver.call_site import get_source_name
 from reorder.driver.launch import Origin, Value
@@ -131,7 +132,7 @@ def _get_payload_key(digest: bytes) -> str:
 
 def _encode_value(value: Value, is_durable: bool, payloads: dict[str, Payload]) -> Binding:
     # A later driver cannot map the temporary file of a notebook cell to the cell's name.
-    origin = value.origin._replace(filename=get_source_name(value.origin.filename))
+    origin = replace(value.origin, filename=get_source_name(value.origin.filename))
     fields = (
         origin.launch_index,
         _escape_text(origin.operation),

@@ -119,7 +119,7 @@ def continues_chain(batch: list[LogRecord], record: LogRecord) -> bool:
     launches = [item for item in (*batch, record) if item.stages]
     if (
         not 2 <= len(launches) <= MAX_CHAIN_LAUNCHES
-        or len({item.stages[0].origin[2:] for item in launches}) > 1
+        or len({item.stages[0].origin.line for item in launches}) > 1
     ):
         return False
     outputs = [output.version for output in launches[-2].stages[-1].stage.outputs]
@@ -127,13 +127,12 @@ def continues_chain(batch: list[LogRecord], record: LogRecord) -> bool:
 
 
 def build_entry(log_records: list[LogRecord]) -> Entry:
-    entry = Entry([], {}, Load())
+    entry = Entry([], {}, Load(), next((item.origin for item in log_records if item.origin), None))
     launch_count = task_count = 0
-    payloads: list[bytes] = []
+    records, update_writes, payloads = entry.records, entry.writes.update, list[bytes]()
     for item in log_records:
-        entry.origin = entry.origin or item.origin
-        entry.records += item.stages
-        entry.writes.update(item.writes)
+        records += item.stages
+        update_writes(item.writes)
         if item.uploads:
             entry.uploads.update(item.uploads)
         launch_count += item.load.launches

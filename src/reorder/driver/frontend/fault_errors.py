@@ -65,7 +65,9 @@ def make_task_faults(entry: Entry, causes: list[TaskFault]) -> list[Fault]:
     stage_index = min(cause.key[1] for cause in causes)
     launch, origin = FailedLaunch(entry, stage_index), entry.records[stage_index].origin
     templates: dict[bytes, Fault] = {
-        b"": Fault(*origin, "", "the node omitted the exception; use rerun_task")
+        b"": Fault(
+            origin.launch_index, *origin.call_site, "", "the node omitted the exception; use rerun_task"
+        )
     }
     faults = []
     for tile, cause in sorted({item.key[2]: item for item in causes if item.key[1] == stage_index}.items()):

@@ -229,7 +229,7 @@ def make_fault(error: BaseException, origin: Origin) -> Fault:
         message = str(error)
     except Exception:
         message = repr(error.args)
-    fault = Fault(*origin, type(error).__name__, message)
+    fault = Fault(origin.launch_index, *origin.call_site, type(error).__name__, message)
     vars(error)[_FAULT_ATTRIBUTE] = fault
     return fault
 

@@ -188,7 +188,7 @@ class FrontEnd:
         if self.channel.released_outputs and not queue.is_predicting:
             queue.output_release.release_outputs()
         self.begin_operation(operation)
-        frame = find_user_call()[0]
+        frame = find_user_call(skipped_count=2)[0]
         return Origin(
             queue.launch_count + 1, operation, frame.f_code.co_filename, frame.f_lineno
         ), get_module_name(frame)

@@ -23,7 +23,7 @@ _SILENT = ("ignore",) * 4
 
 def fuse_stages(records: list[StageRecord], live_versions: set[Version]) -> list[StageRecord]:
     """Return equivalent records. live_versions are those that a register holds after the batch."""
-    use_counts = Counter(version for record in records for version in record.inputs)
+    use_counts = Counter([version for record in records for version in record.inputs])
     candidates: dict[Version, StageRecord] = {}
     stage_counts: dict[StageRecord, int] = {}
     for record in records:
@@ -48,7 +48,8 @@ def fuse_stages(records: list[StageRecord], live_versions: set[Version]) -> list
 
 def _inline_producer(reader: StageRecord, producer: StageRecord, version: Version) -> StageRecord | None:
     # Stages of one launch stay apart: the lowering chose the intermediate layout.
-    if producer.origin[2:] != reader.origin[2:] or producer.origin.launch_index == reader.origin.launch_index:
+    first, second = producer.origin, reader.origin
+    if first.lineno != second.lineno or first.filename != second.filename or first is second:
         return None
     error_state = producer.environment.error_state
     if producer.warning_state is not reader.warning_state and error_state != _SILENT:
@@ -60,13 +61,10 @@ def _inline_producer(reader: StageRecord, producer: StageRecord, version: Versio
     for index, operand in enumerate(stage.operands):
         expression = _substitute(operand.expression, version, value)
         if expression is not None and _is_read_once(stage.loop.blocks, operand.axes):
-            operands = (
-                *stage.operands[:index],
-                Operand(expression, operand.axes),
-                *stage.operands[index + 1 :],
-            )
-            inputs = [*[other for other in reader.inputs if other is not version], *producer.inputs]
-            return replace(reader, stage=replace(stage, operands=operands), inputs=inputs)
+            operands, inputs = list(stage.operands), [*reader.inputs, *producer.inputs]
+            operands[index] = Operand(expression, operand.axes)
+            inputs.remove(version)
+            return replace(reader, stage=replace(stage, operands=tuple(operands)), inputs=inputs)
     return None
 
 
@@ -94,7 +92,11 @@ def _substitute(expression: Expression, version: Version, value: Expression) -> 
     can_expand = type(expression) in (Map, Strided)
     children = expression.get_children()
     for index, child in enumerate(children):
-        if can_expand and prod(child.shape) != prod(expression.shape):
+        if (
+            can_expand
+            and (shape := child.shape) != expression.shape
+            and prod(shape) != prod(expression.shape)
+        ):
             continue
         if (replacement := _substitute(child, version, value)) is not None:
             return expression.replace_children((*children[:index], replacement, *children[index + 1 :]))

@@ -23,7 +23,7 @@ def add_tile_note(
     if backend.wait_until(lambda: channel.get_interrupted_tile(sequence) is not None, REPORT_TIMEOUT_SECONDS):
         backend.wait_until(lambda: False, LATER_REPORT_SECONDS)
     if (tile := channel.get_interrupted_tile(sequence)) is not None:
-        fault = Fault(*entry.origin, type(interrupt).__name__, "")
+        fault = Fault(entry.origin.launch_index, *entry.origin.call_site, type(interrupt).__name__, "")
         locate_tile(fault, FailedLaunch(entry, tile.key[1]), tile.key[2])
         heading = f"The longest-running task was {describe_region(fault)}, after {tile.seconds:.1f} s"
         interrupt.add_note(f"{heading}\n{tile.stack}".rstrip())

@@ -35,5 +35,5 @@ class OutputRelease:
                 shown.add((output.channel, output.text))
                 # The warning of a lazy expression has the channel category@lineno@filename.
                 category, *site = output.channel.split("@", 2)
-                filename, lineno = (site[1], int(site[0])) if site else record.origin[2:]
+                filename, lineno = (site[1], int(site[0])) if site else record.origin.line
                 record.warning_state.show_warning(category, output.text, filename, lineno)

@@ -50,6 +50,8 @@ class _Attempt:
     initial_mispredictions: int
     blocking_seconds: float = 0.0
     wait_count: int = 0
+    repetition_count: int = 0
+    """Of the waits, those that could have been predicted without the fork."""
     is_drained: bool = False
     """Set on the I/O thread after the fork's last prediction."""
     has_ended: bool = False
@@ -82,7 +84,7 @@ class RunaheadController:
         self._backend = front_end.backend
         self._core = front_end.core
         self._attempt: _Attempt | None = None
-        self._repetition = RepetitionPredictor()
+        self.repetition = RepetitionPredictor()
         self._initial_hit_count = 0
         """When the repetition became active."""
         self._has_refused_repetition = False
@@ -109,7 +111,7 @@ class RunaheadController:
             self._end_attempt(attempt, reason)
         if entry.origin is None or not self._can_fork(entry, is_done):
             return
-        line, start = entry.origin[1:], time.monotonic()
+        line, start = entry.origin.call_site, time.monotonic()
         heap_bytes = self._wait_until_fork_is_due(line, start, is_done)
         if heap_bytes is not None and not _is_debugger_attached():
             self._start_fork(entry, line, heap_bytes)
@@ -124,20 +126,21 @@ class RunaheadController:
 
     def _predict_repetition(self, entry: Entry) -> bool:
         """Return whether entry is part of a loop that needs no fork."""
-        repetition = self._repetition
+        repetition = self.repetition
         if self._has_refused_repetition:
             self._end_repetition()
         if not (self._is_confinable and repetition.record_launch(entry) and entry.origin):
             if repetition.is_active:
                 self._end_repetition()
             return False
+        if self._attempt is not None:
+            self._attempt.repetition_count += 1
+            return False
         if not repetition.is_active:
             if _is_debugger_attached():
                 return False
-            if self._attempt is not None:
-                self._end_attempt(self._attempt, "repetition")
             self._initial_hit_count = self._core.statistics["runahead_hits"]
-        self.policy.record_repetition(entry.origin[1:])
+        self.policy.record_repetition(entry.origin.call_site)
         for prediction in repetition.predict_launches():
             self._core.commands.append(partial(self._deliver_repetition, prediction))
         return True
@@ -146,11 +149,11 @@ class RunaheadController:
         self._has_refused_repetition |= not self._core.add_prediction(prediction)
 
     def _end_repetition(self, reason: str = "") -> None:
-        is_active, self._has_refused_repetition = self._repetition.is_active, False
+        is_active, self._has_refused_repetition = self.repetition.is_active, False
         if is_active:
             self._front_end.channel.post(self._core.discard_predictions)
         hit_count = self._core.statistics["runahead_hits"] - self._initial_hit_count
-        self._repetition.reset(
+        self.repetition.reset(
             is_active and hit_count < MIN_REPETITION_HITS and reason not in _EXTERNAL_REASONS
         )
 
@@ -250,6 +253,8 @@ class RunaheadController:
         adopted_count = min(attempt.wait_count, self._core.statistics["runahead_hits"] - attempt.initial_hits)
         if adopted_count or reason not in _EXTERNAL_REASONS:
             self.policy.record_outcome(attempt.line, adopted_count, attempt.blocking_seconds, is_mispredicted)
+        if attempt.repetition_count >= max(MIN_REPETITION_HITS, attempt.wait_count // 2):
+            self.policy.record_repetition(attempt.line)
 
     def _record_stop(self, reason: str) -> None:
         self._stop_counts[reason] += 1

@@ -18,7 +18,7 @@ from reorder.protocol.version import Version
 
 MAX_PERIOD = 4
 """Launches per iteration."""
-MIN_REPETITIONS = 2
+MIN_REPETITIONS = 1
 """Of a stride, before it is extrapolated."""
 BACKOFF_FACTOR = 4
 MAX_DEPTH = 8
@@ -34,7 +34,7 @@ class _Occurrence:
 
     def __init__(self, entry: Entry) -> None:
         self.entry = entry
-        self.line = entry.origin[1:] if entry.origin else None
+        self.line = entry.origin.call_site if entry.origin else None
         self.versions = [version for record in entry.records for version in record.inputs]
         self.versions += entry.get_output_versions()
         self.period = self.repetition_count = 0
