@@ -5,6 +5,7 @@ after a squash, so a report about squashed work cannot be mistaken for one about
 """
 
 from enum import IntEnum, IntFlag
+from typing import Any
 
 from msgspec import Struct, field
 
@@ -19,6 +20,8 @@ FIRST_TASK_KEY: TaskKey = (NO_SEQUENCE, 0, 0)
 
 FRAGMENT_BYTES = 1 << 20
 DIGEST_MODULUS = 1 << 64
+STREAM_CHANNELS = ("stdout", "stderr")
+RESULT_CHANNEL = "result"
 
 
 class Location(Struct, frozen=True, array_like=True, gc=False):
@@ -51,12 +54,13 @@ class TaskFault(Struct, frozen=True, array_like=True):
 
 
 class TaskOutput(Struct, frozen=True, array_like=True):
-    """Text or a warning from a task, held back until its launch is observable."""
+    """Text, a warning or a result from a task, held back until its launch is observable."""
 
     key: TaskKey
     channel: str
-    """stdout, stderr, or the qualified name of a warning category."""
-    text: str
+    """One of STREAM_CHANNELS, RESULT_CHANNEL, or the qualified name of a warning category."""
+    text: Any
+    """A str, or on RESULT_CHANNEL also bytes. msgspec cannot decode a union of the two."""
 
 
 class InterruptedTile(Struct, frozen=True, array_like=True):

@@ -13,6 +13,8 @@ from reorder.protocol.identifiers import NO_SEQUENCE, Epoch, SequenceNumber
 from reorder.protocol.messages import (
     DIGEST_MODULUS,
     FIRST_TASK_KEY,
+    RESULT_CHANNEL,
+    STREAM_CHANNELS,
     CancelReplication,
     Command,
     Dispatch,
@@ -184,7 +186,7 @@ class RetireTree:
         self.replicas.record_child_watermark(child, report.replica_watermark)
 
     def send_report(self, parent: str, includes_progress: bool = False) -> None:
-        """Send one report if there is a new watermark or fault.
+        """Send one report if there is a new watermark, fault or result.
 
         With includes_progress, which is meant for a timer, new summaries or statistics suffice.
         """
@@ -193,7 +195,14 @@ class RetireTree:
         replica_fault = None if replicas.fault is last.replica_fault else replicas.fault
         has_advanced = launches.value != last.launch_watermark or replicas.value != last.replica_watermark
         tile = None if self.interrupted_tile is last.interrupted_tile else self.interrupted_tile
-        if fault or tile or has_advanced or (includes_progress and (self.summaries or self.statistics)):
+        has_results = bool(self.outputs) and self.outputs[-1].channel == RESULT_CHANNEL
+        if (
+            fault
+            or tile
+            or has_advanced
+            or has_results
+            or (includes_progress and (self.summaries or self.statistics))
+        ):
             outputs = _remove_repeated_warnings(self.outputs) if self.outputs else []
             report = Report(self._epoch, launches.value, replicas.value, fault, replica_fault, outputs)
             report.summaries, report.statistics = self.summaries, dict(self.statistics)
@@ -209,6 +218,6 @@ class RetireTree:
 def _remove_repeated_warnings(outputs: list[TaskOutput]) -> list[TaskOutput]:
     distinct: dict[object, TaskOutput] = {}
     for index, output in enumerate(outputs):
-        is_text = output.channel in ("stdout", "stderr")
+        is_text = output.channel in (*STREAM_CHANNELS, RESULT_CHANNEL)
         distinct.setdefault(index if is_text else (output.key[:2], output.channel, output.text), output)
     return list(distinct.values())

@@ -12,7 +12,7 @@ from reorder.driver.frontend.session import get_session
 from reorder.driver.launch import Launch
 from reorder.primitives.exceptions import load_in_client
 from reorder.primitives.expressions import Literal
-from reorder.primitives.items import apply_to_item, decode_result
+from reorder.primitives.items import apply_to_item
 from reorder.primitives.payload import pack_importable, pack_object
 from reorder.primitives.stage import AxisMap, Operand
 from reorder.protocol.grid import encode_chunks
@@ -46,10 +46,13 @@ def map(
                 loop = launch.plan_loop((((1, len(pickled_items)),),), operands, per_tile=True)
                 launch.add_stage(loop, kernel, operands, (), per_tile=True, takes_context=True)
             session.wait_until_observable()
-            results = dict(decode_result(text) for text in release.results)
+            pickled_results = release.results
         finally:
             release.result_origin, release.results = None, []
-    return [load_in_client(results.pop(index)) for index in range(len(pickled_items))]
+    results: dict[int, Result] = {}
+    while pickled_results:  # Each pickle is freed once it is loaded.
+        index, results[index] = load_in_client(pickled_results.pop())
+    return [results[index] for index in range(len(pickled_items))]
 
 
 def _upload_items(launch: Launch, pickled_items: list[bytes]) -> list[Operand]:

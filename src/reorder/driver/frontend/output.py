@@ -2,13 +2,11 @@
 
 import sys
 from collections import deque
+from typing import Any
 
 from reorder.driver.entry import StageRecord
 from reorder.driver.launch import Origin
-from reorder.primitives.execution import RESULT_CHANNEL
-from reorder.protocol.messages import TaskOutput
-
-STREAM_CHANNELS = ("stdout", "stderr")
+from reorder.protocol.messages import RESULT_CHANNEL, STREAM_CHANNELS, TaskOutput
 
 
 class OutputRelease:
@@ -16,7 +14,7 @@ class OutputRelease:
         self.outputs = outputs
         self.result_origin: Origin | None = None
         """The launch whose results a caller waits for. Those of other launches are discarded."""
-        self.results: list[str] = []
+        self.results: list[Any] = []
 
     def release_outputs(self) -> None:
         """Empty outputs. A warning is shown at most once per launch."""
