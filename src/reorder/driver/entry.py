@@ -105,7 +105,7 @@ class Entry(Struct, eq=False):
     outputs: list[TaskOutput] = field(default_factory=list)
     tile_faults: list[TaskFault] = field(default_factory=list)
     """In the order of arrival."""
-    dispatched_load: Load = Load()
+    dispatched_load: Load | None = None
     """What the entry contributes to the dispatched load of the window."""
     is_replay: bool = False
     dispatch_time: float = 0.0

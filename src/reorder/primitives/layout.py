@@ -10,6 +10,7 @@ from reorder.primitives.expressions import (
     Concatenate,
     Elementwise,
     Expression,
+    Gather,
     Overlay,
     Reshape,
     Source,
@@ -18,6 +19,7 @@ from reorder.primitives.expressions import (
     Take,
 )
 from reorder.primitives.regions import pair_reshape_axes
+from reorder.primitives.tiling import get_max_chunk, get_tile_elements
 from reorder.protocol.grid import (
     Chunks,
     Grid,
@@ -31,6 +33,8 @@ from reorder.protocol.grid import (
 from reorder.protocol.version import Placement, Version
 
 MAX_MERGED_BLOCKS = 64
+MAX_JOINED_ELEMENTS = 1 << 25
+"""Sliding windows over more stored elements per task are read in strips, at the cost of repeated copies."""
 
 
 class Layout(NamedTuple):
@@ -65,7 +69,7 @@ def find_layout(expression: Expression, min_elements: int = 0) -> Layout | None:
         return best
     if type(expression) is Concatenate:
         base = max(expression.operands[:3], key=lambda child: child.shape[expression.axis])
-    elif isinstance(expression, Strided | Reshape | Take):
+    elif isinstance(expression, Strided | Reshape | Take | Gather):
         base = expression.base
     else:
         return None
@@ -75,9 +79,18 @@ def find_layout(expression: Expression, min_elements: int = 0) -> Layout | None:
         blocks = _map_strided_blocks(layout.blocks, expression.shape, expression.steps)
     elif isinstance(expression, Take | Concatenate):
         blocks = _resize_whole_axis(layout.blocks, expression.axis, expression.shape[expression.axis])
+    elif type(expression) is Gather:
+        blocks = _map_gathered_blocks(layout.blocks, expression.axes, expression.shape)
     else:
         blocks = _map_reshaped_blocks(layout.blocks, expression.shape)
     return None if blocks is None else Layout(blocks, layout.placement)
+
+
+def _map_gathered_blocks(blocks: Grid, axes: tuple[int, ...], shape: tuple[int, ...]) -> Grid | None:
+    if any(get_chunk_counts(blocks)[axis] > 1 for axis in axes):
+        return None
+    kept = tuple([chunks for axis, chunks in enumerate(blocks) if axis not in axes[1:]])
+    return _resize_whole_axis(kept, axes[0], shape[axes[0]])
 
 
 def _resize_whole_axis(blocks: Grid, axis: int, length: int) -> Grid | None:
@@ -179,7 +192,9 @@ def is_piecewise(expression: Expression) -> bool:
     inner = expression.base if type(expression) is Strided else expression
     stack = list(inner.get_children())
     if not stack:
-        return False
+        return (
+            type(expression) is Strided and type(inner) is Stored and _spans_blocks(expression, inner.version)
+        )
     has_overlap = type(inner) is Reshape
     while stack and not has_overlap:
         node = stack.pop()
@@ -188,10 +203,21 @@ def is_piecewise(expression: Expression) -> bool:
     return not has_overlap or 2 * count_leaf_elements(inner) <= prod(inner.shape)
 
 
+def _spans_blocks(view: Strided, version: Version) -> bool:
+    """Return whether view has sliding windows across so many blocks that their copy would be large."""
+    for chunks, column in zip(version.blocks, zip(*view.steps, strict=True), strict=False):
+        lengths = [length for length, step in zip(view.shape, column, strict=True) if step]
+        if len(lengths) > 1 and (block_count := min(lengths) // max(1, get_max_chunk(chunks))):
+            return (block_count + 1) * get_tile_elements(version.blocks) > MAX_JOINED_ELEMENTS
+    return False
+
+
 def is_sparse(expression: Expression) -> bool:
     """Return whether expression skips elements, so that its tasks read more than its size."""
     if type(expression) is Strided:
         return _has_long_step(expression.steps)
+    if type(expression) is Gather:
+        return True
     return isinstance(expression, Elementwise) and any(map(is_sparse, expression.operands))
 
 

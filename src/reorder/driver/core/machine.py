@@ -32,6 +32,9 @@ from reorder.protocol.link import CoordinatorLink, DriverIdentity, LinkMessage
 from reorder.protocol.messages import FaultKind, Fragment, Message, Missing, Report, TaskFault
 from reorder.protocol.network import Network
 
+MAX_DELAYED_FREE_BYTES = 1 << 20
+"""In a predicted loop, less is freed with the next dispatch, which saves each launch a packet."""
+
 
 class DriverCore:
     """After any batch of calls, call advance. The attributes below exist once is_attached is true."""
@@ -248,7 +251,8 @@ class DriverCore:
         self._resolve_oldest_entry()
         self._requests.serve_requests()
         if window.dispatcher.can_dispatch:
-            window.dispatcher.send_frees(self.versions.take_freed())
+            if self.versions.freed_bytes > MAX_DELAYED_FREE_BYTES or not window.awaits_predictions:
+                window.dispatcher.send_frees(self.versions.take_freed())
             prediction_limit = self.limits.get_prediction_limit(self.tables.stored_bytes)
             window.dispatch_entries(self._admit_effects, self.limits.window, prediction_limit, now)
             if window.running and not window.running[0].records:

@@ -16,13 +16,15 @@ class VersionTable:
     def __init__(self) -> None:
         self._by_serial: dict[int, Version] = {}
         self._freed: list[tuple[VersionId, Placement]] = []
+        self.freed_bytes = 0
+        """Of what take_freed would return."""
         self._last_id = 0
 
     def begin_epoch(self, epoch: Epoch) -> None:
         """Ids start from the epoch, so that no other epoch or driver repeats them."""
         self._last_id = epoch << ID_BITS_PER_EPOCH
         # The nodes discard uncommitted and removed versions themselves.
-        self._freed = []
+        self.take_freed()
 
     def add_committed(self, versions: Iterable[Version]) -> None:
         self._by_serial.update((version.serial, version) for version in versions)
@@ -51,6 +53,7 @@ class VersionTable:
             del self._by_serial[version.serial]
         if version.id:
             self._freed.append((version.id, version.placement))
+            self.freed_bytes += version.nbytes
             force_setattr(version, "id", NO_VERSION_ID)
 
     def find_version(self, serial: VersionSerial) -> Version | None:
@@ -58,5 +61,5 @@ class VersionTable:
 
     def take_freed(self) -> list[tuple[VersionId, Placement]]:
         """Return what the nodes have yet to be told to discard."""
-        freed, self._freed = self._freed, []
+        freed, self._freed, self.freed_bytes = self._freed, [], 0
         return freed

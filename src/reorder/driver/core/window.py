@@ -55,6 +55,11 @@ class Window:
         return len(self.running_predictions) + len(self.queued_predictions)
 
     @property
+    def awaits_predictions(self) -> bool:
+        """Whether predictions are running, and nothing is left to dispatch."""
+        return bool(self.running_predictions) and not (self.queued or self.queued_predictions)
+
+    @property
     def has_new_results(self) -> bool:
         """Whether a replay has reused finished tasks and finished more than any earlier dispatch."""
         return any(
@@ -91,9 +96,15 @@ class Window:
         if entry.state == EntryState.QUEUED:
             self.queued.append(entry)
 
-    def _set_dispatched_load(self, entry: Entry, load: Load) -> None:
-        total = self._dispatched_load = self._dispatched_load.subtract(entry.dispatched_load).add(load)
-        entry.dispatched_load = load
+    def _release_load(self, entry: Entry) -> None:
+        if entry.dispatched_load is not None:
+            self._dispatched_load = self._dispatched_load.subtract(entry.dispatched_load)
+            entry.dispatched_load = None
+
+    def _reserve_load(self, entry: Entry) -> None:
+        self._release_load(entry)
+        total = self._dispatched_load = self._dispatched_load.add(entry.load)
+        entry.dispatched_load = entry.load
         statistics = self._statistics
         statistics["window_peak_launches"] = max(statistics["window_peak_launches"], total.launches)
         statistics["window_peak_tasks"] = max(statistics["window_peak_tasks"], total.tasks)
@@ -101,7 +112,7 @@ class Window:
 
     def pop_complete_entry(self) -> Entry:
         entry = self.complete.popleft()
-        self._set_dispatched_load(entry, Load())
+        self._release_load(entry)
         return entry
 
     def add_prediction(self, prediction: Prediction) -> bool:
@@ -139,8 +150,8 @@ class Window:
             self._versions.transfer_ids(versions, predicted_versions)
             return False
         self.running_predictions.popleft()
-        self._set_dispatched_load(prediction, Load())
-        self._set_dispatched_load(entry, entry.load)
+        self._release_load(prediction)
+        self._reserve_load(entry)
         entry.state, entry.sequence = EntryState.DISPATCHED, prediction.sequence
         entry.outputs, entry.dispatch_time = prediction.outputs, prediction.dispatch_time
         entry.summary = prediction.summary
@@ -231,7 +242,7 @@ class Window:
             entry.abort_cause = ClusterError(f"the launch could not be encoded for the nodes: {error!r}")
             return False
         self._by_sequence[entry.sequence] = entry
-        self._set_dispatched_load(entry, entry.load)
+        self._reserve_load(entry)
         entry.dispatch_time = now
         return True
 
@@ -311,7 +322,7 @@ class Window:
             self.fault = None
 
     def _reset_entry(self, entry: Entry) -> None:
-        self._set_dispatched_load(entry, Load())
+        self._release_load(entry)
         self._by_sequence.pop(entry.sequence, None)
         for version in entry.get_output_versions():
             self._versions.free_version(version)

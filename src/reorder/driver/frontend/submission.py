@@ -136,7 +136,10 @@ class LaunchQueue:
         self._submit_entry(entry, self._plan_writes(launch.origin, launch.writes))
 
     def submit_unconfirmed_entry(self, entry: Entry) -> None:
-        """Submit an entry that cannot retire before confirm_launch. The batch must be empty."""
+        """Submit an entry that cannot retire before confirm_launch. The batch must be empty.
+
+        The caller's wait wakes the I/O thread.
+        """
         entry.is_confirmed = False
         withdrawal_steps = plan_assignments(
             self,
@@ -145,7 +148,7 @@ class LaunchQueue:
             _withdrawal_steps=[],
         )
         withdrawal_steps.append(self._plan_command(self.channel.make_cancellation(entry)))
-        self._submit_entry(entry, [(setattr, self, "_withdrawal_steps", withdrawal_steps)])
+        self._submit_entry(entry, [(setattr, self, "_withdrawal_steps", withdrawal_steps)], wakes=False)
 
     def confirm_launch(self, launch: Launch, entry: Entry) -> None:
         steps = self._plan_writes(launch.origin, launch.writes)

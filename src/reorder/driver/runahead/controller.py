@@ -181,6 +181,7 @@ class RunaheadController:
 
     def _start_fork(self, entry: Entry, line: _Line, heap_bytes: int) -> None:
         """Fork. The predictor's thread then calls _post_prediction and _post_end."""
+        self._backend.wait_until(lambda: True, WAIT_SLICE_SECONDS)  # The nodes run entry during the fork.
         start = time.thread_time()
         try:
             fork = fork_confined(CHILD_MEMORY_BYTES, CHILD_TIMEOUT_SECONDS)
