@@ -10,8 +10,6 @@ import pytest
 
 import reorder as ro
 
-pytestmark = pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning")
-
 
 class InterruptInjector:
     """Raises at the event_index-th event, and again at the repeat_index-th function call after that."""
@@ -39,6 +37,9 @@ class InterruptInjector:
 
     def run_function(self, function, *arguments):
         """Return the KeyboardInterrupt, whose traceback keeps the frames alive as a notebook does."""
+        # An interrupt in a finalizer is unraisable. The second one must not hit pytest's hook for that.
+        hook, unraisables = sys.unraisablehook, []
+        sys.unraisablehook = unraisables.append
         try:
             sys.setprofile(self._handle_event)
             function(*arguments)
@@ -47,6 +48,8 @@ class InterruptInjector:
         finally:
             sys.setprofile(None)
             sys.settrace(None)
+            sys.unraisablehook = hook
+            assert all(item.exc_type is KeyboardInterrupt for item in unraisables)
         return None
 
 
