@@ -138,7 +138,9 @@ def plan_tile_loop(tiles: Grid, shard_count: int, offset: int = 0) -> Loop:
 
 
 def _choose_block_count(element_count: int, is_costly: bool, cluster: ClusterShape) -> int:
-    wave_count = max(1, -(-element_count // (cluster.executor_count * cluster.max_block_elements)))
+    wave_elements = cluster.executor_count * cluster.max_block_elements
+    # In a single wave, the temporaries of all blocks exist at once and take as much memory as the array.
+    wave_count = max(2, -(-element_count // wave_elements)) if 2 * element_count > wave_elements else 1
     if is_costly or wave_count > 1:
         return wave_count * cluster.executor_count
     return max(1, min(cluster.executor_count, element_count // cluster.small_element_count))
