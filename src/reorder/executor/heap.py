@@ -24,8 +24,11 @@ class ExecutorHeap:
         # A function and its globals form a cycle, which can hold large arrays.
         gc.collect(1)
         if self._measure_private_bytes() > self._used_bytes + self._retained_bytes:
-            self._libc.malloc_trim(ctypes.c_size_t(0))
-            self._used_bytes = self._measure_private_bytes()
+            self.release_free_memory()
+
+    def release_free_memory(self) -> None:
+        self._libc.malloc_trim(ctypes.c_size_t(0))
+        self._used_bytes = self._measure_private_bytes()
 
     def _measure_private_bytes(self) -> int:
         _, resident_pages, shared_pages, _ = os.pread(self._statistics_descriptor, 128, 0).split(None, 3)

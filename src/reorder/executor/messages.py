@@ -19,6 +19,8 @@ STACK_SIGNAL = signal.SIGURG
 """Makes an executor write its Python stack to OutputFiles.stack."""
 FORGET_PEERS_FRAME = FRAME_HEADER.pack(0)
 """A member has left. Its memory stays allocated until every executor has unmapped it."""
+TRIM_HEAP_FRAME = FRAME_HEADER.pack(1) + b"\0"
+"""The other process of the slot takes over, and with it the slot's allowance of free heap memory."""
 
 
 class ExecutorConfig(Struct, frozen=True):

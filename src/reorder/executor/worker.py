@@ -25,6 +25,7 @@ from reorder.executor.heap import ExecutorHeap
 from reorder.executor.messages import (
     FRAME_HEADER,
     STACK_SIGNAL,
+    TRIM_HEAP_FRAME,
     ExecutorConfig,
     TaskRequest,
     TaskResult,
@@ -266,10 +267,12 @@ def run_executor(config: ExecutorConfig) -> None:
     for frame in _receive_frames(connection):
         if not frame:
             mapper.forget_peers()
-            continue
-        result = encode_result(runner.run_task(decode_request(frame)))
-        connection.sendall(FRAME_HEADER.pack(len(result)) + result)
-        heap.release_excess()
+        elif frame == TRIM_HEAP_FRAME[FRAME_HEADER.size :]:
+            heap.release_free_memory()
+        else:
+            result = encode_result(runner.run_task(decode_request(frame)))
+            connection.sendall(FRAME_HEADER.pack(len(result)) + result)
+            heap.release_excess()
 
 
 def _receive_frames(connection: socket.socket) -> Iterator[bytearray]:

@@ -23,6 +23,7 @@ from reorder.executor.messages import (
     FORGET_PEERS_FRAME,
     FRAME_HEADER,
     STACK_SIGNAL,
+    TRIM_HEAP_FRAME,
     ExecutorConfig,
     TaskRequest,
     TaskResult,
@@ -78,6 +79,8 @@ class _Executor:
         self.is_killed = False
         self.digests: set[bytes] = set()
         self.squashed_sequence: int | None = None
+        self.has_free_heap = False
+        """It has run a task since the last TRIM_HEAP_FRAME."""
 
 
 class ExecutorPool:
@@ -175,6 +178,11 @@ class ExecutorPool:
 
     def _send_task(self, executor: _Executor, request: TaskRequest) -> None:
         self._busy[executor.slot], executor.request, executor.sampled_tile = executor, request, -1
+        executor.has_free_heap = True
+        other = self._executors.get((executor.slot, not executor.side_effects))
+        if other is not None and other.has_free_heap:
+            other.has_free_heap = False
+            self._send_frame(other, TRIM_HEAP_FRAME)
         if request.payloads:
             payloads = {
                 key: None if key in executor.digests else data for key, data in request.payloads.items()
