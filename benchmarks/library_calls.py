@@ -138,7 +138,8 @@ def main(
             f"{name:<28}{seconds[name]['p50']:7.3f} s, worst {seconds[name]['max']:.2f}, "
             f"first {runs[name][0]['seconds']:.2f}"
         )
-    write_report("library_calls", {"seconds": seconds, "runs": runs}, output)
+    first_seconds = {name: group[0]["seconds"] for name, group in runs.items()}
+    write_report("library_calls", {"seconds": seconds, "first_seconds": first_seconds}, output)
 
 
 if __name__ == "__main__":

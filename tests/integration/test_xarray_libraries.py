@@ -1,10 +1,13 @@
 """The mechanisms through which libraries written for Dask run on the cluster, and a few libraries."""
 
+import pickle
+
 import numpy as np
 import pytest
 import xarray as xr
 
 import reorder as ro
+from reorder.primitives.payload import pack_object
 from tests.array_support import assert_same, make_pair, make_values
 from tests.xarray_support import disable_flox  # noqa: F401
 
@@ -79,10 +82,26 @@ def test_interpolation_at_the_known_coordinates_is_exact():
     xr.testing.assert_identical(local.chunk(x=20).interp(x=local.x.values).compute(), local)
 
 
-def make_temperature():
-    coordinates = {"time": xr.date_range("2001", periods=730), "lat": np.arange(4.0), "lon": np.arange(6.0)}
+def make_temperature(calendar="standard"):
+    times = xr.date_range("2001", periods=730, calendar=calendar, use_cftime=calendar != "standard")
+    coordinates = {"time": times, "lat": np.arange(4.0), "lon": np.arange(6.0)}
     attributes = {"units": "K", "standard_name": "air_temperature", "cell_methods": "time: mean"}
     return xr.DataArray(280 + make_values((730, 4, 6)), coordinates, name="tas", attrs=attributes)
+
+
+def adjust_with_xsdba(xsdba, t):
+    reference = t.chunk(time=-1) if t.chunks else t
+    model = (reference * 1.01).assign_attrs(t.attrs)
+    return xsdba.QuantileDeltaMapping.train(reference, model, nquantiles=5).adjust(model)
+
+
+def reconstruct_with_xeofs(xeofs, t):
+    signal = t * 1e-6 + np.sin(xr.DataArray(np.arange(730.0), dims="time")) * (t.lat + t.lon)
+    return abs(xeofs.single.EOF(n_modes=1, random_state=0).fit(signal, "time").transform(signal))
+
+
+def run_indicator(name, **options):
+    return lambda xclim, t: getattr(xclim.atmos, name)(t, **options)
 
 
 def interpolate_with_xgcm(xgcm, t):
@@ -104,6 +123,11 @@ LIBRARY_CALLS = [
         lambda flox, t: t.T.copy(data=flox.groupby_scan(t.T.data, t.time.dt.month.data, func="nancumsum")),
     ),
     ("pint_xarray", lambda _, t: t.pint.quantify().pint.to("degC").chunk(lat=2).max("lon").pint.dequantify()),
+    ("xclim", run_indicator("growing_degree_days", freq="MS")),
+    ("xclim", run_indicator("growing_season_length", thresh="280 K", window=3)),
+    ("xclim", run_indicator("heat_wave_index", thresh="280 K", window=2)),
+    ("xsdba", adjust_with_xsdba),
+    ("xeofs", reconstruct_with_xeofs),
     ("xgcm", interpolate_with_xgcm),
     ("xrft", lambda xrft, t: xrft.power_spectrum(t.chunk(lon=-1), dim="lon", window="hann")),
     ("xskillscore", lambda xs, t: xs.pearson_r(t, t.roll(lon=1), "time")),
@@ -111,9 +135,10 @@ LIBRARY_CALLS = [
 
 
 @pytest.mark.parametrize(("module_name", "call"), LIBRARY_CALLS)
-def test_library_call_stays_on_the_cluster(client, module_name, call):
-    module, local = pytest.importorskip(module_name), make_temperature()
-    actual = call(module, local.chunk(time=200, lon=3))
+@pytest.mark.parametrize(("calendar", "chunks"), [("standard", {"time": 200}), ("noleap", {"lon": 3})])
+def test_library_call_stays_on_the_cluster(client, module_name, call, calendar, chunks):
+    module, local = pytest.importorskip(module_name), make_temperature(calendar)
+    actual = call(module, local.chunk(chunks))
     assert type(actual.data) is ro.Array
     assert client.get_stats()["bytes_gathered"] < 0.05 * local.nbytes
     xr.testing.assert_allclose(actual.compute(), call(module, local).compute())
@@ -123,3 +148,8 @@ def test_chunking_keeps_the_units_of_a_quantity():
     pytest.importorskip("pint_xarray")
     quantity = make_temperature().pint.quantify().chunk(time=200).data
     assert (str(quantity.units), type(quantity.magnitude)) == ("kelvin", ro.Array)
+
+
+def test_a_compiled_function_of_an_installed_library_travels_by_name():
+    function = pytest.importorskip("xclim.compute.fire._ffdi")._keetch_byram_drought_index
+    assert pickle.loads(pack_object(lambda: function).data)() is function

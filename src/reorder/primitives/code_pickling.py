@@ -243,7 +243,12 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         state = get_function_state(function, facts)
         return code_loading.create_function, arguments, state, None, None, code_loading.set_function_state
 
-    def _reduce_compiled_function(self, function: object) -> Any:
+    def _reduce_compiled_function(self, function: Any) -> Any:
+        """Numba pickles by value even what an installed module defines, and the copy is compiled again."""
+        module, name = sys.modules.get(function.__module__), getattr(function, "__name__", "")
+        if module and vars(module).get(name) is function and is_installed_path(get_filename(module)):
+            self._hasher.update(f"{function.__module__}:{name}".encode())
+            return getattr, (module, name)
         pickler = _CodePickler(self._captures_modules, is_nested=True)
         try:
             data, manifest = pickler.pickle_value(function)
