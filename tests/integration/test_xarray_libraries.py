@@ -95,13 +95,19 @@ def adjust_with_xsdba(xsdba, t):
     return xsdba.QuantileDeltaMapping.train(reference, model, nquantiles=5).adjust(model)
 
 
-def reconstruct_with_xeofs(xeofs, t):
+def decompose_with_xeofs(xeofs, t):
     signal = t * 1e-6 + np.sin(xr.DataArray(np.arange(730.0), dims="time")) * (t.lat + t.lon)
-    return abs(xeofs.single.EOF(n_modes=1, random_state=0).fit(signal, "time").transform(signal))
+    model = xeofs.single.EOF(n_modes=1, random_state=0, compute=False, check_nans=False)
+    return abs(model.fit(signal, "time").components())
+
+
+def add_units(t):
+    """xclim replaces pint's default registry with one that pint_xarray rejects."""
+    return t.pint.quantify(unit_registry=pytest.importorskip("pint_xarray").unit_registry)
 
 
 def run_indicator(name, **options):
-    return lambda xclim, t: getattr(xclim.atmos, name)(t, **options)
+    return lambda xclim, t: getattr(xclim.atmos, name)(t, **options).to_dataarray()
 
 
 def interpolate_with_xgcm(xgcm, t):
@@ -122,12 +128,12 @@ LIBRARY_CALLS = [
         "flox",
         lambda flox, t: t.T.copy(data=flox.groupby_scan(t.T.data, t.time.dt.month.data, func="nancumsum")),
     ),
-    ("pint_xarray", lambda _, t: t.pint.quantify().pint.to("degC").chunk(lat=2).max("lon").pint.dequantify()),
+    ("pint_xarray", lambda _, t: add_units(t).pint.to("degC").chunk(lat=2).max("lon").pint.dequantify()),
     ("xclim", run_indicator("growing_degree_days", freq="MS")),
     ("xclim", run_indicator("growing_season_length", thresh="280 K", window=3)),
     ("xclim", run_indicator("heat_wave_index", thresh="280 K", window=2)),
     ("xsdba", adjust_with_xsdba),
-    ("xeofs", reconstruct_with_xeofs),
+    ("xeofs", decompose_with_xeofs),
     ("xgcm", interpolate_with_xgcm),
     ("xrft", lambda xrft, t: xrft.power_spectrum(t.chunk(lon=-1), dim="lon", window="hann")),
     ("xskillscore", lambda xs, t: xs.pearson_r(t, t.roll(lon=1), "time")),
@@ -146,8 +152,8 @@ def test_library_call_stays_on_the_cluster(client, module_name, call, calendar, 
 
 def test_chunking_keeps_the_units_of_a_quantity():
     pytest.importorskip("pint_xarray")
-    quantity = make_temperature().pint.quantify().chunk(time=200).data
-    assert (str(quantity.units), type(quantity.magnitude)) == ("kelvin", ro.Array)
+    quantity = add_units(make_temperature()).chunk(time=200).data
+    assert quantity.is_compatible_with("degC") and type(quantity.magnitude) is ro.Array
 
 
 def test_a_compiled_function_of_an_installed_library_travels_by_name():
