@@ -103,7 +103,7 @@ def decompose_with_xeofs(xeofs, t):
 
 def add_units(t):
     """xclim replaces pint's default registry with one that pint_xarray rejects."""
-    return t.pint.quantify(unit_registry=pytest.importorskip("pint_xarray").unit_registry)
+    return t.pint.quantify(unit_registry=pytest.importorskip("pint").UnitRegistry(force_ndarray_like=True))
 
 
 def run_indicator(name, **options):
