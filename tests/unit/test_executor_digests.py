@@ -1,7 +1,13 @@
 import numpy as np
 import pytest
 
-from reorder.executor.digests import compute_digest
+from reorder.executor.digests import OutputHasher, compute_digest
+from reorder.primitives.execution import PROGRESS_BYTES, BlockRun, PartReader
+from reorder.primitives.expressions import Stored
+from reorder.primitives.payload import pack_object
+from reorder.primitives.stage import Loop, Operand, Output, Stage, make_identity_axes
+from reorder.protocol.grid import get_chunk_counts, make_regular_chunks
+from reorder.protocol.version import Placement, Version
 
 PADDED_RECORD = np.dtype([("flag", "u1"), ("values", np.longdouble, 2), ("count", "i4")], align=True)
 
@@ -29,3 +35,25 @@ def test_digest_depends_on_values_block_and_output_order():
 @pytest.mark.parametrize("dtype", ["M8[ns]", "U3", "?"])
 def test_equal_blocks_have_equal_digests(shape, dtype):
     assert compute_digest([np.zeros(shape, dtype)], 5) == compute_digest([np.zeros(shape, dtype)], 5)
+
+
+@pytest.mark.parametrize("tile_shape", [(512, 512), (4, 512), (200, 512), (512, 64), (64, 64)])
+@pytest.mark.parametrize(
+    "function", [np.sqrt, np.asfortranarray, lambda tile: tile.astype(np.float32) if tile[0, 0] else tile]
+)
+def test_the_digest_does_not_depend_on_how_the_block_was_written(tile_shape, function):
+    values, output = np.arange(512.0**2).reshape(512, 512), np.empty((512, 512))
+    tiles = tuple(make_regular_chunks(512, size) for size in tile_shape)
+    placement, block, axes = Placement(1, 1, 0), (((512, 1),),) * 2, make_identity_axes(2)
+    stage = Stage(
+        Loop(tiles, tuple(((count, 1),) for count in get_chunk_counts(tiles)), placement),
+        (Operand(Stored(Version(1, "<f8", block, placement, 1)), axes),),
+        (Output(Version(2, "<f8", block, placement, 2), axes),),
+        pack_object(function),
+        per_tile=True,
+    )
+    reader, hasher = PartReader({(1, 0): (((0, 512),) * 2, values)}), OutputHasher([output], 7)
+    progress = memoryview(bytearray(PROGRESS_BYTES)).cast("q")
+    BlockRun(stage, 0, reader, [output], progress, hasher.get_consumer()).run_kernel(function)
+    assert (output == function(values)).all()
+    assert hasher.compute_digest() == compute_digest([output], 7)

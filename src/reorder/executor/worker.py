@@ -3,11 +3,9 @@
 import faulthandler
 import logging
 import os
-import select
 import socket
 import sys
 import traceback
-from collections.abc import Iterator
 from functools import partial
 from typing import Any, NoReturn
 from weakref import ref
@@ -20,7 +18,8 @@ from threadpoolctl import threadpool_limits
 from reorder.confinement.effects import confine_executor, is_confinement_available
 from reorder.executor.capture import OutputCapture
 from reorder.executor.compact_reader import CompactReader
-from reorder.executor.digests import compute_digest
+from reorder.executor.digests import OutputHasher
+from reorder.executor.frames import receive_frames
 from reorder.executor.heap import ExecutorHeap
 from reorder.executor.messages import (
     FRAME_HEADER,
@@ -61,7 +60,6 @@ from reorder.storage.mapper import LocationMapper
 
 _FALLBACK_DIRECTORY = "/proc"
 """Replaces a working directory that this host lacks. A relative path can name no file of the user in it."""
-_IDLE_FILE_MILLISECONDS = 500
 
 
 class TaskRunner:
@@ -172,9 +170,10 @@ class TaskRunner:
         on_failure = partial(self._collect_failure, failures) if request.collects_faults else None
         self._has_unwritten_tiles = False
         sent_results.clear()
+        hasher = OutputHasher(outputs, request.block)
         self._capture.begin(request.environment)
         try:
-            run = BlockRun(stage, request.block, reader, outputs, self._progress)
+            run = BlockRun(stage, request.block, reader, outputs, self._progress, hasher.get_consumer())
             if manifest is not None and self._monitor is not None:
                 is_complete = self._monitor.run_function(request, stage, manifest, run, on_failure)
             else:
@@ -199,7 +198,7 @@ class TaskRunner:
         elif failures:
             status, (tile, detail), digest = TaskStatus.EXCEPTION, failures[0], 0
         else:
-            status, tile, detail, digest = TaskStatus.SUCCESS, 0, b"", compute_digest(outputs, request.block)
+            status, tile, detail, digest = TaskStatus.SUCCESS, 0, b"", hasher.compute_digest()
         return TaskResult(status, tile, detail, records, TaskSummary(digest, properties), failures=failures)
 
     def _exit_if_forked(self, error: BaseException | None) -> None:
@@ -264,7 +263,7 @@ def run_executor(config: ExecutorConfig) -> None:
     if is_confined:
         confine_executor()
     open_file_cache.is_enabled = True
-    for frame in _receive_frames(connection):
+    for frame in receive_frames(connection):
         if not frame:
             mapper.forget_peers()
         elif frame == TRIM_HEAP_FRAME[FRAME_HEADER.size :]:
@@ -273,22 +272,3 @@ def run_executor(config: ExecutorConfig) -> None:
             result = encode_result(runner.run_task(decode_request(frame)))
             connection.sendall(FRAME_HEADER.pack(len(result)) + result)
             heap.release_excess()
-
-
-def _receive_frames(connection: socket.socket) -> Iterator[bytearray]:
-    """Yield the body of each frame. While waiting, close the file that a source has left open."""
-    poller = select.poll()
-    poller.register(connection, select.POLLIN)
-    received = bytearray()
-    while True:
-        if len(received) >= FRAME_HEADER.size:
-            end = FRAME_HEADER.size + FRAME_HEADER.unpack_from(received)[0]
-            if len(received) >= end:
-                frame, received = received[FRAME_HEADER.size : end], received[end:]
-                yield frame
-                continue
-        if open_file_cache.has_file and not poller.poll(_IDLE_FILE_MILLISECONDS):
-            open_file_cache.close_file()
-        if not (data := connection.recv(1 << 16)):
-            return
-        received += data

@@ -24,10 +24,13 @@ from reorder.primitives.expressions import (
 from reorder.primitives.layout import is_piecewise
 from reorder.primitives.stage import Stage, make_identity_axes, map_tile_ranges
 from reorder.primitives.tiles import (
+    PieceConsumer,
     allocate_scratch_outputs,
     compact_tile,
+    copy_in_pieces,
     copy_rows,
     get_tile_indices,
+    has_consecutive_tiles,
     iterate_tiles,
     split_tiles,
 )
@@ -147,6 +150,8 @@ class _KernelCaller:
         self._stage = stage
         self._reader = reader
         self._copies_inputs = False
+        self.copy_result: Callable[[NDArray[Any], NDArray[Any]], None] = copy_rows
+        """For a result that has the dtype and shape of the only output."""
 
     def compute_box(
         self, tile_ranges: Region, inputs: Sequence[Any], outputs: Sequence[NDArray[Any]]
@@ -164,9 +169,16 @@ class _KernelCaller:
             if not self.enable_input_copies(error):
                 raise
         else:
-            _store_result(stage, result, outputs)
+            self.store_result(result, outputs)
             return
         self.compute_box(tile_ranges, inputs, outputs)
+
+    def store_result(self, result: Any, outputs: Sequence[NDArray[Any]]) -> None:
+        is_plain = len(outputs) == 1 and type(result) is np.ndarray
+        if is_plain and result.dtype == outputs[0].dtype and result.shape == outputs[0].shape:
+            self.copy_result(outputs[0], result)
+        else:
+            _store_result(self._stage, result, outputs)
 
     def enable_input_copies(self, error: Exception) -> bool:
         """If error says that a library needs a writable tile, pass copies from now on and return True.
@@ -188,12 +200,20 @@ class BlockRun:
     """One block of a stage. Creating it evaluates the operands, so that run_kernel only calls the kernel.
 
     progress is shared with the node. Its CURRENT_TILE always holds the linear index of the current tile, so
-    that the node can name it even if the process dies.
+    that the node can name it even if the process dies. consume_piece receives parts of the only output as
+    they are written. If it receives every byte, it has received them in order.
     """
 
     def __init__(
-        self, stage: Stage, block: int, reader: Reader, outputs: Sequence[NDArray[Any]], progress: memoryview
+        self,
+        stage: Stage,
+        block: int,
+        reader: Reader,
+        outputs: Sequence[NDArray[Any]],
+        progress: memoryview,
+        consume_piece: PieceConsumer | None = None,
     ) -> None:
+        self._consume_piece = consume_piece
         self._stage = stage
         self._tile_ranges = stage.loop.get_tile_ranges(block)
         self._reader = reader
@@ -218,6 +238,11 @@ class BlockRun:
         error, self._read_error = self._read_error, None
         try:
             if self._inputs is not None:
+                if self._consume_piece and (
+                    not self._stage.per_tile
+                    or has_consecutive_tiles(self._stage.outputs[0].axes, self._tile_ranges)
+                ):
+                    caller.copy_result = partial(copy_in_pieces, self._consume_piece)
                 if self._stage.per_tile:
                     return self._run_tiles(caller, self._inputs, on_failure)
                 try:
@@ -226,6 +251,7 @@ class BlockRun:
                 except Exception as block_error:
                     error = block_error
             assert error is not None
+            caller.copy_result = copy_rows
             return self._locate_failures(caller, error, on_failure)
         finally:
             del error  # Its traceback refers to this frame.
@@ -301,7 +327,7 @@ class BlockRun:
     def _run_plain_tiles(self, caller: _KernelCaller, columns: list[_Tiles], targets: _Tiles) -> bool:
         """The loop of _run_tiles for a function from tiles to one tile, with the least work per tile."""
         progress, dtype, ndarray = self._progress, self._outputs[0].dtype, np.ndarray
-        has_short_rows = any(stop - start > 1 for start, stop in self._tile_ranges[1:])
+        copy_result = caller.copy_result
         tile_indices = get_tile_indices(self._stage.loop.tiles, self._tile_ranges)
         for progress[CURRENT_TILE], target, inputs in zip(
             tile_indices, targets, zip(*columns, strict=True), strict=True
@@ -314,12 +340,10 @@ class BlockRun:
                 if not caller.enable_input_copies(error):
                     raise
             else:
-                if type(result) is not ndarray or result.dtype != dtype or result.shape != target.shape:
-                    _store_result(self._stage, result, (target,))
-                elif has_short_rows:
-                    copy_rows(target, result)
+                if type(result) is ndarray and result.dtype == dtype and result.shape == target.shape:
+                    copy_result(target, result)
                 else:
-                    target[...] = result
+                    _store_result(self._stage, result, (target,))
                 continue
             _store_result(self._stage, caller.kernel(*inputs), (target,))
         return True

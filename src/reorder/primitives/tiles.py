@@ -1,6 +1,6 @@
 """Enumerates the tiles of a block, and divides the block's arrays among them."""
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from functools import lru_cache
 from itertools import product
 from typing import Any
@@ -15,6 +15,9 @@ from reorder.protocol.grid import Grid, Region, get_bounds, get_chunk_counts, ge
 
 MAX_MERGED_ROW_BYTES = 1024
 MIN_MERGED_ROW_COUNT = 256
+PIECE_BYTES = 1 << 17
+
+PieceConsumer = Callable[[NDArray[Any]], None]
 
 
 def iterate_tiles(stage: Stage, tile_ranges: Region) -> Iterator[tuple[int, Region]]:
@@ -112,6 +115,12 @@ def copy_rows(target: NDArray[Any], values: NDArray[Any]) -> None:
 
     NumPy calls its inner loop once per row, and the rows of a tile inside its block are short.
     """
+    if not (target.flags.forc and values.flags.forc):
+        target, values = _merge_rows(target, values)
+    target[...] = values
+
+
+def _merge_rows(target: NDArray[Any], values: NDArray[Any]) -> tuple[NDArray[Any], NDArray[Any]]:
     length, itemsize = (values.shape or (0,))[-1], values.itemsize
     if (
         values.size >= MIN_MERGED_ROW_COUNT * length
@@ -120,5 +129,25 @@ def copy_rows(target: NDArray[Any], values: NDArray[Any]) -> None:
         and not values.dtype.hasobject
     ):
         row_dtype = np.dtype((np.void, length * itemsize))
-        target, values = target.view(row_dtype), values.view(row_dtype)
-    target[...] = values
+        return target.view(row_dtype), values.view(row_dtype)
+    return target, values
+
+
+def copy_in_pieces(consume_piece: PieceConsumer, target: NDArray[Any], values: NDArray[Any]) -> None:
+    """Copy values into the contiguous target, and pass on each piece of it before it leaves the cache."""
+    if target.nbytes <= PIECE_BYTES:
+        target[...] = values
+        consume_piece(target)
+        return
+    if values.flags.c_contiguous:
+        target, values = target.reshape(-1), values.reshape(-1)
+    step = max(1, PIECE_BYTES * len(target) // target.nbytes)
+    for start in range(0, len(target), step):
+        (piece := target[start : start + step])[...] = values[start : start + step]
+        consume_piece(piece)
+
+
+def has_consecutive_tiles(axes: Axes, tile_ranges: Region) -> bool:
+    """Return whether the tiles of an output follow each other in the memory of its block."""
+    split_axes = [axis for axis, (start, stop) in enumerate(tile_ranges) if stop - start > 1]
+    return not split_axes or (axes[0] is not None and split_axes == [axes[0].loop_axis])
