@@ -57,7 +57,7 @@ from IPython.display import display
 from tqdm import tqdm
 from tests.runahead_support import force_runahead, list_forks
 %matplotlib inline
-client, real_pid = ro.connect({str(shared_cluster.address)!r}), os.getpid()
+client, real_pid = ro.connect({str(shared_cluster.address)!r}, progress_bar=False), os.getpid()
 array = ro.zeros(6, chunks=1)
 def increment(block):
     return block + 1
