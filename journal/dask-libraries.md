@@ -24,9 +24,8 @@ in time and in space. The calls were written after the libraries' tutorials, on 
 | The calls that the mechanisms were developed with | 51 | 188 of 204 | 16 of xeofs are equal and gather 2 to 4%, but return their result in the client |
 | Written afterwards, first attempt in one configuration | 87 | 84 of 87 | `dask.compute`, `flox.groupby_scan` and `missing_wmo`, all fixed |
 | That set completed, after the fixes | 90 | 348 of 360 | 12 of xeofs, as above |
-| Indicators of xclim 1.0.2 | INDICATORS |
 
-The Hilbert EOF is left out because it fails with Dask too. INDICATOR_EXCLUSIONS
+The Hilbert EOF is left out because it fails with Dask too.
 
 What these runs found:
 
@@ -39,7 +38,3 @@ What these runs found:
   result is now promoted, and the launch repeated.
 - `.chunk()` of a pint quantity dropped its units.
 - `rolling.reduce` pads booleans with NaN, which makes Python objects, and those were gathered.
-
-## xarray's own tests
-
-XARRAY_RESULTS

@@ -48,3 +48,17 @@ All checks together add 32 µs to a task of 70 µs, on a shared machine at a loa
 A fixed level such as AVX2 would slow clusters of equal machines, and make their results differ from the user's NumPy. So the
 level is the intersection over the members. NumPy selects kernels on import, and executors are forks of a node that has
 imported it, so an executor for a lower level is a new interpreter.
+
+## What a discarded task leaves in a library
+
+Module attributes, options and seeds are restored after each task, but no list covers every object of every library: a
+failed task that edited `mimetypes.suffix_map` changed the next launch's result.
+
+| Option | Verdict |
+| --- | --- |
+| Replace every executor after every squash | Each caught error and each misprediction would repeat all imports; xsdba's take over 10 s |
+| Find mutations in the bytecode | `registry.define(...)` and `out.append(...)` look the same |
+| **Replace an executor only if the discarded task's own code refers to such a library** | Chosen. Functions that use only NumPy, xarray, pandas and stateless standard modules cost nothing, and so does a library's own code |
+
+The same replacement precedes an older launch of another function that overtakes such a task. A change by a launch that
+succeeds is not undone: sequential Python keeps it too, and replacing executors after every launch would cost the imports.

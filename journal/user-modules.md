@@ -41,3 +41,17 @@ Best of five on a shared machine at a load of 30, for a one-line function that u
 | Looking submodules up by name instead of scanning `sys.modules`, and marshalling code once | 67 µs |
 
 For a function of a module that uses no package, pickling rose from 31 µs to 91 µs.
+
+## The source fallback gave stale values
+
+A module that travelled as source ignored `helpers.SCALE = 2`, and ran an edit that had not been reloaded. Refusing such
+modules would break programs with a module-level file handle. Taking only the unpicklable globals from the source leaves
+their classes bound to a second set of globals. So the executor runs the source and then compares each global, class attribute
+and function body with the driver's by its pickle. It replaces only those that differ, because a sentinel that is also a
+default argument must keep its identity. One that differs and cannot be sent raises.
+
+## Which packages are installed
+
+The first rule was that any `*.dist-info` directory beside a package makes it installed, with the package root found by name.
+It took `cloudpickle/cloudpickle.py` under `pip install --target` for a user's module, and a user's script beside unrelated
+metadata for an installed one. The root now follows from the depth of the module's name, and the metadata must list it.
