@@ -2,6 +2,7 @@
 
 import fcntl
 import os
+import platform
 import resource
 import socket
 import sys
@@ -40,6 +41,8 @@ def confine_executor() -> None:
 
     Descriptors that are already open stay writable, so the caller must hold none that a task must not reach.
     """
+    # This runs `uname -p` once per process. Importing h5py, as any read of a NetCDF-4 file does, asks for it.
+    platform.processor()
     call_filter = build_base_filter()
     allow_calls(call_filter, _DESCRIPTOR_CALLS, _DESCRIPTOR_CALLS_X86_64)
     allow_calls(call_filter, _PROCESS_CALLS, _PROCESS_CALLS_X86_64)

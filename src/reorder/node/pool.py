@@ -5,6 +5,7 @@ import contextlib
 import gc
 import logging
 import os
+import platform
 import signal
 import socket
 import stat
@@ -104,6 +105,7 @@ class ExecutorPool:
         self._crash_outputs: dict[int, str] = {}
         self._dispatch_level = get_dispatch_level()
         self._environment: dict[str, str] | None = None
+        platform.processor()  # Executors need its cached result, which costs a subprocess.
         # uvloop's add_signal_handler refuses SIGCHLD, and pidfd_open needs Linux 5.3.
         signal.signal(signal.SIGCHLD, lambda *_: self._loop.call_soon_threadsafe(self._reap_executors))
         signal.siginterrupt(signal.SIGCHLD, False)
