@@ -10,11 +10,11 @@ from reorder.driver.settings import Settings
 from tests.simulation import driver_adapter, front_end_adapter, kernels, node_adapter
 from tests.simulation.cluster import SimulatedCluster
 
-NODE_COUNT = 7
+CLUSTER_SIZE = 7
 SHAPE = (14, 8)
 """Each element is a tile."""
 TILE_COUNT = SHAPE[0] * SHAPE[1]
-NODE_TILE_COUNT = 2 * TILE_COUNT // NODE_COUNT
+NODE_TILE_COUNT = 2 * TILE_COUNT // CLUSTER_SIZE
 """The most tiles of a launch that one node runs: some nodes have twice the executors of others."""
 FAULT_DELAY = 0.25
 """After the start of a launch. Every task takes the simulator's maximum of 0.4 s."""
@@ -22,7 +22,7 @@ FAULT_DELAY = 0.25
 
 class CountedRun:
     def __init__(self, seed, mode):
-        self.cluster = SimulatedCluster(seed, NODE_COUNT, mean_task_time=100)
+        self.cluster = SimulatedCluster(seed, CLUSTER_SIZE, mean_task_time=100)
         self.run_counts = Counter()
         self.cluster.on_task = lambda state: self.run_counts.update(state.tile_runs)
         self.backend = self.cluster.start_driver(Settings(mode=mode, runahead=False, min_block_elements=1))
