@@ -69,7 +69,7 @@ def _can_reduce_together(data: Any, other: Any) -> bool:
 def _reduce_together(reduce: Callable[..., Array], operands: Sequence[Any], dim: Any) -> Any:
     """Apply reduce to the arrays and the axes of the aligned operands. Return None if there is no work."""
     data, other = operands
-    dimensions = parse_dims_as_set(... if dim is None else dim, set(data.dims), check_exists=False)
+    dimensions = parse_dims_as_set(... if dim is None else dim, set(data.dims))
     axes = tuple(axis for axis, name in enumerate(data.dims) if name in dimensions)
     if not data.size or not axes:
         return None
