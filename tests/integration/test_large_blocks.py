@@ -37,3 +37,10 @@ def test_reduction_with_many_results_per_block():
     values = np.concatenate([VALUES, VALUES], axis=2)
     values[0, -1, -1] = np.nan
     assert_same(np.nanmean(ro.asarray(values, chunks=-1), axis=0), np.nanmean(values, axis=0), 1e-5)
+
+
+def test_station_series_are_extracted_where_the_time_steps_are_stored():
+    array, key = ro.asarray(VALUES, chunks=(1, -1, -1)), (slice(None), [0, 500, 7], [999, 0, 7])
+    stations = array[key]
+    assert_same(stations, VALUES[key])
+    assert stations.get_expression().version.placement == array.get_expression().version.placement

@@ -11,8 +11,6 @@ from numpy.typing import DTypeLike, NDArray
 
 import reorder
 from reorder.array.core.dispatch import IMPLEMENTATIONS
-from reorder.array.core.reading import check_gather_size as check_gather_size
-from reorder.array.core.reading import evaluate_on_driver as evaluate_on_driver
 from reorder.array.core.reading import gather_expression
 from reorder.array.core.views import (
     ComponentView,
@@ -25,7 +23,7 @@ from reorder.array.core.views import (
 )
 from reorder.driver.frontend.session import Session
 from reorder.driver.launch import Register
-from reorder.primitives.expressions import Expression, Literal, iterate_leaves
+from reorder.primitives.expressions import Expression
 from reorder.primitives.tiling import count_tiles, get_max_chunk
 from reorder.protocol.grid import Grid, decode_chunks, get_chunk_counts, get_grid_shape
 
@@ -392,8 +390,3 @@ class Array(NDArrayOperatorsMixin):
     trace = _forward(np.trace)
     var = _forward(np.var)
     view = _forward("Array.view")
-
-
-def is_literal(expression: Expression) -> bool:
-    """Return whether the driver knows the value of expression without reading anything."""
-    return all(type(leaf) is Literal for leaf in iterate_leaves(expression))

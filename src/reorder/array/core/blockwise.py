@@ -9,8 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from reorder.array.core.array import Array
-from reorder.array.core.file_stages import StagePlan, launch_stage
-from reorder.array.core.file_stages import plan_file_reads as plan_file_reads
+from reorder.array.core.file_stages import StagePlan, launch_stage, plan_file_reads
 from reorder.array.core.lowering import (
     Input,
     Tiled,
@@ -20,7 +19,6 @@ from reorder.array.core.lowering import (
     load_input,
     make_literal,
 )
-from reorder.array.core.passes import is_operand_amplified as is_operand_amplified
 from reorder.array.core.reading import check_gather_size
 from reorder.array.core.strip_kernels import wrap_in_strips
 from reorder.driver.frontend.session import Session

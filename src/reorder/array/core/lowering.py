@@ -16,8 +16,7 @@ from reorder.array.core.redistribution import get_policy, plan_blocks, store_til
 from reorder.driver.call_site import raises_on_floating_point
 from reorder.driver.frontend.session import Session, get_session
 from reorder.driver.launch import Launch
-from reorder.primitives.expressions import Expression, Literal, Source, Stored
-from reorder.primitives.expressions import has_source as has_source
+from reorder.primitives.expressions import Expression, Literal, Source, Stored, has_source
 from reorder.primitives.payload import Payload, pack_importable, pack_object
 from reorder.primitives.tiling import count_tiles, fit_tiles, make_single_tile
 from reorder.protocol.grid import Grid
