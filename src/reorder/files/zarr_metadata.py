@@ -22,13 +22,7 @@ from reorder.files.zarr_layout import (
     ZarrLayout,
     get_selection_slices,
 )
-from reorder.protocol.grid import (
-    Grid,
-    Region,
-    encode_chunks,
-    make_full_region,
-    make_regular_chunks,
-)
+from reorder.protocol.grid import Grid, Region, encode_chunks, make_full_region, make_regular_chunks
 
 _BLOSC_SHUFFLES = {"noshuffle": 0, "shuffle": 1, "bitshuffle": 2}
 

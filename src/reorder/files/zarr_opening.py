@@ -16,9 +16,7 @@ from reorder.errors import SourceChangedError
 from reorder.files.chunk_files import Snapshot
 from reorder.files.locations import Location, join_key, resolve_location
 from reorder.files.object_store.clients import make_client
-from reorder.files.object_store.event_loop import (
-    wait_for,
-)
+from reorder.files.object_store.event_loop import wait_for
 from reorder.files.object_store.publication import wait_for_publication
 from reorder.files.object_store.snapshots import take_object_snapshot
 from reorder.files.object_store.store_client import StoreClient

@@ -10,9 +10,7 @@ from zarr.core.buffer import Buffer, BufferPrototype, default_buffer_prototype
 from zarr.storage import MemoryStore, StorePath
 
 from reorder.files.locations import join_key
-from reorder.files.object_store.event_loop import (
-    run_concurrently,
-)
+from reorder.files.object_store.event_loop import run_concurrently
 from reorder.files.zarr_keys import is_at_or_below, is_foreign_entry
 
 MAX_BUFFERED_BYTES = 16 << 20

@@ -19,10 +19,7 @@ from reorder.files.chunk_files import FileWriter, Snapshot, make_conflict_error
 from reorder.files.locations import Location, join_key
 from reorder.files.object_store.clients import IcechunkClient, make_client
 from reorder.files.object_store.credentials import pack_source
-from reorder.files.object_store.event_loop import (
-    wait_for,
-    wait_for_all,
-)
+from reorder.files.object_store.event_loop import wait_for, wait_for_all
 from reorder.files.object_store.icechunk_staging import IcechunkStagingArea
 from reorder.files.object_store.staging import ClientStagingArea, begin_object_staging
 from reorder.files.patching import surround_patch

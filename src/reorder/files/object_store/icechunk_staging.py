@@ -10,9 +10,7 @@ from typing import Any
 
 from reorder.files.chunk_files import FileWrite
 from reorder.files.object_store.clients import IcechunkClient
-from reorder.files.object_store.event_loop import (
-    wait_for,
-)
+from reorder.files.object_store.event_loop import wait_for
 from reorder.files.object_store.staging import ApplyingClient, ClientStagingArea, ObjectWriter
 from reorder.primitives.execution import send_result
 

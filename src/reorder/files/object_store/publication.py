@@ -13,11 +13,7 @@ from msgspec import Struct, field, json
 
 from reorder.files.locations import join_key
 from reorder.files.object_store.clients import make_client
-from reorder.files.object_store.event_loop import (
-    MAX_CONCURRENT_COPIES,
-    run_concurrently,
-    wait_for,
-)
+from reorder.files.object_store.event_loop import MAX_CONCURRENT_COPIES, run_concurrently, wait_for
 from reorder.files.object_store.store_client import StoreClient
 from reorder.files.owners import LOCK_IDLE_TIMEOUT, has_owner_ended, make_owner_name
 from reorder.files.zarr_keys import STAGING_PREFIX, get_publication_rank, is_foreign_entry, is_metadata_key

@@ -17,10 +17,7 @@ from reorder.errors import SourceChangedError
 from reorder.files.chunk_files import FileRead
 from reorder.files.locations import join_key
 from reorder.files.object_store.clients import IcechunkClient
-from reorder.files.object_store.event_loop import (
-    MAX_CONCURRENT_REQUESTS,
-    wait_for,
-)
+from reorder.files.object_store.event_loop import MAX_CONCURRENT_REQUESTS, wait_for
 from reorder.files.object_store.store_client import StoreClient
 from reorder.primitives.source_io import read_counter
 
