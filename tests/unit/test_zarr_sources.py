@@ -1,5 +1,6 @@
 """Selections and change detection of a Zarr source, without a cluster."""
 
+import errno
 import os
 import shutil
 import time
@@ -119,3 +120,17 @@ def test_rectilinear_grid_is_read(tmp_path, options):
         stored[...] = VALUES
         source = make_source(stored)
     np.testing.assert_array_equal(source[1:12:2, 3:], VALUES[1::2, 3:])
+
+
+@pytest.mark.parametrize("is_stale_handle", [False, True])
+def test_removal_during_a_read_is_a_change(tmp_path, is_stale_handle):
+    snapshot = make_source(zarr.create_array(tmp_path, data=np.ones((2, 2)), chunks=(1, 2))).snapshot
+
+    def remove_after_reading():
+        yield "c/0/0", lambda file: file.read_all()
+        if is_stale_handle:
+            raise OSError(errno.ESTALE, "Stale file handle")
+        shutil.rmtree(tmp_path / "c/0")
+
+    with pytest.raises(SourceChangedError, match="was removed"):
+        snapshot.read_files(remove_after_reading())

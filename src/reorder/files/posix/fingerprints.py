@@ -4,11 +4,12 @@ A file time has the resolution of a scheduler tick, or of a second on some file 
 Opening returns only once the clock has advanced far enough for a later change to get a later time.
 """
 
+import errno
 import os
 import stat
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from contextvars import ContextVar
 from pathlib import Path
 from typing import NamedTuple
@@ -36,7 +37,7 @@ class FileFingerprint(NamedTuple):
 
         A host may read its own copy, with another inode, if that was already in place at opening.
         """
-        with suppress(FileNotFoundError, NotADirectoryError):
+        with report_removal(self.path):
             state = get_file_state(self.path)
             if state == self.state or (state[1:] == self.state[1:] and not self._was_moved()):
                 return
@@ -79,6 +80,18 @@ def take_fingerprint(path: str) -> FileFingerprint:
 def make_change_error(path: str, exists: bool) -> SourceChangedError:
     change = "was modified" if exists else "was removed, or is not visible on this host,"
     return SourceChangedError(f"{path} {change} after it was opened; open it again")
+
+
+@contextmanager
+def report_removal(path: str) -> Iterator[None]:
+    """Raise SourceChangedError if a system call finds that a file at or below path is gone."""
+    try:
+        yield
+    except OSError as error:
+        if error.errno not in (errno.ENOENT, errno.ENOTDIR, errno.ESTALE):
+            raise
+        is_below = isinstance(error.filename, str) and error.filename.startswith(path)
+        raise make_change_error(error.filename if is_below else path, exists=False) from error
 
 
 def get_change_threshold(directory: str) -> int:

@@ -14,6 +14,7 @@ from reorder.files.posix.fingerprints import (
     get_change_threshold,
     make_change_error,
     read_status,
+    report_removal,
     take_fingerprint,
     was_moved_after,
 )
@@ -56,6 +57,10 @@ class DirectorySnapshot:
     """The entries at opening of the subdirectories whose ctime a known write has advanced since."""
 
     def read_files(self, reads: Iterable[FileRead]) -> None:
+        with report_removal(self.path):
+            self._read_and_check_files(reads)
+
+    def _read_and_check_files(self, reads: Iterable[FileRead]) -> None:
         subdirectories = set()
         try:
             for name, read in reads:
@@ -66,9 +71,10 @@ class DirectorySnapshot:
                 try:
                     read(PosixFile(descriptor))
                 finally:
-                    change_time = os.fstat(descriptor).st_ctime_ns
-                    os.close(descriptor)
-                    self._check_change_time(name, change_time)
+                    try:
+                        self._check_change_time(name, os.fstat(descriptor).st_ctime_ns)
+                    finally:
+                        os.close(descriptor)
         finally:
             self._check_identity()
         for name in _get_ancestors(subdirectories) - {""}:
@@ -76,7 +82,7 @@ class DirectorySnapshot:
                 raise make_change_error(path, exists=True)
 
     def _check_identity(self) -> None:
-        with suppress(FileNotFoundError, NotADirectoryError):
+        with report_removal(self.path):
             if read_status(self.path).st_ino == self.inode:
                 return
         self.fingerprint.check()
@@ -98,10 +104,7 @@ class DirectorySnapshot:
             if error.errno != errno.ELOOP:
                 raise
             self._check_change_time(name, os.lstat(path).st_ctime_ns)
-        try:
-            return os.open(path, os.O_RDONLY)
-        except FileNotFoundError:
-            raise make_change_error(path, exists=False) from None
+        return os.open(path, os.O_RDONLY)
 
     def _is_absent(self, name: str) -> bool:
         """Consult the nearest directory, because NFS caches failed lookups and a symbolic link may dangle."""
