@@ -64,7 +64,7 @@ def test_cached_failed_lookup_is_not_taken_for_an_absent_chunk(stored, monkeypat
 
     def open_with_stale_cache(path, *args):
         if path.endswith("c/1/1"):
-            raise FileNotFoundError(path)
+            raise FileNotFoundError(errno.ENOENT, os.strerror(errno.ENOENT), path)
         return open_file(path, *args)
 
     monkeypatch.setattr(snapshots.os, "open", open_with_stale_cache)

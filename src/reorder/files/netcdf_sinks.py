@@ -14,7 +14,6 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 from reorder.array.core.array import Array
-from reorder.array.core.chunking import fit_tiles
 from reorder.files.contiguous_sink import ContiguousSink, get_run_axis
 from reorder.files.hdf5_chunks import find_codec, get_dataset
 from reorder.files.posix.staging import Attempt, StagedFileWriter
@@ -23,6 +22,7 @@ from reorder.files.zarr_layout import ZarrLayout, iterate_cells, read_shard_inde
 from reorder.files.zarr_metadata import get_file_grid
 from reorder.files.zarr_sink import ZarrSink
 from reorder.primitives.payload import pack_object
+from reorder.primitives.tiling import fit_tiles
 from reorder.protocol.grid import make_full_region
 
 MIN_RUN_BYTES = 256 << 10

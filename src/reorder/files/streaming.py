@@ -8,11 +8,10 @@ from typing import Any
 from numpy.typing import NDArray
 
 from reorder.array.core.array import Array
-from reorder.array.core.chunking import fit_tiles
 from reorder.array.core.lowering import create_array
 from reorder.array.core.redistribution import choose_read_tiles, iterate_slabs, store_tiles
 from reorder.primitives.expressions import Map, has_source, iterate_nodes
-from reorder.primitives.tiling import get_box_region
+from reorder.primitives.tiling import fit_tiles, get_box_region
 from reorder.protocol.grid import Region, get_cell_region, get_chunk_counts, get_region_slices
 
 MAX_SLAB_BYTES = 64 << 20

@@ -7,9 +7,9 @@ from numcodecs import Blosc
 from zarr.codecs import BloscCodec, Crc32cCodec
 
 from reorder.array.core.array import Array
-from reorder.array.core.chunking import get_max_chunk
 from reorder.primitives.planning import plan_loop
 from reorder.primitives.stage import Operand, make_identity_axes
+from reorder.primitives.tiling import get_max_chunk
 from reorder.protocol.grid import make_regular_chunks
 
 MAX_CHUNK_BYTES = 256 << 20
