@@ -1,6 +1,7 @@
 """Scripted sequences of events for the node's scheduler."""
 
 import signal
+import sys
 from math import prod
 
 import numpy as np
@@ -12,7 +13,7 @@ from reorder.executor.digests import compute_digest
 from reorder.node.scheduling.actions import ExecutorExited, PeerMessage
 from reorder.node.scheduling.pieces import find_piece_ranges
 from reorder.protocol.grid import get_region_slices
-from reorder.protocol.messages import FaultKind, Free, Squash
+from reorder.protocol.messages import DefinePayloads, FaultKind, Free, Squash
 from reorder.protocol.stealing import WorkOffer, WorkResult
 from reorder.storage.interface import CACHE_VERSION_ID, StorageFullError
 from tests.unit.scripted_node import ScriptedNode, calls, make_dispatch, make_version
@@ -107,6 +108,15 @@ def test_squashed_task_is_stopped_and_then_killed(node):
     assert node.killed == {0}
     exit_executor(node, signal.SIGKILL, 0)
     assert (node.requests, node.tree.launches.fault) == ({}, None)
+
+
+def test_payloads_are_dropped_with_their_epoch(node):
+    payload = bytes(1000)
+    initial_count = sys.getrefcount(payload)
+    node.handle_event(DefinePayloads(1, None, 2, {b"digest": payload}, False))
+    assert sys.getrefcount(payload) > initial_count
+    node.begin_epoch()
+    assert sys.getrefcount(payload) == initial_count
 
 
 def test_third_crash_is_a_fault(node):

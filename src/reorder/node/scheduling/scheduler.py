@@ -110,6 +110,7 @@ class Scheduler:
 
     def end_epoch(self) -> list[Action]:
         self._table.end_epoch()
+        self._payloads.clear()
         self.result_receiver.close()
         self._uploads.discard_blocks(lambda sequence: True)
         return self._take_actions()
