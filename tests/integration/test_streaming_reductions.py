@@ -183,3 +183,11 @@ def test_chunks_of_one_time_step_are_folded_accurately(shared_cluster, tmp_path,
             tolerance = 1e-5 if dtype == "f4" else 1e-11
             np.testing.assert_allclose(reduce(opened), reduce(local.astype(float)), rtol=tolerance)
         np.testing.assert_allclose(reductions[-1](opened), reductions[-1](local), atol=tolerance * 10)
+
+
+@pytest.mark.usefixtures("client")
+@pytest.mark.parametrize("key", [np.s_[:0], np.s_[:, 5:9], np.s_[3, 7], np.s_[1:, 5:9]])
+def test_nanmean_under_fixed_and_changing_masks(key):
+    values = np.random.default_rng(5).normal(size=(10, 3000))
+    values[key] = np.nan
+    np.testing.assert_allclose(np.nanmean(ro.asarray(values), 0), np.nanmean(values, 0), 1e-12)

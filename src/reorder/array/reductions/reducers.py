@@ -108,6 +108,18 @@ def count_valid(shape: tuple[int, ...], axes: AxisTuple, valid: Any) -> NDArray[
     return sum_axes(np.asarray(valid).view(np.uint8), axes, np.min_scalar_type(count)).astype(np.intp)
 
 
+def _sum_whole_series(values: NDArray[Any], axes: AxisTuple, dtype: np.dtype[Any]) -> State | None:
+    """Return (sum, count) if each series is all NaN or has none, as under a land mask. It needs no mask."""
+    if values.ndim - 1 in axes or values.dtype.char not in "fd" or values.size < 8 * MIN_ROW_ELEMENTS:
+        return None
+    total, count = sum_axes(values, axes, dtype), count_valid(values.shape, axes, True)
+    if (is_nan := np.isnan(total)).any():
+        if not np.array_equal(is_nan, np.isnan(np.fmax.reduce(values, axes, keepdims=True))):
+            return None
+        total[is_nan] = count[is_nan] = 0
+    return total, count
+
+
 @dataclass(frozen=True)
 class UfuncReducer:
     """sum, prod, min, max, any, all, count_nonzero and their NaN-skipping forms."""
@@ -163,6 +175,8 @@ class MeanReducer:
     skips_nan: bool
 
     def reduce(self, axes: AxisTuple, region: Region, values: NDArray[Any], extra: Any = True) -> State:
+        if self.skips_nan and extra is True and (state := _sum_whole_series(values, axes, self.dtype)):
+            return state
         valid = find_valid(values, extra, self.skips_nan)
         return sum_axes(zero_invalid(values, valid), axes, self.dtype), count_valid(values.shape, axes, valid)
 
