@@ -12,8 +12,8 @@ quarantine. Two things went wrong.
 ## Decision
 
 A report describes the past, so the leader now asks for present evidence: it has one process ping another
-(`coordinator/link_monitor.py`). The stall under the inbound partition is one of 11 s: 8 s for TCP, up to 1.5 s for the retry
-of the connection, and 2 s for the check.
+(`coordinator/link_monitor.py`). The stall under the inbound partition is one of 11 to 13 s: 8 s for TCP, up to 1.5 s for the retry
+of the connection, 2 s for the check and up to 1 s for the heartbeats that confirm it.
 
 | Rule | Reason |
 | --- | --- |
@@ -25,6 +25,10 @@ of the connection, and 2 s for the check.
 | A new node joins only after some member has reached it | A firewalled port is a common mistake, and cost a stall too |
 
 Longer quarantines were rejected: they reduce the stalls but also delay the return after a repair.
+
+In 4 of 62 partitions under load the stall was 21 s instead of 13. Only the node had noticed that its link to the driver
+was dead. Its report names no suspect and started no check, so the driver needed a link timeout of its own in the next epoch.
+Every reporter is now checked by the driver.
 
 A node that cannot dial, but can be dialled, may still cost two stalls. With one failed link there is no evidence against
 either end, and the receiver is evicted first.

@@ -2,7 +2,7 @@
 
 import pytest
 
-from reorder.coordinator import view_delivery
+from reorder.coordinator import link_monitor, view_delivery
 from reorder.protocol import link
 from reorder.protocol.cluster import Binding, CatalogFullError, Cut, CutCommitted, View
 from reorder.protocol.coordination import EncodedView, Ping, StatusRequest
@@ -93,6 +93,25 @@ def test_late_report_from_the_other_end_evicts_nobody(cluster):
         node.link.report_suspect(node.view.epoch, cluster.nodes[suspect].name)
         cluster.scheduler.run_for(5)
     assert (cluster.get_record().epoch, cluster.get_record().eviction_count) == (4, 0)
+
+
+@pytest.mark.parametrize("is_broken", [False, True])
+def test_node_that_lost_the_driver_is_checked_at_once(cluster, is_broken):
+    node = cluster.nodes[3]
+    if is_broken:
+        cluster.network.partition([node.name], ["driver-0"])
+    node.link.report_suspect(node.view.epoch, None)
+    cluster.scheduler.run_for(4)  # Less than the driver needs to notice the failure itself.
+    assert ("node-3" not in cluster.get_record().members) == is_broken
+
+
+def test_driver_that_every_node_lost_evicts_nobody(cluster, monkeypatch):
+    monkeypatch.setattr(link_monitor, "MAX_DRIVER_CHECKS", 2)  # Fewer than half, as in a large cluster.
+    cluster.network.partition(get_names(cluster, *range(5)), ["driver-0"])
+    for node in cluster.nodes.values():
+        node.link.report_suspect(node.view.epoch, None)
+    cluster.scheduler.run_for(6)
+    assert cluster.get_record().eviction_count == 0
 
 
 def test_new_node_that_accepts_no_connections_does_not_join(cluster):

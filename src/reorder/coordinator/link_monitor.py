@@ -71,10 +71,12 @@ class LinkMonitor:
             if suspect is not None and suspect in node_ids
         ]
         faulty_links = [link for link in self._repeated_links + self.failed_checks if link[1] in node_ids]
-        self.policy.record_epoch(links + faulty_links, now)
+        # A report without a suspect can mean that the node has lost its link to the driver.
+        driver_links = [(reporter, driver) for reporter, suspect in self.reports if driver and not suspect]
+        self.policy.record_epoch(links + driver_links + faulty_links, now)
         if driver is not None:
             # Nobody can dial the driver, so its check shows whether a node accepts connections.
-            ends = Counter(peer for link in links for peer in link if peer in node_ids)
+            ends = Counter(peer for link in links + driver_links for peer in link if peer in node_ids)
             links += [(driver, address) for address, _ in ends.most_common(MAX_DRIVER_CHECKS)]
         for link in links:
             self.checker.start_check(link, now)
