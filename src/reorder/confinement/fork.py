@@ -16,6 +16,10 @@ import random
 import resource
 import select
 import signal
+
+# The child can open no file while fork handlers run. Zarr's drops an event loop, and its ResourceWarning
+# imports this module.
+import tracemalloc  # noqa: F401
 from collections.abc import Callable
 from contextlib import ExitStack, suppress
 from functools import cache, partial
