@@ -24,8 +24,11 @@ in time and in space. The calls were written after the libraries' tutorials, on 
 | The calls that the mechanisms were developed with | 51 | 188 of 204 | 16 of xeofs are equal and gather 2 to 4%, but return their result in the client |
 | Written afterwards, first attempt in one configuration | 87 | 84 of 87 | `dask.compute`, `flox.groupby_scan` and `missing_wmo`, all fixed |
 | That set completed, after the fixes | 90 | 348 of 360 | 12 of xeofs, as above |
+| Indicators of xclim 1.0.2 | 403 | 1,612 of 1,612 | |
 
-The Hilbert EOF is left out because it fails with Dask too.
+The Hilbert EOF is left out because it fails with Dask too. So are 9 of xclim's 412 indicators: `wind_power_potential`
+fails with Dask, `sen_slope` needs a package that was not installed, and with these inputs seven raise or crash on NumPy data
+(`df`, `cool_night_index`, `cf.rprcpsum` and the four `cf.*prcpctl`).
 
 What these runs found:
 
@@ -38,3 +41,26 @@ What these runs found:
   result is now promoted, and the launch repeated.
 - `.chunk()` of a pint quantity dropped its units.
 - `rolling.reduce` pads booleans with NaN, which makes Python objects, and those were gathered.
+
+## xarray's own tests
+
+The suite of xarray 2026.12 ran outside the repository, with a client connected, on the 7,069 tests whose source or
+parameters mention chunks or Dask. A plugin made the tests' checks for a Dask array or a `Delayed` accept `reorder`'s types, and
+ignored the wording of expected errors.
+
+| Tests | Count |
+| --- | --- |
+| Create no `reorder` array and pass, are skipped, or also fail without a client | 3,182 |
+| **Pass** | **3,602** |
+| **Fail** | **14** |
+| Excluded: assert that an array of Python objects is chunked | 169 |
+| Excluded: expect an error or a warning for something that `reorder` can do, such as writing unaligned chunks | 57 |
+| Excluded: inspect Dask's graph, names, configuration or data frames, or count calls in the client | 37 |
+| Excluded: expect that an error or a read happens only at `compute` | 8 |
+
+That is 99.6% of the applicable tests, and 92.7% without any exclusion. The 57, and 156 of the 169, pass when the one
+assertion is relaxed, so their values were checked too. No test shows a wrong value.
+
+Of the 14, seven pickle an array. Two expect lazy group codes, and one each: a rejection of unequal chunks by `map_blocks`,
+the tiles of `rolling.count`, Bottleneck's dtype for the median of `int8`, file closers that survive `dask.compute`, and
+the encoding of NaT as `int16` outside a writer, which raises `OverflowError`.
