@@ -69,12 +69,15 @@ def main(
     output: Path | None,
 ) -> None:
     archive, runs = GeneratedArchive(shape, 0), []
-    with TemporaryDirectory(prefix="main-job-", dir=directory) as path:
-        # Another process, so that the generator's temporaries do not count as the client's memory.
-        with ProcessPoolExecutor(1, get_context("spawn")) as pool:
-            pool.submit(write_archive, archive, Path(path, "archive.zarr")).result()
+    # A new process for each call, so that what the generator and the verifier leave is not counted.
+    with (
+        TemporaryDirectory(prefix="main-job-", dir=directory) as path,
+        ProcessPoolExecutor(1, get_context("spawn"), max_tasks_per_child=1) as pool,
+    ):
+        pool.submit(write_archive, archive, Path(path, "archive.zarr")).result()
         for _ in range(round_count):
-            runs.append(measure_job(archive, tile_shape, Path(path), node_count, hosts=host_count))
+            future = pool.submit(measure_job, archive, tile_shape, Path(path), node_count, hosts=host_count)
+            runs.append(future.result())
             print_line(" ".join(f"{name}={value:.2f}" for name, value in runs[-1].items()))
     write_report("main_job_memory M4", {"runs": runs}, output)
 
