@@ -59,7 +59,8 @@ ignored the wording of expected errors.
 | Excluded: expect that an error or a read happens only at `compute` | 8 |
 
 That is 99.6% of the applicable tests, and 92.7% without any exclusion. The 57, and 156 of the 169, pass when the one
-assertion is relaxed, so their values were checked too. No test shows a wrong value.
+assertion is relaxed, so their values were checked too. No test shows a wrong value. Of the 42 tests of `map_blocks`, 40 pass, and two
+expect it to reject unequal chunks, which `reorder` unifies.
 
 Of the 14, seven pickle an array. Two expect lazy group codes, and one each: a rejection of unequal chunks by `map_blocks`,
 the tiles of `rolling.count`, Bottleneck's dtype for the median of `int8`, file closers that survive `dask.compute`, and

@@ -292,12 +292,16 @@ class BlockRun:
             on_failure(error)
         return True
 
-    def _split_block(self, inputs: Sequence[NDArray[Any]]) -> tuple[list[_Tiles], list[_Tiles]]:
+    def _split_block(
+        self, inputs: Sequence[NDArray[Any]], unused_count: int = 0
+    ) -> tuple[list[_Tiles], list[_Tiles]]:
         stage, tile_ranges = self._stage, self._tile_ranges
         columns: list[_Tiles] = [
-            map(compact_tile, split_tiles(stage, tile_ranges, operand.axes, operand.expression.shape, values))
+            split_tiles(stage, tile_ranges, operand.axes, operand.expression.shape, values)
             for operand, values in zip(stage.operands, inputs, strict=False)
         ]
+        for index in range(unused_count, len(columns)):
+            columns[index] = map(compact_tile, columns[index])
         targets = [
             split_tiles(stage, tile_ranges, output.axes, output.version.shape, values)
             for output, values in zip(stage.outputs, self._outputs, strict=True)
@@ -308,7 +312,9 @@ class BlockRun:
         self, caller: _KernelCaller, inputs: Sequence[NDArray[Any]], on_failure: FailureHandler | None
     ) -> bool:
         stage, progress = self._stage, self._progress
-        columns, targets = self._split_block(inputs)
+        # Only the runtime's adapters take a context. Their leading operands may serve just to place blocks.
+        unused_count = getattr(caller.kernel, "unused_operand_count", 0) if stage.takes_context else 0
+        columns, targets = self._split_block(inputs, unused_count)
         if len(targets) == 1 and columns and not (stage.takes_context or on_failure):
             return self._run_plain_tiles(caller, columns, targets[0])
         for (progress[CURRENT_TILE], tile_range), *views in zip(
