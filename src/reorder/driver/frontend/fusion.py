@@ -92,11 +92,7 @@ def _substitute(expression: Expression, version: Version, value: Expression) -> 
     can_expand = type(expression) in (Map, Strided)
     children = expression.get_children()
     for index, child in enumerate(children):
-        if (
-            can_expand
-            and (shape := child.shape) != expression.shape
-            and prod(shape) != prod(expression.shape)
-        ):
+        if can_expand and prod(child.shape) != prod(expression.shape):
             continue
         if (replacement := _substitute(child, version, value)) is not None:
             return expression.replace_children((*children[:index], replacement, *children[index + 1 :]))
