@@ -71,6 +71,9 @@ the rule.
 - **Absolute thresholds failed.** On a loaded machine an empty task takes 1.3 ms instead of 0.3 ms. One block is kept
   while it takes less than twice the mean of the separate ones.
 
+The cost is one slow launch if a cheap function meets data on which it is slow, until the node has split the block. With 8
+tiles on 8 executors, that launch took 0.41 s instead of 0.05 s, 0.93 instead of 0.3, and 4.0 instead of 2.0.
+
 ## The p99 was the fork
 
 With one block the median was near the target, but the slowest launches were the one that forks (13 to 20 ms) and the next
