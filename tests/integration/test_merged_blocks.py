@@ -1,5 +1,7 @@
 """Cheap launches on small arrays run as one block, which changes no value and no error."""
 
+import tracemalloc
+
 import numpy as np
 import pytest
 
@@ -52,6 +54,19 @@ def test_a_large_input_or_an_effect_is_never_merged(merging_client):
         assert count_blocks(ro.map_blocks(check_tile, large[:, :3], dtype=float)) > 1
         assert count_blocks(ro.map_blocks(check_tile, small, dtype=float, side_effects=True)) > 1
         merging_client.sync()
+
+
+def test_large_functions_are_not_kept_for_their_samples(merging_client):
+    array = ro.asarray(VALUES, chunks=(2, 50))
+    tracemalloc.start()
+    try:
+        for index in range(8):
+            table = np.full(1 << 17, index)
+            ro.map_blocks(lambda tile, table=table: tile + table[0], array, dtype=float)
+        merging_client.sync()
+        assert tracemalloc.get_traced_memory()[0] < 5 * table.nbytes
+    finally:
+        tracemalloc.stop()
 
 
 def test_a_long_chain_of_safe_launches_moves_into_one_block(merging_client):

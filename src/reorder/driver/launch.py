@@ -26,6 +26,9 @@ from reorder.protocol.grid import Grid, Region, get_grid_shape
 from reorder.protocol.identifiers import VersionSerial
 from reorder.protocol.version import Version, encode_dtype
 
+MAX_MEASURED_KERNEL_BYTES = 1 << 15
+"""The latest launch of each measured function stays in memory, with its pickle."""
+
 
 class Origin(Struct, frozen=True, gc=False):
     """The user's call that made a launch. The log holds one per launch, hence gc=False."""
@@ -221,6 +224,7 @@ class Launch:
             not can_merge_blocks(loop, [operand.expression for operand in operands], cluster)
             or not 0 < sum([prod(output.shape) for output in outputs]) < cluster.small_element_count
             or self.properties.has_side_effects
+            or len(kernel.data) > MAX_MEASURED_KERNEL_BYTES
         ):
             return loop
         cost = self.cost = self.session.get_function_cost((kernel.get_digest(), loop.tiles))

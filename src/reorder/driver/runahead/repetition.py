@@ -24,6 +24,8 @@ BACKOFF_FACTOR = 4
 MAX_DEPTH = 8
 MAX_BLOCK_SECONDS = 0.01
 """With longer tasks a fork costs less than the misprediction."""
+MAX_PAYLOAD_BYTES = 1 << 20
+"""The recent launches stay in memory, with their pickled functions."""
 MAX_LINES = 4096
 
 
@@ -85,10 +87,11 @@ class RepetitionPredictor:
     def record_launch(self, entry: Entry) -> bool:
         """Return whether entry continues a loop of short launches that can be predicted."""
         recent = self._recent
-        if entry.uploads or entry.runs_alone or (recent and recent[-1].entry.ordinal != entry.ordinal - 1):
+        if entry.uploads or entry.runs_alone or entry.payload_bytes > MAX_PAYLOAD_BYTES:
             recent.clear()
-            if entry.uploads or entry.runs_alone:
-                return False
+            return False
+        if recent and recent[-1].entry.ordinal != entry.ordinal - 1:
+            recent.clear()
         latest = _Occurrence(entry)
         for previous in list(recent)[: -MAX_PERIOD - 1 : -1]:
             if previous.line == latest.line:
