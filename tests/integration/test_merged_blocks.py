@@ -60,11 +60,11 @@ def test_large_functions_are_not_kept_for_their_samples(merging_client):
     array = ro.asarray(VALUES, chunks=(2, 50))
     tracemalloc.start()
     try:
-        for index in range(8):
+        for index in range(20):
             table = np.full(1 << 17, index)
             ro.map_blocks(lambda tile, table=table: tile + table[0], array, dtype=float)
-        merging_client.sync()
-        assert tracemalloc.get_traced_memory()[0] < 5 * table.nbytes
+            merging_client.sync()  # Admission keeps the functions of one window, up to its own bound.
+        assert tracemalloc.get_traced_memory()[0] < 10 * table.nbytes
     finally:
         tracemalloc.stop()
 
