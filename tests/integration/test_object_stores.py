@@ -23,6 +23,7 @@ import zarr
 
 import reorder as ro
 from reorder.errors import CorruptSourceError, SourceChangedError
+from reorder.files import zarr_transaction
 from reorder.files.object_store import clients, publication, staging
 from reorder.files.object_store.event_loop import wait_for
 from reorder.files.object_store.fsspec_clients import S3Client
@@ -69,7 +70,6 @@ def options():
             "key": "dummy",
             "secret": SECRET,
             "endpoint_url": f"http://127.0.0.1:{server.server_port}",
-            "use_listings_cache": False,
         }
         s3fs.S3FileSystem(**options).makedirs("bucket", exist_ok=True)
         yield options
@@ -95,7 +95,7 @@ def url():
 
 
 def read_objects(url, options):
-    file_system = s3fs.S3FileSystem(**options)
+    file_system = s3fs.S3FileSystem(**options, use_listings_cache=False)
     return {path: file_system.cat(path) for path in file_system.find(url)}
 
 
@@ -247,6 +247,38 @@ def test_failed_overwrite_of_the_source_changes_nothing_and_shows_no_credential(
         logs = list(Path(directory).rglob("*.log"))
         assert logs
         assert not [path for path in logs if SECRET.encode() in path.read_bytes()]
+
+
+def test_small_chunks_share_an_object(url, options):
+    ro.to_zarr(ro.asarray(VALUES, chunks=(3, 2)), url, storage_options=options)
+    assert len(read_objects(url, options)) == 2
+    np.testing.assert_array_equal(zarr.open_array(url, mode="r", storage_options=options), VALUES)
+    np.testing.assert_array_equal(ro.from_zarr(url, storage_options=options)[2:, 3], VALUES[2:, 3])
+
+
+def test_store_that_appears_during_its_creation_is_kept(url, options, monkeypatch):
+    run_staging_tasks = zarr_transaction.run_staging_tasks
+
+    def run_and_create(*args):
+        zarr.create_array(url, data=VALUES, storage_options=options)
+        return run_staging_tasks(*args)
+
+    monkeypatch.setattr(zarr_transaction, "run_staging_tasks", run_and_create)
+    with pytest.raises(FileExistsError, match="another writer"):
+        ro.to_zarr(ro.asarray(-VALUES), url, storage_options=options)
+    assert len(read_objects(url, options)) == 2
+    np.testing.assert_array_equal(ro.from_zarr(url, storage_options=options).compute(), VALUES)
+
+
+def test_cached_listing_does_not_hide_a_store(url, options):
+    store = zarr.storage.FsspecStore.from_url(url, storage_options={**options, "use_listings_cache": True})
+    dataset = xr.Dataset({"t": (("time", "x"), VALUES)}).chunk()
+    for group in ("a", "b"):
+        dataset.to_zarr(store, group=group, mode="a", consolidated=False)
+        assert group in xr.open_datatree(store, engine="zarr", consolidated=False)
+    np.testing.assert_array_equal(
+        xr.open_zarr(url, group="a", storage_options=options, consolidated=False).t, VALUES
+    )
 
 
 def test_changed_netcdf_object_is_named(url, options):

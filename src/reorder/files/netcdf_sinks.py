@@ -20,6 +20,7 @@ from reorder.files.posix.staging import Attempt, StagedFileWriter
 from reorder.files.task_results import Sink, run_staging_tasks
 from reorder.files.zarr_layout import ZarrLayout, iterate_cells, read_shard_index
 from reorder.files.zarr_metadata import get_file_grid
+from reorder.files.zarr_options import choose_shard_shape
 from reorder.files.zarr_sink import ZarrSink
 from reorder.primitives.payload import pack_object
 from reorder.primitives.tiling import fit_tiles
@@ -69,7 +70,8 @@ class _StagedFile:
             shape=array.shape,
             dtype=dataset.dtype,
             fill_value=dataset.fillvalue,
-            file_shape=_choose_shard_shape(array, dataset.chunks),
+            # A shard covers at most one tile, so that few tasks read each tile.
+            file_shape=choose_shard_shape(dataset.chunks, array.chunksize, _get_part_elements(array)),
             chunk_shape=dataset.chunks,
             is_sharded=True,
             key_format=f"shard-{len(self._sharded_variables)}" + ".{}" * array.ndim,
@@ -124,14 +126,6 @@ def _get_suffix(data: memoryview, offset: int, length: int) -> memoryview:
 def _get_part_elements(array: Array) -> int:
     task_elements = array.size // (2 * array.session.cluster_shape.executor_count)
     return max(1, min(task_elements, PART_BYTES // array.itemsize))
-
-
-def _choose_shard_shape(array: Array, chunk_shape: tuple[int, ...]) -> tuple[int, ...]:
-    """Return whole chunks that cover at most one tile, so that few tasks read each tile."""
-    shape, max_elements = list(chunk_shape), _get_part_elements(array)
-    for axis in reversed(range(array.ndim)):
-        shape[axis] *= max(1, min(-(-array.chunksize[axis] // shape[axis]), max_elements // prod(shape)))
-    return tuple(shape)
 
 
 def write_variables(writes: dict[Attempt, list[VariableWrite]]) -> None:

@@ -109,7 +109,7 @@ def to_zarr(
             fill_value=np.nan if array.dtype.kind == "f" else None,
             zarr_format=3,
             overwrite=True,
-            **choose_storage_options(array, 3),
+            **choose_storage_options(array, 3, is_remote=not isinstance(location, str)),
         )
         transaction.add_write(array, zarr.Array(wait_for(creation)), (0,) * array.ndim)
         transaction.commit()

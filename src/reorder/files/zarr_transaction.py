@@ -22,6 +22,7 @@ from reorder.files.object_store.credentials import pack_source
 from reorder.files.object_store.event_loop import wait_for, wait_for_all
 from reorder.files.object_store.icechunk_staging import IcechunkStagingArea
 from reorder.files.object_store.staging import ClientStagingArea, begin_object_staging
+from reorder.files.object_store.store_client import has_root_entries
 from reorder.files.patching import surround_patch
 from reorder.files.posix.filesystem import remove_tree
 from reorder.files.posix.zarr_staging import begin_directory_staging
@@ -46,6 +47,8 @@ class StagingArea(Protocol):
 
     target: Store
     staged: StorePath
+    is_known_empty: bool
+    """Whether opening the area has shown that the target has no entries."""
 
     def get_path(self, key: str) -> str:
         """Return the name by which a source knows a key of the target."""
@@ -89,7 +92,7 @@ class ZarrTransaction:
         self._client_writes: list[Callable[[], None]] = []
         self._written_keys: set[str] = set()
         self._partly_written_files: list[tuple[Snapshot, list[str]]] = []
-        self.is_new = not self.has_entries("")
+        self.is_new = area.is_known_empty or not self.has_entries("")
         if self.is_new:
             self.store.replaced_prefixes.add("")
 
@@ -181,6 +184,8 @@ class ZarrTransaction:
 
     def _check_conflicts(self) -> None:
         """Raise if another writer has changed a file from which the staged files were derived."""
+        if self.is_new and wait_for(has_root_entries(self._area.target)):
+            raise make_conflict_error(self.get_path())
         if changed_keys := wait_for(self.store.find_changed_reads()):
             raise make_conflict_error(self.get_path(min(changed_keys)))
         for snapshot, names in self._partly_written_files:

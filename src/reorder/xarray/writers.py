@@ -24,17 +24,21 @@ def write_zarr(
     get_session()
     mode = "w" if overwrite else mode
     zarr_format = options.get("zarr_format") or zarr.config.get("default_zarr_format")
+    location, node_path = resolve_location(store, options.get("storage_options"))
     if mode != "w" or options.get("group"):
-        zarr_format = (
-            find_zarr_format(*resolve_location(store, options.get("storage_options"))) or zarr_format
-        )
-    data, encoding = _choose_encoding(data, options.get("encoding") or {}, zarr_format)
+        zarr_format = find_zarr_format(location, node_path) or zarr_format
+    data, encoding = _choose_encoding(
+        data, options.get("encoding") or {}, zarr_format, not isinstance(location, str)
+    )
     result = data.to_zarr(store, mode=mode, **{**options, "encoding": encoding})
     return None if options.get("compute", True) else result
 
 
 def _choose_encoding(
-    data: xr.Dataset | xr.DataArray, encoding: Mapping[Hashable, Mapping[str, Any]], zarr_format: int
+    data: xr.Dataset | xr.DataArray,
+    encoding: Mapping[Hashable, Mapping[str, Any]],
+    zarr_format: int,
+    is_remote: bool,
 ) -> tuple[xr.Dataset | xr.DataArray, dict[Hashable, Any]]:
     """Replace the storage options inherited from a source file. Those in encoding take precedence."""
     data, merged = data.copy(deep=False), dict(encoding)
@@ -48,7 +52,7 @@ def _choose_encoding(
         }
         if variable.chunks is None or not isinstance(variable.data, Array):
             continue
-        options = choose_storage_options(variable.data, zarr_format)
+        options = choose_storage_options(variable.data, zarr_format, is_remote)
         variable.encoding.update(options)
         if name in merged:
             if {"chunks", "shards"} & set(merged[name]):

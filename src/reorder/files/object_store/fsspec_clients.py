@@ -39,13 +39,16 @@ class FsspecClient(StoreClient):
         # A synchronous file system in a wrapper, such as an archive or a cache, has state in its process.
         return not hasattr(self.store.fs, "sync_fs")
 
+    def invalidate_cache(self) -> None:
+        self.store.fs.invalidate_cache()
+
     def _get_path(self, key: str) -> str:
         return join_key(self.store.path.rstrip("/"), key)
 
     async def list_objects(self, prefix: str) -> dict[str, ObjectInfo]:
         if "http" in get_protocols(self.store):
             raise NotImplementedError("an HTTP server has no listing")
-        self.store.fs.invalidate_cache()
+        self.invalidate_cache()
         root = self._get_path(prefix)
         entries = await self.store.fs._find(root, detail=True)
         return {
@@ -55,11 +58,11 @@ class FsspecClient(StoreClient):
         }
 
     async def read_version(self, key: str) -> str:
-        self.store.fs.invalidate_cache()
+        self.invalidate_cache()
         return make_object_info(await self.store.fs._info(self._get_path(key))).version
 
     async def read_modification_time(self, key: str) -> float | None:
-        self.store.fs.invalidate_cache()
+        self.invalidate_cache()
         fields = await self.store.fs._info(self._get_path(key))
         time = fields.get("LastModified") or fields.get("Last-Modified")
         return time and (parsedate_to_datetime(time) if isinstance(time, str) else time).timestamp()

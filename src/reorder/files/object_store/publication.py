@@ -155,6 +155,7 @@ def wait_for_publication(client: StoreClient) -> None:
         except PermissionError:
             # S3 answers so for an absent object if listing is not permitted.
             return
+        client.invalidate_cache()
         if plan is None:
             return
         if is_abandoned(plan) and _take_over_plan(

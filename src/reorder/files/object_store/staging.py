@@ -23,7 +23,7 @@ from reorder.files.object_store.event_loop import (
 )
 from reorder.files.object_store.publication import STAGING_ROOT
 from reorder.files.object_store.snapshots import MAX_BYTES_IN_FLIGHT
-from reorder.files.object_store.store_client import StoreClient
+from reorder.files.object_store.store_client import StoreClient, has_root_entries
 from reorder.files.owners import STAGING_IDLE_TIMEOUT, has_owner_ended, make_owner_name
 from reorder.files.zarr_keys import get_publication_rank
 
@@ -62,6 +62,7 @@ class ObjectStagingArea:
         self._name = f"{int(time.time())}-{self._owner_name}"
         self._marker_key = f"{STAGING_ROOT}/{self._name}/{_MARKER_NAME}"
         self._published_keys: list[str] = []
+        self.is_known_empty = False
         self.target = client.store
         self.staged = StorePath(client.store, f"{STAGING_ROOT}/{self._name}/staged")
 
@@ -75,11 +76,14 @@ class ObjectStagingArea:
         pass
 
     def begin(self) -> None:
-        client = self._client
-        objects, _ = wait_for_all(
-            client.list_objects(STAGING_ROOT), client.write_object(self._marker_key, b"1")
+        (client := self._client).invalidate_cache()
+        objects, _, has_entries = wait_for_all(
+            client.list_objects(STAGING_ROOT),
+            client.write_object(self._marker_key, b"1"),
+            has_root_entries(self.target),
         )
         names = {key.partition("/")[0] for key in objects} - {self._name}
+        self.is_known_empty = not names and not has_entries
         if names:
             publication.wait_for_publication(client)
         for name in names:
@@ -100,6 +104,7 @@ class ObjectStagingArea:
         while plan is None:
             publication.wait_for_publication(client)
             plan = wait_for(publication.acquire_lock(client, self._owner_name, staged_prefix))
+        client.invalidate_cache()
         validate()
         sizes = {key: info.size for key, info in objects.items()}
         marker, steps = wait_for_all(
@@ -137,6 +142,8 @@ class ApplyingClient(StoreClient):
 
 class ClientStagingArea:
     """For a store that only this process can write. The values pass through a temporary directory."""
+
+    is_known_empty = False
 
     def __init__(self, client: StoreClient, directory: str) -> None:
         self._client = client
@@ -187,4 +194,5 @@ def begin_object_staging(client: StoreClient) -> Iterator[ObjectStagingArea]:
         area.begin()
         yield area
     finally:
+        client.invalidate_cache()
         area.close()

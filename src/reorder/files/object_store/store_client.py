@@ -13,6 +13,7 @@ from zarr.storage import MemoryStore
 
 from reorder.files.locations import join_key, remove_credentials
 from reorder.files.object_store.event_loop import run_concurrently
+from reorder.files.zarr_keys import is_foreign_entry
 
 _VERSION_FIELDS = ("ETag", "etag", "e_tag", "generation", "mtime", "last_modified")
 
@@ -26,6 +27,10 @@ class ObjectInfo(NamedTuple):
 def make_object_info(fields: Any) -> ObjectInfo:
     version = next((str(fields[name]).strip('"') for name in _VERSION_FIELDS if fields.get(name)), "")
     return ObjectInfo(fields.get("size", fields.get("Size")), version)
+
+
+async def has_root_entries(store: Store) -> bool:
+    return any([not is_foreign_entry(name) async for name in store.list_dir("")])
 
 
 class StoreClient:
@@ -45,6 +50,9 @@ class StoreClient:
     @property
     def is_readable_by_tasks(self) -> bool:
         return self.store.read_only and not isinstance(self.store, MemoryStore)
+
+    def invalidate_cache(self) -> None:
+        """Make later calls of the store see the present objects."""
 
     async def read_object(self, key: str, byte_range: ByteRequest | None = None) -> bytes | None:
         buffer = await self.store.get(key, default_buffer_prototype(), byte_range)

@@ -177,7 +177,10 @@ def is_file_reader(reader: Any) -> bool:
     backend = _get_wrapper_chain(reader)[-1]
     if type(backend).__name__ == "ZarrArrayWrapper":
         return is_readable_by_tasks(backend.get_array())
-    if not isinstance(backend, BackendArray) or isinstance(opened := _find_file(backend)[1], str):
+    manager, opened = _find_file(backend)
+    if not isinstance(backend, BackendArray) or (
+        isinstance(opened, str) and getattr(manager, "_mode", "r") == "r"
+    ):
         return isinstance(backend, BackendArray)
     # xarray's SciPy backend pickles a file object with a class that other processes lack.
     if isinstance(opened, io.BytesIO | bytes | memoryview) or type(backend).__name__ == "ScipyArrayWrapper":
