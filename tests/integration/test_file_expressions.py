@@ -6,12 +6,20 @@ import warnings
 import numpy as np
 import pytest
 import zarr
+from numpy.lib.stride_tricks import sliding_window_view
 
 import reorder as ro
 from reorder.array.core import materialization
 from reorder.driver.frontend.session import Session
 from reorder.errors import CorruptSourceError
-from reorder.primitives.expressions import Source, has_source, iterate_nodes, measure_expression
+from reorder.primitives.expressions import (
+    Source,
+    file_reads,
+    get_read_grid,
+    has_source,
+    iterate_nodes,
+    measure_expression,
+)
 from tests.array_support import assert_same, get_stored_bytes, make_values
 
 VALUES = make_values((24, 10, 12))
@@ -280,3 +288,10 @@ def test_polynomial_of_stored_coefficients_stays_an_expression(client, archive, 
     assert get_stored_bytes(client) < stored_bytes + VALUES.nbytes
     for actual, expected in zip(results, subtract_polynomial(VALUES, VALUES[:2]), strict=True):
         assert_same(actual, expected)
+
+
+def test_window_that_is_too_large_for_a_task_is_read_chunk_by_chunk(archive, monkeypatch):
+    monkeypatch.setattr(file_reads, "MAX_WINDOW_ELEMENTS", 1)
+    windows = sliding_window_view(archive, 9, axis=0)
+    assert get_read_grid(windows.get_expression())[-1] == ((4, 2), (1, 1))
+    assert_same(windows.mean(axis=-1), sliding_window_view(VALUES, 9, axis=0).mean(axis=-1), 1e-12)

@@ -41,6 +41,9 @@ from reorder.protocol.grid import (
 MAX_PIECE_ELEMENTS = 1 << 22
 """A region that reads more than this from files is evaluated in pieces, if it spans several chunks."""
 
+MAX_WINDOW_ELEMENTS = 1 << 25
+"""Counting each element once per window that contains it."""
+
 MAX_EDGE_OPERANDS = 3
 """A concatenation of at most this many operands may be one array with other edges."""
 
@@ -90,13 +93,7 @@ def get_read_grid(expression: Expression) -> Grid:
             ]
         )
     if type(expression) is Strided:
-        grid = get_strided_tiles(grid, shape, expression.offsets, expression.steps)
-        return tuple(
-            [
-                chunks if any(row) else unit
-                for unit, row, chunks in zip(units, expression.steps, grid, strict=True)
-            ]
-        )
+        return _get_view_cells(expression, grid)
     if type(expression) is Reshape:
         return reshape_tiles(grid, child.shape, shape)
     if type(expression) is Take:
@@ -107,6 +104,22 @@ def get_read_grid(expression: Expression) -> Grid:
         kept = [chunks for axis, chunks in enumerate(grid) if axis not in expression.axes]
         return (*kept[:first], make_regular_chunks(shape[first], cell_size), *kept[first:])
     return grid
+
+
+def _get_view_cells(view: Strided, base_grid: Grid) -> Grid:
+    """A cell spans a sliding window, so that it decodes each chunk once, unless they are too many."""
+    grid = list(get_strided_tiles(base_grid, view.shape, view.offsets, view.steps))
+    for axis, (length, row) in enumerate(zip(view.shape, view.steps, strict=True)):
+        if not any(row):
+            grid[axis] = ((1, length),)
+    is_oversized = get_tile_elements(grid) > max(MAX_WINDOW_ELEMENTS, get_tile_elements(base_grid))
+    for axis, row in enumerate(view.steps if is_oversized else ()):
+        limit = max(
+            [get_max_chunk(chunks) for chunks, step in zip(base_grid, row, strict=True) if step], default=1
+        )
+        if get_max_chunk(grid[axis]) > limit:
+            grid[axis] = make_regular_chunks(view.shape[axis], limit)
+    return tuple(grid)
 
 
 def _join_edge_cells(expression: Concatenate, chunks: Chunks) -> Chunks:
