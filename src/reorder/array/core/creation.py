@@ -80,10 +80,13 @@ def detach_selection(view: Array) -> Array:
 
 @implements("Array.persist")
 def persist(array: Array) -> Array:
-    """Return a copy whose values are stored on the nodes: files are read and lazy results are evaluated."""
+    """Return a committed copy on the nodes: files are read and lazy results are evaluated."""
     with array.session.begin_launch("persist") as launch:
         expression = array.get_expression()
-        return make_array(launch, expression, array.tiles, type(expression) is not Stored)
+        result = make_array(launch, expression, array.tiles, type(expression) is not Stored)
+    # Until the commit, recovery would read the files again, also for an array that was stored already.
+    array.session.sync()
+    return result
 
 
 def _fill_array(session: Session, operation: str, shape: Shape, value: Any, tiles: Grid) -> Array:
