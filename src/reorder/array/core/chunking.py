@@ -7,16 +7,11 @@ from typing import Any
 import numpy as np
 from numpy.lib.array_utils import normalize_axis_index
 
-from reorder.primitives.tiling import count_tiles as count_tiles
-from reorder.primitives.tiling import fill_auto_axes
-from reorder.primitives.tiling import fit_tiles as fit_tiles
-from reorder.primitives.tiling import get_max_chunk as get_max_chunk
-from reorder.primitives.tiling import get_tile_elements as get_tile_elements
-from reorder.primitives.tiling import make_single_tile as make_single_tile
-from reorder.primitives.tiling import merge_runs as merge_runs
-from reorder.primitives.tiling import reshape_tiles as reshape_tiles
-from reorder.primitives.tiling import slice_chunks as slice_chunks
-from reorder.primitives.tiling import subdivide_tiles as subdivide_tiles
+from reorder.primitives.tiling import (
+    fill_auto_axes,
+    make_single_tile,
+    merge_runs,
+)
 from reorder.protocol.grid import Chunks, Grid, encode_chunks, make_regular_chunks
 from reorder.protocol.sizes import parse_byte_count
 

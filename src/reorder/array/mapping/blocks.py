@@ -56,10 +56,12 @@ class _TileFunction:
     """One per axis of the result, or empty."""
     result: tuple[Axes, tuple[int, ...]] | None
     """(axes, shape) for block_info. The output of the stage is only a part of it in a pass."""
+    unused_operand_count: int
+    """The leading tiles that function does not receive. An executor does not copy them."""
 
     def __call__(self, context: TaskContext, *tiles: NDArray[Any]) -> Any:
         arguments = list(self.arguments)
-        first_operand = len(tiles) - len(self.positions)
+        first_operand = self.unused_operand_count
         for position, tile in zip(self.positions, tiles[first_operand:], strict=True):
             arguments[position] = tile
         output = context.stage.outputs[0]
@@ -295,7 +297,9 @@ def _map_tiles(
     if takes_context:
         others = [None if isinstance(value, Array) else value for value in arguments]
         result = (output_axes, shape) if "block_info" in keywords else None
-        kernel = _TileFunction(kernel, others, positions, tuple(sorted(keywords)), trimmed, result)
+        kernel = _TileFunction(
+            kernel, others, positions, tuple(sorted(keywords)), trimmed, result, int(is_padded)
+        )
     dtype = getattr(meta, "dtype", None) if dtype is None else dtype
     call = UserCall(
         name or operation,
