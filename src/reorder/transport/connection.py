@@ -184,7 +184,9 @@ class Connection(asyncio.BufferedProtocol):
 
     def _handle_challenge(self, frame: memoryview) -> None:
         if len(frame) != len(MAGIC) + NONCE_BYTES or frame[: len(MAGIC)] != MAGIC:
-            raise ProtocolError(f"the first frame does not start with {MAGIC!r} and a nonce")
+            raise ProtocolError(
+                f"the first frame is not {MAGIC!r} and a nonce; the peer runs another program or release"
+            )
         self._transcript += bytes(frame[len(MAGIC) :]) + self._nonce
         self._reader.on_frame = self._handle_dialer_proof
         self.write_frames([make_frame(self._nonce + self._compute_proof(b"acceptor"))])
