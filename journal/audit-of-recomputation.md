@@ -1,0 +1,66 @@
+# Auditing retired observation, reuse and expressions
+
+## Problem
+
+[The first harness](fault-harness.md) assumed that every value which reached the program was committed, and that a
+recovery ran everything again. Both assumptions were removed. A wrong value can now hide in three new places: between an
+observation and its commit, in a tile that is adopted instead of run, and in an expression whose file changes.
+
+## Changes to the checkers
+
+| Question | Choice | Rejected, and why |
+| --- | --- | --- |
+| What may a rollback undo? | Two marks per history: the last *committed* line, which nothing may undo, and the last *observed* line, which only a `ClusterError` or the driver's death may undo | One mark, as before: it rejects a legal `NodeLostError`, or accepts a silent change |
+| What is the state after a `ClusterError`? | Exactly the one before the line that the error names | Any committed prefix, as before: it passed the bug in which an error named launch N and undid earlier ones |
+| How is a rarely non-deterministic function made? | It returns the clock in quarter seconds, so that the runtime's immediate second run agrees and a later replay does not | Random numbers: the runtime detects them, and the digest check is never reached |
+| When may a single crash raise `NodeLostError`? | Only while an uncommitted launch reads the clock or a changed file | Always: it would hide a false digest mismatch |
+| How are reuse and stealing reached? | Real processes: 100 tiles of 60 ms. Simulator: the time thresholds are scaled per seed, and some arrays have one element per tile | Scaled thresholds alone: 75 seeds stole 1 to 3 tiles, and 14 to 44 with the small tiles |
+
+Three rules of the simulator had been relaxed. Each is again as strict as at first, and no seed fails because of it:
+
+| Rule | Now |
+| --- | --- |
+| The window check skipped interrupted launches | A second check counts them |
+| A failing write through a view could name any tile | The exact tile and its slices are expected |
+| 300 s more were allowed after the last fault, for a quarantine | Removed |
+
+## Planted bugs
+
+The simulator finds each of its planted bugs within the seeds that `make test` searches. On real processes, with six
+histories of 10 s each:
+
+| Bug | Histories that detect it |
+| --- | --- |
+| A task's file reads are ignored | 6 |
+| An executor keeps a discarded task's state | 6 |
+| A `ClusterError` undoes launches before the one that it names | 6 |
+| The digest of a replay is not checked | 5 |
+| An irreproducible launch is observed before its commit | 6 |
+
+## What was found
+
+| Finding | Found by |
+| --- | --- |
+| `persist()` returned before its commit. If the file was then deleted, one crash lost the array | A short program written against the manual's sentence "no longer depends on the file" |
+| A node kept the large functions of every earlier epoch and client: 452 MiB after twelve clients, at `memory_limit="256MiB"` | The samples of a 20-minute soak, which grew by 0.2 MB per cycle |
+| The driver kept the last launch of each of 256 functions: 381 MiB after 100 closures of 4 MB | One loop per kind of payload, after the previous finding |
+| A failed task's `decimal` precision reached later tasks | One probe per kind of process state |
+| A function of a user's module saw no `__subclasses__()`, and old values through `globals()` and `sys.modules` | 39 modules, each called in the driver and in a task |
+| A store that was removed during a read raised `FileNotFoundError`, not `SourceChangedError` | 13 machines with a network file system, under a partition |
+
+Random programs found only the last. The others needed a sentence of the manual and a program that takes it literally.
+These found nothing:
+
+- 2,500 random programs of up to 28 statements against NumPy, over files and stored arrays in six dtypes, with patches,
+  views, shards and overwritten sources.
+- 19 retries after a changed closure, module, file, halo, error state or working directory.
+- 108 runs in which a node crashed during a slow launch of unseeded random numbers. Its consumers, its printed text, its
+  effects and its written store always agreed.
+
+## Wrong guesses and harness bugs
+
+- The soak passed with the node's leak, because it allowed 10% and 32 MB of growth. Only the series showed a straight line.
+- A planted bug was once reported as a violation of P8, where its test expected P2. The error that it raised had also
+  swallowed an older deferred error, which depends on timing. The checker now attributes that to P2.
+- One simulator seed in eight hung after a change to the front end's lock. The simulated fork, a shallow copy of the
+  session, released its parent's lock. The product was not affected.
