@@ -28,7 +28,9 @@ Longer quarantines were rejected: they reduce the stalls but also delay the retu
 
 In 4 of 62 partitions under load the stall was 21 s instead of 13. Only the node had noticed that its link to the driver
 was dead. Its report names no suspect and started no check, so the driver needed a link timeout of its own in the next epoch.
-Every reporter is now checked by the driver.
+Every reporter is now checked by the driver. In 54 further partitions the median was 13.2 s and the worst 13.7 s; one was two
+stalls of 8.1 and 5.5 s with a commit between them. The first version of this change would have evicted up to eight healthy nodes of a
+large cluster whose driver was cut off, so these reports also count as evidence against the driver.
 
 A node that cannot dial, but can be dialled, may still cost two stalls. With one failed link there is no evidence against
 either end, and the receiver is evicted first.
