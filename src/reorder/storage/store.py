@@ -22,6 +22,8 @@ READER_THREAD_COUNT = 4
 COPIER_THREAD_COUNT = 8
 MINIMUM_HUGE_PART_BYTES = 64 << 10
 """For what the node writes itself. It is a single writer, so even the parts of a shuffle gain."""
+MAXIMUM_HUGE_PART_BYTES = 128 << 20
+"""The request blocks the node's loop, and with it the heartbeats, for up to 1 ms per MiB."""
 
 
 class BlockStore:
@@ -125,7 +127,9 @@ class BlockStore:
 
     def get_memory(self, buffer: Buffer) -> memoryview:
         block = cast(Block, buffer)
-        block.get_arena().mapping.prepare_write(block.location.offset, block.nbytes, MINIMUM_HUGE_PART_BYTES)
+        if block.nbytes <= MAXIMUM_HUGE_PART_BYTES:
+            mapping = block.get_arena().mapping
+            mapping.prepare_write(block.location.offset, block.nbytes, MINIMUM_HUGE_PART_BYTES)
         return block.get_arena_view()
 
     def open_memory(self, buffer: Buffer, callback: Callable[[memoryview | None], None]) -> None:
