@@ -1,0 +1,57 @@
+# Object stores
+
+**Problem.** No URL could be read by `from_zarr`, and xarray's `to_zarr` to S3 could overwrite its own source with fill
+values. S3 has no rename and no directory, a request takes tens of milliseconds, and the source holds credentials.
+
+All measurements use moto on the loopback interface with 50 ms added to each request. moto is one Python process, so it is
+also the bandwidth limit, and it copies an object with its own CPU. No real service was available.
+
+## Reading
+
+Opening lists each array and keeps a 64-bit hash of each name and ETag. A time threshold, as for directories, needs no
+listing, but cannot tell a removed chunk from one that was never written; it is the fallback for HTTP. The listing costs
+one request per 1,000 chunks, and the variables of a dataset are listed concurrently.
+
+The first version made three requests per chunk: s3fs asks for the size before it reads, and we asked for the ETag
+afterwards. The response of the read holds the ETag, so one request is enough.
+
+A source is pickled twice. Tasks get the whole; the coordinators get a form with only the options on an allow list,
+because a deny list would miss the secret of the next service.
+
+## Writing
+
+| Option | Why not |
+| --- | --- |
+| Write in place, metadata last | A failed overwrite destroys the old store, and a paused task can write into a later one |
+| The same, only for a new store and with `If-None-Match` | Saves the copy. But a late task can still create a chunk that a later version omits, and a failure leaves chunks at the target |
+| Tasks start multipart uploads, and the client completes them | No copy on S3, but one more request per object, only for S3, and abandoned uploads are invisible and billed. Not built; it is the next step for very large stores |
+| Stage below a prefix, record a plan, and copy on the server (chosen) | One copy per object, and other tools can see an update in progress |
+| Icechunk | Supported, but it is another format. Tasks write to forks of the session, and the client merges them |
+
+The plan is created with `If-None-Match`, so it is also the lock. Any client can run it again from its beginning.
+
+Three ways to lose a store were found by reading the code, after the tests passed:
+
+- Two readers found one abandoned plan, and both ran it. The slower one removed the metadata after the faster one had
+  removed the staged objects. The successor of an owner is now whoever creates a claim with that owner's name.
+- Two clients created the same store, and the second replaced the first's. Publication now checks under the lock.
+- s3fs caches listings, so a store that had just been written could look absent. The tests had switched that cache off.
+
+Icechunk 2 refuses to merge forks that share a deletion, and Icechunk 1 refuses to fork a changed session. Tasks get a
+fork of the fork in the first case, and copies of the fork in the second.
+
+## The main job
+
+`python -m benchmarks.object_store`: 250 MB in 32 tiles, verified. The first rows are from a machine with a load average of
+30 to 60, so only the ratios count.
+
+| State | Cores | reorder | Its two writes | Against precise Dask | Against pipelined Dask |
+| --- | --- | --- | --- | --- | --- |
+| First version | 4 | 13.7 s | 8.5 s | 0.86x | 0.83x |
+| One request per operation, bulk deletes, metadata buffered in the client | 4 | 8.7 s | 5.2 s | 1.04x | 1.00x |
+| The same | 8 | 5.7 s | 3.9 s | 1.14x | 0.85x |
+| Small chunks share a shard | 8 | 5.9 s | 3.8 s | 1.25x | 0.92x |
+
+The roofline is the server. Writing 250 MB of noise took 3.3 s, during which moto used 2.75 s of CPU: about 1.8 s to receive
+the objects and 0.95 s to copy them. The rest is 12 round trips in sequence. Dask pays neither the copy nor most of the
+round trips, and its write is not atomic.
