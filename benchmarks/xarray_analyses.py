@@ -52,12 +52,15 @@ TOLERANCE = 1e-3
 PEERS = ("dask", "frisky", "frisky-expressions")
 
 
-def run_analysis(directory: str, variant: str, is_chunked: bool = True, slow_pids: Sequence[int] = ()) -> Run:
+def run_analysis(directory: str, variant: str, system: str = "reorder", slow_pids: Sequence[int] = ()) -> Run:
     size, name = variant.split()
     output_directory = Path(mkdtemp(dir=directory))
+    files = Files(
+        Path(directory, size), output_directory / "result.zarr", system != "numpy", system != "dask"
+    )
     with throttle_processes(slow_pids) if slow_pids and name.endswith("slow_node") else nullcontext():
         start = time.perf_counter()
-        result = ANALYSES[name](Files(Path(directory, size), output_directory / "result.zarr", is_chunked))
+        result = ANALYSES[name](files)
         result = result if isinstance(result, Path) else result.compute()
         seconds = time.perf_counter() - start
     summary = summarize_result(xr.load_dataarray(result) if isinstance(result, Path) else result)
@@ -108,7 +111,7 @@ def serve_peer(
 
     def run_variant(variant: str) -> Run:
         try:
-            return run_analysis(directory, variant, slow_pids=worker_pids[: core_count // node_count])
+            return run_analysis(directory, variant, system, worker_pids[: core_count // node_count])
         except Exception as error:
             return {"seconds": math.inf, "variant": variant, "error": repr(error)[:200]}
 
@@ -175,7 +178,7 @@ def main(
     with TemporaryDirectory() as directory:
         for size in sizes:
             create_inputs(Path(directory, size), size)
-        expected = {variant: run_analysis(directory, variant, False)["summary"] for variant in variants}
+        expected = {variant: run_analysis(directory, variant, "numpy")["summary"] for variant in variants}
         # The warm-up runs are verified and reported too.
         parameters |= {"directory": directory, "warmup_count": 0, "round_count": warmup_count + round_count}
         runs = comparison.compare_systems(

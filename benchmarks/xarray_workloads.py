@@ -27,6 +27,8 @@ class Files(NamedTuple):
     """A path that does not exist."""
     is_chunked: bool
     """False for the reference, which uses NumPy."""
+    opens_in_parallel: bool = True
+    """False for Dask, with which open_mfdataset(parallel=True) is slower, and sometimes fails or hangs."""
 
     def open_store(self, name: str = "daily") -> xr.Dataset:
         dataset = xr.open_zarr(
@@ -168,16 +170,21 @@ def apply_stencil_with_slow_node(files: Files) -> Any:
     return apply_stencil(files)
 
 
+def multiply_by_transpose(field: xr.DataArray) -> Any:
+    """Without optimize=True, NumPy and Dask would not call BLAS."""
+    return xr.dot(field, field.rename(time="other"), dim=["lat", "lon"], optimize=True)
+
+
 def multiply_matrices(files: Files) -> Any:
     u = files.open_store().u.fillna(0)
-    return xr.dot(u, u.rename(time="other"), dim=["lat", "lon"])
+    return multiply_by_transpose(u)
 
 
 def average_files(files: Files) -> Any:
     paths = sorted(files.directory.glob("day-*.nc"))
     if not files.is_chunked:
         return xr.concat(list(map(xr.load_dataset, paths)), "time").t.mean("time")
-    return xr.open_mfdataset(paths, parallel=True).t.mean("time")
+    return xr.open_mfdataset(paths, parallel=files.opens_in_parallel).t.mean("time")
 
 
 def write_rechunked(files: Files) -> Any:
@@ -193,13 +200,13 @@ def regrid_field(files: Files) -> Any:
 
 
 def average_variables(files: Files) -> Any:
-    return files.open_store("wide").mean("time").compute().to_dataarray()
+    return files.open_store("wide").mean("time").compute().to_dataarray().sortby("variable")
 
 
 def compute_eofs(files: Files) -> Any:
     t = files.open_store().t
     anomaly = (t - t.mean("time")).fillna(0)
-    covariance = xr.dot(anomaly, anomaly.rename(time="other"), dim=["lat", "lon"]).compute()
+    covariance = multiply_by_transpose(anomaly).compute()
     vectors = np.linalg.eigh(covariance.values.astype(float))[1][:, -1:]
     return abs(xr.dot(anomaly, xr.DataArray(vectors.astype(np.float32), dims=["time", "mode"]), dim="time"))
 
