@@ -4,10 +4,13 @@ import numpy as np
 import pandas as pd
 import pytest
 import xarray as xr
+import zarr
 from xarray.groupers import BinGrouper, UniqueGrouper
 
 import reorder as ro
+from reorder.driver.frontend.deferred import DeferredBlock
 from reorder.xarray.compat.lazy_groupers import _encode_bins
+from tests.support import get_next_lineno
 from tests.xarray_support import disable_flox  # noqa: F401
 
 pytestmark = pytest.mark.filterwarnings("ignore::RuntimeWarning")
@@ -191,3 +194,39 @@ def test_nanmean_under_fixed_and_changing_masks(key):
     values = np.random.default_rng(5).normal(size=(10, 3000))
     values[key] = np.nan
     np.testing.assert_allclose(np.nanmean(ro.asarray(values), 0), np.nanmean(values, 0), 1e-12)
+
+
+def test_dataset_reduction_raises_the_first_error_at_its_line(client, tmp_path):
+    local = xr.Dataset({name: (("time", "x"), np.ones((4, 3))) for name in "abc"})
+    local.to_zarr(tmp_path, encoding={name: {"chunks": (1, 3)} for name in local}, consolidated=False)
+    for name in "bc":
+        (tmp_path / name / "c/2/0").write_bytes(b"damaged")
+    opened = xr.open_zarr(tmp_path, consolidated=False)[list(local)]
+    with pytest.raises(ro.CorruptSourceError, match="b/c/2/0") as caught:
+        lineno = get_next_lineno()
+        opened.mean("time")
+    fault = ro.get_fault(caught.value)
+    assert (fault.filename, fault.lineno, client.get_faults()) == (__file__, lineno, [fault])
+    assert client.mode == "precise"
+    assert_close(opened.isel(time=slice(2)).sum("time"), local.isel(time=slice(2)).sum("time"))
+
+
+def test_interrupt_cancels_every_variable_of_a_dataset_reduction(client, monkeypatch, tmp_path):
+    group = zarr.create_group(tmp_path)
+    for name in "ab":  # Adding up their 10**12 fill values would take many minutes.
+        group.create_array(
+            name, shape=(10**6, 10**6), chunks=(1, 10**6), dtype="f4", dimension_names=["t", "x"]
+        )
+    opened, earlier = xr.open_zarr(tmp_path, consolidated=False), ro.ones(5) + 1
+
+    def interrupt_wait(block, *details):
+        leave_block(block, KeyboardInterrupt)
+        raise KeyboardInterrupt
+
+    leave_block = DeferredBlock.leave_block
+    with monkeypatch.context() as patches, pytest.raises(KeyboardInterrupt):
+        patches.setattr(DeferredBlock, "leave_block", interrupt_wait)
+        opened.sum("t")
+    client.sync()
+    assert [fault.error_type for fault in client.get_faults()] == ["LaunchCancelledError"]
+    np.testing.assert_array_equal(earlier, np.full(5, 2.0))

@@ -12,6 +12,7 @@ FEATURES = (
     Feature(f"{_PACKAGE}.apply_ufunc", "apply_ufunc with split core dimensions"),
     Feature(f"{_PACKAGE}.arguments", "fault.indexers of groupby, rolling, coarsen and weighted"),
     Feature(f"{_PACKAGE}.coordinates", "reading coordinates"),
+    Feature(f"{_PACKAGE}.datasets", "reductions of datasets"),
     Feature(f"{_PACKAGE}.datetimes", "dates and the dt accessor"),
     Feature(f"{_PACKAGE}.groupby", "groupby and resample"),
     Feature(f"{_PACKAGE}.indexing", "idxmax and idxmin"),
