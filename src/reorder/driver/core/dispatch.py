@@ -25,8 +25,8 @@ from reorder.protocol.network import EpochNetwork, Network
 from reorder.protocol.tree import ROOT, RetireTree
 from reorder.protocol.version import Placement, Version
 
-MAX_PAYLOAD_BYTES = 1 << 26
-"""The nodes forget their payloads when the total passes this."""
+MAX_PAYLOAD_BYTES, PAYLOAD_ARENA_DIVISOR = 1 << 26, 16
+"""The nodes forget their payloads when the total passes this, or this fraction of the smallest arena."""
 MAX_ROUTED_BLOCKS = 64
 """A command about more blocks goes to every node, so that its cost here stays constant."""
 ENCODING_ERRORS = (OverflowError, RecursionError, UnicodeError)
@@ -48,6 +48,8 @@ class Dispatcher:
         self._last_sequence = SequenceNumber(0)
         self._defined_digests: set[bytes] = set()
         self._defined_bytes = 0
+        arena_bytes = min((member.memory_bytes for member in view.members), default=0)
+        self._max_payload_bytes = min(MAX_PAYLOAD_BYTES, arena_bytes // PAYLOAD_ARENA_DIVISOR)
 
     def mute(self) -> None:
         """Send no more commands: the epoch has ended."""
@@ -116,7 +118,7 @@ class Dispatcher:
             yield Upload(self.view.epoch, sequence, (version_id, block), block_values.nbytes, offset, data)
 
     def _define_payloads(self, payloads: dict[bytes, bytes]) -> None:
-        replace = self._defined_bytes > MAX_PAYLOAD_BYTES
+        replace = self._defined_bytes > self._max_payload_bytes
         if replace:
             self._defined_digests.clear()
             self._defined_bytes = 0
