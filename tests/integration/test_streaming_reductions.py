@@ -8,7 +8,7 @@ import zarr
 from xarray.groupers import BinGrouper, UniqueGrouper
 
 import reorder as ro
-from reorder.driver.frontend.deferred import DeferredBlock
+from reorder.driver.frontend.session import Session
 from reorder.xarray.compat.lazy_groupers import _encode_bins
 from tests.support import get_next_lineno
 from tests.xarray_support import disable_flox  # noqa: F401
@@ -213,19 +213,20 @@ def test_dataset_reduction_raises_the_first_error_at_its_line(client, tmp_path):
 
 def test_interrupt_cancels_every_variable_of_a_dataset_reduction(client, monkeypatch, tmp_path):
     group = zarr.create_group(tmp_path)
-    for name in "ab":  # Adding up their 10**12 fill values would take many minutes.
+    for name in "ab":  # Adding up their 10**10 fill values would take seconds.
         group.create_array(
-            name, shape=(10**6, 10**6), chunks=(1, 10**6), dtype="f4", dimension_names=["t", "x"]
+            name, shape=(10**4, 10**6), chunks=(1, 10**6), dtype="f4", dimension_names=["t", "x"]
         )
     opened, earlier = xr.open_zarr(tmp_path, consolidated=False), ro.ones(5) + 1
 
-    def interrupt_wait(block, *details):
-        leave_block(block, KeyboardInterrupt)
-        raise KeyboardInterrupt
+    def interrupt_last_wait(session):
+        if session.launch_count > launch_count:
+            raise KeyboardInterrupt
+        wait_until_observable(session)
 
-    leave_block = DeferredBlock.leave_block
+    wait_until_observable, launch_count = Session.wait_until_observable, client.session.launch_count
     with monkeypatch.context() as patches, pytest.raises(KeyboardInterrupt):
-        patches.setattr(DeferredBlock, "leave_block", interrupt_wait)
+        patches.setattr(Session, "wait_until_observable", interrupt_last_wait)
         opened.sum("t")
     client.sync()
     assert [fault.error_type for fault in client.get_faults()] == ["LaunchCancelledError"]

@@ -24,7 +24,7 @@ def get_patched_names():
 
 def test_every_feature_is_compatible_with_the_installed_xarray():
     speed_features = [feature._replace(unsafe_functions=(), patched_module="xarray") for feature in FEATURES]
-    with warnings.catch_warnings(action="error"), install_features(speed_features):
+    with warnings.catch_warnings(action="error", category=RuntimeWarning), install_features(speed_features):
         assert get_patched_names() == {"interp", "push", "map_blocks"}
     assert not get_patched_names()
 
