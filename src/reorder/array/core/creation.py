@@ -175,17 +175,17 @@ def generate_array(operation: str, kernel: Payload, shape: Shape, dtype: np.dtyp
         return create_array(launch, stored, tiles)
 
 
-def arange(start: Any, stop: Any = None, step: Any = 1, dtype: Any = None, *, chunks: Any = None) -> Array:
+def arange(start: Any, stop: Any = None, step: Any = None, dtype: Any = None, *, chunks: Any = None) -> Array:
     """Return evenly spaced values in [start, stop)."""
     if stop is None:
         start, stop = 0, start
-    step = 1 if step is None else step
     start, stop, step = (
         value.compute()[()] if isinstance(value, Array) else value for value in (start, stop, step)
     )
-    bounds = [np.asarray(value) for value in (start, stop, step)]
+    bounds = [np.asarray(value) for value in (start, stop, 1 if step is None else step)]
     if any(value.dtype.kind not in "iuf" for value in bounds) or np.dtype(dtype).kind not in "iuf":
         return asarray(np.arange(start, stop, step, dtype=dtype), chunks=chunks)
+    step = 1 if step is None else step
     dtype = np.result_type(np.intp, *bounds) if dtype is None else np.dtype(dtype)
     # NumPy computes the length and the second value in the precision of the arguments.
     if not np.isfinite(quotient := (stop - start) / step):
