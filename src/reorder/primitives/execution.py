@@ -45,13 +45,13 @@ from reorder.protocol.grid import (
     split_region,
     unravel_index,
 )
+from reorder.protocol.messages import RESULT_CHANNEL
 from reorder.protocol.version import BlockKey, Version
 
 CURRENT_TILE, STOP_REQUESTED, KEYS_REQUESTED, LOGGED_TILE = range(4)
 """Indices of the 64-bit words that a node shares with an executor."""
 PROGRESS_BYTES = 32
 
-RESULT_CHANNEL = "result"
 sent_results: list[tuple[str, Any]] = []
 """The records of send_result in the running task."""
 
