@@ -128,6 +128,61 @@ def test_a_module_that_travels_as_source_has_the_globals_and_code_of_the_driver(
         get_values(module.add_offset)
 
 
+INDIRECT_LOOKUPS = {
+    "globals": ("", "globals()['SCALE']", "module.SCALE = 2"),
+    "modules": ("import sys", "sys.modules[__name__].SCALE", "module.SCALE = 2"),
+    "query": (
+        "import pandas",
+        "len(pandas.DataFrame({'a': [0, 1]}).query('a < @SCALE'))",
+        "module.SCALE = 2",
+    ),
+    "subclasses": ("class Base: pass\nclass One(Base): pass", "len(Base.__subclasses__())", ""),
+    "module_getattr": (
+        "import own_lookups\ndef __getattr__(name):\n    if name == 'computed': return SCALE\n"
+        "    raise AttributeError(name)",
+        "own_lookups.computed",
+        "module.SCALE = 2",
+    ),
+    "singledispatch": (
+        "import functools\n@functools.singledispatch\ndef convert(value): return 1",
+        "convert(0.5)",
+        "module.convert.register(float, lambda value: 2)",
+    ),
+}
+
+
+@pytest.mark.parametrize(
+    ("definitions", "expression", "change"), INDIRECT_LOOKUPS.values(), ids=INDIRECT_LOOKUPS
+)
+def test_an_indirect_lookup_gives_the_value_of_the_driver(
+    client, write_module, definitions, expression, change
+):
+    module = write_module(
+        "own_lookups", f"SCALE = 1\n{definitions}\ndef add(tile): return tile + {expression}"
+    )
+    for statement in ("", change):
+        exec(statement, {"module": module})
+        assert get_values(module.add) == {module.add(0)}
+
+
+@pytest.mark.parametrize("change", ["local.scale = 2", "variable.set(2)", "settings['scale'] = 2"])
+def test_a_change_inside_an_object_that_cannot_be_pickled_raises(client, write_module, change):
+    source = """
+        import contextvars, threading
+
+        local, variable = threading.local(), contextvars.ContextVar("scale")
+        settings = {"scale": 1, "numbers": (0 for _ in range(9))}
+
+        def add_scale(tile):
+            return tile + settings["scale"] * variable.get(1) * getattr(local, "scale", 1)
+    """
+    module = write_module("own_objects", source)
+    assert get_values(module.add_scale) == {1}
+    exec(change, vars(module))
+    with pytest.raises(RuntimeError, match="differs from the value that its source file gives it"):
+        get_values(module.add_scale)
+
+
 def test_attributes_with_computed_names_are_found(client, write_module):
     module = write_module("own_table", "def add_five(tile):\n    return tile + 5")
     assert get_values(lambda tile, suffix: getattr(module, "add_" + suffix)(tile), suffix="five") == {5}

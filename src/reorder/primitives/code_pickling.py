@@ -57,7 +57,9 @@ _IRREPRODUCIBLE_ATTRIBUTE = "__reorder_irreproducible__"
 
 _PROCESS_IDENTITY_NAMES = frozenset(["getpid", "getppid", "gethostname", "getfqdn", "uname", "get_ident"])
 _REFLECTION_NAMES = frozenset(["getattr", "hasattr", "attrgetter", "methodcaller", "dir", "vars", "__dict__"])
-_GLOBAL_REFLECTION_NAMES = frozenset(["globals", "eval", "exec"])
+_GLOBAL_REFLECTION_NAMES = frozenset(
+    ["globals", "eval", "exec", "modules", "import_module", "__import__", "__subclasses__"]
+)
 _MUTATION_NAMES = frozenset(["setattr", "vars", "__dict__", "modules"])
 _STATELESS_PACKAGES = frozenset(
     re.findall(
@@ -119,6 +121,12 @@ def _list_installed_imports(name: str, _spec_id: int, _global_count: int) -> str
     """Return the names, separated by spaces. The other arguments change when the result may have."""
     modules = [item for item in list(vars(sys.modules[name]).values()) if type(item) is ModuleType]
     return " ".join(item.__name__ for item in modules if not is_user_module(item.__name__))
+
+
+def _looks_up_globals(facts: CodeFacts) -> bool:
+    """A query of pandas or xarray names a global with "@"."""
+    has_query = "query" in facts.names and any("@" in text for text in facts.strings)
+    return has_query or not facts.names.isdisjoint(_GLOBAL_REFLECTION_NAMES)
 
 
 class _Call:
@@ -265,7 +273,7 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         if module is not None and vars(module) is namespace and is_user_module(module.__name__):
             self.user_module_names[module.__name__] = None
             if self._captures_modules:
-                if facts.names & _GLOBAL_REFLECTION_NAMES:
+                if _looks_up_globals(facts):
                     raise pickle.PicklingError(f"{function.__qualname__} looks up globals by computed names")
                 return self._get_module_reference(module)
         return self._namespaces.setdefault(id(namespace), self._get_module_attributes(namespace))
@@ -334,6 +342,8 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         """Pickling these attributes can reach more, which the next _PendingAttributes covers."""
         if not self._captures_modules:
             return self._reduce_module_states()
+        if any("__getattr__" in vars(module) and module.__spec__ for module in self._exposed_modules):
+            raise pickle.PicklingError("a module computes its attributes")
         is_reflective = not self._names.isdisjoint(_REFLECTION_NAMES)
         reachable = self._definitions + [
             (module, name)

@@ -6,7 +6,9 @@ pickles the same items, and replaces those that differ. Equal items keep their i
 
 import pickle
 import sys
+import threading
 from collections.abc import Iterable, Iterator
+from contextvars import ContextVar
 from importlib import import_module
 from types import FunctionType, ModuleType
 from typing import Any, NamedTuple
@@ -15,16 +17,17 @@ import cloudpickle
 from xxhash import xxh3_128_intdigest
 
 from reorder.primitives.code_loading import is_task_running
-from reorder.primitives.user_modules import INSTALLED_ATTRIBUTE
+from reorder.primitives.user_modules import INSTALLED_ATTRIBUTE, is_user_module
 
 MAX_MODULE_STATE_BYTES = 32 << 20
+MAX_DESCRIBED_DEPTH = 3
 _FUNCTION_PARTS = ("__code__", "__defaults__", "__kwdefaults__")
 _ABSENT = object()
 
 
 class ItemState(NamedTuple):
     fingerprint: int | str
-    """The hash of its pickle, or the name of its type if it cannot be pickled."""
+    """The hash of its pickle, or a description if it cannot be pickled."""
     data: bytes | None
     """None if it cannot be pickled, or if its pickle exceeds MAX_MODULE_STATE_BYTES."""
 
@@ -57,15 +60,36 @@ def restore_modules(states: dict[str, ModuleState]) -> None:
                     f"as an argument, create it inside the function, or set {INSTALLED_ATTRIBUTE} = True in "
                     "the module to let each executor import its own copy"
                 )
-            setattr(owner, name, pickle.loads(expected.data))
+            _assign_item(owner, name, pickle.loads(expected.data))
 
 
-def _capture_item(value: object) -> ItemState:
+def _assign_item(owner: Any, name: str, value: Any) -> None:
+    if name == "registry" and type(owner) is FunctionType and hasattr(owner, "dispatch"):
+        for argument_type, function in value.items():  # Of functools.singledispatch.
+            vars(owner)["register"](argument_type, function)
+    else:
+        setattr(owner, name, value)
+
+
+def _capture_item(value: object, depth: int = 0) -> ItemState:
     try:
         data = cloudpickle.dumps(value)
     except Exception:
-        return ItemState(type(value).__qualname__, None)
+        parts = _list_contents(value) if depth < MAX_DESCRIBED_DEPTH else []
+        fingerprints = [_capture_item(part, depth + 1).fingerprint for part in parts]
+        return ItemState(f"{type(value).__qualname__}{fingerprints}", None)
     return ItemState(xxh3_128_intdigest(data), data if len(data) <= MAX_MODULE_STATE_BYTES else None)
+
+
+def _list_contents(value: object) -> list[Any]:
+    """Return what the user can have changed inside an object. A library's own fields differ by process."""
+    if isinstance(value, ContextVar):
+        return [value.get(None)]
+    if isinstance(value, threading.local) or is_user_module(type(value).__module__):
+        value = getattr(value, "__dict__", {})
+    if isinstance(value, dict):
+        return [*value, *value.values()]
+    return list(value) if isinstance(value, list | tuple) else []
 
 
 def _find_owner(module: ModuleType, path: tuple[str, ...]) -> Any:
@@ -82,7 +106,7 @@ def _list_items(module: ModuleType) -> Iterator[tuple[tuple[str, ...], Any]]:
             continue
         yield (name,), value
         yield from _list_function_parts((name,), value, module)
-        if isinstance(value, type) and value.__module__ == module.__name__:
+        if isinstance(value, type | FunctionType) and value.__module__ == module.__name__:
             for attribute, member in vars(value).items():
                 if not attribute.startswith("_"):
                     yield (name, attribute), member

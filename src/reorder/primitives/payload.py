@@ -60,7 +60,10 @@ def pack_object(value: object) -> Payload:
     if (payload := _packed_functions.get(key)) is None:
         if len(_packed_functions) >= MAX_PACKED_FUNCTIONS:
             _packed_functions.clear()
-        payload = _packed_functions[key] = _pickle_object(value)
+        payload = _pickle_object(value)
+        # The key does not cover a module that travels as source.
+        if (manifest := payload.get_manifest()) and not manifest.sources:
+            _packed_functions[key] = payload
     return payload
 
 
