@@ -17,7 +17,7 @@ executor to a core removed most of the gap, so woken executors were queueing on 
 | --- | --- | --- |
 | Pin executors to cores | T3 without runahead: 216 and 229 ms to 138 and 150 ms | No: nodes that share a host, or a host with other work, would need to agree on cores |
 | Poll for 1 ms after a task, yielding the core | The same: 149 and 155 ms | No |
-| Poll for 4 ms | The same: 141 and 124 ms. With runahead: 135 to 119 ms. Deferred: unchanged | Yes, while the gaps between tasks are under 10 ms |
+| Poll for 4 ms | The same: 141 and 124 ms. With runahead: 135 to 119 ms. Deferred: unchanged | Yes, while the gaps between tasks are under 10 ms and there is more than one core |
 | Copy a tile's short rows as single elements | Rows of 112 bytes: 0.38 to 0.27 ns per byte out of the block, and 0.55 to 0.31 into it | Yes |
 | Transpose a whole row of tiles at once | 0.47 ns per byte out of the block, 0.27 into it | No |
 | Blocks that are two tiles wide | 0.22 and 0.31 ns per byte | No: a small gain, and the rechunk would get the short rows |

@@ -21,6 +21,8 @@ def receive_frames(connection: socket.socket) -> Iterator[bytearray]:
     poller = select.poll()
     poller.register(connection, select.POLLIN)
     received, spin_seconds = bytearray(), 0.0
+    # With a single core, spinning would only take time from the node.
+    max_spin_seconds = SPIN_SECONDS if len(os.sched_getaffinity(0)) > 1 else 0.0
     while True:
         if len(received) >= FRAME_HEADER.size:
             end = FRAME_HEADER.size + FRAME_HEADER.unpack_from(received)[0]
@@ -36,4 +38,4 @@ def receive_frames(connection: socket.socket) -> Iterator[bytearray]:
         if not (data := connection.recv(1 << 16)):
             return
         received += data
-        spin_seconds = SPIN_SECONDS if time.monotonic() - start < MAX_SPUN_GAP_SECONDS else 0.0
+        spin_seconds = max_spin_seconds if time.monotonic() - start < MAX_SPUN_GAP_SECONDS else 0.0
