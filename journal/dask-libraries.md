@@ -65,3 +65,16 @@ expect it to reject unequal chunks, which `reorder` unifies.
 Of the 14, seven pickle an array. Two expect lazy group codes, and one each: a rejection of unequal chunks by `map_blocks`,
 the tiles of `rolling.count`, Bottleneck's dtype for the median of `int8`, file closers that survive `dask.compute`, and
 the encoding of NaT as `int16` outside a writer, which raises `OverflowError`.
+
+## Speed
+
+`benchmarks/library_calls.py`, on 6 cores of a shared machine at a load of 40 to 55. Dask's median time over `reorder`'s, of
+three alternating runs after a first:
+
+| Input | xclim | xsdba | xgcm | xskillscore | xrft | xeofs | flox | pint |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 12 MB | 3.4 | 2.0 | 5.6 | 6.0 | 3.6 | 10.3 | 4.3 | 3.0 |
+| 379 MB | 1.1 | 1.0 | 2.6 | 1.8 | 0.9 | 3.6 | 2.0 | 2.2 |
+
+The first call of xsdba is slower than Dask's, 26 s against 18 s. Its launches attempt an effect, which ends the confined
+executors, and their successors import the other libraries again: that round was the worst for xgcm and xskillscore.
