@@ -73,7 +73,8 @@ class FrontEnd:
             if self.backend.get_time() > deadline:
                 raise ClusterError(
                     f"could not attach within recovery_timeout={timeout} s: no coordinator majority "
-                    "answered, or the cluster has no nodes; see `reorder status`"
+                    "answered, the cluster has no nodes, or it runs another release of reorder; "
+                    "see `reorder status`"
                 )
         if channel.fatal_error is not None:
             raise ClusterError(*channel.fatal_error.args) from channel.fatal_error.__cause__
