@@ -89,10 +89,33 @@ window already verified predictions byte by byte, so the predictor needs no trus
 - The last predictions of a loop are always wrong. A discarded task that may have changed a library costs a new executor,
   so such functions are left to the fork, as are blocks of more than 10 ms.
 
+## What remains
+
+Each launch then woke the I/O thread twice, and sent its own `Free`. One wake-up, and frees that travel with the next
+dispatch, were measured only together with changes to the executor. `python -m benchmarks.small_launches`, three runs
+before and three after, on two machines of the same kind:
+
+| State | p50 | Against frisky | p99 | frisky's p99 |
+| --- | --- | --- | --- | --- |
+| Before | 0.96 to 1.10 ms | 1.8x to 2.1x | 2.5 to 2.8 ms | 2.8 to 2.9 ms |
+| After | 0.77 to 0.79 ms | 2.1x to 2.3x | 2.0 to 2.2 ms | 2.3 to 2.7 ms |
+
+The driver is the limit: its two threads share the interpreter lock, and their CPU times add up to the latency. The slowest
+launches are the first three of a loop, which are not predicted.
+
+Safe launches miss the target in most runs: medians of 16,700 to 19,600 per second, against 9,400 to 10,400. One launch
+takes the user's thread 30 microseconds in a batch that runs alone, and 41 to 54 in a long loop, plus 7 to 9 on the I/O
+thread. Two guesses at the difference or the rest were wrong:
+
+- Calling the lowering directly, without NumPy's dispatch of `+=`, changed nothing (30.0 against 30.6 microseconds).
+- Freeing a batch's unfused launches at retirement instead of at the commit left the CPU time in its range. It was removed,
+  because the error of a failed replay could then only name the batch's first launch.
+
 ## ro.map
 
 Results first travelled as base64 text, in one report at the end of the launch. 64 results of 4 MB took 3.5 s, against
-0.7 s for Dask (loaded machine, 8 cores). As bytes, sent when each task ends, they take 1.0 s.
+0.7 s for Dask (loaded machine, 8 cores). As bytes, sent when each task ends, they take 1.0 s. On a quiet machine with 16
+cores they take 0.52 s against 0.27 s: each byte is still copied through the executor's socket, the node and TLS.
 
 Four or 16 blocks per executor instead of one did not shorten 256 or 128 log-normal items, because nodes already split and
 steal slow blocks. With 40 items of 0.3 s, one of three draws went from 1.37 to 0.88 of a greedy schedule. It was not kept.
