@@ -34,11 +34,6 @@ from reorder.protocol.network import Network
 
 MAX_DELAYED_FREE_BYTES = 1 << 20
 """In a predicted loop, less is freed with the next dispatch, which saves each launch a packet."""
-MIN_UNSPLIT_LAUNCHES = 64
-"""A retired batch of this many forgets its unfused launches, so that a long loop reuses their memory.
-
-If its replay fails, the error names its first launch, as it does for a batch that has been observed.
-"""
 
 
 class DriverCore:
@@ -294,8 +289,6 @@ class DriverCore:
 
     def _retire_entry(self, entry: Entry) -> None:
         entry.state = EntryState.RETIRED
-        if entry.load.launches >= MIN_UNSPLIT_LAUNCHES:
-            entry.split = None
         self.committer.retire_entry(entry, self._now)
         self.observations.retire_entry(entry)
         self.retired_load = max(self.retired_load, entry.end_load)
