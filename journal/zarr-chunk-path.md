@@ -23,8 +23,8 @@ on the direct path do not import zarr (0.3 s); numcodecs takes 0.03 s.
 Uncompressed chunks of 4 MB, one core, CPU time, 12 runs: `read` and a copy gave 2.7 to 4.8 GB/s (median 3.6), and
 `preadv` straight into the output block 4.3 to 6.4 GB/s (median 5.3). That is one copy out of the page cache, the floor.
 
-Blosc also decodes straight into the block. Zstandard does not: numcodecs accepts an output buffer that is larger than
-the frame without an error, so a short chunk would leave stale bytes in the array. Blosc has the length in its header.
+Blosc and Zstandard decode straight into the block. numcodecs accepts an output buffer that is larger than the frame
+without an error, so a short chunk would leave stale bytes in the array; we first compare the length in the header.
 
 ## Codec
 
@@ -61,3 +61,11 @@ and 224 ms for all of them at the end), and it would also wait for every other w
 writes all its files, then syncs them.
 
 Arrays with fewer than 128 chunks are not sharded: the saving is small, and other tools can then update single chunks.
+
+## Distance to the roofline of a rechunk
+
+187 MB in Zstandard chunks of 15 time steps, rechunked to 48 whole series and written by plain `to_zarr`, on 4 executors of
+a busy machine: 1.3 to 1.5 s, with 3.5 to 4.1 s of CPU in the executors. In a sampled profile, encoding was 400 of about
+580 samples and decoding 59, so the codec is about 80%. The shuffle and the files are the rest. Each chunk is read once.
+Commit 7cd7d75 takes the same time. Only another codec would help, and plain `to_zarr` must keep xarray's default;
+`ds.reorder.to_zarr` writes Blosc.
