@@ -65,3 +65,13 @@ not returned, so either store is a correct outcome, and the coordinators need no
 The first version showed that an attempt was alive with `flock`. Where locks are local to a host, a reader on another
 host discarded a live write. The lock is now a directory that is taken by a rename, and its owner's name holds the boot
 id and thread id. An owner on another host ends by a timeout, and a successor first renames its directory, which fences it.
+
+## Live arrays under successive updates
+
+Before an update, each live array stores the box of changed chunks that it reads. At first that patch was joined with
+margins of the source on each side. Random sequences of writes lost a live array in 4 of 150 runs. Either a later box
+enclosed a chunk of an earlier write, whose read raised, or a write created a directory that had been absent at opening.
+The margins also named the source twice per axis, so the expression doubled with each write.
+
+A source now records the boxes that it has released and no longer reads them, and the patches lie on it in one flat
+overlay, the oldest on top. The same 150 sequences pass.

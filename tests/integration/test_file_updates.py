@@ -12,6 +12,7 @@ from xarray import save_mfdataset
 import reorder as ro
 from reorder.errors import CorruptSourceError, SourceChangedError
 from reorder.files import zarr_transaction
+from reorder.primitives.expressions import Source, iterate_leaves
 
 pytestmark = [
     pytest.mark.usefixtures("client"),
@@ -337,3 +338,20 @@ def test_files_opened_by_tasks_behave_like_those_opened_by_the_client(client, tm
             actual.compute()
     with pytest.raises(OSError, match=r"1\.nc"):
         xr.open_mfdataset(paths, parallel=True, engine="netcdf4")
+
+
+@pytest.mark.parametrize("zarr_format", [2, 3])
+def test_live_arrays_survive_successive_region_writes(tmp_path, zarr_format):
+    """The store is sparse, so writes create directories. Later regions enclose the earlier ones."""
+    rng, values = np.random.default_rng(0), np.full((12, 4), np.nan)
+    values[::3, 1:] = rng.random((4, 3))
+    dims, encoding = ("time", "x"), {"t": {"chunks": (1, 1)}}
+    xr.Dataset({"t": (dims, values)}).to_zarr(tmp_path, zarr_format=zarr_format, encoding=encoding)
+    opened = xr.open_zarr(tmp_path).t
+    selected = opened.isel(time=[0, 11, 6]) * 2
+    for start, stop, column in [*[(row, row + 1, row % 3) for row in range(1, 12)], (0, 12, 1), (3, 9, 3)]:
+        region = {"time": slice(start, stop), "x": slice(column, column + 1)}
+        xr.Dataset({"t": (dims, rng.random((stop - start, 1)))}).to_zarr(tmp_path, region=region)
+    assert sum(type(leaf) is Source for leaf in iterate_leaves(opened.data.get_expression())) == 1
+    np.testing.assert_array_equal(opened, values)
+    np.testing.assert_array_equal(selected, values[[0, 11, 6]] * 2)

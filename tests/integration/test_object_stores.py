@@ -276,6 +276,7 @@ def test_cached_listing_does_not_hide_a_store(url, options):
     for group in ("a", "b"):
         dataset.to_zarr(store, group=group, mode="a", consolidated=False)
         assert group in xr.open_datatree(store, engine="zarr", consolidated=False)
+        assert group in xr.open_datatree(url, engine="zarr", storage_options=options, consolidated=False)
     np.testing.assert_array_equal(
         xr.open_zarr(url, group="a", storage_options=options, consolidated=False).t, VALUES
     )

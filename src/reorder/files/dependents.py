@@ -19,7 +19,7 @@ from reorder.errors import ClusterMemoryError, CorruptSourceError, SourceChanged
 from reorder.files.object_store.credentials import pack_source
 from reorder.files.patching import surround_patch
 from reorder.files.zarr_keys import is_at_or_below
-from reorder.primitives.expressions import Expression, Source, Stored, iterate_leaves
+from reorder.primitives.expressions import Expression, Overlay, Source, Stored, iterate_leaves
 from reorder.primitives.payload import Payload
 from reorder.protocol.grid import (
     Region,
@@ -36,7 +36,7 @@ class PartlyChangeableSource(Protocol):
     """A source of many files."""
 
     def allow_changes(self, names: list[str]) -> tuple[Any, Region | None]:
-        """Return a source that stays readable outside the files in names, and a box around their elements."""
+        """Return a source that no longer reads the files in names, and the box of the values it lost."""
 
 
 class _Effect(NamedTuple):
@@ -45,6 +45,8 @@ class _Effect(NamedTuple):
     payload: Payload
     """Replaces the payload of the source."""
     changed_region: Region | None
+    is_readable: bool = True
+    """Whether the new payload can be read in changed_region, where it gives arbitrary values."""
 
 
 def materialize_dependents(
@@ -59,7 +61,12 @@ def materialize_dependents(
     # A smaller array can then share the patch of a larger one.
     for register, value in sorted(values, key=lambda item: -prod(item[1].expression.shape)):
         try:
-            rewriter.protect_register(session, register, value)
+            try:
+                rewriter.protect_register(session, register, value)
+            except SourceChangedError:
+                # A patch is a box, which may hold a changed file that the array does not read.
+                with session.begin_launch("materialize", wait=True) as launch:
+                    launch.assign(register, store_tiles(launch, value.expression, value.tiles))
         except SourceChangedError:
             # The array is already unreadable, and will report that when it is used.
             continue
@@ -104,9 +111,7 @@ class _Rewriter:
                     if (region := regions.get(data)) is not None:
                         if (data, region) not in patches:
                             patches[data, region] = _store_patch(launch, leaves[data], region, value)
-                        replacements[data] = surround_patch(
-                            patches[data, region], region, leaf, make_full_region(leaf.shape)
-                        )
+                        replacements[data] = _apply_patch(leaf, patches[data, region], region, effect)
                 expression = _replace_sources(value.expression, replacements, {})
             launch.assign(register, expression)
         self._patches = patches
@@ -123,13 +128,11 @@ class _Rewriter:
         names = [file[len(path) + 1 :] for file in self._changed_files[first:last]]
         is_replaced = any(is_at_or_below(path, prefix) for prefix in self._replaced_paths)
         if is_replaced or (names and not isinstance(source, PartlyChangeableSource)):
-            return _Effect(leaf.source, make_full_region(leaf.shape))
+            return _Effect(leaf.source, make_full_region(leaf.shape), is_readable=False)
         if not names:
             return None
         new_source, region = source.allow_changes(names)
-        if new_source is source:
-            return None if region is None else _Effect(leaf.source, region)
-        return _Effect(pack_source(new_source), region)
+        return None if new_source is source else _Effect(pack_source(new_source), region)
 
 
 def _find_changed_reads(expression: Expression, effects: dict[bytes, _Effect]) -> dict[bytes, Region]:
@@ -157,6 +160,29 @@ def _store_patch(launch: Launch, leaf: Source, region: Region, value: Value) -> 
     return store_tiles(launch, select_region_expression(leaf, region), tiles)
 
 
+def _apply_patch(leaf: Source, patch: Stored, region: Region, effect: _Effect) -> Expression:
+    """An Overlay names leaf once. Margins name it twice per axis, which successive writes would multiply."""
+    if not effect.is_readable:
+        return surround_patch(patch, region, leaf, make_full_region(leaf.shape))
+    return Overlay(
+        leaf.shape, leaf.dtype_code, (leaf, patch), tuple(start for start, _ in region), (1,) * len(region)
+    )
+
+
+def _flatten_overlay(outer: Expression) -> Expression:
+    """The patches of earlier writes stay on top."""
+    if (
+        type(outer) is not Overlay
+        or type(inner := outer.operands[0]) is not Overlay
+        or inner.dtype != outer.dtype
+    ):
+        return outer
+    operands = (*inner.operands, *outer.operands[1:])
+    return replace(
+        outer, operands=operands, starts=inner.starts + outer.starts, steps=inner.steps + outer.steps
+    )
+
+
 def _replace_sources(
     expression: Expression, replacements: dict[bytes, Expression], results: dict[int, Expression]
 ) -> Expression:
@@ -164,5 +190,5 @@ def _replace_sources(
         return replacements.get(expression.source.data, expression)
     if (children := expression.get_children()) and id(expression) not in results:
         new_children = tuple(_replace_sources(child, replacements, results) for child in children)
-        results[id(expression)] = expression.replace_children(new_children)
+        results[id(expression)] = _flatten_overlay(expression.replace_children(new_children))
     return results.get(id(expression), expression)

@@ -1,6 +1,7 @@
 """Reads selections of a Zarr array from its chunk files, synchronously, inside a task."""
 
 import re
+from collections.abc import Iterator
 from dataclasses import dataclass, replace
 from functools import partial
 from typing import Any, Self
@@ -9,7 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from reorder.errors import CorruptSourceError
-from reorder.files.chunk_files import ChunkFile, Snapshot
+from reorder.files.chunk_files import ChunkFile, FileRead, Snapshot
 from reorder.files.zarr_keys import is_metadata_key
 from reorder.files.zarr_layout import (
     ABSENT_CHUNK,
@@ -21,7 +22,7 @@ from reorder.files.zarr_layout import (
     make_selection,
     read_shard_index,
 )
-from reorder.protocol.grid import Region
+from reorder.protocol.grid import Region, is_empty_region
 
 MAX_SHARD_READ_BYTES = 16 << 20
 """Adjacent chunks of a shard are read with one call, up to this size."""
@@ -34,6 +35,8 @@ class ZarrSource:
     snapshot: Snapshot
     layout: ZarrLayout
     allows_absent_chunks: bool = True
+    released_boxes: tuple[Region, ...] = ()
+    """Ranges of file indices that are no longer read. The expression has patches for the part it uses."""
 
     @property
     def path(self) -> str:
@@ -53,27 +56,42 @@ class ZarrSource:
         self.snapshot.read_files(
             (self.layout.key_format.format(*cell.position), lambda file: None)
             for cell in iterate_cells(make_selection(region), self.layout.file_shape)
+            if not self._is_released(cell)
         )
 
     def allow_changes(self, names: list[str]) -> tuple[Self, Region | None]:
         """See dependents.PartlyChangeableSource."""
-        layout, region = self.layout, None
+        layout, snapshot = self.layout, self.snapshot.allow_changes(names)
+        source = self if snapshot is self.snapshot else replace(self, snapshot=snapshot)
         pattern = re.compile(re.escape(layout.key_format).replace(re.escape("{}"), r"(\d+)"))
         matches = [
             match for name in names if not is_metadata_key(name) and (match := pattern.fullmatch(name))
         ]
-        if matches:
-            positions = np.array([match.groups() for match in matches]).astype(np.int64)
-            bounds = zip(positions.min(0).tolist(), positions.max(0).tolist(), strict=True)
-            region = tuple(layout.get_file_range(axis, *indices) for axis, indices in enumerate(bounds))
-        snapshot = self.snapshot.allow_changes(names)
-        return self if snapshot is self.snapshot else replace(self, snapshot=snapshot), region
+        if not matches:
+            return source, None
+        positions = np.array([match.groups() for match in matches]).astype(np.int64)
+        box = tuple(zip(positions.min(0).tolist(), (positions.max(0) + 1).tolist(), strict=True))
+        region = tuple(layout.get_file_range(axis, start, stop - 1) for axis, (start, stop) in enumerate(box))
+        if is_empty_region(region) or box in self.released_boxes:
+            return source, None
+        return replace(source, released_boxes=(*self.released_boxes, box)), region
+
+    def _is_released(self, cell: Cell) -> bool:
+        return any(
+            all(start <= index < stop for index, (start, stop) in zip(cell.position, box, strict=True))
+            for box in self.released_boxes
+        )
 
     def _read_selection(self, selection: Selection, out: NDArray[Any]) -> None:
-        self.snapshot.read_files(
-            (name := self.layout.key_format.format(*cell.position), partial(self._read_file, name, cell, out))
-            for cell in iterate_cells(selection, self.layout.file_shape)
-        )
+        def iterate_reads() -> Iterator[FileRead]:
+            for cell in iterate_cells(selection, self.layout.file_shape):
+                if self.released_boxes and self._is_released(cell):
+                    out[cell.outer_key] = self.layout.fill_value
+                else:
+                    name = self.layout.key_format.format(*cell.position)
+                    yield name, partial(self._read_file, name, cell, out)
+
+        self.snapshot.read_files(iterate_reads())
 
     def _read_file(self, name: str, cell: Cell, out: NDArray[Any], file: ChunkFile | None) -> None:
         layout, out = self.layout, out[cell.outer_key]

@@ -40,7 +40,9 @@ class FsspecClient(StoreClient):
         return not hasattr(self.store.fs, "sync_fs")
 
     def invalidate_cache(self) -> None:
-        self.store.fs.invalidate_cache()
+        # fsspec keeps one instance, with its own listings, for each thread and set of options.
+        for file_system in [self.store.fs, *type(self.store.fs)._cache.values()]:
+            file_system.invalidate_cache()
 
     def _get_path(self, key: str) -> str:
         return join_key(self.store.path.rstrip("/"), key)

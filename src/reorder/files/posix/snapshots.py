@@ -8,6 +8,7 @@ from dataclasses import dataclass, field, replace
 from functools import lru_cache
 from typing import NamedTuple, Self
 
+from reorder.errors import SourceChangedError
 from reorder.files.chunk_files import FileRead
 from reorder.files.posix.fingerprints import (
     FileFingerprint,
@@ -127,7 +128,10 @@ class DirectorySnapshot:
         listings = dict(self.listings)
         for subdirectory in _get_ancestors({name.rpartition("/")[0] for name in names}) - set(listings):
             directory = f"{self.path}/{subdirectory}"
-            with suppress(FileNotFoundError):
+            with suppress(FileNotFoundError, SourceChangedError):
+                if subdirectory and not os.path.lexists(directory) and self._is_absent(subdirectory):
+                    listings[subdirectory] = frozenset()
+                    continue
                 entries = frozenset(os.listdir(directory))
                 if read_status(directory).st_ctime_ns <= self.change_threshold:
                     listings[subdirectory] = entries
