@@ -16,6 +16,11 @@ class OutputRelease:
         """The launch whose results a caller waits for. Those of other launches are discarded."""
         self.results: list[Any] = []
 
+    def discard_outputs(self, launch_index: int) -> None:
+        """Forget what the launches from launch_index on have retired, if it has not been shown yet."""
+        while self.outputs and (origin := self.outputs[-1][0].origin) and origin.launch_index >= launch_index:
+            self.outputs.pop()
+
     def release_outputs(self) -> None:
         """Empty outputs. A warning is shown at most once per launch."""
         previous = None

@@ -31,6 +31,7 @@ def roll_back(queue: LaunchQueue, history: FaultHistory, failure: Failure) -> Ba
         steps += [(setattr, register, "release_index", 0) for register in inherited]
         steps += history.plan_append(fault, registers.values(), restored_registers + inherited)
     queue.views.mark_changed(registers.values())
+    queue.output_release.discard_outputs(next_origin.launch_index)
     try:
         apply_steps(steps)
         queue.channel.wake()
