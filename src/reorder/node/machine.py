@@ -98,6 +98,8 @@ class NodeMachine:
     @property
     def is_busy(self) -> bool:
         """While this is true, call handle_busy_tick at short intervals."""
+        if self._epoch is not None and self._epoch.context.tree.has_unreported_launches:
+            return True
         return any(task.needs_frequent_ticks for task in self._scheduler.issue.running.values())
 
     def handle_message(self, peer: str, message: Message | LinkMessage, now: float) -> None:
@@ -196,7 +198,7 @@ class NodeMachine:
         if epoch.parent is not None:
             if byte_count := self.traffic.take_bytes():
                 epoch.context.tree.statistics["bytes_transferred"] += byte_count
-            epoch.context.tree.send_report(epoch.parent, self._is_progress_due)
+            epoch.context.tree.send_report(epoch.parent, now, self._is_progress_due)
         self._is_progress_due = False
 
     def get_metrics(self) -> dict[str, float]:

@@ -31,6 +31,14 @@ from reorder.protocol.messages import (
 from reorder.protocol.network import Network
 
 ROOT = -1
+BATCHING_SECONDS = 0.04
+MIN_BATCHING_MEMBERS = 32
+MIN_BATCHING_LAUNCHES = 3
+"""In a cluster of that size, a node with this many open launches reports once per BATCHING_SECONDS.
+
+The driver then retires and dispatches in batches, so that it and each node with children handle far fewer
+packets per launch. See journal/node-structure.md.
+"""
 MIN_ATTRIBUTED_SECONDS = 0.02
 """Faster tasks are left out of LaunchSummary.member_tile_counts, which keeps most reports small."""
 
@@ -68,6 +76,10 @@ class Watermark:
         self._party_counts[sequence] = len(children) + 1
         for child in children:
             self._forwarded.setdefault(child, deque()).append(sequence)
+
+    @property
+    def open_count(self) -> int:
+        return len(self._party_counts)
 
     def is_open(self, sequence: SequenceNumber) -> bool:
         return sequence in self._party_counts
@@ -116,6 +128,7 @@ class RetireTree:
         self.statistics: Counter[str] = Counter()
         """Increments of the client's statistics. Like outputs and summaries, a report empties them."""
         self._last_report = Report(epoch, NO_SEQUENCE, NO_SEQUENCE, None, None, [])
+        self._last_report_time = -BATCHING_SECONDS
 
     def forward_command(self, command: Command) -> None:
         """Send command into each subtree that contains a target, and start to track it."""
@@ -185,15 +198,27 @@ class RetireTree:
         self.launches.record_child_watermark(child, report.launch_watermark)
         self.replicas.record_child_watermark(child, report.replica_watermark)
 
-    def send_report(self, parent: str, includes_progress: bool = False) -> None:
+    @property
+    def has_unreported_launches(self) -> bool:
+        return self.launches.value != self._last_report.launch_watermark
+
+    def send_report(self, parent: str, now: float, includes_progress: bool = False) -> None:
         """Send one report if there is a new watermark, fault or result.
 
-        With includes_progress, which is meant for a timer, new summaries or statistics suffice.
+        With includes_progress, which is meant for a timer, new summaries or statistics suffice. If
+        has_unreported_launches remains true, call this again within about BATCHING_SECONDS.
         """
         last, launches, replicas = self._last_report, self.launches, self.replicas
         fault = None if launches.fault is last.fault else launches.fault
         replica_fault = None if replicas.fault is last.replica_fault else replicas.fault
-        has_advanced = launches.value != last.launch_watermark or replicas.value != last.replica_watermark
+        is_batching = (
+            now - self._last_report_time < BATCHING_SECONDS
+            and launches.open_count >= MIN_BATCHING_LAUNCHES
+            and len(self._addresses) >= MIN_BATCHING_MEMBERS
+        )
+        has_advanced = replicas.value != last.replica_watermark or (
+            self.has_unreported_launches and not is_batching
+        )
         tile = None if self.interrupted_tile is last.interrupted_tile else self.interrupted_tile
         has_results = bool(self.outputs) and self.outputs[-1].channel == RESULT_CHANNEL
         if (
@@ -209,6 +234,7 @@ class RetireTree:
             report.tile_faults, self.tile_faults = self.tile_faults, []
             report.interrupted_tile, last.interrupted_tile = tile, self.interrupted_tile
             self._network.send(parent, report)
+            self._last_report_time = now
             self.outputs, self.summaries = [], {}
             self.statistics.clear()
             last.launch_watermark, last.replica_watermark = launches.value, replicas.value
