@@ -76,5 +76,6 @@ three alternating runs after a first:
 | 12 MB | 3.4 | 2.0 | 5.6 | 6.0 | 3.6 | 10.3 | 4.3 | 3.0 |
 | 379 MB | 1.1 | 1.0 | 2.6 | 1.8 | 0.9 | 3.6 | 2.0 | 2.2 |
 
-The first call of xsdba is slower than Dask's, 26 s against 18 s. Its launches attempt an effect, which ends the confined
-executors, and their successors import the other libraries again: that round was the worst for xgcm and xskillscore.
+The first call of xsdba is slower than Dask's, 26 s against 18 s. Its import lets Numba probe a cache directory, an effect
+that ends the confined executors, and their successors import the other libraries again: that round was the worst for xgcm
+and xskillscore.
