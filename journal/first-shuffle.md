@@ -40,5 +40,26 @@ per peer. For 599 peers that extrapolates to 4.3 s against at most 3.0 s of CPU 
 With OpenSSL 3.6 and a limit of 16, the gain was 6% (2.05 to 1.93 ms, 160 endpoints). Collisions fall with the ratio of the
 limit to the peer count: at 16 of 99, 68% of the dials still started, against an ideal of 50%.
 
-The first measurement showed no gain at all. A slot expires after 0.5 s so that silent peers cannot block the others, and with
+The first measurement showed no gain at all. A slot expired after 0.5 s so that silent peers cannot block the others, and with
 15 endpoints per process every slot expired. The benchmark now scales that time by the endpoints per process.
+
+## Slow links were taken for broken ones
+
+On 600 machines the first run then took 104 s against 19 to 22 s for later ones. Two healthy machines, which never missed a
+heartbeat, lost their links to about ten peers each in the first shuffle. They and a third were evicted, twice. The network
+delays the first packets to a new peer by seconds, and the logs did not say which timeout had expired. They do now.
+
+Nothing at one end distinguishes a link that is silent for 10 s from a partition. But link timeouts matter only for partitions
+between live processes: a dead process refuses, and a dead host misses its heartbeats. So from 32 members on, a link may be
+silent for 40 s and take 20 s to resume, a dial is repeated after a timeout or a failed address resolution, and keepalives are
+five times rarer. The price is one stall of 45 to 65 s, instead of 13 s, for a partition in such a cluster.
+
+| 40 nodes on one host; two receive nothing during a rechunk | Before | After |
+| --- | --- | --- |
+| For 25 s | An eviction after 8 s | 27 s, no epoch |
+| For 70 s | The same | An eviction after 45 s |
+
+The first version counted an endpoint's own links, and failed that test: the slow node is the one that nobody has reached yet.
+The count now comes from the view.
+
+A dial slot of 0.5 s also allowed only 16 dials per second when every new peer is slow, or 19 s for 300 peers. It is now 0.1 s.

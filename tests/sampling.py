@@ -20,6 +20,7 @@ SAMPLING_STEPS = {
     "tests/integration/test_file_expression_programs.py::test_random_program": 4,
     "tests/integration/test_random_programs.py::test_random_program": 5,
     "tests/integration/test_runahead.py::test_random_program_matches_numpy": 4,
+    "tests/integration/test_transport_namespaces.py::test_large_cluster_outlasts_a_silent_network": 2,
     "tests/integration/test_xarray_operations.py::test_grouped_mean": 3,
     "tests/integration/test_xarray_operations.py::test_grouped_reduction": 3,
     "tests/integration/test_xarray_random_cases.py::test_groups_windows_and_regions": 3,

@@ -1,5 +1,6 @@
 """The transport between two network namespaces, where addresses are not loopback."""
 
+import select
 import signal
 import subprocess
 import sys
@@ -8,6 +9,7 @@ import time
 import pytest
 
 from reorder.transport.credentials import ConnectionInfo, Credentials, write_connection_file
+from reorder.transport.timeouts import DEFAULT_TIMEOUTS
 from tests.integration.network_namespaces import ADDRESSES, namespace_pair  # noqa: F401
 
 PEER_SCRIPT = """
@@ -15,6 +17,7 @@ import asyncio, sys, msgspec
 from reorder.transport.credentials import read_connection_file
 from reorder.transport.endpoint import Endpoint
 from reorder.transport.runtime import run_server
+from reorder.transport.timeouts import MANY_LINKS_COUNT
 
 class Text(msgspec.Struct, tag=True, array_like=True):
     text: str
@@ -27,7 +30,16 @@ async def main(path, host, peer):
         lambda peer: print("link failure", flush=True),
     )
     await endpoint.listen("0.0.0.0", 7000, host)
-    asyncio.get_running_loop().add_reader(0, lambda: endpoint.send(peer, Text(input())))
+
+    def send_line():
+        line = input()
+        if line == "expect many links":
+            endpoint.expect_peers(MANY_LINKS_COUNT)
+            print("ready", flush=True)
+        else:
+            endpoint.send(peer, Text(line))
+
+    asyncio.get_running_loop().add_reader(0, send_line)
     print("listening", flush=True)
     await asyncio.Event().wait()
 
@@ -78,6 +90,24 @@ def test_traffic_between_hosts_is_encrypted(namespace_pair, peers, tmp_path):  #
     packets = capture_path.read_bytes()
     assert b"confidential" not in packets
     assert b"reorder" not in packets
+
+
+@pytest.mark.parametrize("is_connected", [True, False])
+def test_large_cluster_outlasts_a_silent_network(namespace_pair, peers, is_connected):  # noqa: F811
+    if is_connected:
+        send_line(peers[0], "first")
+        assert peers[1].stdout.readline() == "first\n"
+    for peer in peers:
+        send_line(peer, "expect many links")
+        assert peer.stdout.readline() == "ready\n"
+    namespace_pair[1].run_ip("link set veth down")
+    send_line(peers[0], "delayed")
+    time.sleep(DEFAULT_TIMEOUTS.silence_seconds + DEFAULT_TIMEOUTS.resume_seconds + 2)
+    namespace_pair[1].run_ip("link set veth up")
+    assert select.select([peer.stdout for peer in peers], [], [], 60)[0] == [peers[1].stdout]
+    assert peers[1].stdout.readline() == "delayed\n"
+    send_line(peers[1], "reply")
+    assert peers[0].stdout.readline() == "reply\n"
 
 
 def test_stopped_peer_keeps_its_link_and_a_partition_fails_it(namespace_pair, peers):  # noqa: F811

@@ -163,6 +163,9 @@ class SimulatedProcess:
                 self._network.transmit(self, peer, None)
         self.is_alive, self.is_silent = False, is_silent
 
+    def expect_peers(self, peer_count):
+        """Simulated links have the same timeouts in a cluster of any size."""
+
     def disconnect(self, peer):
         """Close the link without a failure at this end."""
         if peer in self.links:

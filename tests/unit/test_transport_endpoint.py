@@ -17,6 +17,7 @@ import numpy as np
 import pytest
 import uvloop
 from msgspec import Struct
+from msgspec.structs import replace
 
 from reorder.transport import connection, dialing, framing
 from reorder.transport import endpoint as endpoint_module
@@ -24,6 +25,7 @@ from reorder.transport.address import parse_address
 from reorder.transport.credentials import Credentials
 from reorder.transport.endpoint import Endpoint
 from reorder.transport.runtime import CRASH_EXIT_CODE
+from reorder.transport.timeouts import DEFAULT_TIMEOUTS
 
 CREDENTIALS = Credentials.generate()
 FRAGMENT = os.urandom(1 << 20)
@@ -226,7 +228,7 @@ def is_connected(recorder):
 @pytest.mark.parametrize("client_name", [None, "driver"])
 @run_on_uvloop
 async def test_link_fails_if_the_peer_has_dropped_it_during_a_reset(client_name, monkeypatch):
-    monkeypatch.setattr(endpoint_module, "RESUME_TIMEOUT_SECONDS", 0.2)
+    monkeypatch.setattr(endpoint_module, "DEFAULT_TIMEOUTS", replace(DEFAULT_TIMEOUTS, resume_seconds=0.2))
     async with open_pair(client_name=client_name) as (server, client):
         client.endpoint.send(server.endpoint.name, Control(0))
         await wait_until(lambda: server.messages and is_connected(client))
@@ -492,7 +494,7 @@ async def test_mismatched_peer_is_refused(server_tls, client_tls, credentials):
 @with_and_without_tls
 @run_on_uvloop
 async def test_unauthenticated_input_is_refused(force_tls, monkeypatch):
-    monkeypatch.setattr(connection, "ACCEPT_TIMEOUT_SECONDS", 0.5)
+    monkeypatch.setattr(endpoint_module, "DEFAULT_TIMEOUTS", replace(DEFAULT_TIMEOUTS, accept_seconds=0.5))
     generator = random.Random(0)
     challenge = framing.make_frame(connection.MAGIC + bytes(connection.NONCE_BYTES))
     batch = framing.make_frame(msgspec.msgpack.encode([Control(0)]))

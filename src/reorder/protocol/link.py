@@ -285,6 +285,7 @@ class CoordinatorLink:
             }
         # A node may have been given the port of a coordinator that was replaced.
         self._known_coordinators.difference_update(member.address for member in view.members)
+        self._network.expect_peers(len(view.members))
         self._epoch = view.epoch
         self._cut_number = view.catalog.cut_number
         self._suspects = []

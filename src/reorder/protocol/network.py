@@ -22,6 +22,9 @@ class Network(Protocol):
         on_done runs exactly once, when the iterator is exhausted or abandoned.
         """
 
+    def expect_peers(self, peer_count: int) -> None:
+        """Prepare for links to this many peers."""
+
 
 class EpochNetwork:
     """A Network for one epoch, which sends nothing more to a peer after a link failure.
@@ -43,3 +46,6 @@ class EpochNetwork:
             on_done()
         else:
             self._network.send_bulk(peer, messages, on_done)
+
+    def expect_peers(self, peer_count: int) -> None:
+        self._network.expect_peers(peer_count)

@@ -21,6 +21,7 @@ from typing import Protocol, cast
 from reorder.transport.address import is_loopback
 from reorder.transport.credentials import Credentials
 from reorder.transport.framing import MAX_FRAME_BYTES, FrameReader, ProtocolError, make_frame
+from reorder.transport.timeouts import LinkTimeouts
 from reorder.transport.tls import TlsSession
 
 logger = logging.getLogger(__name__)
@@ -28,8 +29,6 @@ logger = logging.getLogger(__name__)
 MAGIC = b"reorder\x02"
 NONCE_BYTES = 16
 HANDSHAKE_FRAME_BYTES = 64
-LINK_TIMEOUT_SECONDS = 8
-ACCEPT_TIMEOUT_SECONDS = 15.0
 DIAL_HANDSHAKE_TIMEOUT_SECONDS = 120.0
 """Long, because a peer whose kernel accepted the connection is reachable and may only be busy."""
 UNSENT_BYTES = 128 << 10
@@ -39,9 +38,7 @@ _TCP_NOTSENT_LOWAT = 25
 """The socket module of conda's Python lacks this constant."""
 _REMOTE_SOCKET_OPTIONS = (
     (socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1),
-    (socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, LINK_TIMEOUT_SECONDS // 2),
     (socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 1),
-    (socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, LINK_TIMEOUT_SECONDS * 1000),
     (socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, UNSENT_BYTES),
 )
 
@@ -49,6 +46,7 @@ _REMOTE_SOCKET_OPTIONS = (
 class ConnectionOwner(Protocol):
     credentials: Credentials
     force_tls: bool
+    timeouts: LinkTimeouts
     plaintext_buffer: memoryview
     ciphertext_buffer: memoryview
 
@@ -57,8 +55,8 @@ class ConnectionOwner(Protocol):
 
     def handle_writable(self, connection: "Connection") -> None: ...
 
-    def handle_closed(self, connection: "Connection", is_broken: bool) -> None:
-        """is_broken means a reset or a timeout, as opposed to a close by either end."""
+    def handle_closed(self, connection: "Connection", error: Exception | None) -> None:
+        """error is a reset or a timeout. It is None after a close by either end."""
 
 
 class Connection(asyncio.BufferedProtocol):
@@ -85,6 +83,16 @@ class Connection(asyncio.BufferedProtocol):
 
     def set_frame_handler(self, on_frame: Callable[[memoryview], None]) -> None:
         self._reader.on_frame = on_frame
+
+    def apply_timeouts(self) -> None:
+        """Give the kernel the owner's current timeouts. Loopback cannot partition, and needs none."""
+        if self._tls is not None and self._transport is not None and not self._transport.is_closing():
+            tcp_socket, seconds = (
+                self._transport.get_extra_info("socket"),
+                self._owner.timeouts.silence_seconds,
+            )
+            tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, seconds // 2)
+            tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, seconds * 1000)
 
     def write_frames(self, frames: Sequence[bytes | bytearray]) -> int:
         """Return the number of bytes that the socket carries for frames."""
@@ -122,7 +130,7 @@ class Connection(asyncio.BufferedProtocol):
         self._peer_address = peer_address[:2]
         self._transport.set_write_buffer_limits(UNSENT_BYTES)
         self._timeout = asyncio.get_running_loop().call_later(
-            DIAL_HANDSHAKE_TIMEOUT_SECONDS if self.is_dialer else ACCEPT_TIMEOUT_SECONDS,
+            DIAL_HANDSHAKE_TIMEOUT_SECONDS if self.is_dialer else self._owner.timeouts.accept_seconds,
             self.refuse_peer,
             "the handshake timed out",
         )
@@ -134,6 +142,7 @@ class Connection(asyncio.BufferedProtocol):
             self._tls = TlsSession(
                 self._owner.credentials, not self.is_dialer, self._write_ciphertext, self._send_challenge
             )
+            self.apply_timeouts()
             self._tls.advance_handshake()
         else:
             addresses = sorted([peer_address[:2], transport.get_extra_info("sockname")[:2]])
@@ -163,10 +172,10 @@ class Connection(asyncio.BufferedProtocol):
         self._owner.handle_writable(self)
 
     def connection_lost(self, exc: Exception | None) -> None:
-        is_broken = exc is not None and not self._is_closed
+        error = None if self._is_closed else exc
         self._stop_receiving()
         self._transport = self._tls = None
-        self._owner.handle_closed(self, is_broken)
+        self._owner.handle_closed(self, error)
 
     def _stop_receiving(self) -> None:
         self._is_closed = True

@@ -12,8 +12,8 @@ from collections.abc import Callable
 from reorder.transport.link import PeerLink
 
 MAX_CONCURRENT_DIALS = 8
-SLOT_SECONDS = 0.5
-"""A dial stops counting toward the limit after this long, so that silent peers do not block the others."""
+SLOT_SECONDS = 0.1
+"""A dial stops counting toward the limit after this long, so that slow peers do not delay the others."""
 JITTER_SECONDS = 1.0
 """Dials that are requested within this interval start in random order, so that no peer gets them all."""
 

@@ -1,11 +1,12 @@
 """The production implementation of protocol.network.Network.
 
 All state about one peer is a link. It sends on one connection at a time, and has a second one, for receiving
-only, if both ends dialled at once. If a connection is reset or times out, the link dials once more and
-resumes. It fails if that attempt fails, or if either end closes a connection on purpose or by exiting.
+only, if both ends dialled at once. If a connection is reset or times out, the link dials again and
+resumes. It fails if that is refused or times out, or if either end closes a connection or exits.
 """
 
 import asyncio
+import errno
 import logging
 import secrets
 import socket
@@ -19,23 +20,21 @@ from msgspec import Struct
 
 from reorder.transport.address import format_address, parse_address
 from reorder.transport.compression import Compressor
-from reorder.transport.connection import LINK_TIMEOUT_SECONDS, Connection
+from reorder.transport.connection import Connection
 from reorder.transport.credentials import Credentials
 from reorder.transport.dialing import DialQueue
 from reorder.transport.framing import ProtocolError, allocate_receive_buffer, make_frame
 from reorder.transport.link import LinkIdentity, PeerLink
 from reorder.transport.runtime import raise_descriptor_limit
+from reorder.transport.timeouts import DEFAULT_TIMEOUTS, MANY_LINKS_COUNT, MANY_LINKS_TIMEOUTS
 
 logger = logging.getLogger(__name__)
 
 MAX_PENDING_HANDSHAKES = 4096
 """Accepting one more connection closes the oldest that has not completed its handshake."""
 
-MANY_LINKS_COUNT = 128
-"""An endpoint raises the descriptor limit only at this many links, as its process may be the user's."""
-
-RESUME_TIMEOUT_SECONDS = 1.5
-"""For the dial that replaces a broken connection. It allows for one lost SYN."""
+REDIAL_DELAY_SECONDS = 0.5
+"""After a dial that found no route, as when address resolution timed out."""
 
 BULK_CREDIT_BYTES = 8 << 20
 MIN_LINK_CREDIT_BYTES = 256 << 10
@@ -80,13 +79,14 @@ class Endpoint:
         self.name = name
         self.credentials = credentials
         self.force_tls = force_tls
+        self.timeouts = DEFAULT_TIMEOUTS
         self.plaintext_buffer = allocate_receive_buffer()
         self.ciphertext_buffer = allocate_receive_buffer()
         self._decode_batch = msgspec.msgpack.Decoder(list[message_type]).decode
         self._on_message = on_message
         self._on_link_failure = on_link_failure
         self._on_bytes_sent = on_bytes_sent
-        self._dial_queue = DialQueue(partial(self._start_connecting, timeout=LINK_TIMEOUT_SECONDS))
+        self._dial_queue = DialQueue(self._start_connecting)
         self._compressor = Compressor()
         self._bulk_links: set[PeerLink] = set()
         self._id = secrets.randbits(63)
@@ -128,6 +128,14 @@ class Endpoint:
         else:
             asyncio.get_running_loop().call_soon(on_done)
 
+    def expect_peers(self, peer_count: int) -> None:
+        """From MANY_LINKS_COUNT on, permanently raise the timeouts and the descriptor limit."""
+        if peer_count >= MANY_LINKS_COUNT and self.timeouts is not MANY_LINKS_TIMEOUTS:
+            raise_descriptor_limit()  # Not earlier, because this process may be the user's.
+            self.timeouts = MANY_LINKS_TIMEOUTS
+            for connection in (*self._link_by_connection, *self._pending_handshakes):
+                connection.apply_timeouts()
+
     def disconnect(self, peer: str) -> None:
         """Drop the link and what is queued on it. Only the peer is told of a link failure."""
         if link := self._links.get(peer):
@@ -166,7 +174,7 @@ class Endpoint:
         except Exception as error:
             context = {"message": "A bulk iterator raised", "exception": error}
             asyncio.get_running_loop().call_exception_handler(context)
-            self._fail_link(link)
+            self._fail_link(link, "a bulk iterator raised")
             return
         if not link.has_bulk_data:
             self._bulk_links.discard(link)
@@ -184,22 +192,40 @@ class Endpoint:
         if self._is_closed:
             link.is_open = False
             return link
-        if ":" not in peer:
-            self._start_connecting(link, 0)
-        elif self._server is None:  # No peer can dial first.
-            self._start_connecting(link, LINK_TIMEOUT_SECONDS)
-        else:
+        self._add_link(link)
+        if ":" in peer and self._server is not None:  # The peer may dial first.
             self._dial_queue.add_link(link)
-        self._links[peer] = link
-        if len(self._links) == MANY_LINKS_COUNT:
-            raise_descriptor_limit()
+        else:
+            self._start_connecting(link)
         return link
 
-    def _start_connecting(self, link: PeerLink, timeout: float) -> None:
-        link.connect_task = asyncio.get_running_loop().create_task(self._connect_link(link, timeout))
+    def _add_link(self, link: PeerLink) -> None:
+        self._links[link.peer] = link
+        self.expect_peers(len(self._links))
 
-    async def _connect_link(self, link: PeerLink, timeout: float) -> None:
+    def _start_connecting(self, link: PeerLink) -> None:
+        link.connect_task = asyncio.get_running_loop().create_task(self._connect_link(link))
+
+    async def _connect_link(self, link: PeerLink) -> None:
         """Dial the peer, or wait for it to dial if it does not listen. A connection from it cancels this."""
+        is_resuming = link.peer_identity is not None
+        if ":" not in link.peer:
+            await asyncio.sleep(DEFAULT_TIMEOUTS.resume_seconds if is_resuming else 0)
+            reason = None
+        elif (error := await self._dial_peer(link, is_resuming)) is None:
+            return
+        else:
+            is_down = isinstance(error, ConnectionRefusedError) and not is_resuming
+            reason = (
+                None
+                if is_down
+                else f"{'resuming' if is_resuming else 'the first dial'} failed with {error!r}"
+            )
+        link.connect_task = None
+        self._fail_link(link, reason)
+
+    async def _dial_peer(self, link: PeerLink, is_resuming: bool) -> Exception | None:
+        """Return the last error if no connection was made. Only silence and a missing route are retried."""
 
         def make_connection() -> Connection:
             connection = Connection(self, is_dialer=True)
@@ -209,19 +235,25 @@ class Endpoint:
                 connection.abort()
             return connection
 
-        if ":" in link.peer:
+        def get_remaining_seconds() -> float:
+            timeout = self.timeouts.resume_seconds if is_resuming else self.timeouts.silence_seconds
+            return start_time + timeout - loop.time()
+
+        loop = asyncio.get_running_loop()
+        start_time = loop.time()
+        while True:
             try:
-                async with asyncio.timeout(timeout):
-                    await asyncio.get_running_loop().create_connection(
-                        make_connection, *parse_address(link.peer)
-                    )
-                return
+                # A new attempt resets the kernel's exponential backoff.
+                async with asyncio.timeout(min(get_remaining_seconds(), DEFAULT_TIMEOUTS.silence_seconds)):
+                    await loop.create_connection(make_connection, *parse_address(link.peer))
+                return None
             except (OSError, UnicodeError) as error:
-                logger.debug("Cannot connect to %s: %r", link.peer, error)
-        else:
-            await asyncio.sleep(timeout)
-        link.connect_task = None
-        self._fail_link(link)
+                is_silent = (
+                    isinstance(error, TimeoutError) or getattr(error, "errno", 0) == errno.EHOSTUNREACH
+                )
+                if not is_silent or get_remaining_seconds() <= REDIAL_DELAY_SECONDS:
+                    return error
+            await asyncio.sleep(REDIAL_DELAY_SECONDS)
 
     def _stop_connecting(self, link: PeerLink) -> None:
         self._dial_queue.remove_link(link)
@@ -257,9 +289,12 @@ class Endpoint:
         while link.bulk_streams:
             asyncio.get_running_loop().call_soon(link.bulk_streams.popleft()[1])
 
-    def _fail_link(self, link: PeerLink) -> None:
+    def _fail_link(self, link: PeerLink, reason: str | None) -> None:
+        """reason is logged. It is None for a peer that is absent, and may be tried again and again."""
         if not link.is_open:
             return
+        if reason is not None:
+            _log_link_event(link, f"failed: {reason}")
         self._end_link(link, Connection.abort)
         try:
             self._on_link_failure(link.peer)
@@ -280,21 +315,22 @@ class Endpoint:
         if link is not None and link in self._bulk_links:
             self._schedule_flush(link)
 
-    def handle_closed(self, connection: Connection, is_broken: bool) -> None:
+    def handle_closed(self, connection: Connection, error: Exception | None) -> None:
         self._pending_handshakes.pop(connection, None)
         if (link := self._link_by_connection.get(connection)) is None:
             return
-        if not is_broken or not link.connections[connection]:
-            self._fail_link(link)
+        if not link.connections[connection]:
+            self._fail_link(link, f"the handshake ended with {error or 'a close'!r}")
+        elif error is None:
+            self._fail_link(link, "the connection was closed")
         elif connection is not link.sender:
             self._detach_connection(link, connection)
-        elif link.drop_sender(asyncio.get_running_loop().time()) > RESUME_TIMEOUT_SECONDS:
-            self._fail_link(link)
+        elif link.drop_sender(asyncio.get_running_loop().time()) > self.timeouts.resume_seconds:
+            self._fail_link(link, f"connections keep breaking, the last with {error!r}")
         else:
-            if ":" in link.peer:  # A client that exits with unread data resets its connection too.
-                logger.info("The connection with %s broke; resuming", link.peer)
+            _log_link_event(link, f"is resuming after {error!r}")
             self._detach_connection(link, connection)
-            self._start_connecting(link, RESUME_TIMEOUT_SECONDS)
+            self._start_connecting(link)
 
     def _send_greeting(self, link: PeerLink, connection: Connection, is_sender: bool) -> None:
         greeting = ((self.name, self._id, link.number), link.peer_identity is not None)
@@ -332,13 +368,13 @@ class Endpoint:
         if link is not None and link.peer_identity is not None and link.peer_identity != identity:
             if identity.is_older_than(link.peer_identity):
                 return None
-            self._fail_link(link)  # The peer has already closed it.
+            self._fail_link(link, "the peer has closed it and opened another")
             link = self._links.get(identity.name)
         if self._is_closed:
             return None
         if link is None:
             link = PeerLink(identity.name, next(self._link_numbers), self._on_bytes_sent)
-            self._links[identity.name] = link
+            self._add_link(link)
         elif link.sender is None:
             # This end's own dial has not sent its greeting, so the peer does not know of it.
             self._stop_connecting(link)
@@ -369,3 +405,9 @@ class Endpoint:
                 asyncio.get_running_loop().call_exception_handler(
                     {"message": f"on_message raised for a message from peer={peer}", "exception": error}
                 )
+
+
+def _log_link_event(link: PeerLink, event: str) -> None:
+    """Clients are omitted, because their links end at every exit."""
+    if ":" in link.peer:
+        logger.info("The link to %s %s", link.peer, event)
