@@ -131,7 +131,11 @@ class _Rewriter:
             return _Effect(leaf.source, make_full_region(leaf.shape), is_readable=False)
         if not names:
             return None
-        new_source, region = source.allow_changes(names)
+        try:
+            new_source, region = source.allow_changes(names)
+        except SourceChangedError:
+            # The store was replaced earlier, so this write changes nothing that source could read.
+            return None
         return None if new_source is source else _Effect(pack_source(new_source), region)
 
 
