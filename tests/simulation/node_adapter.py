@@ -2,7 +2,7 @@
 
 from reorder.node.scheduling import costs, scheduler
 from reorder.node.transfer import fetch, repair, replication, serving
-from reorder.protocol import fragments
+from reorder.protocol import fragments, tree
 from reorder.storage.interface import CACHE_VERSION_ID
 
 REPAIR_RETRY_SECONDS = repair.REPAIR_RETRY_SECONDS
@@ -24,6 +24,7 @@ def draw_constants(random):
             (costs, name, getattr(costs, name) * time_scale)
             for name in (*durations, "SECONDS_PER_KEY", "SECONDS_PER_BYTE")
         ],
+        (tree, "MIN_BATCHING_MEMBERS", 1 if control_bytes == 64 else tree.MIN_BATCHING_MEMBERS),
         (serving, "MAX_INLINE_BYTES", inline_bytes),
         (fetch, "MAX_INLINE_BYTES", inline_bytes),
         (serving, "MAX_CONTROL_BYTES", control_bytes),

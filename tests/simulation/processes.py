@@ -132,7 +132,7 @@ class SimulatedNode(_Shell):
         if self.machine.stop_notice is not None:
             raise Violation(f"node {self.member.node_id} was stopped: {self.machine.stop_notice}")
         self.machine.advance(self._scheduler.now)
-        if self.executions and not self._is_busy_tick_scheduled:
+        if (self.executions or self.machine.is_busy) and not self._is_busy_tick_scheduled:
             self._is_busy_tick_scheduled = True
             is_starting = any(execution.tile < 0 for execution in self.executions.values())
             interval = (
