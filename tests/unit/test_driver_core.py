@@ -275,3 +275,16 @@ def test_long_launch_outlasts_any_number_of_failures_while_it_advances(has_progr
         script.core.handle_tick(script.now)
         script.begin_epoch()
     assert (script.core.failure is None) == has_progress
+
+
+def test_bursts_of_failures_do_not_add_up_while_a_launch_advances():
+    script = Script(recovery_timeout=1.0)
+    entry = script.launch()
+    for burst_index in range(10):
+        summary = LaunchSummary(tile_count=burst_index + 2, reused_tile_count=1)
+        script.report(summaries={entry.sequence: summary})
+        for _ in range(4):
+            script.begin_epoch()
+            script.advance(0.4)
+            script.core.handle_tick(script.now)
+    assert script.core.failure is None

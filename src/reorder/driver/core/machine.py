@@ -170,6 +170,8 @@ class DriverCore:
         self.view = view
         if self.is_attached:
             has_progress = self.window.has_new_results
+            if has_progress:
+                self.recovery.handle_progress()
             self._replay_uncommitted(view)
             self.recovery.handle_epoch(self._has_work() and not is_growth and not has_progress)
         elif view.members:
@@ -297,7 +299,7 @@ class DriverCore:
     def _record_commits(self) -> None:
         if not (entries := self.committer.take_committed_entries()):
             return
-        self.recovery.handle_commit()
+        self.recovery.handle_progress()
         self.observations.handle_commit(entries[-1].position)
         for entry in entries:
             self.statistics["launches_committed"] += entry.load.launches

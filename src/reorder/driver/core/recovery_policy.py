@@ -28,7 +28,8 @@ class RecoveryPolicy:
         self._epochs_without_progress += has_restarted_work
         self._data_loss_seconds = 0.0
 
-    def handle_commit(self) -> None:
+    def handle_progress(self) -> None:
+        """A cut has committed, or a running launch has kept more finished tasks than ever before."""
         # A forced cut may only have saved work that preceded the failures, so it does not restart the count.
         self._epochs_without_progress = FORCED_CUT_EPOCHS if self.forces_cuts else 0
 
