@@ -168,7 +168,7 @@ class ProgramGenerator:
         variable = self.choose_variable()
         kind, name = register.split(":", 1)
         if name.endswith(DATASET_SUFFIX):
-            self.add_dataset_write(register, 0, 4)
+            self.add_dataset_write(register, is_region=False)
             return
         source = {
             "publish": f"client.publish({name!r}, {variable})",
@@ -179,17 +179,16 @@ class ProgramGenerator:
             kind, source, model, target=register, is_sync_point=True, is_commit_point=kind == "publish"
         )
 
-    def add_dataset_write(self, register, start, stop):
-        """Write the quarters from start to stop. Writing all of them replaces the store."""
+    def add_dataset_write(self, register, is_region):
+        """Write a box of tiles, or replace the store."""
         x, name, tile_size = self.choose_variable(), register.removeprefix("to_zarr:"), self.size // 4
-        rows = f"slice({start * tile_size}, {stop * tile_size})"
-        options, model = (
-            f"region={{'y': {rows}, 'x': slice(None)}}",
-            f"stores[{name!r}][{rows}] = {x}[{rows}]",
-        )
-        if stop - start == 4:
-            options, model = "mode='w'", f"stores[{name!r}] = {x}.copy()"
-        source = f"write_dataset({x}.rechunk({tile_size})[{rows}], {name.removesuffix('/v')!r}, {options})"
+        options, box, model = "mode='w'", "...", f"stores[{name!r}] = {x}.copy()"
+        if is_region:
+            bounds = range(0, self.size + 1, tile_size)
+            rows, columns = (slice(*sorted(self.random.sample(bounds, 2))) for _ in range(2))
+            options, box = f"region={{'y': {rows}, 'x': {columns}}}", f"{rows}, {columns}"
+            model = f"stores[{name!r}][{box}] = {x}[{box}]"
+        source = f"write_dataset({x}.rechunk({tile_size})[{box}], {name.removesuffix('/v')!r}, {options})"
         model += f"; result = stores[{name!r}]"
         self.add_statement("to_zarr", source, model, target=register, is_sync_point=True)
 
@@ -501,7 +500,8 @@ class ProgramGenerator:
         elif kind == "dataset":
             self.add_file_expression()
             self.add_launches(2)
-            self.add_dataset_write(self.registers[-1], *sorted(self.random.sample(range(5), 2)))
+            for _ in range(self.random.randint(1, 3)):
+                self.add_dataset_write(self.registers[-1], is_region=self.random.random() < 0.9)
             self.add_observation()
         elif kind == "user_file":
             self.add_user_file_read()
