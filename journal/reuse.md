@@ -79,5 +79,7 @@ node may be killed at any moment, and only committed data cannot be made again.
 - `tasks_recomputed` was the tiles reported as finished less those reused. Reports lag, so the survivors reuse more than
   the driver knew of, and the difference was 0 for most kills and for all on 100 nodes. Reports now attribute slow tiles
   to their node.
+- Offers opened up to 19,200 connections on 600 machines, and the failure of any of them ended the epoch: 50 times in one
+  run. The peers are now symmetric, which halves the connections, and a link that carried no piece may fail.
 - A task of an earlier epoch kept its core for 10 s after a launch that nobody replayed, and was killed if the replay's
   inputs took longer to repair. It now lives exactly as long as its replay is open.

@@ -3,14 +3,34 @@
 from collections.abc import Callable, Iterable, Iterator
 from itertools import chain
 
+from msgspec import Struct
+
 from reorder.protocol.cluster import View
 from reorder.protocol.grid import is_empty_region
 from reorder.protocol.network import EpochNetwork, Network
+from reorder.protocol.stealing import NegotiationMessage
 from reorder.protocol.tree import RetireTree
 from reorder.protocol.version import Placement, Version
 from reorder.storage.interface import Buffer, Store
 
 MAX_CACHED_PLACEMENTS = 256
+
+
+class NodeNetwork(EpochNetwork):
+    """Records the peers to which this epoch has sent a message that must not be lost."""
+
+    def __init__(self, network: Network) -> None:
+        super().__init__(network)
+        self.required_peers: set[str] = set()
+
+    def send(self, peer: str, message: Struct) -> None:
+        if peer not in self.required_peers and not isinstance(message, NegotiationMessage):
+            self.required_peers.add(peer)
+        super().send(peer, message)
+
+    def send_bulk(self, peer: str, messages: Iterator[Struct], on_done: Callable[[], None]) -> None:
+        self.required_peers.add(peer)
+        super().send_bulk(peer, messages, on_done)
 
 
 class EpochContext:
@@ -21,7 +41,7 @@ class EpochContext:
         self.epoch = view.epoch
         self.index = index
         self.member = view.members[index]
-        self.network = EpochNetwork(network)
+        self.network = NodeNetwork(network)
         self.store = store
         self.request_epoch = request_epoch
         """Ask the coordinators for a new epoch, which replays the uncommitted launches and repairs blocks."""

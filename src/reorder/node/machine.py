@@ -154,7 +154,10 @@ class NodeMachine:
         if self.link.is_coordinator(peer):
             self.link.handle_link_failure(peer, now)
         elif self.view is not None and self._epoch is not None:
-            self._epoch.context.network.failed_peers.add(peer)
+            network = self._epoch.context.network
+            if self._scheduler.forget_stealing_peer(peer) and peer not in network.required_peers:
+                return  # The peer reports the failure itself if it has sent anything that is required.
+            network.failed_peers.add(peer)
             if any(member.address == peer for member in self.view.members):
                 self.link.report_suspect(self.view.epoch, peer)
             elif peer == self.view.driver:

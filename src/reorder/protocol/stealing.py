@@ -43,4 +43,6 @@ class WorkResult(Message):
     output_bytes: int = 0
 
 
-StealingMessage = WorkOffer | WorkRequest | WorkRefusal | WorkGrant | WorkOutput | WorkResult
+NegotiationMessage = WorkOffer | WorkRequest | WorkRefusal
+"""No task waits for one of these, so their loss needs no new epoch."""
+StealingMessage = NegotiationMessage | WorkGrant | WorkOutput | WorkResult

@@ -168,6 +168,11 @@ class Scheduler:
                 self._result_sender.answer_requests(self._squash_count)
                 return self._take_actions()
 
+    def forget_stealing_peer(self, peer: str) -> bool:
+        """Negotiate no more with peer in this epoch. Return whether it is a peer for stealing."""
+        self._thief.handle_refusal(peer)
+        return self._donor.forget_peer(peer)
+
     def _take_actions(self) -> list[Action]:
         actions, self._table.actions = self._table.actions, []
         return actions

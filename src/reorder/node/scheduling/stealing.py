@@ -1,7 +1,7 @@
 """Moves pieces of slow blocks from a node whose executors are all busy to idle ones. See docs/reuse.md.
 
 A node offers work to a fixed set of peers, so that its connections stay few in a large cluster. A thief
-sends the outputs back and names nothing. Any message that is lost ends the epoch, and with it every grant.
+sends the outputs back and names nothing. A lost grant or result ends the epoch, and with it every grant.
 """
 
 from collections.abc import Iterator
@@ -46,12 +46,21 @@ class WorkDonor:
         self._table = table
         members = context.view.members
         peer_count = min(MAX_THIEVES, len(members) - 1)
-        offsets = [rank * len(members) // (peer_count + 1) for rank in range(1, peer_count + 1)]
+        offsets = [rank * len(members) // (peer_count + 1) for rank in range(1, (peer_count + 1) // 2 + 1)]
         self._unoffered_peers = {
-            members[(context.index + offset) % len(members)].address: None for offset in offsets
+            members[(context.index + sign * offset) % len(members)].address: None
+            for offset in offsets
+            for sign in (1, -1)
         }
+        self._peers = set(self._unoffered_peers)
+        """The relation is symmetric, so one connection serves the offers of both ends."""
         self._remote_pieces: dict[RequestId, _RemotePiece] = {}
         self._last_request_id = 0
+
+    def forget_peer(self, peer: str) -> bool:
+        """Make no further offer to peer, unless it sends a request. Return whether it is one of the peers."""
+        self._unoffered_peers.pop(peer, None)
+        return peer in self._peers
 
     def handle_tick(self) -> None:
         for request_id in [key for key, remote in self._remote_pieces.items() if remote.piece.is_cancelled]:
@@ -148,7 +157,7 @@ class WorkThief:
         self._issue = issue
         self._table = table
         self._offers: dict[str, None] = {}
-        self._is_request_open = False
+        self._requested_peer: str | None = None
 
     def handle_offer(self, peer: str) -> None:
         if self._context.held_shards:  # Otherwise this node is being drained.
@@ -156,21 +165,22 @@ class WorkThief:
 
     def handle_refusal(self, peer: str) -> None:
         self._offers.pop(peer, None)
-        self._is_request_open = False
+        if peer == self._requested_peer:
+            self._requested_peer = None
 
     def request_work(self) -> None:
-        if self._offers and not self._is_request_open and self._issue.get_oldest_task() is None:
+        if self._offers and self._requested_peer is None and self._issue.get_oldest_task() is None:
             waiting_count = sum(task.grant is not None and task.slot is None for task in self._table.tasks)
             if self._issue.idle_count > waiting_count:
-                self._is_request_open = True
-                self._context.network.send(next(iter(self._offers)), WorkRequest(self._context.epoch))
+                self._requested_peer = next(iter(self._offers))
+                self._context.network.send(self._requested_peer, WorkRequest(self._context.epoch))
 
     def handle_grant(
         self, peer: str, grant: WorkGrant, payloads: dict[bytes, bytes], squash_count: int
     ) -> BlockTask | None:
         """Return the piece, unless this node has not received the same commands as its primary."""
         context = self._context
-        self._is_request_open = False
+        self._requested_peer = None
         if grant.squash_count != squash_count or not payloads.keys() >= set(grant.launch.digests):
             context.network.send(peer, WorkResult(context.epoch, grant.request_id))
             self._offers.pop(peer, None)
