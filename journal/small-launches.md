@@ -89,6 +89,9 @@ window already verified predictions byte by byte, so the predictor needs no trus
 - The last predictions of a loop are always wrong. A discarded task that may have changed a library costs a new executor,
   so such functions are left to the fork, as are blocks of more than 10 ms.
 
+On 20 steps over 4,096 tiles, alternating in one cluster, the predictor took 0.102 to 0.125 s (median 0.109) and the fork
+0.107 to 0.133 s (median 0.116). The executors limit that loop.
+
 ## What remains
 
 Each launch then woke the I/O thread twice, and sent its own `Free`. One wake-up, and frees that travel with the next
