@@ -136,7 +136,8 @@ class FeatureRunner:
 
     def _open_dataset(self, source: Any, operation: str) -> xr.Dataset:
         if operation == "read-many":
-            return xr.open_mfdataset(source.replace("input.nc", "part-*.nc"), parallel=True)
+            # With parallel=True, Dask's workers crash when two of their threads use the NetCDF library.
+            return xr.open_mfdataset(source.replace("input.nc", "part-*.nc"), parallel=self._library is ro)
         if isinstance(source, str) and source.endswith(".nc"):
             return xr.open_dataset(source, chunks={})
         return xr.open_zarr(source, consolidated=isinstance(source, str))
@@ -185,10 +186,18 @@ def serve_system(
         if system == "reorder":
             stack.enter_context(cluster.open_client(None, node_count))
         else:
-            stack.enter_context(start_peer(system, core_count))
+            peer = stack.enter_context(start_peer(system, core_count))
             stack.enter_context(xr.set_options(chunk_manager="dask"))
         library = ro if system == "reorder" else import_module("dask.array")
-        yield FeatureRunner(library, directory, file_system).run_variant
+        runner = FeatureRunner(library, directory, file_system)
+
+        def run_variant(variant: str) -> Run:
+            run = runner.run_variant(variant)
+            if system == "dask" and (worker_count := len(peer.client.nthreads())) != core_count:
+                raise RuntimeError(f"variant={variant!r} left worker_count={worker_count} of {core_count}")
+            return run
+
+        yield run_variant
 
 
 serve_reorder = serve_peer = serve_system
