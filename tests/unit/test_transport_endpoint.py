@@ -25,7 +25,7 @@ from reorder.transport.address import parse_address
 from reorder.transport.credentials import Credentials
 from reorder.transport.endpoint import Endpoint
 from reorder.transport.runtime import CRASH_EXIT_CODE
-from reorder.transport.timeouts import DEFAULT_TIMEOUTS
+from reorder.transport.timeouts import DEFAULT_TIMEOUTS, MANY_LINKS_COUNT
 
 CREDENTIALS = Credentials.generate()
 FRAGMENT = os.urandom(1 << 20)
@@ -310,6 +310,25 @@ async def test_dial_slot_is_released_by_success_and_by_failure(monkeypatch):
     await wait_until(lambda: len(client.failures) == 3 and all(server.messages for server in servers[3:]))
     for recorder in (client, *servers):
         recorder.endpoint.close()
+
+
+@run_on_uvloop
+async def test_idle_connections_of_a_large_cluster_are_not_probed():
+    async with open_pair(force_tls=True) as (server, client):
+        client.endpoint.expect_peers(MANY_LINKS_COUNT)
+        client.endpoint.send(server.endpoint.name, Control(0))
+        await wait_until(lambda: server.messages)
+
+        def list_keepalive_options():
+            return [
+                item._transport.get_extra_info("socket").getsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE)
+                for recorder in (client, server)
+                for item in recorder.endpoint._link_by_connection
+            ]
+
+        assert list_keepalive_options() == [0, 1]
+        server.endpoint.expect_peers(MANY_LINKS_COUNT)
+        assert list_keepalive_options() == [0, 0]
 
 
 @run_on_uvloop

@@ -37,7 +37,6 @@ UNSENT_BYTES = 128 << 10
 _TCP_NOTSENT_LOWAT = 25
 """The socket module of conda's Python lacks this constant."""
 _REMOTE_SOCKET_OPTIONS = (
-    (socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1),
     (socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 1),
     (socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, UNSENT_BYTES),
 )
@@ -91,6 +90,7 @@ class Connection(asyncio.BufferedProtocol):
                 self._transport.get_extra_info("socket"),
                 self._owner.timeouts.silence_seconds,
             )
+            tcp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, self._owner.timeouts.has_keepalive)
             tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, seconds // 2)
             tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, seconds * 1000)
 
