@@ -110,6 +110,8 @@ def serve_peer(
     import flox  # noqa: F401  # Without it, xarray would silently take its slow path.
 
     def run_variant(variant: str) -> Run:
+        if system == "frisky-expressions" and variant.endswith("average_files"):
+            return {"seconds": math.inf, "variant": variant, "error": "skipped, because it can hang"}
         try:
             return run_analysis(directory, variant, system, worker_pids[: core_count // node_count])
         except Exception as error:

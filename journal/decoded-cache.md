@@ -1,0 +1,44 @@
+# A cache of decoded chunks
+
+**Problem.** A reduction runs at its line, so an analysis that uses a variable on three lines decoded it three times,
+where Dask's single graph decodes it once. Decoding a Zstandard chunk of 7.8 MB takes 23 ms, and its NaN-skipping mean
+takes 3.7 ms. The quadratic mean of two variables was as slow as Dask.
+
+## Options
+
+| Option | Why not, or why |
+| --- | --- |
+| Fuse sibling reductions into one stage | The first has raised or returned before the second is known. An anomaly depends on its climatology, so it could not fuse anyway |
+| Store the variable at its second use | A stored array is copied to a second node, and the second use is often the last |
+| One cache per node, in shared memory | Hits would not depend on the executor, but eviction needs a protocol between processes that may crash, and user code could write to it |
+| A faster Zstandard binding | zstandard, cramjam and imagecodecs took 19 to 23 ms, like numcodecs |
+| A least-recently-used cache in each executor (chosen) | The decoded array is kept as it is, so an entry costs no copy |
+
+Only streaming kernels add entries. A rechunk stores its input anyway, and caching that too would add to the main job's
+peak memory. A hit repeats the check of the file's change time, so a changed source raises as it does without the cache.
+The key includes the time of opening, and benchmark runs therefore share nothing.
+
+## Gain by itself
+
+Compressed megabytes read by analyses of B1 at the large size, on 3 nodes of 2 executors. The ranges are those of runs
+in which launches overlap.
+
+| Analysis | Without | With | Each variable once |
+| --- | --- | --- | --- |
+| Quadratic mean | 637 | 318 to 436 | 318 |
+| Eulerian mean | 773 | 466 to 592 | 466 |
+| Anomaly mean (with a one-pass weighted mean: 2 reads) | 295 | 147 | 147 |
+
+TIMES
+
+## What went wrong
+
+- A hit needs the same executor. When launches overlap, an executor that finishes early took its neighbor's next block.
+  A task now prefers its usual slot among the ready tasks of its stage: the quadratic mean went from 465 to 407 MB. An
+  executor that is a whole launch ahead still takes its neighbor's block, which costs bytes but is not on the critical path.
+- Grouped reductions put the chunks of a group next to each other, which sent them to other executors than the next
+  line did. A file that fits in the caches now stays in order, if its partial states are under an eighth of it.
+- Spreading narrow loops over the cluster by a hash of their source separated `u * u` from `u * v`, and lost every hit at
+  the small size. It now applies only if a third of the executors would be idle.
+- The first capacity was 1 GiB. Filling it cost 1.5 ms of page faults per megabyte on a virtual machine, half as much as
+  decoding, in each of the first runs. It is now 256 MiB.
