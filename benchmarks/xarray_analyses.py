@@ -25,6 +25,7 @@ from typing import Any
 import click
 import cloudpickle
 import numpy as np
+import psutil
 import xarray as xr
 
 import reorder as ro
@@ -113,6 +114,8 @@ def serve_peer(
         if system == "frisky-expressions" and variant.endswith("average_files"):
             return {"seconds": math.inf, "variant": variant, "error": "skipped, because it can hang"}
         try:
+            if any(psutil.Process(pid).status() == psutil.STATUS_ZOMBIE for pid in worker_pids):
+                raise RuntimeError("a worker has died, so this run would have fewer cores")
             return run_analysis(directory, variant, system, worker_pids[: core_count // node_count])
         except Exception as error:
             return {"seconds": math.inf, "variant": variant, "error": repr(error)[:200]}

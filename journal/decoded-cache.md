@@ -27,9 +27,9 @@ in which launches overlap.
 | --- | --- | --- | --- |
 | Quadratic mean | 637 | 318 to 436 | 318 |
 | Eulerian mean | 773 | 466 to 592 | 466 |
-| Anomaly mean (with a one-pass weighted mean: 2 reads) | 295 | 147 | 147 |
+| Anomaly mean (the one-pass weighted mean saves a third) | 443 | 147 | 147 |
 
-TIMES
+Its gain in time was not measured by itself on quiet cores.
 
 ## What went wrong
 
