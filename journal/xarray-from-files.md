@@ -1,0 +1,104 @@
+# Untuned analyses from compressed files (B1)
+
+**Goal.** A geometric mean of 3x the faster of Dask and frisky on 23 analyses, and none below 1.2x. **Both are missed.**
+
+`python -m benchmarks.xarray_analyses`: 3 nodes of 2 executors with separate host labels, against 6 single-threaded workers
+of Dask 2027.1 with flox 0.11.2, and of frisky 0.7.2, on the same 6 cores. The systems alternate: one first run, then three
+timed ones, in milliseconds. The ratio is to the fastest peer. The series was divided among five processes that ran at
+once on disjoint cores of an otherwise idle 32-core AMD EPYC virtual machine, so they shared memory bandwidth. A first run
+includes the executors' imports for the analyses that came first in a process. A variable is 12 MB small and 379 MB large.
+
+## Large
+
+| Analysis | Median | First | Worst | Dask | frisky | frisky, dask-array | Ratio |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `compute_regional_means` | 431 | 439 | 445 | 585 | 455 | fails | 1.06 |
+| `compute_quadratic_mean` | 674 | 1,324 | 717 | 1,100 | 762 | 738 | 1.09 |
+| `compute_eulerian_mean` | 862 | 1,010 | 875 | 1,147 | 947 | fails | 1.10 |
+| `run_small_queries` (1 timed) | 439 | 592 | 439 | 758 | 500 | 729 | 1.14 |
+| `select_derived` | 94 | 1,077 | 117 | 167 | 132 | 109 | 1.16 |
+| `write_rechunked` | 1,177 | 2,450 | 1,248 | 1,587 | 1,466 | 2,360 | 1.25 |
+| `average_variables` (1 timed) | 762 | 1,430 | 762 | 1,336 | 1,014 | 1,060 | 1.33 |
+| `average_files` (1 timed) | 1,366 | 2,214 | 1,366 | 4,002 | 1,861 | fails | 1.36 |
+| `select_stations` | 202 | 339 | 234 | 336 | 323 | 312 | 1.54 |
+| `apply_stencil_with_slow_node` | 1,058 | 2,612 | 1,072 | 1,882 | 1,647 | 1,904 | 1.56 |
+| `reduce_derived` | 536 | 2,604 | 668 | 928 | 852 | 1,075 | 1.59 |
+| `reduce_beyond_memory` (1 timed) | 1,449 | 3,059 | 1,449 | 2,402 | 2,543 | 3,055 | 1.66 |
+| `apply_stencil` (1 timed) | 472 | 888 | 472 | 1,640 | 825 | 1,172 | 1.75 |
+| `regrid_field` | 306 | 358 | 328 | 676 | 557 | 689 | 1.82 |
+| `compute_vorticity` | 589 | 1,005 | 605 | 1,145 | 1,122 | 1,094 | 1.86 |
+| `write_netcdf` | 352 | 2,618 | 473 | 681 | fails | fails | 1.93 |
+| `compute_eofs` | 1,557 | 1,853 | 1,671 | 10,921 | 7,912 | 3,909 | 2.51 |
+| `compute_hourly_climatology` (1 timed) | 271 | 378 | 271 | 709 | 714 | fails | 2.62 |
+| `detrend_series` (1 timed) | 564 | 991 | 564 | 3,210 | 2,104 | 2,633 | 3.73 |
+| `compute_quantiles` | 423 | 530 | 442 | 1,947 | 2,838 | 4,765 | 4.60 |
+| `multiply_matrices` | 651 | 1,746 | 878 | 9,384 | 9,396 | 3,404 | 5.23 |
+| `compute_rolling_percentile` | 428 | 601 | 463 | 3,132 | 5,179 | fails | 7.32 |
+| `compute_anomaly_mean` | 423 | 424 | 467 | 8,487 | 4,743 | fails | 11.21 |
+
+Geometric mean of 23: **2.04x**. Worst: 1.06x. Below 1.2x: 5.
+
+## Small
+
+| Analysis | Median | First | Worst | Dask | frisky | frisky, dask-array | Ratio |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `write_rechunked` | 146 | 187 | 156 | 306 | 200 | 199 | 1.36 |
+| `average_variables` | 321 | 286 | 332 | 925 | 439 | 528 | 1.37 |
+| `select_derived` | 42 | 490 | 48 | 97 | 71 | 79 | 1.69 |
+| `compute_quadratic_mean` | 93 | 88 | 99 | 388 | 195 | 162 | 1.74 |
+| `compute_eulerian_mean` | 120 | 103 | 133 | 580 | 256 | fails | 2.13 |
+| `select_stations` | 44 | 51 | 47 | 176 | 106 | 95 | 2.16 |
+| `apply_stencil` | 88 | 83 | 89 | 610 | 290 | 205 | 2.33 |
+| `compute_hourly_climatology` | 46 | 47 | 51 | 217 | 128 | fails | 2.78 |
+| `reduce_beyond_memory` | 1,090 | 1,177 | 1,119 | 5,497 | 3,457 | 3,310 | 3.04 |
+| `compute_rolling_percentile` | 110 | 112 | 150 | 607 | 409 | fails | 3.72 |
+| `multiply_matrices` | 92 | 108 | 98 | 1,307 | 786 | 407 | 4.42 |
+| `compute_anomaly_mean` | 158 | 121 | 165 | 5,113 | 2,412 | fails | 15.27 |
+
+Geometric mean of 12: **2.66x**. Worst: 1.36x. Below 1.2x: 0.
+
+The other analyses at the small size, the ten held-out analyses and commit 7cd7d75 have no complete series yet.
+
+## Distance to the roofline
+
+Decoding dominates, and every system pays it. A Zstandard chunk of 7.8 MB takes 19 ms at best, so one variable (49 chunks)
+takes 155 ms on 6 cores, and opening takes about 25 ms. For a plain reduction the best peer is within 2x of that bound,
+so 3x is out of reach there. These are the large analyses that came near or under 1.2x:
+
+| Analysis | Roofline | Where the rest goes |
+| --- | --- | --- |
+| `run_small_queries` | 405 ms: 20 dependent decodes | Within 10%. Only a decoder that stops early could gain |
+| `select_derived` | 45 ms: 6 chunks on 6 cores | Two tasks each decode three variables in turn |
+| `compute_quadratic_mean` | 335 ms | Three launches with a merge each, and cache misses when they overlap |
+| `compute_eulerian_mean` | 335 ms | `ds.mean("lon")` runs at its line, and so decodes a third variable that Dask's graph drops |
+| `compute_regional_means` | 180 ms | A masked copy and two `bincount` calls per strip |
+
+With a slow node, a streaming task cannot move: stealing applies only to user functions. The peers' ratios there say more
+about their own stalls than about ours.
+
+## What each change gained
+
+Large size, on a shared machine at a load average of 40 to 100, so bytes are more reliable than times.
+
+| Change | Analysis | Before | After |
+| --- | --- | --- | --- |
+| [Cache of decoded chunks](decoded-cache.md) | Quadratic mean | 637 MB read | 318 to 436 MB |
+| A pad, roll or gradient no longer cuts the chunk at its edge | Vorticity; stencil | 951 MB; 295 MB read | 318 MB; 147 MB |
+| A matrix product buffers its file once, and calls `syrk` for `x @ x.T` | Matrix product | Over 120 s | 2.2 s |
+| A streaming `polyfit`, with a lazy `polyval` | Detrending | 727 MB sent | 18 MB |
+| The variables of a dataset reduce concurrently | 40 variables, without runahead | 2.5 s | 1.3 s |
+| Coordinates are read directly | `open_zarr` | 58 ms | 36 ms |
+| A mean under a fixed mask builds no mask | One chunk | 1.7 ms | 0.75 ms, and 0.2 ms more under a changing mask |
+| Tasks write NetCDF-4 (quiet cores) | `to_netcdf` | 3.2 s | 0.35 s |
+
+## Mistakes in the comparison
+
+- `xr.dot` does not call BLAS in Dask unless opt_einsum is installed or `optimize=True` is passed. The matrix product
+  looked 14x faster than the best peer, and is 5x.
+- frisky was first run without dask-array, which is the best peer on about a third of the analyses.
+- Dask's workers can crash or hang in `open_mfdataset(parallel=True)`, and later runs then have fewer workers. Dask now
+  opens serially, and the benchmark discards a peer's runs once a worker has died. frisky with dask-array hung there and
+  skips that analysis.
+- The variables of a store are listed in varying order, so 40 correct results failed the check in every system.
+- Two held-out analyses, a correlation and a binning, were replaced before their first run, because the work on memory
+  had by then changed those operations.
