@@ -30,6 +30,10 @@ the loop independently. The array tests also pass with strips of four elements.
 | `svd` | 110% | 96% | Groups of half a block |
 | `reshape`, `normal` | 102%, 103% | 99%, 99% | None: they hold two tiles' worth, and the peak varies around the limit |
 
+From a file in 66 MB chunks only the window mean was above the limit, at 115%, because one piece spanned the window. Read
+chunk by chunk it takes 97%. With stored 1 MB tiles and two executors per node, `topk` reached 104% in one run and 83% in
+another; that was not explained.
+
 The peak is the proportional anonymous and shared memory of a node with its executors, sampled every 0.1 s, so a shorter
 spike can be missed.
 
@@ -46,7 +50,7 @@ cast mask and the result of `where` in the cache. CPU-seconds for the 1 GB array
 The best case saves 0.2 of the job's 17 CPU-s, and was not built. Replacing `np.where` by arithmetic on the bit patterns
 takes 0.40 CPU-s against 0.37 for a land mask. It wins only for a random mask, with 0.49 against 1.47.
 
-The job takes 1.51 s on 16 quiet cores (1.43 to 1.72 in six runs), against 2.64 s for precise and 2.03 s for pipelined
+Before the digest was computed during the copy, the job took 1.51 s on 16 quiet cores (1.43 to 1.72 in six runs), against 2.64 s for precise and 2.03 s for pipelined
 Dask, and 0.44 s for its roofline. The executors' CPU time, with a commit after each step:
 
 | Step | CPU-s | Mostly |
@@ -60,6 +64,6 @@ Dask, and 0.44 s for its roofline. The executors' CPU time, with a commit after 
 | Write | 3.0 | Compression |
 
 Three times precise Dask is 0.88 s, or 14 CPU-s on 16 cores. The stencil, the filter, the read and the write take 12.8 of
-them, so faster built-in kernels cannot reach it. What remains to be gained there is about 1.5 CPU-s from letting a user
+them, so faster built-in kernels cannot reach it. What could be gained there was about 1.5 CPU-s from letting a user
 function allocate its result in the arena, and 1.2 from hashing a block while it is copied: copy and digest take 0.38
 CPU-s one after the other, and 0.22 in strips.

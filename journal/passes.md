@@ -22,8 +22,8 @@ been shown by then, which one launch would have withheld.
 
 ## Changes
 
-- A pass first took a third of the free capacity, like a stored array. A buffer has no backup and no successors, so it now
-  takes 60% of the free storage of all nodes. The rest is needed for transfer buffers and for blocks of uneven size.
+- A pass first took the free capacity for one of two copies, which is half of the free storage. A buffer has no backup, so
+  it was raised to 80%. That left too little for the transfer buffers of the shuffle, and it is now 60%.
 - A slab of a chunk that is one 66 MB time step is a few rows. Blosc compresses blocks independently, so a pass decodes
   only the blocks that it needs. It still read the whole file: 45.6 GB for the fit on a store of 2.3 GB. Reading only those
   blocks made that 3.0 GB, and took the executors' system time from 11.0 to 3.5 s and the fit from 29.6 to 23.3 s, in one
