@@ -51,8 +51,8 @@ delays the first packets to a new peer by seconds, and the logs did not say whic
 
 Nothing at one end distinguishes a link that is silent for 10 s from a partition. But link timeouts matter only for partitions
 between live processes: a dead process refuses, and a dead host misses its heartbeats. So from 32 members on, a link may be
-silent for 40 s and take 20 s to resume, a dial is repeated after a timeout or a failed address resolution, and keepalives are
-five times rarer. The price is one stall of 45 to 65 s, instead of 13 s, for a partition in such a cluster.
+silent for 40 s and take 20 s to resume, a dial is repeated after a timeout or a failed address resolution. The
+price is one stall of 45 to 65 s, instead of 13 s, for a partition in such a cluster.
 
 | 40 nodes on one host; two receive nothing during a rechunk | Before | After |
 | --- | --- | --- |
@@ -63,3 +63,26 @@ The first version counted an endpoint's own links, and failed that test: the slo
 The count now comes from the view.
 
 A dial slot of 0.5 s also allowed only 16 dials per second when every new peer is slow, or 19 s for 300 peers. It is now 0.1 s.
+
+## Idle links
+
+Minutes after a shuffle on 600 machines, a launch that needed no data from other nodes had 3 epochs undisturbed, and 50 epochs and
+20 evictions with three real losses. About 14 machines could not reach some of their peers. Keepalives probed about 90,000 idle
+links every 4 s, and each that timed out cost an epoch and counted toward an eviction.
+
+The sender of a lost message always notices, so keepalives add only the removal of half-open sockets, and views already do that
+for departed members. Large clusters now have none. Keeping a broken idle link dormant was rejected: small frames are acknowledged
+lazily, so an end cannot tell that nothing was lost.
+
+100 nodes on one host, one copy, after a shuffle; 50 idle connections then drop every packet. One run each:
+
+| Afterwards | New epochs |
+| --- | --- |
+| 75 s idle and a short launch; the accepting ends also drop every new dial | 0 |
+| A launch of 75 s with offers of work; new dials succeed | 0; 28 connections resumed |
+| That launch from a new client; new dials are dropped | 0; 354 links that carried only offers failed |
+| That launch in the epoch of the shuffle; new dials are dropped | Over 17, from 60 s on, and many evictions |
+
+The last row remains. A node counts a link as required for the rest of an epoch once it has carried data, so a later failure of an
+offer is reported. That test is harsh, as 40 nodes accept no dial at all, and the replay needs them. With keepalives it had 27 epochs
+within 78 s. The remedy is for the transport to say which messages were acknowledged.
