@@ -24,9 +24,11 @@ from reorder.primitives.expressions import (
 from reorder.primitives.layout import is_piecewise
 from reorder.primitives.stage import Stage, make_identity_axes, map_tile_ranges
 from reorder.primitives.tiles import (
+    PIECE_BYTES,
     PieceConsumer,
     allocate_scratch_outputs,
     compact_tile,
+    consume_in_groups,
     copy_in_pieces,
     copy_rows,
     get_tile_indices,
@@ -301,7 +303,9 @@ class BlockRun:
             for operand, values in zip(stage.operands, inputs, strict=False)
         ]
         for index in range(unused_count, len(columns)):
-            columns[index] = map(compact_tile, columns[index])
+            is_compact = inputs[index].flags.c_contiguous
+            if not (is_compact and has_consecutive_tiles(stage.operands[index].axes, tile_ranges)):
+                columns[index] = map(compact_tile, columns[index])
         targets = [
             split_tiles(stage, tile_ranges, output.axes, output.version.shape, values)
             for output, values in zip(stage.outputs, self._outputs, strict=True)
@@ -333,7 +337,12 @@ class BlockRun:
     def _run_plain_tiles(self, caller: _KernelCaller, columns: list[_Tiles], targets: _Tiles) -> bool:
         """The loop of _run_tiles for a function from tiles to one tile, with the least work per tile."""
         progress, dtype, ndarray = self._progress, self._outputs[0].dtype, np.ndarray
-        copy_result = caller.copy_result
+        # Small tiles that follow each other in memory are copied without a call, and consumed in groups.
+        is_inline = self._outputs[0].nbytes < PIECE_BYTES * self.tile_count and has_consecutive_tiles(
+            self._stage.outputs[0].axes, self._tile_ranges
+        )
+        if is_inline and self._consume_piece is not None:
+            targets = consume_in_groups(self._consume_piece, self._outputs[0], targets)
         tile_indices = get_tile_indices(self._stage.loop.tiles, self._tile_ranges)
         for progress[CURRENT_TILE], target, inputs in zip(
             tile_indices, targets, zip(*columns, strict=True), strict=True
@@ -346,10 +355,12 @@ class BlockRun:
                 if not caller.enable_input_copies(error):
                     raise
             else:
-                if type(result) is ndarray and result.dtype == dtype and result.shape == target.shape:
-                    copy_result(target, result)
-                else:
+                if type(result) is not ndarray or result.dtype != dtype or result.shape != target.shape:
                     _store_result(self._stage, result, (target,))
+                elif is_inline:
+                    target[...] = result
+                else:
+                    caller.copy_result(target, result)
                 continue
             _store_result(self._stage, caller.kernel(*inputs), (target,))
         return True

@@ -147,7 +147,22 @@ def copy_in_pieces(consume_piece: PieceConsumer, target: NDArray[Any], values: N
         consume_piece(piece)
 
 
+def consume_in_groups(
+    consume_piece: PieceConsumer, output: NDArray[Any], targets: Iterator[NDArray[Any]]
+) -> Iterator[NDArray[Any]]:
+    """Yield the consecutive tiles of output. Each must be written before the next is requested."""
+    group_length, start, stop = max(1, PIECE_BYTES * len(output) // output.nbytes), 0, 0
+    for target in targets:
+        yield target
+        stop += len(target)
+        if stop - start >= group_length or stop == len(output):
+            consume_piece(output[start:stop])
+            start = stop
+
+
 def has_consecutive_tiles(axes: Axes, tile_ranges: Region) -> bool:
-    """Return whether the tiles of an output follow each other in the memory of its block."""
+    """Return whether the tiles of an array are slices of its block along the first axis alone."""
     split_axes = [axis for axis, (start, stop) in enumerate(tile_ranges) if stop - start > 1]
-    return not split_axes or (axes[0] is not None and split_axes == [axes[0].loop_axis])
+    leading_axes = [axis.loop_axis for axis in axes[:1] if axis is not None]
+    is_used_once = sum(axis is not None and axis.loop_axis in split_axes for axis in axes) == 1
+    return not split_axes or (split_axes == leading_axes and is_used_once)
