@@ -21,3 +21,20 @@ executor to a core removed most of the gap, so woken executors were queueing on 
 | Copy a tile's short rows as single elements | Rows of 112 bytes: 0.38 to 0.27 ns per byte out of the block, and 0.55 to 0.31 into it | Yes |
 | Transpose a whole row of tiles at once | 0.47 ns per byte out of the block, 0.27 into it | No |
 | Blocks that are two tiles wide | 0.22 and 0.31 ns per byte | No: a small gain, and the rechunk would get the short rows |
+| Hash a result in pieces of 128 kB while it is copied | Not measured by itself. The separate pass had 5 to 7% of the executors' samples | Yes |
+| Do not copy the tiles of the operand that only places the blocks of `map_overlap` | Not measured by itself. It removes one strided pass | Yes |
+| No Python call per small tile | Within the noise of a shared machine | Yes |
+
+## T3 is still slower than before
+
+On a shared machine at a load of 20 to 35, the executors need 1.1 to 1.4 CPU-seconds for T3 without polling, against 0.8 to
+0.9 at commit 7cd7d75. The additional samples are in the interpreter. The first guess, three calls per tile, was wrong: removing
+them changed nothing measurable. A profile shows no dominant function. The likely cause is the code that runs once per
+task (about 230 calls, for the checks of reproducibility, files and modules), which takes 0.17 ms in a loop but starts with
+cold caches after 4 MB of tiles. The next step is to skip those checks for a function whose bytecode can reach no state.
+
+## The first run
+
+In the slow first run of T1 on a new virtual machine (3.5 s against 1.6 s), clearing new pages had half of the executors'
+samples, and the whole interpreter 7%, so imports are not the cause. On a machine that had touched its memory before, the
+first run took 1.5 s.
