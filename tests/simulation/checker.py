@@ -80,8 +80,8 @@ class CheckedProgram:
         self._session = None
         self._variables = {}
         self._pending_error = None
-        self._has_interrupted_cancel = False
-        """An interrupted cancel() leaves its error to a later call."""
+        self._has_unfinished_cancel = False
+        """A cancel() that is interrupted, or times out without a quorum, leaves its error to a later call."""
         self._last_failure = None
         """The fault of the latest TileError, and all tiles on which its launch fails."""
         self._saved_values = {}
@@ -150,13 +150,14 @@ class CheckedProgram:
         contents = dict.fromkeys(arrays)
         for key, array in arrays.items():
             self.cluster.record_progress()
+            # An unknown key is a temporary whose drop did not commit, or belongs to the unfinished step.
+            sources = self._files.dependencies.setdefault(key, self._get_uncommitted_sources())
             try:
                 contents[key] = array.compute()
             except ro.ClusterError as error:
                 self._check_cluster_error(error)
             except ro.SourceChangedError as error:
-                # The driver may have died before its last step could be recorded.
-                self._check_source_error(error, self._files.dependencies.get(key, self._step_sources))
+                self._check_source_error(error, sources)
         pending, self._pending_error = self._pending_error, None
         if pending is not None:
             model.history = model.history[:1] + [
@@ -222,7 +223,7 @@ class CheckedProgram:
         except _PROGRAM_ERRORS as caught:
             error = caught
         except ro.LaunchCancelledError as caught:
-            if not self._has_interrupted_cancel:
+            if not self._has_unfinished_cancel:
                 raise
             error = caught
         finally:
@@ -350,8 +351,8 @@ class CheckedProgram:
     def _run_cancel(self, step, random):
         try:
             fault = self._session.cancel()
-        except KeyboardInterrupt:
-            self._has_interrupted_cancel = True
+        except (KeyboardInterrupt, ro.ClusterError):
+            self._has_unfinished_cancel = True
             raise
         if fault is not None:
             self._trace("cancelled", fault.launch_index)
@@ -449,10 +450,12 @@ class CheckedProgram:
             self._model.record_observation(printer.launch_count)
         return actual
 
+    def _get_uncommitted_sources(self):
+        return self._step_sources.union(*(snapshot.sources for snapshot in self._model.history[1:]))
+
     def _can_rerun_differ(self):
         """Return whether a launch that may be uncommitted cannot be repeated, through no fault of a node."""
-        sources = self._step_sources.union(*(snapshot.sources for snapshot in self._model.history[1:]))
-        return self._model.has_diverged() or self._files.has_changed(sources)
+        return self._model.has_diverged() or self._files.has_changed(self._get_uncommitted_sources())
 
     def _check_cluster_error(self, error):
         is_loss_possible = self._profile >= Profile.CRASHES and isinstance(error, ro.DataLostError)
