@@ -42,17 +42,22 @@ histories of 10 s each:
 | Finding | Found by |
 | --- | --- |
 | `persist()` returned before its commit. If the file was then deleted, one crash lost the array | A short program written against the manual's sentence "no longer depends on the file" |
+| After two overlapping region writes, or one into a sparse store, a live array of that store could no longer be read | 4 of 150 random sequences of xarray writes, with an array opened after each write |
+| A variable that had been added to a store on S3 was missing from the next `open_zarr` of the same process | The same sequences, against a mock server |
+| A rollback printed the still unshown text of launches that it had just undone | One of 5,100 scenario seeds |
 | A node kept the large functions of every earlier epoch and client: 452 MiB after twelve clients, at `memory_limit="256MiB"` | The samples of a 20-minute soak, which grew by 0.2 MB per cycle |
 | The driver kept the last launch of each of 256 functions: 381 MiB after 100 closures of 4 MB | One loop per kind of payload, after the previous finding |
 | A failed task's `decimal` precision reached later tasks | One probe per kind of process state |
 | A function of a user's module saw no `__subclasses__()`, and old values through `globals()` and `sys.modules` | 39 modules, each called in the driver and in a task |
 | A store that was removed during a read raised `FileNotFoundError`, not `SourceChangedError` | 13 machines with a network file system, under a partition |
 
-Random programs found only the last. The others needed a sentence of the manual and a program that takes it literally.
-These found nothing:
+The fault campaigns found two of these. Most of the others needed no fault at all: a sentence of the manual and a
+program that takes it literally, or a generator for one feature. The audit's own region writes had always spanned whole
+rows. These found nothing:
 
 - 2,500 random programs of up to 28 statements against NumPy, over files and stored arrays in six dtypes, with patches,
   views, shards and overwritten sources.
+- 150 random sequences of NetCDF writes, with live arrays over one file and over several.
 - 19 retries after a changed closure, module, file, halo, error state or working directory.
 - 108 runs in which a node crashed during a slow launch of unseeded random numbers. Its consumers, its printed text, its
   effects and its written store always agreed.
@@ -62,5 +67,8 @@ These found nothing:
 - The soak passed with the node's leak, because it allowed 10% and 32 MB of growth. Only the series showed a straight line.
 - A planted bug was once reported as a violation of P8, where its test expected P2. The error that it raised had also
   swallowed an older deferred error, which depends on timing. The checker now attributes that to P2.
+- Two of 79,200 seeds failed through errors of the checker. It did not know the sources of a temporary that was recovered
+  because its drop had not committed, nor that a `cancel()` which times out still takes effect.
+- Two drivers on separate clusters once shared a directory and a seed, and overwrote each other's source files.
 - One simulator seed in eight hung after a change to the front end's lock. The simulated fork, a shallow copy of the
   session, released its parent's lock. The product was not affected.
