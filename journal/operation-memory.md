@@ -67,3 +67,7 @@ Three times precise Dask is 0.88 s, or 14 CPU-s on 16 cores. The stencil, the fi
 them, so faster built-in kernels cannot reach it. What could be gained there was about 1.5 CPU-s from letting a user
 function allocate its result in the arena, and 1.2 from hashing a block while it is copied: copy and digest take 0.38
 CPU-s one after the other, and 0.22 in strips.
+
+The digest in strips was then built, and `map_overlap` stopped copying an operand that its function does not receive. The
+job then took 1.52 s (1.41 to 1.72 in nine runs), against 2.77 s and 2.02 s for Dask, so the expected gain did not show in
+the wall time. Only the first run improved, from 1.90 s to 1.64 s. Why the later runs did not is not known.
