@@ -38,3 +38,15 @@ cold caches after 4 MB of tiles. The next step is to skip those checks for a fun
 In the slow first run of T1 on a new virtual machine (3.5 s against 1.6 s), clearing new pages had half of the executors'
 samples, and the whole interpreter 7%, so imports are not the cause. On a machine that had touched its memory before, the
 first run took 1.5 s.
+
+## Against commit 7cd7d75
+
+Three alternating runs on the quiet machine, in seconds. Polling is part of the CPU time of the runs, which rose from 48 to 78 s.
+
+| Work | 7cd7d75 | Now |
+| --- | --- | --- |
+| T3, precise | 0.110, 0.109, 0.108 | 0.107, 0.114, 0.114 |
+| T3, `commit_interval=0` | 0.208, 0.196, 0.187 | 0.212, 0.218, 0.214 |
+| T3, deferred | 0.097, 0.091, 0.094 | 0.108, 0.102, 0.096 |
+| `precision_cost --nodes 8 --workload short`, precise | 0.49, 0.51, 0.49 | 0.57, 0.56, 0.58 |
+| The same, deferred | 0.39, 0.37, 0.37 | 0.51, 0.51, 0.50 |
