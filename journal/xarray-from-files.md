@@ -44,20 +44,68 @@ Geometric mean of 23: **2.04x**. Worst: 1.06x. Below 1.2x: 5.
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | `write_rechunked` | 146 | 187 | 156 | 306 | 200 | 199 | 1.36 |
 | `average_variables` | 321 | 286 | 332 | 925 | 439 | 528 | 1.37 |
+| `average_files` | 2,125 | 2,428 | 2,195 | 7,751 | 3,476 | fails | 1.64 |
 | `select_derived` | 42 | 490 | 48 | 97 | 71 | 79 | 1.69 |
 | `compute_quadratic_mean` | 93 | 88 | 99 | 388 | 195 | 162 | 1.74 |
+| `run_small_queries` | 298 | 342 | 340 | 1,095 | 580 | 797 | 1.95 |
+| `regrid_field` | 145 | 152 | 161 | 633 | 283 | 283 | 1.95 |
+| `compute_regional_means` | 97 | 110 | 113 | 295 | 191 | fails | 1.97 |
+| `reduce_derived` | 106 | 906 | 110 | 373 | 278 | 224 | 2.11 |
+| `compute_quantiles` | 102 | 97 | 118 | 624 | 243 | 216 | 2.12 |
 | `compute_eulerian_mean` | 120 | 103 | 133 | 580 | 256 | fails | 2.13 |
 | `select_stations` | 44 | 51 | 47 | 176 | 106 | 95 | 2.16 |
+| `compute_vorticity` | 112 | 108 | 114 | 727 | 250 | 275 | 2.23 |
 | `apply_stencil` | 88 | 83 | 89 | 610 | 290 | 205 | 2.33 |
+| `apply_stencil_with_slow_node` | 217 | 155 | 257 | 1,614 | 554 | 509 | 2.35 |
+| `compute_eofs` | 382 | 447 | 413 | 2,723 | 1,516 | 950 | 2.49 |
 | `compute_hourly_climatology` | 46 | 47 | 51 | 217 | 128 | fails | 2.78 |
+| `detrend_series` | 199 | 223 | 237 | 1,057 | 633 | 567 | 2.85 |
 | `reduce_beyond_memory` | 1,090 | 1,177 | 1,119 | 5,497 | 3,457 | 3,310 | 3.04 |
 | `compute_rolling_percentile` | 110 | 112 | 150 | 607 | 409 | fails | 3.72 |
 | `multiply_matrices` | 92 | 108 | 98 | 1,307 | 786 | 407 | 4.42 |
+| `write_netcdf` | 110 | 472 | 147 | 619 | fails | fails | 5.63 |
 | `compute_anomaly_mean` | 158 | 121 | 165 | 5,113 | 2,412 | fails | 15.27 |
 
-Geometric mean of 12: **2.66x**. Worst: 1.36x. Below 1.2x: 0.
+Geometric mean of 23: **2.50x**. Worst: 1.36x. Below 1.2x: 0.
 
-The other analyses at the small size, the ten held-out analyses and commit 7cd7d75 have no complete series yet.
+## Held out, large
+
+| Analysis | Median | First | Worst | Dask | frisky | frisky, dask-array | Ratio |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `accumulate_degree_days` | 1,141 | 2,010 | 1,146 | 998 | 508 | 529 | 0.45 |
+| `coarsen_to_store` | 546 | 667 | 679 | 831 | 759 | 664 | 1.22 |
+| `compute_error` | 580 | 825 | 611 | 842 | 912 | 720 | 1.24 |
+| `find_warmest_day` | 302 | 446 | 465 | 679 | 538 | 536 | 1.77 |
+| `count_hot_days` | 274 | 1,584 | 280 | 518 | 583 | fails | 1.89 |
+| `compute_daily_changes` | 499 | 810 | 500 | 1,320 | 1,075 | fails | 2.15 |
+| `find_spells` | 550 | 1,727 | 668 | 1,674 | 1,457 | 2,297 | 2.65 |
+| `compute_composite` | 602 | 794 | 803 | 1,690 | 1,598 | fails | 2.65 |
+| `compute_daily_range` | 263 | 621 | 284 | 828 | 819 | fails | 3.11 |
+| `find_smoothed_maximum` | 392 | 1,078 | 510 | 13,802 | 9,361 | 1,574 | 4.02 |
+
+Geometric mean of 10: **1.83x**. Worst: 0.45x. Below 1.2x: 1.
+
+## Held out, small
+
+| Analysis | Median | First | Worst | Dask | frisky | frisky, dask-array | Ratio |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `coarsen_to_store` | 215 | 316 | 236 | 361 | 360 | 333 | 1.55 |
+| `find_spells` | 116 | 208 | 139 | 370 | 242 | 210 | 1.81 |
+| `count_hot_days` | 88 | 938 | 94 | 368 | 182 | fails | 2.07 |
+| `find_warmest_day` | 72 | 98 | 81 | 295 | 235 | 150 | 2.08 |
+| `accumulate_degree_days` | 96 | 133 | 108 | 482 | 230 | 216 | 2.25 |
+| `compute_error` | 110 | 107 | 115 | 673 | 282 | 249 | 2.26 |
+| `compute_daily_range` | 106 | 151 | 146 | 390 | 303 | fails | 2.86 |
+| `compute_composite` | 131 | 156 | 134 | 481 | 394 | fails | 3.01 |
+| `compute_daily_changes` | 92 | 118 | 99 | 993 | 344 | fails | 3.74 |
+| `find_smoothed_maximum` | 65 | 122 | 96 | 8,944 | 4,759 | 319 | 4.91 |
+
+Geometric mean of 10: **2.50x**. Worst: 1.55x. Below 1.2x: 0.
+
+Not every row is from the idle machine. The held-out analyses, 11 of the small ones (`reduce_derived` and every second one
+after it in the list of the benchmark) ran on a shared machine at a load average of 14 to 36. Rows
+with fewer than three timed runs are from series that hit a time limit before the final check of their results.
+
 
 ## Distance to the roofline
 
@@ -73,8 +121,10 @@ so 3x is out of reach there. These are the large analyses that came near or unde
 | `compute_eulerian_mean` | 335 ms | `ds.mean("lon")` runs at its line, and so decodes a third variable that Dask's graph drops |
 | `compute_regional_means` | 180 ms | A masked copy and two `bincount` calls per strip |
 
-With a slow node, a streaming task cannot move: stealing applies only to user functions. The peers' ratios there say more
-about their own stalls than about ours.
+The worst held-out analysis, `accumulate_degree_days`, selects four steps of a cumulative sum. A scan runs at its line and
+stores its whole result, where the peers drop what is not selected. A lazy scan over a file would be the next step.
+
+With a slow node, a streaming task cannot move: stealing applies only to user functions.
 
 ## What each change gained
 
