@@ -37,6 +37,8 @@ ALLOWED_RELATIVE_GROWTH = 0.1
 ALLOWED_ABSOLUTE_GROWTH = {"bytes": 32e6, "count": 16, "size": 3 * MIN_COMPACTION_BYTES}
 """By the last word of a sample's name. Each of the three coordinators compacts its log at its own time."""
 SLOW_TILE_COUNT, SLOW_TILE_SECONDS = 16, 0.12
+CLOSURE_BYTES = 2_000_000
+"""A process that keeps each cycle's function then exceeds the allowed growth in a run of 20 minutes."""
 
 
 def run_cycle(client: ro.Client, seed: int) -> None:
@@ -55,10 +57,11 @@ def run_cycle(client: ro.Client, seed: int) -> None:
 
 def run_retry(seed: int) -> None:
     """The function differs in each cycle. In every other cycle its kept results are never adopted."""
+    seeds = np.full(CLOSURE_BYTES // 8, seed)
 
     def add_seed(tile: Any) -> Any:
         time.sleep(SLOW_TILE_SECONDS)
-        return workloads.reject_tile(0 * tile) if tile.flat[0] == SLOW_TILE_COUNT - 1 else tile + seed
+        return workloads.reject_tile(0 * tile) if tile.flat[0] == SLOW_TILE_COUNT - 1 else tile + seeds[0]
 
     array = workloads.create_array(SLOW_TILE_COUNT)
     workloads.expect_first_tile_error(lambda: workloads.map_tiles(add_seed, array))

@@ -65,6 +65,7 @@ rows. These found nothing:
 ## Wrong guesses and harness bugs
 
 - The soak passed with the node's leak, because it allowed 10% and 32 MB of growth. Only the series showed a straight line.
+  Each cycle now sends a function of 2 MB, so that such a leak exceeds the allowance.
 - A planted bug was once reported as a violation of P8, where its test expected P2. The error that it raised had also
   swallowed an older deferred error, which depends on timing. The checker now attributes that to P2.
 - Two of 79,200 seeds failed through errors of the checker. It did not know the sources of a temporary that was recovered
