@@ -40,31 +40,31 @@ Geometric mean of 23: **2.04x**. Worst: 1.06x. Below 1.2x: 5.
 
 ## Small
 
-| Analysis | Median | First | Worst | Dask | frisky | frisky, dask-array | Ratio |
-| --- | --- | --- | --- | --- | --- | --- | --- |
-| `write_rechunked` | 146 | 187 | 156 | 306 | 200 | 199 | 1.36 |
-| `average_variables` | 321 | 286 | 332 | 925 | 439 | 528 | 1.37 |
-| `average_files` | 2,125 | 2,428 | 2,195 | 7,751 | 3,476 | fails | 1.64 |
-| `select_derived` | 42 | 490 | 48 | 97 | 71 | 79 | 1.69 |
-| `compute_quadratic_mean` | 93 | 88 | 99 | 388 | 195 | 162 | 1.74 |
-| `run_small_queries` | 298 | 342 | 340 | 1,095 | 580 | 797 | 1.95 |
-| `regrid_field` | 145 | 152 | 161 | 633 | 283 | 283 | 1.95 |
-| `compute_regional_means` | 97 | 110 | 113 | 295 | 191 | fails | 1.97 |
-| `reduce_derived` | 106 | 906 | 110 | 373 | 278 | 224 | 2.11 |
-| `compute_quantiles` | 102 | 97 | 118 | 624 | 243 | 216 | 2.12 |
-| `compute_eulerian_mean` | 120 | 103 | 133 | 580 | 256 | fails | 2.13 |
-| `select_stations` | 44 | 51 | 47 | 176 | 106 | 95 | 2.16 |
-| `compute_vorticity` | 112 | 108 | 114 | 727 | 250 | 275 | 2.23 |
-| `apply_stencil` | 88 | 83 | 89 | 610 | 290 | 205 | 2.33 |
-| `apply_stencil_with_slow_node` | 217 | 155 | 257 | 1,614 | 554 | 509 | 2.35 |
-| `compute_eofs` | 382 | 447 | 413 | 2,723 | 1,516 | 950 | 2.49 |
-| `compute_hourly_climatology` | 46 | 47 | 51 | 217 | 128 | fails | 2.78 |
-| `detrend_series` | 199 | 223 | 237 | 1,057 | 633 | 567 | 2.85 |
-| `reduce_beyond_memory` | 1,090 | 1,177 | 1,119 | 5,497 | 3,457 | 3,310 | 3.04 |
-| `compute_rolling_percentile` | 110 | 112 | 150 | 607 | 409 | fails | 3.72 |
-| `multiply_matrices` | 92 | 108 | 98 | 1,307 | 786 | 407 | 4.42 |
-| `write_netcdf` | 110 | 472 | 147 | 619 | fails | fails | 5.63 |
-| `compute_anomaly_mean` | 158 | 121 | 165 | 5,113 | 2,412 | fails | 15.27 |
+| Analysis | Median | First | Worst | Dask | frisky | frisky, dask-array | Ratio | 7cd7d75 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `write_rechunked` | 146 | 187 | 156 | 306 | 200 | 199 | 1.36 | 178 |
+| `average_variables` | 321 | 286 | 332 | 925 | 439 | 528 | 1.37 | 682 |
+| `average_files` | 2,125 | 2,428 | 2,195 | 7,751 | 3,476 | fails | 1.64 | 2,765 |
+| `select_derived` | 42 | 490 | 48 | 97 | 71 | 79 | 1.69 | 96 |
+| `compute_quadratic_mean` | 93 | 88 | 99 | 388 | 195 | 162 | 1.74 | 124 |
+| `run_small_queries` | 298 | 342 | 340 | 1,095 | 580 | 797 | 1.95 | 268 |
+| `regrid_field` | 145 | 152 | 161 | 633 | 283 | 283 | 1.95 | 86 |
+| `compute_regional_means` | 97 | 110 | 113 | 295 | 191 | fails | 1.97 | 80 |
+| `reduce_derived` | 106 | 906 | 110 | 373 | 278 | 224 | 2.11 | 98 |
+| `compute_quantiles` | 102 | 97 | 118 | 624 | 243 | 216 | 2.12 | 81 |
+| `compute_eulerian_mean` | 120 | 103 | 133 | 580 | 256 | fails | 2.13 | 136 |
+| `select_stations` | 44 | 51 | 47 | 176 | 106 | 95 | 2.16 | 77 |
+| `compute_vorticity` | 112 | 108 | 114 | 727 | 250 | 275 | 2.23 | 98 |
+| `apply_stencil` | 88 | 83 | 89 | 610 | 290 | 205 | 2.33 | 117 |
+| `apply_stencil_with_slow_node` | 217 | 155 | 257 | 1,614 | 554 | 509 | 2.35 | 253 |
+| `compute_eofs` | 382 | 447 | 413 | 2,723 | 1,516 | 950 | 2.49 | 290 |
+| `compute_hourly_climatology` | 46 | 47 | 51 | 217 | 128 | fails | 2.78 | 57 |
+| `detrend_series` | 199 | 223 | 237 | 1,057 | 633 | 567 | 2.85 | 114 |
+| `reduce_beyond_memory` | 1,090 | 1,177 | 1,119 | 5,497 | 3,457 | 3,310 | 3.04 | 3,833 |
+| `compute_rolling_percentile` | 110 | 112 | 150 | 607 | 409 | fails | 3.72 | 986 |
+| `multiply_matrices` | 92 | 108 | 98 | 1,307 | 786 | 407 | 4.42 | 119 |
+| `write_netcdf` | 110 | 472 | 147 | 619 | fails | fails | 5.63 | 102 |
+| `compute_anomaly_mean` | 158 | 121 | 165 | 5,113 | 2,412 | fails | 15.27 | 103 |
 
 Geometric mean of 23: **2.50x**. Worst: 1.36x. Below 1.2x: 0.
 
@@ -106,6 +106,8 @@ Not every row is from the idle machine. The held-out analyses, 11 of the small o
 after it in the list of the benchmark) ran on a shared machine at a load average of 14 to 36. Rows
 with fewer than three timed runs are from series that hit a time limit before the final check of their results.
 
+Commit 7cd7d75 ran by itself on the shared machine, at the small size only. Over 23 analyses it took 1.23x as long as
+now, which is 2.03x the best peer. It did not alternate with the other systems, so these two figures are rough.
 
 ## Distance to the roofline
 
