@@ -24,6 +24,9 @@ interpreters and a cluster.
 | No garbage collection while the launcher imports | About 0.5 of 3 s per cluster |
 | `pip --no-compile`, and moto's S3 extra instead of all of its services | Not measured separately |
 
+On two cores of a lightly loaded host, a fresh clone then took 623 s, of which 83 s were set-up. Six sampling steps were raised
+afterwards, for an estimated 35 s.
+
 Shorter fault schedules and fewer assertions were not options: a case that runs is unchanged, and `make test-all` runs them all.
 Sharing one cluster among the fault tests was rejected, because each leaves quarantines and lost blocks behind. uv would install
 faster than pip, but ignores pip's configuration, which is how sites point to their mirror.

@@ -14,9 +14,11 @@ SAMPLING_STEPS = {
     "tests/audit/test_audit_histories.py::test_history_keeps_every_promise": 6,
     "tests/audit/test_audit_histories.py::test_planted_bug_is_detected": 3,
     "tests/faults/test_xarray_scenarios.py::test_climatology_of_three_times_the_memory": 2,
-    "tests/integration/test_array_routines.py::test_result_equals_numpy": 3,
-    "tests/integration/test_benchmarks.py::test_benchmark_writes_a_report": 4,
-    "tests/integration/test_documentation.py::test_python_blocks_run": 2,
+    "tests/integration/test_array_indexing.py::test_random_keys_select_and_assign_like_numpy": 2,
+    "tests/integration/test_array_reductions.py::test_axes_and_dtypes": 2,
+    "tests/integration/test_array_routines.py::test_result_equals_numpy": 5,
+    "tests/integration/test_benchmarks.py::test_benchmark_writes_a_report": 5,
+    "tests/integration/test_documentation.py::test_python_blocks_run": 4,
     "tests/integration/test_file_expression_programs.py::test_random_program": 4,
     "tests/integration/test_random_programs.py::test_random_program": 5,
     "tests/integration/test_runahead.py::test_random_program_matches_numpy": 4,
@@ -28,7 +30,7 @@ SAMPLING_STEPS = {
     "tests/simulation/test_coordinator_consensus.py::test_record_is_linearizable_and_makes_progress": 3,
     "tests/simulation/test_system.py::test_planted_bug_is_detected": 5,
     "tests/simulation/test_system.py::test_random_programs_under_random_faults": 6,
-    "tests/simulation/test_system.py::test_scenario": 3,
+    "tests/simulation/test_system.py::test_scenario": 5,
 }
 
 
