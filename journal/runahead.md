@@ -61,6 +61,19 @@ With small tiles a block averages over a hundred task times, so little imbalance
 The last row misses the limit of 3%. The loss is one fork and one squash, about 80 ms, in a loop of 2.3 s. Holding back
 the first prediction until it has matched would avoid the squash, but would cost every loop one more barrier.
 
+In seconds, for 40 dependent launches of 128 sleeping tasks (4 ms mean) on 32 local nodes: medians of 5 alternating runs, on
+32 AMD EPYC cores shared with other work (load average 30 to 80). `--heap-gib 5` sets the driver's heap.
+
+| Task times | Blocking | Safe launches alone | Runahead | Deferred |
+| --- | --- | --- | --- | --- |
+| Uniform | 0.93 | 0.94 | 0.78 | 0.76 |
+| Log-normal, 4 safe launches per step | 4.39 | 3.09 | 1.47 | 1.38 |
+| A read after every launch | 3.52 | 3.51 | 3.55 | 3.41 |
+| Every prediction wrong | 2.58 | 2.51 | 2.63 | 1.06 |
+| Uniform, 5 GiB driver heap | 1.29 | 1.28 | 0.92 | 0.91 |
+| Log-normal, 5 GiB driver heap | 2.50 | 2.44 | 1.14 | 1.07 |
+| Every prediction wrong, 5 GiB driver heap | 2.31 | 2.32 | 2.40 | 0.95 |
+
 ## A wrong answer that the first design allowed
 
 The fork first discarded writes to inherited files and gave small shared mappings a private copy, in order to get further.

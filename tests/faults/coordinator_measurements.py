@@ -1,4 +1,4 @@
-"""Measures the coordinators alone: `python -m tests.faults.coordinator_measurements [NODE_COUNT [SECONDS]]`.
+"""Measures the coordinators alone: `python -m tests.faults.coordinator_measurements [NODES [SECONDS]]`.
 
 The nodes are links without executors, spread over a few processes.
 """
