@@ -1,5 +1,7 @@
 """Returns the user's arrays to the state of a Failure, and reports it as an exception."""
 
+import gc
+
 from reorder.driver.call_site import find_user_line
 from reorder.driver.entry import Failure
 from reorder.driver.frontend.atomic import apply_steps
@@ -20,6 +22,10 @@ def roll_back(queue: LaunchQueue, history: FaultHistory, failure: Failure) -> Ba
     reason = (
         f"it was rolled back by {fault.error_type} in {describe_launch(origin)}" if origin else fault.message
     )
+    if any(item.key not in failure.table for item in queue.registers.get_registers()):
+        # A discarded array may have taken the name of one that only garbage, such as an old traceback, holds.
+        # The fault pins that one only if it is dead by now.
+        gc.collect()
     steps, registers, restored_registers = queue.registers.plan_rollback(failure.table, reason)
     steps += queue.plan_rollback(failure, next_origin.launch_index - 1)
     # The array layer retries a wrong prediction of dtypes, unless its launch has already returned.
