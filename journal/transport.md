@@ -107,3 +107,13 @@ Keeping frames made glibc grow and trim its heap for every fragment: up to 480 p
 Parallel streams were not built. With raw TCP on 16 machines, 240 MiB each took 6 to 8 s to one peer, 4 to 5.6 s with four
 streams to that peer, 2.3 s to four peers and 1.0 to 1.5 s to all. More peers gain more than more streams, so the effort
 went into the shard map.
+
+## Compression in threads (rejected)
+
+A later sample on 16 machines showed the node's loop at 90 to 100% of a core during the shuffle and the last copy, with
+other cores idle. Commit 5cec6af compresses whole batches in up to three threads. Alternating on the same machines, nine
+runs each, it took 7% off the loop's CPU time and added 6% to the process's. The last copy took 1.70 s against 1.73 s, and
+the shuffle 1.54 s against 1.39 s. I had expected a quarter, from the codec's share of a profile on one host. On the machines
+the loop's time was 31% interpreter, 25% kernel, 18% TLS, 16% memory copies and 7% codec, so no single part is worth moving.
+A credit of 24 MiB with segments of 512 KiB gained nothing either, in runs that one slow machine dominated. The remaining
+step is to send from more than one process per node.
