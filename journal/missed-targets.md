@@ -1,11 +1,15 @@
 # Missed targets
 
-`docs/performance.md` has the measurements. `main-job-roofline.md` covers T1 and T2, and `blocks-and-fusion.md` what was tried.
+`docs/performance.md` has the measurements. The last column of each row names the entry that lists what was tried.
 
-| Target | Roofline | Remaining bottleneck | Next step |
+| Target | Distance to the roofline | Remaining bottleneck | Next step |
 | --- | --- | --- | --- |
-| T3: 16x, not 20x | 7 µs per task on 16 cores is 1.8 ms per launch, or 36 ms for the job | A blocking launch takes 5.9 ms and a predicted one 3.8 ms. Twenty launches on a new client also pay for a fork (15 ms), for the launches before it, and for one commit of 32 MB | Fork earlier in short loops, or keep a fork for the next loop |
-| T4: a fallible launch takes 0.78 of frisky's time, not 0.5 | Six process wake-ups at 60 to 110 µs each, about 0.5 ms | With runahead the driver is the limit: 1.2 ms of CPU per launch over two threads, with cold caches and no function above 14%. The p99 of 10 ms is probably the fork; it was not profiled | Run a launch that is known to be cheap on one node |
-| T4: 10,600 safe launches/s, not 20,000 | None in hardware: it is interpreter time in one thread | 32 µs per launch at best and about 70 µs on average, in about 150 calls | Cache the lowering of a repeated operation |
-| T5: 1,000 nodes are slower than 600 | The launch has 4,800 tasks at any size | Each further node adds its fixed cost and one more chance of a slow report, and no work. With 8 tasks per node, 1,000 nodes gave 852,000 tasks/s | Use fewer nodes for a launch that is this cheap |
-| T9: 100.6% of `memory_limit` with 64 MB tiles | | Four executors each hold a 64 MB result on their heap, which is all of the quarter that the arena leaves. Nothing limits a user function's own memory | Issue fewer tasks at once when their outputs are large |
+| T1: 10.4x and 5.4x, not 20x and 10x | 1.36 s against 0.42 s. The target is about 0.7 s | Memory bandwidth. Small tiles are strided views, and `memmove` has 39% of the executors' samples. Faster row copies did not show in the wall time | Let a user function allocate its result in the arena (`executor-costs.md`, `main-job-roofline.md`) |
+| T2: 1.8x and 1.3x, not 3x and 2x | 1.37 s against 0.44 s. The target is 0.81 s, or 13 CPU-s | The user's stencil and filter, the read and the compressed write take 12.8 CPU-s, so built-in kernels cannot reach it. Hashing during the copy should have saved 1.2 CPU-s and changed nothing; the reason is unknown | The same, for about 1.5 CPU-s. That alone will not meet the target (`operation-memory.md`) |
+| T3: 16x, not 30x | 0.110 s against 36 ms for the function on 16 cores. The target is 65 ms | A task takes 1.06 ms alone and 2.6 to 2.8 ms beside 15 others, which is memory bandwidth. The checks of reproducibility, files and modules add about 230 calls per task, which probably cancel the gains of polling and of the stride predictor | Skip those checks for a function whose bytecode can reach no state (`executor-costs.md`) |
+| T6: deferred mode takes 0.77 s for 400 short launches, against 0.48 s in 7cd7d75 | None in hardware: it is interpreter time | Executors take 1.5 to 1.7 times the CPU per small task, probably for the same checks. Blocking is 1.4 times as slow and runahead 1.2 times. Deferred T3 went from 0.090 to 0.103 s. Polling competes for cores with 32 nodes on 32 cores; its share was not measured | The same. Then measure this loop without polling |
+| T4: safe launches reach 20,000/s only in the median | None in hardware: it is interpreter time in one thread | 30 µs per launch alone and 41 to 54 µs in a long loop, plus 7 to 9 µs on the I/O thread. Medians per cluster were 16,700 to 24,500/s over the last two series | Find the cause of that difference; two guesses were wrong (`small-launches.md`) |
+| B1: 2.0x and 2.5x, not 3x; five large analyses below 1.2x | Opening and decoding one variable take 180 ms on 6 cores. On a plain reduction the best peer is within 2x of that, so 3x is impossible there | Zstandard decoding, which every system pays. A scan stores its whole result, and a streaming task cannot leave a slow node | Lazy scans, lazy reductions along unsplit axes, and one decoded cache per node (`xarray-from-files.md`) |
+| T9: 102% to 104% of `memory_limit` in one run each of three operations | - | `reshape` and `normal` hold two tiles of 66 MB, an eighth of the node each. The run of `topk` is unexplained | Give these kernels strips, and reproduce `topk` (`operation-memory.md`) |
+| M4 at 0.5 GB, in a client's second job: 5.0x to 5.2x | Blocks alone take 2.9x to 3.1x, and idle processes 0.6x | The executors' heaps. A run that is slow enough to commit twice holds two versions in two copies | Smaller blocks lower it, at a cost in time (`peak-memory.md`) |
+| The main job on S3: 0.92x pipelined Dask | The test server: 2.75 s of its CPU in a write of 3.3 s | The atomic write copies each object on the server, and takes about 13 round trips | Multipart uploads that the client completes (`object-stores.md`) |
