@@ -41,6 +41,7 @@ class ClusterShape(NamedTuple):
     shards_per_executor: int = 1
     executor_bytes: int = 1 << 62
     """The least memory of a node, divided by its executors."""
+    node_count: int = 1
 
     @property
     def executor_count(self) -> int:

@@ -27,6 +27,8 @@ MAX_FAN_IN = 64
 MIN_FRAGMENT_BYTES = 64 << 10
 """If a block would read more than MAX_FAN_IN fragments that are smaller than this, the cost per fragment
 exceeds that of a second transfer, and the data passes through an intermediate layout."""
+MAX_PEER_COUNT = 128
+"""So does data whose blocks would each read from more nodes than this. See journal/separate-machines.md."""
 
 READ_WAVE_COUNT = 4
 
@@ -106,7 +108,9 @@ def redistribute(launch: Launch, expression: Expression, tiles: Grid) -> Stored:
     if layout := find_layout(expression):
         pairs = list(zip(get_chunk_counts(layout.blocks), get_chunk_counts(blocks), strict=True))
         fan_in = prod(-(-old // new) for old, new in pairs)
-        if fan_in > MAX_FAN_IN and get_nbytes(expression) < MIN_FRAGMENT_BYTES * fan_in * count_tiles(blocks):
+        has_small_fragments = get_nbytes(expression) < MIN_FRAGMENT_BYTES * fan_in * count_tiles(blocks)
+        has_many_peers = min(fan_in, launch.session.cluster_shape.node_count) > MAX_PEER_COUNT
+        if fan_in > MAX_FAN_IN and (has_small_fragments or has_many_peers):
             # With the geometric mean of the block counts on each axis, both steps have a fan-in of sqrt(n).
             middle = tuple(map(_find_middle_chunks, layout.blocks, blocks))
             expression = _store_blocks(launch, expression, plan_tile_loop(middle, loop.placement.shard_count))

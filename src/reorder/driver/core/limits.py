@@ -43,6 +43,7 @@ def compute_limits(view: View, settings: Settings) -> Limits:
             settings.min_block_elements,
             view.shards_per_executor,
             executor_bytes,
+            len(members),
         ),
         Load(settings.max_window_launches, settings.max_window_tasks, window_bytes),
         int(USABLE_STORAGE_FRACTION * storage_bytes),
