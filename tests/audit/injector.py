@@ -197,8 +197,10 @@ class Injector:
             self.signal_executor()
         for child in psutil.Process(self.driver.process.pid).children():
             with contextlib.suppress(psutil.NoSuchProcess):
-                child.kill()
-                self.record_fault("kill_runahead")
+                # A writer's renames also run in a child, whose death the write rightly reports as OSError.
+                if child.cmdline() == self.driver.process.args:
+                    child.kill()
+                    self.record_fault("kill_runahead")
 
     def wait_until_healthy(self):
         """Wait until all servers are back and all shards have two copies, so that failures do not overlap."""
