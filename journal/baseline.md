@@ -36,3 +36,21 @@ are of `bd8775f`, and T4 is of `66d0d33`. Figures are medians with ranges.
 
 The main job gained about 10%. The baseline's 4.39 s was also the first run on that machine, so it may include the
 hypervisor's page faults. The fallible launch became slower, and its p99 doubled; the cause was not profiled.
+
+## Release 0.2 against both
+
+Commit `e46857f` alternated three times with each older commit, without peers, on two otherwise idle virtual machines. Figures
+are medians with ranges. The second machine had one timed run per cluster for T1 to T3, and the first had three.
+
+| Run | 7cd7d75 | e46857f | Baseline, second machine | e46857f, second machine |
+| --- | --- | --- | --- | --- |
+| T1, s | 1.37 (1.25 to 1.46) | 1.36 (1.26 to 1.43) | 1.49 (1.44 to 1.72) | 1.43 (1.37 to 1.46) |
+| T1, first run | 1.57 (1.57 to 1.65) | 1.54 (1.49 to 1.57) | 1.92 (1.85 to 1.95) | 1.48 (1.48 to 1.52) |
+| T2, s | 1.35 (1.21 to 1.42) | 1.37 (1.26 to 1.47) | 1.52 (1.51 to 1.60) | 1.50 (1.41 to 1.57) |
+| T3, ms | 106 (103 to 115) | 110 (96 to 126) | 120 (119 to 122) | 118 (110 to 125) |
+| T4, p50, ms | 1.23 (1.15 to 1.31) | 0.69 (0.69 to 0.77) | 1.17 (1.12 to 1.53) | 0.75 (0.74 to 0.83) |
+| T4, thousand safe launches/s | 11.5 (10.7 to 11.8) | 22.5 (19.4 to 24.5) | 9.8 (9.1 to 10.1) | 16.4 (14.1 to 20.3) |
+| T6, 400 short launches, deferred, s | 0.48 (0.46 to 0.52) | 0.77 (0.63 to 0.84) | | |
+| T7, p99, ms | 11.9 (9.7 to 13.2) | 11.2 (9.9 to 13.6) | 16.3 (15.7 to 17.0) | 15.1 (13.7 to 15.7) |
+
+On one host only T4 gained clearly, and T6's short launches became slower.
