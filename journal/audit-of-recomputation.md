@@ -45,13 +45,14 @@ histories of 10 s each:
 | After two overlapping region writes, or one into a sparse store, a live array of that store could no longer be read | 4 of 150 random sequences of xarray writes, with an array opened after each write |
 | A variable that had been added to a store on S3 was missing from the next `open_zarr` of the same process | The same sequences, against a mock server |
 | A rollback printed the still unshown text of launches that it had just undone | One of 5,100 scenario seeds |
+| After a deferred error, `fault.arrays` lost a rebound array that an old traceback had still held | One of 184 local histories |
 | A node kept the large functions of every earlier epoch and client: 452 MiB after twelve clients, at `memory_limit="256MiB"` | The samples of a 20-minute soak, which grew by 0.2 MB per cycle |
 | The driver kept the last launch of each of 256 functions: 381 MiB after 100 closures of 4 MB | One loop per kind of payload, after the previous finding |
 | A failed task's `decimal` precision reached later tasks | One probe per kind of process state |
 | A function of a user's module saw no `__subclasses__()`, and old values through `globals()` and `sys.modules` | 39 modules, each called in the driver and in a task |
 | A store that was removed during a read raised `FileNotFoundError`, not `SourceChangedError` | 13 machines with a network file system, under a partition |
 
-The fault campaigns found two of these. Most of the others needed no fault at all: a sentence of the manual and a
+The fault campaigns found three of these. Most of the others needed no fault at all: a sentence of the manual and a
 program that takes it literally, or a generator for one feature. The audit's own region writes had always spanned whole
 rows. These found nothing:
 
@@ -62,8 +63,31 @@ rows. These found nothing:
 - 108 runs in which a node crashed during a slow launch of unseeded random numbers. Its consumers, its printed text, its
   effects and its written store always agreed.
 
+## Results
+
+At 086dabc, unless stated. The local runs shared a 32-core machine at load averages of 25 to 50.
+
+| Run | Size | Violations |
+| --- | --- | --- |
+| Simulator | 100,000 mixed seeds and 500 for each of 17 scenarios. A seed takes 0.12 to 0.19 s of CPU | 0. All planted bugs are detected |
+| `tests.audit.campaign --duration 12 --seed 22` | 184 histories, 48,174 statements, 9,678 verified reads, 504 node kills | 1, a harness bug (below) |
+| 11 servers, a client and a file server on separate machines, profile `complete`, both modes | 6 histories, 7,966 statements, 1,434 verified reads | 0. The longest statement took 21 s |
+| Soak of 30 minutes, at 1a0e673 | 180 cycles, 242 node failures | None by its rule |
+
+The machines had three fault schedules: single faults; overlapping partitions with 2% packet loss, slow disks and drains;
+and a power loss of all servers, twice. Files were on MooseFS with its caches off. NFS and Lustre were not tested.
+
+In the soak, blocks, descriptors and processes stayed level, and the consensus logs were compacted at 1 MiB each. From the
+second quarter to the last, the memory of a node with its executors still rose from 166 to 170 MB, and the driver's from 132
+to 135 MB. Caches that are bounded by their entry count are the likely cause, but no run was long enough to show a plateau.
+
 ## Wrong guesses and harness bugs
 
+- To keep the array that an old traceback held, I first made the fault pin every live array. A pinned array's drop is then
+  never logged, so the next fault lost it, and nine simulator tests failed. A garbage collection before the rollback costs up
+  to 90 ms per deferred error, and does not cover a holder that is still reachable.
+- The fault that kills the runahead process killed every child of the driver, and once hit the one that applies a writer's
+  renames. The write raised `OSError` and left the old store. It now kills only forks.
 - The soak passed with the node's leak, because it allowed 10% and 32 MB of growth. Only the series showed a straight line.
   Each cycle now sends a function of 2 MB, so that such a leak exceeds the allowance.
 - A planted bug was once reported as a violation of P8, where its test expected P2. The error that it raised had also
