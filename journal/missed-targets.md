@@ -4,6 +4,9 @@
 
 | Target | Distance to the roofline | Remaining bottleneck | Next step |
 | --- | --- | --- | --- |
+| M1: 2.9x precise Dask, not 3x; the first run takes 1.9x | 3.6 s against 1.8 to 2.5 s | One event loop per node carries all bytes, and the slowest machine ends the copy. The first run waits for new pages | Send from several processes per node (`separate-machines.md`, `transport.md`) |
+| M2: 7.6x and 6.5x, not 10x | The same | One early run; a later one ended in `NodeLostError` | Measure again on clean machines (`separate-machines.md`) |
+| T5: 430,000 tasks/s on 600 machines, against 521,000 to 616,000 in 7cd7d75 | None in hardware: it is interpreter time | The cost per small task, as in T6 | The same as T6, and then run 1,000 machines (`separate-machines.md`) |
 | T1: 10.4x and 5.4x, not 20x and 10x | 1.36 s against 0.42 s. The target is about 0.7 s | Memory bandwidth. Small tiles are strided views, and `memmove` has 39% of the executors' samples. Faster row copies did not show in the wall time | Let a user function allocate its result in the arena (`executor-costs.md`, `main-job-roofline.md`) |
 | T2: 1.8x and 1.3x, not 3x and 2x | 1.37 s against 0.44 s. The target is 0.81 s, or 13 CPU-s | The user's stencil and filter, the read and the compressed write take 12.8 CPU-s, so built-in kernels cannot reach it. Hashing during the copy should have saved 1.2 CPU-s and changed nothing; the reason is unknown | The same, for about 1.5 CPU-s. That alone will not meet the target (`operation-memory.md`) |
 | T3: 16x, not 30x | 0.110 s against 36 ms for the function on 16 cores. The target is 65 ms | A task takes 1.06 ms alone and 2.6 to 2.8 ms beside 15 others, which is memory bandwidth. The checks of reproducibility, files and modules add about 230 calls per task, which probably cancel the gains of polling and of the stride predictor | Skip those checks for a function whose bytecode can reach no state (`executor-costs.md`) |

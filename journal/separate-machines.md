@@ -34,6 +34,7 @@ idle, and still reached the coordinators.
 | 7cd7d75, which shuffles through an intermediate layout; tunnels already used | 75.5, 50.5 and 50.0 s |
 | ddbaf8e: direct shuffle, 16 dials per second, links fail after 8 s | 104 s with 5 evictions, then 22.0 and 18.8 s |
 | ce3d923: 80 dials per second, links fail after 60 s, no keepalive | `NodeLostError` in the first shuffle, twice. Between the two I stopped the 11 affected machines |
+| 7716362: the same, but in two steps with a fan-in of 16 | 30.4, 18.6 and 18.6 s, without an epoch |
 
 With ddbaf8e, a launch that needed no data from other nodes also ended in `NodeLostError`, after 50 epochs. Keepalive
 probes on 90,000 idle links, and offers to steal tasks, turned each broken pair into an epoch. Without both, the same
@@ -44,8 +45,10 @@ For the shuffle, the longer timeout was a wrong guess. The links do not come bac
 evictions cost 45 s. An evicted node is quarantined for 2 s, rejoins when its tunnels recover, and fails in the replay of the
 same shuffle. Whether the faster dialling makes the tunnels fail more often is not known: the machines differed.
 
-Next steps, in this order: shuffle in two steps when a node would have more than about 128 peers, which doubles the
-shuffle's bytes; make the first quarantine at least as long as the link timeout; and relay a pull through a third node.
+The fix was to need fewer links. A shuffle whose blocks would read from more than 128 nodes takes two steps. It sends 179 GB
+instead of 137 GB, and was no slower. The threshold is a guess between 16 and 240, and the machines differed in each series.
+The eviction cycle itself remains. Next: make the first quarantine at least as long as the link timeout, and relay a pull
+through a third node.
 
 ## T5
 
