@@ -72,14 +72,15 @@ At 086dabc, unless stated. The local runs shared a 32-core machine at load avera
 | Simulator | 100,000 mixed seeds and 500 for each of 17 scenarios. A seed takes 0.12 to 0.19 s of CPU | 0. All planted bugs are detected |
 | `tests.audit.campaign --duration 12 --seed 22` | 184 histories, 48,174 statements, 9,678 verified reads, 504 node kills | 1, a harness bug (below) |
 | 11 servers, a client and a file server on separate machines, profile `complete`, both modes | 6 histories, 7,966 statements, 1,434 verified reads | 0. The longest statement took 21 s |
-| Soak of 30 minutes, at 1a0e673 | 180 cycles, 242 node failures | None by its rule |
+| Soak of 30 minutes | 158 cycles, 234 node failures | None by its rule |
+| After the two-step shuffle (7716362): the campaign with `--duration 8 --seed 23`, and new seeds | 184 histories, 44,439 statements; 20,000 seeds | 0 |
 
 The machines had three fault schedules: single faults; overlapping partitions with 2% packet loss, slow disks and drains;
 and a power loss of all servers, twice. Files were on MooseFS with its caches off. NFS and Lustre were not tested.
 
 In the soak, blocks, descriptors and processes stayed level, and the consensus logs were compacted at 1 MiB each. From the
-second quarter to the last, the memory of a node with its executors still rose from 166 to 170 MB, and the driver's from 132
-to 135 MB. Caches that are bounded by their entry count are the likely cause, but no run was long enough to show a plateau.
+second quarter to the last, the memory of a node with its executors still rose from 165 to 168 MB, and the driver's from 132
+to 136 MB. Caches that are bounded by their entry count are the likely cause, but no run was long enough to show a plateau.
 
 ## Wrong guesses and harness bugs
 
