@@ -51,4 +51,4 @@ from .errors import RemoteTaskError as RemoteTaskError
 from .errors import SourceChangedError as SourceChangedError
 from .files.zarr_arrays import from_zarr as from_zarr
 from .files.zarr_arrays import to_zarr as to_zarr
-from .primitives.code_pickling import declare_irreproducible as declare_irreproducible
+from .user_code.code_pickling import declare_irreproducible as declare_irreproducible

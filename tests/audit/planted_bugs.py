@@ -8,8 +8,8 @@ from unittest.mock import patch
 
 from reorder.driver.core.machine import DriverCore
 from reorder.driver.core.observation import ObservationTracker
-from reorder.executor.process_state import ProcessState
 from reorder.executor.user_tasks import UserTaskMonitor
+from reorder.user_code.process_state import ProcessState
 
 VARIABLE_NAME = "AUDIT_PLANTED_BUG"
 

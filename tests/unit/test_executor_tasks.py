@@ -20,12 +20,12 @@ import pytest
 from reorder.errors import SourceChangedError
 from reorder.executor.dispatch_level import get_dispatch_level
 from reorder.executor.messages import TaskStatus
-from reorder.primitives.code_pickling import declare_irreproducible
 from reorder.primitives.exceptions import decode_exception, decode_task_output
-from reorder.primitives.file_times import wait_until_files_are_old
 from reorder.primitives.payload import pack_importable, pack_object
 from reorder.protocol.dispatch_level import DispatchLevel, intersect_levels
 from reorder.protocol.messages import TaskProperties
+from reorder.user_code.code_pickling import declare_irreproducible
+from reorder.user_code.file_times import wait_until_files_are_old
 from tests.executor_support import ExecutorProcess, open_socket
 
 
@@ -70,7 +70,7 @@ def test_a_file_that_changed_after_the_launch_raises(executor, tmp_path, route, 
         return tile + read_parameter(tmp_path)
 
     write_parameter(tmp_path, 0.0)
-    wait_until_files_are_old(pack_object(add_parameter))
+    wait_until_files_are_old(pack_object(add_parameter).get_manifest())
     options = {"return_time": time.time(), "side_effects": side_effects}
     result = executor.run_task(add_parameter, **options)
     assert result.status == TaskStatus.SUCCESS and TaskProperties.READS_FILES in result.summary.properties
@@ -98,7 +98,7 @@ def test_a_retargeted_link_and_a_swapped_directory_count_as_changes(executor, tm
         return tile + np.load(tmp_path / "link/table.npy")
 
     for change_path in (retarget_link, swap_directories):
-        wait_until_files_are_old(pack_object(add_table))
+        wait_until_files_are_old(pack_object(add_table).get_manifest())
         return_time = time.time()
         assert executor.run_task(add_table, return_time=return_time).status == TaskStatus.SUCCESS
         change_path()
@@ -150,7 +150,7 @@ def test_a_status_call_that_python_does_not_report_is_checked(executor, tmp_path
     path = tmp_path / "progress.log"
     path.write_text("first")
     function = partial(lambda tile, path: tile + examine_file(path), path=str(path))
-    wait_until_files_are_old(pack_object(function))
+    wait_until_files_are_old(pack_object(function).get_manifest())
     return_time = time.time()
     assert executor.run_task(function, return_time=return_time).status == TaskStatus.SUCCESS
     path.write_text("second")
@@ -177,7 +177,7 @@ def test_the_cache_of_an_installed_library_does_not_outlive_a_change(executor, t
 
     for value in (1, 2):
         path.write_text(str(value))
-        wait_until_files_are_old(pack_object(add_table))
+        wait_until_files_are_old(pack_object(add_table).get_manifest())
         for _ in range(2):
             assert TaskProperties.READS_FILES in executor.run_task(add_table).summary.properties
             assert (executor.values == np.arange(4) + value).all()

@@ -7,9 +7,9 @@ import cloudpickle
 import numpy as np
 import pytest
 
-from reorder.primitives.code_facts import analyze_code
 from reorder.primitives.payload import pack_object
-from reorder.primitives.user_modules import is_user_module
+from reorder.user_code.code_facts import analyze_code
+from reorder.user_code.user_modules import is_user_module
 
 SCALE = 1
 

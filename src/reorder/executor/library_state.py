@@ -4,7 +4,7 @@ Such changes cannot be found or undone, so the executor is replaced. See journal
 """
 
 from reorder.executor.messages import TaskRequest
-from reorder.primitives.code_pickling import CodeManifest
+from reorder.user_code.code_pickling import CodeManifest
 
 
 class LibraryState:

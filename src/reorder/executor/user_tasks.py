@@ -17,21 +17,21 @@ from typing import Any
 from weakref import ref
 
 from reorder.errors import SourceChangedError
-from reorder.executor.cached_files import CachedFiles
 from reorder.executor.capture import OutputCapture
 from reorder.executor.digests import compute_digest
-from reorder.executor.file_reads import FileAccesses, FileReadDetector
-from reorder.executor.library_settings import LibrarySettings
 from reorder.executor.library_state import LibraryState
 from reorder.executor.messages import TaskRequest
-from reorder.executor.process_state import ProcessState
-from reorder.primitives.code_loading import isolate_modules
-from reorder.primitives.code_pickling import CodeManifest
 from reorder.primitives.execution import BlockRun, FailureHandler
 from reorder.primitives.payload import pack_object
 from reorder.primitives.source_io import open_file_cache
 from reorder.primitives.stage import Stage
 from reorder.protocol.messages import TaskProperties
+from reorder.user_code.cached_files import CachedFiles
+from reorder.user_code.code_loading import isolate_modules
+from reorder.user_code.code_pickling import CodeManifest
+from reorder.user_code.file_reads import FileAccesses, FileReadDetector
+from reorder.user_code.library_settings import LibrarySettings
+from reorder.user_code.process_state import ProcessState
 
 RERUN_SECONDS = 0.02
 RERUN_FRACTION = 0.02

@@ -32,7 +32,6 @@ from reorder.executor.messages import (
 )
 from reorder.executor.user_tasks import UserTaskMonitor
 from reorder.linux import request_kill_on_parent_exit
-from reorder.primitives.code_pickling import CodeManifest
 from reorder.primitives.decoded_cache import decoded_cache, get_cache_capacity
 from reorder.primitives.exceptions import encode_exception
 from reorder.primitives.execution import (
@@ -57,6 +56,7 @@ from reorder.protocol.messages import Location, TaskProperties, TaskSummary
 from reorder.protocol.version import BlockKey, decode_dtype
 from reorder.storage.interface import ArenaUnavailableError, CorruptSegmentError
 from reorder.storage.mapper import LocationMapper
+from reorder.user_code.code_pickling import CodeManifest
 
 _FALLBACK_DIRECTORY = "/proc"
 """Replaces a working directory that this host lacks. A relative path can name no file of the user in it."""

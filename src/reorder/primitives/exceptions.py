@@ -21,7 +21,7 @@ import cloudpickle
 from msgspec import Struct, msgpack
 
 from reorder.errors import RemoteTaskError
-from reorder.primitives.user_modules import PACKAGE_DIRECTORY
+from reorder.user_code.user_modules import PACKAGE_DIRECTORY
 
 MAX_ENCODED_BYTES = 1 << 20
 

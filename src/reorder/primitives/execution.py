@@ -13,7 +13,6 @@ import numpy as np
 from numpy.typing import NDArray
 
 from reorder.primitives.casts import copy_checked
-from reorder.primitives.code_pickling import CodeManifest
 from reorder.primitives.expressions import (
     Expression,
     Reader,
@@ -36,7 +35,6 @@ from reorder.primitives.tiles import (
     iterate_tiles,
     split_tiles,
 )
-from reorder.primitives.user_modules import is_third_party_path
 from reorder.protocol.grid import (
     Region,
     contains_region,
@@ -49,6 +47,8 @@ from reorder.protocol.grid import (
 )
 from reorder.protocol.messages import RESULT_CHANNEL
 from reorder.protocol.version import BlockKey, Version
+from reorder.user_code.code_pickling import CodeManifest
+from reorder.user_code.user_modules import is_third_party_path
 
 CURRENT_TILE, STOP_REQUESTED, KEYS_REQUESTED, LOGGED_TILE = range(4)
 """Indices of the 64-bit words that a node shares with an executor."""

@@ -9,8 +9,9 @@ from typing import Any
 
 from msgspec import msgpack
 
-from reorder.primitives.code_pickling import CodeManifest, pickle_with_modules
-from reorder.primitives.function_keys import make_function_key
+from reorder.primitives.stored_names import register_stored_names
+from reorder.user_code.code_pickling import CodeManifest, pickle_with_modules
+from reorder.user_code.function_keys import make_function_key
 
 MAX_INLINE_BYTES = 4096
 MAX_PACKED_FUNCTIONS = 256
@@ -48,6 +49,7 @@ class Payload:
         return _load_small(self.data) if len(self.data) <= MAX_INLINE_BYTES else _load_large(self.data)
 
 
+register_stored_names()
 _packed_functions: dict[Hashable, Payload] = {}
 _load_small = lru_cache(maxsize=4096)(pickle.loads)
 _load_large = lru_cache(maxsize=8)(pickle.loads)

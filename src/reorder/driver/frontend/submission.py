@@ -18,7 +18,7 @@ from reorder.driver.frontend.output import OutputRelease
 from reorder.driver.frontend.registers import RegisterFile
 from reorder.driver.frontend.views import ViewTracker
 from reorder.driver.launch import Launch, Origin, Register, Value
-from reorder.primitives.file_times import wait_until_files_are_old
+from reorder.user_code.file_times import wait_until_files_are_old
 
 MAX_BATCH_STAGES = 128
 BATCH_IDLE_SECONDS = 0.001
@@ -131,7 +131,7 @@ class LaunchQueue:
         """Submit a fallible launch whose call does not wait. The batch must be empty."""
         for stage in () if self.is_predicting else launch.stages:
             if stage.kernel is not None:
-                wait_until_files_are_old(stage.kernel)
+                wait_until_files_are_old(stage.kernel.get_manifest())
         entry.return_time = time.time()
         self._submit_entry(entry, self._plan_writes(launch.origin, launch.writes))
 

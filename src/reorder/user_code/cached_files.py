@@ -3,8 +3,8 @@
 import os
 from collections.abc import Iterable
 
-from reorder.primitives.code_pickling import CodeManifest
-from reorder.primitives.file_times import find_change_time
+from reorder.user_code.code_pickling import CodeManifest
+from reorder.user_code.file_times import find_change_time
 
 MAX_CACHED_FILES = 4096
 

@@ -16,8 +16,8 @@ from typing import Any, NamedTuple
 import cloudpickle
 from xxhash import xxh3_128_intdigest
 
-from reorder.primitives.code_loading import is_task_running
-from reorder.primitives.user_modules import INSTALLED_ATTRIBUTE, is_user_module
+from reorder.user_code.code_loading import is_task_running
+from reorder.user_code.user_modules import INSTALLED_ATTRIBUTE, is_user_module
 
 MAX_MODULE_STATE_BYTES = 32 << 20
 MAX_DESCRIBED_DEPTH = 3

@@ -32,10 +32,10 @@ from cloudpickle.cloudpickle import (
 from msgspec import Struct
 from xxhash import xxh3_64
 
-from reorder.primitives import code_loading
-from reorder.primitives.code_facts import CodeFacts, analyze_code, get_function_state
-from reorder.primitives.module_state import MAX_MODULE_STATE_BYTES, capture_modules, restore_modules
-from reorder.primitives.user_modules import (
+from reorder.user_code import code_loading
+from reorder.user_code.code_facts import CodeFacts, analyze_code, get_function_state
+from reorder.user_code.module_state import MAX_MODULE_STATE_BYTES, capture_modules, restore_modules
+from reorder.user_code.user_modules import (
     PACKAGE_DIRECTORY,
     STANDARD_LIBRARY_DIRECTORY,
     ModuleSource,

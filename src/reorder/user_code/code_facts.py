@@ -8,7 +8,7 @@ from functools import lru_cache
 from types import CodeType, FunctionType, ModuleType
 from typing import Any, NamedTuple
 
-from reorder.primitives.user_modules import iterate_code
+from reorder.user_code.user_modules import iterate_code
 
 _GLOBAL_OPERATIONS = frozenset(["LOAD_GLOBAL", "STORE_GLOBAL", "DELETE_GLOBAL", "LOAD_NAME"])
 _FUNCTION_ATTRIBUTES = (

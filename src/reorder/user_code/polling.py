@@ -5,7 +5,7 @@ import sys
 from functools import lru_cache
 from types import CodeType, FrameType
 
-from reorder.primitives.user_modules import is_installed_path
+from reorder.user_code.user_modules import is_installed_path
 
 _EXISTENCE_TESTS = frozenset(["exists", "isfile", "is_file"])
 

@@ -16,9 +16,9 @@ from functools import wraps
 from types import FrameType
 from typing import Any, NamedTuple
 
-from reorder.executor.polling import is_polling_for_file
-from reorder.primitives.file_times import find_change_time, list_named_files
-from reorder.primitives.user_modules import is_installed_path, is_third_party_path, is_user_module
+from reorder.user_code.file_times import find_change_time, list_named_files
+from reorder.user_code.polling import is_polling_for_file
+from reorder.user_code.user_modules import is_installed_path, is_third_party_path, is_user_module
 
 _LISTING_EVENTS = frozenset(["os.listdir", "os.scandir"])
 _WRITE_EVENTS = frozenset(["os.mkdir", "os.remove", "os.rename", "os.rmdir", "os.link", "os.symlink"])

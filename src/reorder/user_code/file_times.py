@@ -11,7 +11,7 @@ from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from itertools import islice
 
-from reorder.primitives.payload import Payload
+from reorder.user_code.code_pickling import CodeManifest
 
 TIMESTAMP_TOLERANCE = 0.02
 """Seconds by which a timestamp may precede the change: two kernel ticks, or the skew between hosts."""
@@ -73,9 +73,8 @@ def _iterate_entries(directory: str) -> Iterator[str]:
                 yield from _iterate_entries(entry.path)
 
 
-def wait_until_files_are_old(kernel: Payload) -> None:
+def wait_until_files_are_old(manifest: CodeManifest | None) -> None:
     """In the driver, before a deferred launch returns: wait so that earlier writes cannot count as later."""
-    manifest = kernel.get_manifest()
     named_paths = [os.fsdecode(path) for path in manifest.named_paths] if manifest else []
     # The absence of a file is dated by its directory. A string without one is rarely a path.
     paths = list_named_files(named_paths, True) + [path for path in named_paths if os.sep in path]

@@ -8,8 +8,8 @@ from typing import Any
 import numpy as np
 from cloudpickle.cloudpickle import _should_pickle_by_reference
 
-from reorder.primitives.code_facts import analyze_code, get_function_state
-from reorder.primitives.user_modules import find_imported_names, is_user_module
+from reorder.user_code.code_facts import analyze_code, get_function_state
+from reorder.user_code.user_modules import find_imported_names, is_user_module
 
 MAX_KEYED_OBJECTS = 256
 MAX_KEYED_STRING_LENGTH = 1024

@@ -20,7 +20,7 @@ from weakref import WeakKeyDictionary, WeakSet
 
 from cloudpickle.cloudpickle import _class_setstate
 
-from reorder.primitives.user_modules import (
+from reorder.user_code.user_modules import (
     ModuleSource,
     compile_source,
     get_filename,

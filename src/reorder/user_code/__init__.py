@@ -1,0 +1,1 @@
+"""Ships a user's function to executors, classifies it, and restores the state that it changes."""
