@@ -9,6 +9,7 @@ import warnings
 import numpy as np
 import pytest
 import xarray as xr
+from xarray import conventions
 from xarray.core import missing, parallel
 
 import reorder as ro
@@ -45,7 +46,7 @@ def test_incompatible_safety_feature_refuses_its_functions(monkeypatch, tmp_path
         feature._replace(module_name="xarray.absent") for feature in FEATURES if feature.unsafe_functions
     ]
     dataset = xr.Dataset({"t": ("x", np.arange(3.0))})
-    with install_features(features):
+    with pytest.warns(RuntimeWarning, match="Dataset.to_zarr.* will raise"), install_features(features):
         with pytest.raises(NotImplementedError, match="to_zarr is refused"):
             dataset.to_zarr(tmp_path / "store")
         assert dataset.map_blocks(lambda tile: tile + 1).equals(dataset + 1)
@@ -55,8 +56,82 @@ def test_incompatible_safety_feature_refuses_its_functions(monkeypatch, tmp_path
 
 def test_map_blocks_of_an_array_is_refused_without_its_patch(monkeypatch, shared_cluster):
     monkeypatch.setattr(parallel, "map_blocks", lambda function, data: None)
-    with ro.connect(shared_cluster.address), pytest.raises(NotImplementedError, match="map_blocks"):
+    with (
+        pytest.warns(RuntimeWarning, match="map_blocks will raise NotImplementedError"),
+        ro.connect(shared_cluster.address),
+        pytest.raises(NotImplementedError, match="map_blocks"),
+    ):
         xr.DataArray([1, 2]).chunk(1).map_blocks(abs)
+
+
+@pytest.fixture
+def library(monkeypatch):
+    """A module that is both the patched library and its feature."""
+    module = types.ModuleType("patched_library")
+    module.PATCHES = [Patch(module, "scale", lambda original, value, factor=2: -original(value, factor))]
+    monkeypatch.setitem(sys.modules, module.__name__, module)
+    return module
+
+
+@pytest.mark.parametrize("is_safety_feature", [False, True])
+@pytest.mark.parametrize(
+    "scale",
+    [
+        lambda value, factor=2, offset=0: value * factor + offset,
+        lambda value, factor=2, *, offset=0: value * factor + offset,
+        lambda value, offset=0, factor=2: value * factor + offset,
+    ],
+)
+def test_added_optional_parameter_is_accepted_but_never_ignored(library, scale, is_safety_feature):
+    library.scale = scale
+    feature = Feature(library.__name__, "scaling", ["patched_library:scale"] * is_safety_feature, True)
+    with warnings.catch_warnings(action="error"), install_features([feature]):
+        assert (library.scale(5), library.scale(5, factor=3, offset=0)) == (-10, -15)
+        if is_safety_feature:
+            with pytest.raises(NotImplementedError, match="parameter offset is unknown"):
+                library.scale(5, offset=1)
+        else:
+            assert library.scale(5, offset=1) == 11
+
+
+def test_added_required_parameter_is_incompatible(library):
+    library.scale = lambda value, factor=2, *, offset: value * factor + offset
+    with pytest.warns(RuntimeWarning, match="offset"), install_features([Feature(library.__name__, "")]):
+        assert library.scale(5, offset=0) == 10
+
+
+def test_to_zarr_accepts_an_added_optional_parameter(monkeypatch, shared_cluster, tmp_path):
+    encode = conventions.encode_cf_variable
+    monkeypatch.setattr(
+        conventions,
+        "encode_cf_variable",
+        lambda var, needs_copy=True, name=None, coders=None, added=None: encode(
+            var, needs_copy, name, coders
+        ),
+    )
+    dataset = xr.Dataset({"t": ("x", np.arange(3.0))})
+    with warnings.catch_warnings(action="error", category=RuntimeWarning), ro.connect(shared_cluster.address):
+        dataset.chunk(2).to_zarr(tmp_path / "store", consolidated=False)
+        xr.testing.assert_identical(xr.open_zarr(tmp_path / "store", consolidated=False).load(), dataset)
+
+
+def test_declared_attribute_of_instances_is_checked(library):
+    class Manager:
+        def __init__(self):
+            self._path = ""
+
+    library.Manager, library.PATCHES, library.read = Manager, [], lambda: 1
+    features = [Feature(library.__name__, "reading", ["patched_library:read"], True)]
+    library.PRIVATE_ATTRIBUTES = ["patched_library:Manager", "patched_library:Manager._path"]
+    with install_features(features):
+        assert library.read() == 1
+    library.PRIVATE_ATTRIBUTES = ["patched_library:Manager._args"]
+    with (
+        pytest.warns(RuntimeWarning, match="Manager has no attribute _args.*read will raise"),
+        install_features(features),
+        pytest.raises(NotImplementedError, match="_args"),
+    ):
+        library.read()
 
 
 def test_failed_installation_leaves_no_patch(monkeypatch):

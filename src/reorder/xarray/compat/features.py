@@ -26,6 +26,12 @@ FEATURES = (
         "calling a function on each tile",
         ("xarray:map_blocks", "xarray:Dataset.map_blocks", "xarray:DataArray.map_blocks"),
     ),
+    Feature(
+        f"{_PACKAGE}.readers",
+        "detecting changes of opened files",
+        ("reorder.xarray.chunked_arrays:is_file_reader",),
+        is_unsafe_for_all_data=True,
+    ),
     Feature(f"{_PACKAGE}.opening", "opening files", ("xarray:open_mfdataset",), is_unsafe_for_all_data=True),
     Feature(
         f"{_PACKAGE}.writing",

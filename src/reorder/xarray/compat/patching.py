@@ -1,11 +1,12 @@
 """Checks patches against the installed xarray, and installs them all or none.
 
 A feature is a module with a list PATCHES, or a function list_patches if they depend on the imported modules.
-Its optional list PRIVATE_ATTRIBUTES has the attributes that it uses on xarray's objects, as
-"module:Class.attribute". It is compatible if it can be imported, those attributes exist, and each patched
-function has the parameters that its replacement names.
+Its optional list PRIVATE_ATTRIBUTES has the private names that it uses without importing them, as
+"module:name" or "module:Class.attribute". It is compatible if it can be imported, those names exist, and each
+patched function has the parameters that its replacement names, and otherwise only optional ones.
 """
 
+import dis
 import functools
 import importlib
 import inspect
@@ -13,7 +14,7 @@ import pkgutil
 import sys
 import types
 import warnings
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, contextmanager
 from typing import Any, NamedTuple
 
@@ -47,7 +48,8 @@ class Patch(NamedTuple):
     replacement: Callable[..., Any]
     """Takes the function that it replaces, followed by that function's arguments.
 
-    Their names must match, except for the instance of a method and for positional-only parameters.
+    Their names must match, except for the instance of a method and for positional-only parameters. It is not
+    called if an optional parameter that it does not accept has a value other than its default.
     """
 
 
@@ -57,7 +59,7 @@ class Feature(NamedTuple):
     unsafe_functions: Sequence[str] = ()
     """The public functions that could lose data or give wrong results without the feature, as "xarray:name".
 
-    They are refused if the feature is incompatible. A feature that has none is skipped with a warning.
+    They are refused if the feature is incompatible. A feature that has none is skipped. Both cases warn.
     """
     is_unsafe_for_all_data: bool = False
     """Whether they are refused even if no argument holds an Array."""
@@ -73,7 +75,7 @@ class IncompatibleFeatureError(Exception):
 def install_features(features: Sequence[Feature]) -> Iterator[None]:
     """Patch xarray for the duration of the context. Nothing is patched before every feature is checked."""
     patches: list[Patch] = []
-    skipped, postponed = [], []
+    messages, postponed = [], []
     for feature in features:
         if feature.patched_module not in sys.modules:
             postponed.append(feature)
@@ -82,12 +84,10 @@ def install_features(features: Sequence[Feature]) -> Iterator[None]:
             patches += _load_patches(feature)
         except IncompatibleFeatureError as error:
             patches += _make_refusals(feature, str(error))
-            if not feature.unsafe_functions:
-                skipped.append(f"{feature.description} ({error})")
-    if skipped:
+            messages.append(f"{feature.description} ({error}): {_describe_consequence(feature)}")
+    if messages:
         warnings.warn(
-            f"reorder cannot patch xarray {xr.__version__} for these operations, which may be slow, gather "
-            f"their input or raise: {'; '.join(skipped)}",
+            f"reorder cannot patch xarray {xr.__version__} for {'; for '.join(messages)}",
             RuntimeWarning,
             stacklevel=1,
         )
@@ -123,19 +123,49 @@ def _install_after_import(feature: Feature) -> Iterator[None]:
             is_active = False
 
 
+def _describe_consequence(feature: Feature) -> str:
+    if not feature.unsafe_functions:
+        return "these operations may be slow, gather their input or raise"
+    names = ", ".join(path.partition(":")[2] for path in feature.unsafe_functions)
+    return f"{names} will raise NotImplementedError"
+
+
+def list_feature_patches(feature: Feature) -> list[Patch]:
+    """Import the module of feature, and return its patches unchecked."""
+    module = importlib.import_module(feature.module_name)
+    return list(module.list_patches() if hasattr(module, "list_patches") else getattr(module, "PATCHES", ()))
+
+
 def _load_patches(feature: Feature) -> list[Patch]:
     try:
-        module = importlib.import_module(feature.module_name)
-        for name in getattr(module, "PRIVATE_ATTRIBUTES", ()):
-            pkgutil.resolve_name(name)
-        patches = module.list_patches() if hasattr(module, "list_patches") else module.PATCHES
-        for patch in patches:
-            _check_parameters(patch)
+        patches = list_feature_patches(feature)
+        for path in getattr(sys.modules[feature.module_name], "PRIVATE_ATTRIBUTES", ()):
+            _check_attribute(path)
+        return [_adapt_parameters(patch, feature) for patch in patches]
     except (ImportError, AttributeError) as error:
         if isinstance(error, ImportError) and (error.name or "").startswith("reorder."):
             raise
         raise IncompatibleFeatureError(str(error)) from error
-    return list(patches)
+
+
+def _resolve_owner(path: str) -> tuple[Any, str]:
+    """Return the module or class that has the attribute "module:name" or "module:Class.name", and name."""
+    module_name, _, qualified_name = path.partition(":")
+    class_name, _, name = qualified_name.rpartition(".")
+    return pkgutil.resolve_name(f"{module_name}:{class_name}"), name
+
+
+def _check_attribute(path: str) -> None:
+    """Raise unless the owner has the attribute, or is a class with a method that assigns it."""
+    owner, name = _resolve_owner(path)
+    if not hasattr(owner, name) and not any(
+        instruction.opname == "STORE_ATTR" and instruction.argval == name
+        for base in getattr(owner, "__mro__", ())
+        for method in vars(base).values()
+        if inspect.isfunction(method)
+        for instruction in dis.get_instructions(inspect.unwrap(method))
+    ):
+        raise IncompatibleFeatureError(f"{owner.__name__} has no attribute {name}")
 
 
 def patch_importers(patches: Sequence[Patch]) -> list[Patch]:
@@ -150,43 +180,83 @@ def patch_importers(patches: Sequence[Patch]) -> list[Patch]:
     return [Patch(*target, replacement) for target, replacement in targets.items()]
 
 
-def _check_parameters(patch: Patch) -> None:
-    """Raise unless every call that the patched function accepts means the same to the replacement."""
-    original = getattr(patch.owner, patch.name)
+def _adapt_parameters(patch: Patch, feature: Feature) -> Patch:
+    """Return a patch to which every call of the patched function means the same as to that function."""
+    function = getattr(patch.owner, patch.name)
     _, *expected = inspect.signature(patch.replacement).parameters.values()
-    if isinstance(original, property) or all(item.kind in _VARIADIC_KINDS for item in expected):
-        return
-    actual = list(inspect.signature(original).parameters.values())
+    if isinstance(function, property) or all(item.kind in _VARIADIC_KINDS for item in expected):
+        return patch
+    signature = inspect.signature(function)
     unnamed_count = max(
         inspect.isclass(patch.owner), sum(item.kind is item.POSITIONAL_ONLY for item in expected)
     )
-    names = [item.name for item in actual[unnamed_count:] if item.kind not in _VARIADIC_KINDS]
-    positional = [item.name for item in expected[unnamed_count:] if item.kind is item.POSITIONAL_OR_KEYWORD]
-    named = {item.name for item in expected[unnamed_count:] if item.kind not in _VARIADIC_KINDS}
+    actual = list(signature.parameters.values())[unnamed_count:]
+    expected = expected[unnamed_count:]
+    names = [item.name for item in actual if item.kind not in _VARIADIC_KINDS]
+    positional = [item.name for item in expected if item.kind is item.POSITIONAL_OR_KEYWORD]
+    named = {item.name for item in expected if item.kind not in _VARIADIC_KINDS}
     is_variadic = any(item.kind in _VARIADIC_KINDS for item in expected)
-    has_names = named <= set(names) if is_variadic else named == set(names)
-    if names[: len(positional)] != positional or not has_names:
+    if names[: len(positional)] == positional and (named <= set(names) if is_variadic else named == {*names}):
+        return patch
+    added = [item for item in actual if item.name in names and item.name not in named]
+    if (
+        [name for name in names if name in positional] != positional
+        or not named <= set(names)
+        or any(item.default is item.empty for item in added)
+        or any(item.kind in (item.POSITIONAL_ONLY, item.VAR_POSITIONAL) for item in actual)
+    ):
         raise IncompatibleFeatureError(
             f"{patch.owner.__name__}.{patch.name} has the parameters {[item.name for item in actual]}, "
             f"expected {[item.name for item in expected]}"
         )
+    defaults = {} if is_variadic else {item.name: item.default for item in added}
+
+    def call_by_keyword(original: Original, *args: Any, **options: Any) -> Any:
+        signature.bind(*args, **options)
+        leading, keywords = (
+            args[:unnamed_count],
+            dict(zip(names, args[unnamed_count:], strict=False), **options),
+        )
+        for name, default in defaults.items():
+            value = keywords.pop(name, default)
+            if value is default or (type(value) is type(default) and value == default):
+                continue
+            if _is_unsafe_call(feature, args, options):
+                raise _make_refusal_error(feature, original, f"its parameter {name} is unknown")
+            return original(*args, **options)
+
+        # The replacement passes positional arguments in its own order, which lacks the added parameters.
+        @functools.wraps(original)
+        def call_original(*values: Any, **named_values: Any) -> Any:
+            named_values.update(zip(positional, values[unnamed_count:], strict=False))
+            return original(*values[:unnamed_count], **named_values)
+
+        return patch.replacement(call_original, *leading, **keywords)
+
+    return patch._replace(replacement=call_by_keyword)
+
+
+def _is_unsafe_call(feature: Feature, args: Sequence[Any], options: Mapping[str, Any]) -> bool:
+    return bool(feature.unsafe_functions) and (
+        feature.is_unsafe_for_all_data or _holds_array([*args, *options.values()])
+    )
+
+
+def _make_refusal_error(feature: Feature, function: Original, reason: str) -> NotImplementedError:
+    return NotImplementedError(
+        f"{function.__qualname__} is refused while a reorder client is connected, because reorder cannot "
+        f"patch xarray {xr.__version__} for {feature.description} ({reason}); upgrade reorder, or install an "
+        "earlier xarray"
+    )
 
 
 def _make_refusals(feature: Feature, reason: str) -> list[Patch]:
     def refuse_call(original: Original, *args: Any, **options: Any) -> Any:
-        if feature.is_unsafe_for_all_data or _holds_array([*args, *options.values()]):
-            raise NotImplementedError(
-                f"{original.__qualname__} is refused while a reorder client is connected, because reorder "
-                f"cannot patch xarray {xr.__version__} for {feature.description} ({reason}); "
-                "upgrade reorder, or install an earlier xarray"
-            )
+        if _is_unsafe_call(feature, args, options):
+            raise _make_refusal_error(feature, original, reason)
         return original(*args, **options)
 
-    patches = []
-    for path in feature.unsafe_functions:
-        owner_path, _, name = path.replace(":", ".").rpartition(".")
-        patches.append(Patch(pkgutil.resolve_name(owner_path), name, refuse_call))
-    return patches
+    return [Patch(*_resolve_owner(path), refuse_call) for path in feature.unsafe_functions]
 
 
 def _holds_array(value: Any) -> bool:
