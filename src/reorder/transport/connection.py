@@ -21,6 +21,7 @@ from typing import Protocol, cast
 from reorder.transport.address import is_loopback
 from reorder.transport.credentials import Credentials
 from reorder.transport.framing import MAX_FRAME_BYTES, FrameReader, ProtocolError, make_frame
+from reorder.transport.routing import SERVICE_MARKER, Router
 from reorder.transport.timeouts import LinkTimeouts
 from reorder.transport.tls import TlsSession
 
@@ -46,6 +47,7 @@ class ConnectionOwner(Protocol):
     credentials: Credentials
     force_tls: bool
     timeouts: LinkTimeouts
+    router: Router
     plaintext_buffer: memoryview
     ciphertext_buffer: memoryview
 
@@ -64,6 +66,7 @@ class Connection(asyncio.BufferedProtocol):
         self.is_writable = True
         self._owner = owner
         self._is_closed = False
+        self._may_request_service = not is_dialer
         self._transport: asyncio.Transport | None = None
         self._tls: TlsSession | None = None
         self._timeout: asyncio.TimerHandle | None = None
@@ -153,6 +156,11 @@ class Connection(asyncio.BufferedProtocol):
         return self._reader.get_buffer() if self._tls is None else self._owner.ciphertext_buffer
 
     def buffer_updated(self, nbytes: int) -> None:
+        if self._may_request_service:
+            self._may_request_service = False
+            if self.get_buffer(0)[:1] == SERVICE_MARKER:
+                self._pass_to_service(bytes(self.get_buffer(0)[1:nbytes]).decode(errors="replace"))
+                return
         try:
             if self._tls is None:
                 self._reader.consume_bytes(nbytes)
@@ -160,6 +168,15 @@ class Connection(asyncio.BufferedProtocol):
                 self._tls.decrypt_into(self._owner.ciphertext_buffer[:nbytes], self._reader)
         except (ProtocolError, ssl.SSLError) as error:
             self.refuse_peer(error)
+
+    def _pass_to_service(self, name: str) -> None:
+        if (service := self._owner.router.services.get(name)) is None or self._transport is None:
+            self.refuse_peer(f"there is no service {name[:32]!r}")
+            return
+        duplicate = self._transport.get_extra_info("socket").dup()
+        self._stop_receiving()
+        self._transport.abort()
+        service(duplicate)
 
     def eof_received(self) -> None:
         self.abort()

@@ -25,6 +25,7 @@ from reorder.transport.credentials import Credentials
 from reorder.transport.dialing import DialQueue
 from reorder.transport.framing import ProtocolError, allocate_receive_buffer, make_frame
 from reorder.transport.link import LinkIdentity, PeerLink
+from reorder.transport.routing import Router
 from reorder.transport.runtime import raise_descriptor_limit
 from reorder.transport.timeouts import DEFAULT_TIMEOUTS, MANY_LINKS_COUNT, MANY_LINKS_TIMEOUTS
 
@@ -80,6 +81,7 @@ class Endpoint:
         self.credentials = credentials
         self.force_tls = force_tls
         self.timeouts = DEFAULT_TIMEOUTS
+        self.router = Router(lambda: self.timeouts.silence_seconds)
         self.plaintext_buffer = allocate_receive_buffer()
         self.ciphertext_buffer = allocate_receive_buffer()
         self._decode_batch = msgspec.msgpack.Decoder(list[message_type]).decode
