@@ -17,7 +17,7 @@ def draw_constants(random):
         "MIN_SPLIT_SECONDS",
         "SAMPLE_SECONDS",
         "FIRST_TILE_SECONDS",
-        "PIECE_SECONDS",
+        "SUBTASK_SECONDS",
     )
     return [
         *[

@@ -92,10 +92,10 @@ def keep_stale_blocks_after_restart():
 
 
 def name_result_on_thief():
-    def name_and_return_result(thief, piece, result):
-        for key, buffer in zip(piece.get_output_keys(), piece.output_buffers, strict=True):
-            piece.launch.resolver.add_block(key, buffer)
-        return_result(thief, piece, result)
+    def name_and_return_result(thief, subtask, result):
+        for key, buffer in zip(subtask.get_output_keys(), subtask.output_buffers, strict=True):
+            subtask.launch.resolver.add_block(key, buffer)
+        return_result(thief, subtask, result)
 
     return_result = stealing.WorkThief.return_result
     return patch.object(stealing.WorkThief, "return_result", name_and_return_result)

@@ -11,7 +11,7 @@ from hypothesis import strategies as st
 
 from reorder.executor.digests import compute_digest
 from reorder.node.scheduling.actions import ExecutorExited, PeerMessage
-from reorder.node.scheduling.pieces import find_piece_ranges
+from reorder.node.scheduling.subtasks import find_subtask_ranges
 from reorder.protocol.grid import get_region_slices
 from reorder.protocol.messages import DefinePayloads, FaultKind, Free, Squash
 from reorder.protocol.stealing import WorkOffer, WorkResult
@@ -159,13 +159,13 @@ def test_tasks_run_together_only_if_their_temporaries_fit(
 
 
 @given(st.lists(st.integers(1, 4), min_size=1, max_size=3), st.integers(1, 70))
-def test_pieces_cover_a_block_in_order_of_rank(shape, max_tile_count):
+def test_subtasks_cover_a_block_in_order_of_rank(shape, max_tile_count):
     ranks, covered = np.arange(prod(shape)).reshape(shape), []
     while len(covered) < ranks.size:
-        ranges = find_piece_ranges(tuple((0, length) for length in shape), len(covered), max_tile_count)
-        piece = ranks[get_region_slices(ranges)]
-        assert 0 < piece.size <= max_tile_count
-        covered += piece.ravel().tolist()
+        ranges = find_subtask_ranges(tuple((0, length) for length in shape), len(covered), max_tile_count)
+        subtask = ranks[get_region_slices(ranges)]
+        assert 0 < subtask.size <= max_tile_count
+        covered += subtask.ravel().tolist()
     assert covered == list(range(ranks.size))
 
 
@@ -179,14 +179,14 @@ def test_split_block_has_the_values_digest_and_output_of_an_unsplit_one(node):
     assert get_printed_text(node, 1) == "0 1 2 3 4 5 6 7 "
 
 
-def test_piece_needs_frequent_ticks_only_after_a_squash(node):
+def test_subtask_needs_frequent_ticks_only_after_a_squash(node):
     start_launch(node, 1, node.add_version(1, VALUES.reshape(2, 4), (2, 4)), 2)
     assert all(task.needs_frequent_ticks for task in node.scheduler.issue.running.values())
     node.split_first_task()
-    (piece,) = node.scheduler.issue.running.values()
-    assert not piece.needs_frequent_ticks
+    (subtask,) = node.scheduler.issue.running.values()
+    assert not subtask.needs_frequent_ticks
     node.handle_event(Squash(1, None, 2, (1, 0, 7)))
-    assert piece.needs_frequent_ticks
+    assert subtask.needs_frequent_ticks
 
 
 def test_retry_runs_only_the_tiles_that_changed_or_had_not_finished(node):
@@ -305,7 +305,7 @@ def deliver_messages(sender, receiver):
         receiver.handle_event(PeerMessage(sender.members[sender.index].address, message))
 
 
-def test_idle_node_runs_pieces_and_only_the_primary_names_the_block(busy_and_idle_nodes):
+def test_idle_node_runs_subtasks_and_only_the_primary_names_the_block(busy_and_idle_nodes):
     primary, thief, output = busy_and_idle_nodes
     while primary.sent:
         deliver_messages(primary, thief)
@@ -317,7 +317,7 @@ def test_idle_node_runs_pieces_and_only_the_primary_names_the_block(busy_and_idl
     assert thief.store.get_keys() == [(1, 0)]
 
 
-def test_thief_returns_a_piece_if_it_has_seen_another_number_of_squashes(busy_and_idle_nodes):
+def test_thief_returns_a_subtask_if_it_has_seen_another_number_of_squashes(busy_and_idle_nodes):
     primary, thief, output = busy_and_idle_nodes
     squash_after(thief, (2, -1, -1))
     for sender, receiver in [(primary, thief), (thief, primary), (primary, thief)]:

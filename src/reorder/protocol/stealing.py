@@ -1,4 +1,4 @@
-"""Messages by which an idle node, the thief, runs a piece of a slow block for the block's primary."""
+"""Messages by which an idle node, the thief, runs a subtask of a slow block for the block's primary."""
 
 from reorder.protocol.grid import Region
 from reorder.protocol.identifiers import RequestId
@@ -6,7 +6,7 @@ from reorder.protocol.messages import Dispatch, Message
 
 
 class WorkOffer(Message):
-    """The sender has pieces that wait for an executor. The offer stands until a WorkRefusal."""
+    """The sender has subtasks that wait for an executor. The offer stands until a WorkRefusal."""
 
 
 class WorkRequest(Message):
@@ -25,7 +25,7 @@ class WorkGrant(Message):
     stage_index: int
     tile_ranges: Region
     squash_count: int
-    """The Squash commands that the primary has received. A thief with another count returns the piece."""
+    """The Squash commands that the primary has received. A thief with another count returns the subtask."""
 
 
 class WorkOutput(Message):
@@ -38,7 +38,7 @@ class WorkOutput(Message):
 class WorkResult(Message):
     request_id: RequestId
     result: bytes | None = None
-    """An encoded executor.messages.TaskResult, or None if the primary has to run the piece itself."""
+    """An encoded executor.messages.TaskResult, or None if the primary has to run the subtask itself."""
     seconds: float = 0.0
     output_bytes: int = 0
 

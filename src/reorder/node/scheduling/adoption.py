@@ -6,11 +6,20 @@ import numpy as np
 from numpy.typing import NDArray
 
 from reorder.node.scheduling.issue import IssueQueue
-from reorder.node.scheduling.pieces import can_split_block
+from reorder.node.scheduling.launch import NodeLaunch, StageCost
 from reorder.node.scheduling.reuse import CachedResult, ResultCache
 from reorder.node.scheduling.splitting import SplitBlock
+from reorder.node.scheduling.states import (
+    DETACHED,
+    STOPPING,
+)
+from reorder.node.scheduling.subtasks import can_split_block
 from reorder.node.scheduling.table import TaskTable
-from reorder.node.scheduling.task import BlockTask, NodeLaunch, StageCost
+from reorder.node.scheduling.task import (
+    BlockTask,
+    ProbeTask,
+    find_block_task,
+)
 from reorder.protocol.messages import TaskSummary
 from reorder.storage.interface import Buffer, StorageFullError, Store
 
@@ -25,36 +34,46 @@ class ResultAdopter:
     def link_detached_tasks(self, launch: NodeLaunch) -> None:
         """Let the tasks of earlier epochs that launch replays keep running."""
         for task in self._issue.running.values():
-            if task.is_detached:
+            if task.state is DETACHED:
                 for stage_index, stage in enumerate(launch.descriptor.stages):
                     if (
                         stage.outputs
                         and stage.outputs[0].version.serial == task.stage.outputs[0].version.serial
                     ):
-                        task.replay = (launch, stage_index)
+                        task.attempt.replay = (launch, stage_index)
 
     def abandon_unlinked_tasks(self) -> None:
         """After a Squash, a launch that has not been replayed may never be, and must have no more effects."""
         for task in self._issue.running.values():
-            if task.is_detached and task.replay is None:
-                task.is_detached, task.deadline = False, None
+            if task.state is DETACHED and task.attempt.replay is None:
+                task.set_state(STOPPING)
 
     def claim_running_task(self, task: BlockTask) -> bool:
         """Return whether task now waits for a run of its block that began in an earlier epoch."""
         for other in self._issue.running.values():
             if (
-                other.is_detached
-                and other.replay == (task.launch, task.key[1])
-                and (other.parent or other).block == task.block
+                other.state is DETACHED
+                and other.attempt.replay == (task.launch, task.key[1])
+                and (find_block_task(other) or other).block == task.block
             ):
-                other.claimant = task
+                other.attempt.waiting_task = task
                 task.pending_count += 1
         return task.pending_count > 0
 
-    def handle_input_keys(self, task: BlockTask, input_keys: bytes) -> None:
-        """Adopt what matches the keys of a probe, and queue task for the rest."""
-        task.is_probe = False
-        task.release_buffers()
+    def queue_task(self, task: BlockTask) -> None:
+        """Queue task, or first its probe if there is a result that it may adopt."""
+        if self._cache.find_result(task) is None:
+            self._issue.add_task(task)
+        else:
+            probe = ProbeTask(task)
+            self._table.open_child(probe)
+            self._issue.add_task(probe)
+
+    def handle_input_keys(self, probe: ProbeTask, input_keys: bytes) -> None:
+        """Adopt what matches input_keys, and queue the parent of probe for the rest."""
+        task = probe.parent
+        task.seconds += probe.seconds
+        self._table.end_task(probe)
         if (cached := self._cache.find_result(task)) is None:
             self._issue.add_task(task)
             return

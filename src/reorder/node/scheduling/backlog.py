@@ -4,7 +4,12 @@ from collections import deque
 from collections.abc import Iterator
 
 from reorder.node.context import EpochContext
-from reorder.node.scheduling.task import BlockTask, NodeLaunch
+from reorder.node.scheduling.launch import NodeLaunch
+from reorder.node.scheduling.task import (
+    PrimaryTask,
+    Task,
+    create_primary_task,
+)
 from reorder.protocol.identifiers import SequenceNumber
 from reorder.protocol.messages import TaskKey
 
@@ -14,8 +19,8 @@ class LaunchBacklog:
         self._context = context
         self.launches: dict[int, NodeLaunch] = {}
         self._last_sequence = 0
-        self._queue: deque[tuple[NodeLaunch, Iterator[BlockTask]]] = deque()
-        self._next_task: BlockTask | None = None
+        self._queue: deque[tuple[NodeLaunch, Iterator[PrimaryTask]]] = deque()
+        self._next_task: PrimaryTask | None = None
 
     def add_launch(self, launch: NodeLaunch) -> None:
         if launch.sequence <= self._last_sequence:
@@ -28,7 +33,7 @@ class LaunchBacklog:
     def is_closed(self, sequence: SequenceNumber) -> bool:
         return sequence <= self._last_sequence and sequence not in self.launches
 
-    def get_next_task(self) -> BlockTask | None:
+    def get_next_task(self) -> PrimaryTask | None:
         """Return the oldest task that has not been opened."""
         while self._next_task is None and self._queue:
             launch, tasks = self._queue[0]
@@ -38,13 +43,13 @@ class LaunchBacklog:
                 self._close_launch(launch)
         return self._next_task
 
-    def open_task(self, task: BlockTask) -> None:
+    def open_task(self, task: Task) -> None:
         """Keep the launch of task open until close_task."""
         task.launch.open_count += 1
         if task is self._next_task:
             self._next_task = None
 
-    def close_task(self, task: BlockTask) -> None:
+    def close_task(self, task: Task) -> None:
         self._close_launch(task.launch)
 
     def limit_launches(self, key: TaskKey) -> None:
@@ -63,10 +68,10 @@ class LaunchBacklog:
             del self.launches[launch.sequence]
             self._context.tree.launches.finish_command(launch.sequence)
 
-    def _enumerate_tasks(self, launch: NodeLaunch) -> Iterator[BlockTask]:
+    def _enumerate_tasks(self, launch: NodeLaunch) -> Iterator[PrimaryTask]:
         for stage_index, stage in enumerate(launch.descriptor.stages):
             for block in self._context.get_blocks(stage.loop.placement)[0]:
-                task = BlockTask(launch, stage_index, stage, block)
+                task = create_primary_task(launch, stage_index, block)
                 if launch.limit is not None and task.key > launch.limit:
                     return
                 yield task

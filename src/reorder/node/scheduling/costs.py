@@ -5,8 +5,12 @@ byte and per tile. A fast task pays for none of them.
 """
 
 from reorder.executor.messages import TaskResult, TaskStatus
-from reorder.node.scheduling.pieces import can_split_block, get_tile_rank
-from reorder.node.scheduling.task import BlockTask, StageCost
+from reorder.node.scheduling.launch import StageCost
+from reorder.node.scheduling.subtasks import can_split_block, get_tile_rank
+from reorder.node.scheduling.task import (
+    BlockTask,
+    Subtask,
+)
 from reorder.primitives.expressions import Source, iterate_leaves
 from reorder.primitives.stage import Stage, group_reads
 
@@ -17,9 +21,9 @@ SAMPLE_SECONDS = 0.1
 """For how long the tiles after the first are timed before a split."""
 FIRST_TILE_SECONDS = 1.0
 """A task that is still in its first tile after this time is split without a sample."""
-PIECE_SECONDS = 0.1
+SUBTASK_SECONDS = 0.1
 SETUP_FACTOR = 4
-"""A piece takes at least this many times as long as it may need to reach its first tile."""
+"""A subtask takes at least this many times as long as it may need to reach its first tile."""
 SECONDS_PER_BYTE = 1e-8
 """One transfer between hosts, or about 20 times a hash and a copy."""
 SECONDS_PER_KEY = 3e-4
@@ -34,7 +38,7 @@ def count_moved_bytes(stage: Stage, block: int) -> int:
 
 
 def get_overhead_seconds(task: BlockTask) -> float:
-    """Return the running time below which keys or pieces would slow task noticeably."""
+    """Return the running time below which keys or subtasks would slow task noticeably."""
     if task.overhead_seconds is None:
         key_seconds = task.tile_count * SECONDS_PER_KEY if task.stage.per_tile else 0
         task.overhead_seconds = count_moved_bytes(task.stage, task.block) * SECONDS_PER_BYTE + key_seconds
@@ -42,12 +46,12 @@ def get_overhead_seconds(task: BlockTask) -> float:
 
 
 def needs_keys(task: BlockTask, now: float) -> bool:
-    seconds = now - task.progress.start_time
+    seconds = now - task.attempt.start_time
     return seconds >= MIN_KEYED_SECONDS and seconds >= get_overhead_seconds(task)
 
 
-def is_worth_splitting(task: BlockTask, cost: StageCost, tile_count: int) -> bool:
-    """Return whether the last tile_count tiles of task should run as pieces."""
+def exceeds_split_seconds(task: BlockTask, cost: StageCost, tile_count: int) -> bool:
+    """Return whether the last tile_count tiles of task should run as subtasks."""
     seconds = tile_count * cost.tile_seconds
     return (
         tile_count > 1
@@ -59,17 +63,17 @@ def is_worth_splitting(task: BlockTask, cost: StageCost, tile_count: int) -> boo
 
 def needs_split(task: BlockTask, now: float) -> bool:
     """Return whether a running block should stop after its current tile. Call this on each tick."""
-    progress = task.progress
-    if not task.stage.per_tile or progress.tile < 0:
+    attempt = task.attempt
+    if not task.stage.per_tile or attempt.tile < 0:
         return False
-    rank = get_tile_rank(task.stage.loop, task.block, progress.tile)
+    rank = get_tile_rank(task.stage.loop, task.block, attempt.tile)
     if not rank:
-        is_due = now - progress.start_time >= FIRST_TILE_SECONDS and not task.was_stopped
+        is_due = now - attempt.start_time >= FIRST_TILE_SECONDS and not task.was_stopped
         is_due = is_due and not _has_repeated_setup(task)
     else:
-        progress.sample = progress.sample or (now, rank)
-        is_due = now - progress.sample[0] >= SAMPLE_SECONDS
-    return is_due and is_worth_splitting(
+        attempt.sample = attempt.sample or (now, rank)
+        is_due = now - attempt.sample[0] >= SAMPLE_SECONDS
+    return is_due and exceeds_split_seconds(
         task, _estimate_cost(task, rank + 1, now), task.tile_count - rank - 1
     )
 
@@ -82,39 +86,41 @@ def record_block_cost(task: BlockTask, result: TaskResult, now: float) -> None:
         task.launch.costs[task.key[1]] = _estimate_cost(task, tile_count, now)
 
 
-def record_piece_cost(piece: BlockTask) -> None:
-    setup_seconds = piece.launch.costs[piece.key[1]].setup_seconds
-    # The first task's setup included imports. A short piece proves that a later one needs less.
-    setup_seconds = min(setup_seconds, piece.seconds / 2)
-    piece.launch.costs[piece.key[1]] = StageCost(
-        (piece.seconds - setup_seconds) / piece.tile_count, setup_seconds
+def record_subtask_cost(subtask: Subtask) -> None:
+    setup_seconds = subtask.launch.costs[subtask.key[1]].setup_seconds
+    # The first task's setup included imports. A short subtask proves that a later one needs less.
+    setup_seconds = min(setup_seconds, subtask.seconds / 2)
+    subtask.launch.costs[subtask.key[1]] = StageCost(
+        (subtask.seconds - setup_seconds) / subtask.tile_count, setup_seconds
     )
 
 
 def _estimate_cost(task: BlockTask, tile_count: int, now: float) -> StageCost:
     """Return the cost that an attempt implies if its first tile_count tiles have just finished."""
-    seconds = now - task.progress.start_time
-    sample_time, rank = task.progress.sample or (now, tile_count)
+    seconds = now - task.attempt.start_time
+    sample_time, rank = task.attempt.sample or (now, tile_count)
     tile_seconds = (now - sample_time) / (tile_count - rank) if tile_count > rank else seconds / tile_count
     setup_seconds = max(0.0, seconds - tile_count * tile_seconds) if _has_repeated_setup(task) else 0.0
     return StageCost(tile_seconds, setup_seconds)
 
 
-def choose_piece_size(task: BlockTask, cost: StageCost) -> int:
-    """Return a number of tiles. Every piece may evaluate an operand that all tiles of the block share."""
-    seconds = max(PIECE_SECONDS, SETUP_FACTOR * cost.setup_seconds, get_overhead_seconds(task) / SETUP_FACTOR)
+def choose_subtask_size(task: BlockTask, cost: StageCost) -> int:
+    """Return a number of tiles. Every subtask may evaluate an operand that all tiles of the block share."""
+    seconds = max(
+        SUBTASK_SECONDS, SETUP_FACTOR * cost.setup_seconds, get_overhead_seconds(task) / SETUP_FACTOR
+    )
     return max(1, int(min(task.tile_count, seconds / max(cost.tile_seconds, 1e-9))))
 
 
-def is_worth_sending(piece: BlockTask, cost: StageCost) -> bool:
-    """Return whether piece runs for longer than its transfer to another node takes."""
-    nbytes = count_moved_bytes(piece.stage, piece.block) + len(piece.launch.command.descriptor)
-    return piece.tile_count * cost.tile_seconds >= max(
-        nbytes * SECONDS_PER_BYTE, PIECE_SECONDS / SETUP_FACTOR
+def exceeds_transfer_seconds(subtask: Subtask, cost: StageCost) -> bool:
+    """Return whether subtask runs for longer than its transfer to another node takes."""
+    nbytes = count_moved_bytes(subtask.stage, subtask.block) + len(subtask.launch.command.descriptor)
+    return subtask.tile_count * cost.tile_seconds >= max(
+        nbytes * SECONDS_PER_BYTE, SUBTASK_SECONDS / SETUP_FACTOR
     )
 
 
 def _has_repeated_setup(task: BlockTask) -> bool:
-    """Return whether each piece may read a file or unpickle a large object, and not just import a module."""
+    """Return whether each subtask may read a file or unpickle a large object, not just import a module."""
     leaves = (leaf for operand in task.stage.operands for leaf in iterate_leaves(operand.expression))
     return bool(task.launch.payloads) or any(type(leaf) is Source for leaf in leaves)

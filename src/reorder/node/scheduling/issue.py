@@ -4,7 +4,16 @@ from heapq import heapify, heappop, heappush
 
 from reorder.node.scheduling.actions import KillTask, Tick
 from reorder.node.scheduling.scratch import ScratchBudget
-from reorder.node.scheduling.task import BlockTask, TaskProgress
+from reorder.node.scheduling.states import (
+    DETACHED,
+    READY,
+    RUNNING,
+    WAITING,
+)
+from reorder.node.scheduling.task import (
+    Attempt,
+    Task,
+)
 from reorder.protocol.identifiers import SequenceNumber
 
 USER_KILL_DELAY = 0.04
@@ -30,28 +39,29 @@ class IssueQueue:
         self._budget = budget
         self._slot_count = slot_count
         self._idle_slots = dict.fromkeys(range(slot_count))
-        self.ready: list[BlockTask] = []
+        self.ready: list[Task] = []
         """A heap, which may contain cancelled tasks."""
-        self.running: dict[int, BlockTask] = {}
+        self.running: dict[int, Task] = {}
 
     @property
     def idle_count(self) -> int:
         return len(self._idle_slots)
 
-    def remove_task(self, task: BlockTask) -> None:
+    def remove_task(self, task: Task) -> None:
+        task.set_state(WAITING)
         self.ready.remove(task)
         heapify(self.ready)
 
-    def add_task(self, task: BlockTask) -> None:
-        task.deadline = None
+    def add_task(self, task: Task) -> None:
+        task.set_state(READY)
         heappush(self.ready, task)
 
-    def get_oldest_task(self) -> BlockTask | None:
-        while self.ready and self.ready[0].is_cancelled:
+    def get_oldest_task(self) -> Task | None:
+        while self.ready and self.ready[0].state is not READY:
             heappop(self.ready)
         return self.ready[0] if self.ready else None
 
-    def pop_issuable_task(self) -> BlockTask | None:
+    def pop_issuable_task(self) -> Task | None:
         """Remove and return the oldest ready task, if there is a slot and memory for it."""
         task = self.get_oldest_task()
         if task is None or not self._can_start(task):
@@ -59,9 +69,10 @@ class IssueQueue:
         if task.stage.lazy_operands and (sibling := self._find_affine_task(task)) is not None:
             self.remove_task(sibling)
             return sibling
-        return heappop(self.ready)
+        heappop(self.ready).set_state(WAITING)
+        return task
 
-    def _find_affine_task(self, oldest: BlockTask) -> BlockTask | None:
+    def _find_affine_task(self, oldest: Task) -> Task | None:
         """Return a task of the same stage whose usual executor, which may cache its file chunks, is idle."""
         if oldest.block % self._slot_count in self._idle_slots or len(self.ready) > MAX_AFFINITY_TASKS:
             return None
@@ -70,28 +81,30 @@ class IssueQueue:
             for task in self.ready
             if task.priority[:2] == oldest.priority[:2]
             and task.block % self._slot_count in self._idle_slots
-            and not task.is_cancelled
+            and task.state is READY
         ]
         return min(candidates) if candidates and self._can_start(min(candidates)) else None
 
-    def _can_start(self, task: BlockTask) -> bool:
+    def _can_start(self, task: Task) -> bool:
         return bool(self._idle_slots) and self._budget.can_start(task, self.running.values())
 
-    def assign_slot(self, task: BlockTask, now: float) -> int:
+    def assign_slot(self, task: Task, now: float) -> int:
         # The executor that last ran this block probably has its inputs in cache and in its page table.
         slot = task.block % self._slot_count
         if slot not in self._idle_slots:
             slot = next(reversed(self._idle_slots))
         del self._idle_slots[slot]
-        task.slot, task.deadline, task.is_killed = slot, None, False
-        task.progress = TaskProgress(now)
+        task.set_state(RUNNING)
+        task.attempt = Attempt(slot, now)
         self.running[slot] = task
         return slot
 
-    def vacate_slot(self, slot: int) -> BlockTask:
+    def vacate_slot(self, slot: int) -> Task:
+        """Return the task that has stopped. A cancelled one keeps its state until it is released."""
         task = self.running.pop(slot)
         self._idle_slots[slot] = None
-        task.slot = None
+        if task.state is RUNNING:
+            task.set_state(WAITING)
         return task
 
     def handle_tick(self, tick: Tick) -> list[KillTask]:
@@ -102,16 +115,16 @@ class IssueQueue:
         """
         victims = []
         for slot, task in self.running.items():
-            task.progress.record_tile(tick.current_tiles[slot], tick.now)
-            if task.is_detached:
-                launch, stage_index = task.replay or (None, 0)
+            task.attempt.record_tile(tick.current_tiles[slot], tick.now)
+            if task.state is DETACHED:
+                launch, stage_index = task.attempt.replay or (None, 0)
                 task.priority = (launch.sequence, stage_index, task.key[2]) if launch else _LAST_PRIORITY
             if task.stage.per_tile and _is_stalled(task, tick.now):
-                task.priority = max(task.priority, (*task.priority[:2], task.progress.tile))
-            if task.is_cancelled and not task.is_killed and _is_overdue(task, tick.now):
+                task.priority = max(task.priority, (*task.priority[:2], task.attempt.tile))
+            if task.is_cancelled and not task.attempt.is_killed and _is_overdue(task, tick.now):
                 victims.append(slot)
         oldest = self.get_oldest_task()
-        is_slot_due = victims or any(task.is_killed for task in self.running.values())
+        is_slot_due = victims or any(task.attempt.is_killed for task in self.running.values())
         if oldest is not None and not is_slot_due and not self._can_start(oldest):
             slot, youngest = max(self.running.items(), key=lambda item: item[1].priority)
             is_same_stage = oldest.priority[:2] == youngest.priority[:2]
@@ -123,27 +136,27 @@ class IssueQueue:
             ):
                 victims.append(slot)
         for slot in victims:
-            self.running[slot].is_killed = True
+            self.running[slot].attempt.is_killed = True
         return [KillTask(slot) for slot in victims]
 
     def has_only_stalled_tasks(self, now: float) -> bool:
         return bool(self.running) and all(_is_stalled(task, now) for task in self.running.values())
 
 
-def _is_stalled(task: BlockTask, now: float) -> bool:
-    progress = task.progress
-    normal_seconds = max(progress.tile_time - progress.start_time, task.expected_seconds)
-    return now - progress.tile_time >= max(STALL_SECONDS, STALL_FACTOR * normal_seconds)
+def _is_stalled(task: Task, now: float) -> bool:
+    attempt = task.attempt
+    normal_seconds = max(attempt.tile_time - attempt.start_time, task.expected_seconds)
+    return now - attempt.tile_time >= max(STALL_SECONDS, STALL_FACTOR * normal_seconds)
 
 
-def _is_overdue(task: BlockTask, now: float) -> bool:
+def _is_overdue(task: Task, now: float) -> bool:
     """Return whether a cancelled task has had its time to stop."""
-    if task.is_detached:
-        return task.replay is None and _has_waited(task, now, DETACHED_SECONDS)
+    if task.state is DETACHED:
+        return task.attempt.replay is None and _has_waited(task, now, DETACHED_SECONDS)
     return _has_waited(task, now, USER_KILL_DELAY if task.stage.per_tile else BUILTIN_KILL_DELAY)
 
 
-def _has_waited(task: BlockTask, now: float, delay: float) -> bool:
+def _has_waited(task: Task, now: float, delay: float) -> bool:
     if task.deadline is None:
         task.deadline = now + delay
     return now >= task.deadline

@@ -13,8 +13,17 @@ from msgspec import Struct
 from reorder.node.context import EpochContext
 from reorder.node.scheduling.issue import IssueQueue
 from reorder.node.scheduling.reuse import ResultCache, decode_cached_result, encode_cached_result
+from reorder.node.scheduling.states import (
+    CANCELLED,
+    DETACHED,
+    STOPPING,
+)
 from reorder.node.scheduling.table import TaskTable
-from reorder.node.scheduling.task import BlockTask
+from reorder.node.scheduling.task import (
+    BlockTask,
+    Task,
+    find_block_task,
+)
 from reorder.protocol.cluster import View
 from reorder.protocol.fragments import FragmentAssembler, iterate_fragments
 from reorder.protocol.result_transfer import ResultFragment, ResultHeader, ResultRequest, ResultsExhausted
@@ -40,18 +49,19 @@ class ResultSender:
         self._issue = issue
         self._cache = cache
         self._requests: dict[str, ResultRequest] = {}
-        self._stopping_tasks: list[BlockTask] = []
+        self._stopping_tasks: list[Task] = []
         """Tasks of moved shards. The finished tiles of their blocks are cached once they have ended."""
 
     def handle_request(self, peer: str, request: ResultRequest) -> None:
         self._requests[peer] = request
         for task in self._issue.running.values():
-            if task.is_cancelled and (task.parent or task).shard in request.shards:
-                task.is_detached, task.deadline = False, None
+            if task.is_cancelled and (owner := find_block_task(task)) and owner.shard in request.shards:
+                if task.state is DETACHED:
+                    task.set_state(STOPPING)
                 self._stopping_tasks.append(task)
 
     def answer_requests(self, squash_count: int) -> None:
-        while self._requests and all(task.slot is None for task in self._stopping_tasks):
+        while self._requests and all(task.state is CANCELLED for task in self._stopping_tasks):
             self._stopping_tasks.clear()
             peer, request = self._requests.popitem()
             if (taken := self._cache.take_result(set(request.shards))) is None:

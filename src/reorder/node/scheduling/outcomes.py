@@ -4,7 +4,9 @@ import signal
 
 from reorder.executor.messages import TaskResult, TaskStatus
 from reorder.node.scheduling.actions import ExecutorExited
-from reorder.node.scheduling.task import BlockTask
+from reorder.node.scheduling.task import (
+    Task,
+)
 from reorder.protocol.messages import FaultKind, Location, TaskFault
 
 MAX_ATTEMPTS = 3
@@ -15,7 +17,7 @@ def has_finished_tiles(result: TaskResult) -> bool:
     return result.status in (TaskStatus.SUCCESS, TaskStatus.STOPPED) or bool(result.failures)
 
 
-def find_result_fault(task: BlockTask, result: TaskResult) -> TaskFault | None:
+def find_result_fault(task: Task, result: TaskResult) -> TaskFault | None:
     if result.status == TaskStatus.EXCEPTION and not result.failures:
         return TaskFault((*task.key[:2], result.tile), FaultKind.EXCEPTION, result.detail)
     if result.status == TaskStatus.PREMATURE_READ:
@@ -23,12 +25,12 @@ def find_result_fault(task: BlockTask, result: TaskResult) -> TaskFault | None:
     return None
 
 
-def record_exit(task: BlockTask, event: ExecutorExited) -> TaskFault | None:
+def record_exit(task: Task, event: ExecutorExited) -> TaskFault | None:
     """Return the fault of a task whose executor has ended, or None if the task should run again."""
     key, exit_code = (*task.key[:2], max(event.tile, task.key[2])), event.exit_code
     if exit_code == -signal.SIGSYS and not task.launch.command.side_effects:
         return TaskFault(key, FaultKind.EXTERNAL_EFFECT, b"")
-    if task.is_killed:
+    if task.attempt.is_killed:
         return None
     task.crash_count += 1
     cause = signal.strsignal(-exit_code) if exit_code < 0 else f"exit code {exit_code}"
@@ -40,7 +42,7 @@ def record_exit(task: BlockTask, event: ExecutorExited) -> TaskFault | None:
     return TaskFault(key, FaultKind.EXECUTOR_CRASH, detail.encode(errors="replace"))
 
 
-def report_unusable_input(task: BlockTask, result: TaskResult) -> None:
+def report_unusable_input(task: Task, result: TaskResult) -> None:
     """Release task, and arrange for the new epoch that repairs its input and replays its launch."""
     context = task.launch.context
     path = result.detail.decode() if result.status == TaskStatus.CORRUPT_INPUT else None

@@ -1,11 +1,14 @@
 """Pins the inputs of a task and describes the task to an executor."""
 
 from reorder.executor.messages import InputPart, TaskRequest
-from reorder.node.scheduling.task import BlockTask
+from reorder.node.scheduling.task import (
+    ProbeTask,
+    Task,
+)
 from reorder.primitives.stage import encode_inline
 
 
-def pin_inputs(task: BlockTask) -> list[InputPart] | None:
+def pin_inputs(task: Task) -> list[InputPart] | None:
     """Return the inputs, or None if a local block has disappeared, for which the task then waits again.
 
     Such a block was corrupt, and a new epoch is due, or was freed under a prediction that cannot be adopted.
@@ -26,11 +29,12 @@ def pin_inputs(task: BlockTask) -> list[InputPart] | None:
     return inputs
 
 
-def build_request(task: BlockTask, inputs: list[InputPart]) -> TaskRequest:
+def build_request(task: Task, inputs: list[InputPart]) -> TaskRequest:
     launch, stage_index = task.launch, task.key[1]
+    is_derived = task.stage is not launch.descriptor.stages[stage_index]
     return TaskRequest(
         launch.context.epoch,
-        encode_inline(task.stage) if task.is_piece else launch.get_stage_bytes(stage_index),
+        encode_inline(task.stage) if is_derived else launch.get_stage_bytes(stage_index),
         launch.descriptor.environments[stage_index],
         task.block,
         inputs,
@@ -39,7 +43,7 @@ def build_request(task: BlockTask, inputs: list[InputPart]) -> TaskRequest:
         launch.command.is_predicted,
         launch.payloads,
         return_time=launch.command.return_time,
-        is_probe=task.is_probe,
+        is_probe=type(task) is ProbeTask,
         collects_faults=launch.command.runs_to_end,
         sequence=launch.sequence,
     )

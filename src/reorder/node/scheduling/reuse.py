@@ -13,8 +13,12 @@ from typing import cast
 
 from msgspec import Struct, msgpack
 
+from reorder.node.scheduling.launch import StageCost
 from reorder.node.scheduling.results import BlockResult, restore_result
-from reorder.node.scheduling.task import BlockTask, StageCost
+from reorder.node.scheduling.task import (
+    BlockTask,
+    Task,
+)
 from reorder.protocol.cluster import View
 from reorder.protocol.grid import Region
 from reorder.protocol.identifiers import Epoch, VersionId
@@ -26,7 +30,7 @@ RETENTION_SECONDS = 3600.0
 MAX_FAILED_LAUNCHES = 3
 
 
-def can_reuse_task(task: BlockTask) -> bool:
+def can_reuse_task(task: Task) -> bool:
     """A built-in writer runs again, because its files are not part of its result."""
     return bool(task.stage.outputs) and (task.stage.per_tile or not task.launch.command.side_effects)
 

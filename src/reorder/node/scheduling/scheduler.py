@@ -24,6 +24,7 @@ from reorder.node.scheduling.actions import (
 )
 from reorder.node.scheduling.adoption import ResultAdopter
 from reorder.node.scheduling.issue import IssueQueue
+from reorder.node.scheduling.launch import NodeLaunch
 from reorder.node.scheduling.migration import ResultReceiver, ResultSender
 from reorder.node.scheduling.outcomes import (
     find_result_fault,
@@ -31,13 +32,24 @@ from reorder.node.scheduling.outcomes import (
     record_exit,
     report_unusable_input,
 )
-from reorder.node.scheduling.pieces import can_split_block
 from reorder.node.scheduling.requests import build_request, pin_inputs
 from reorder.node.scheduling.reuse import ResultCache, can_reuse_task
 from reorder.node.scheduling.scratch import ScratchBudget
-from reorder.node.scheduling.stealing import WorkDonor, WorkThief
+from reorder.node.scheduling.states import (
+    RUNNING,
+)
+from reorder.node.scheduling.stealing import WorkOwner, WorkThief
+from reorder.node.scheduling.subtasks import can_split_block
 from reorder.node.scheduling.table import TaskTable
-from reorder.node.scheduling.task import BlockTask, NodeLaunch
+from reorder.node.scheduling.task import (
+    AliasTask,
+    BlockTask,
+    ProbeTask,
+    StolenTask,
+    Subtask,
+    Task,
+    UploadTask,
+)
 from reorder.node.scheduling.uploads import UploadReceiver
 from reorder.node.transfer.events import InputResolved
 from reorder.node.transfer.resolver import BlockResolver
@@ -63,6 +75,7 @@ from reorder.protocol.stealing import (
     WorkRequest,
     WorkResult,
 )
+from reorder.protocol.version import Version
 from reorder.storage.interface import StorageFullError, Store
 
 ADMITTED_TASKS_PER_EXECUTOR = 64
@@ -78,7 +91,7 @@ class Scheduler:
 
     _context: EpochContext
     _resolver: BlockResolver
-    _donor: WorkDonor
+    _owner: WorkOwner
     _thief: WorkThief
     _result_sender: ResultSender
     result_receiver: ResultReceiver
@@ -102,7 +115,7 @@ class Scheduler:
         self._context, self._resolver, self._squash_count = context, resolver, 0
         self._cache.begin_epoch(context.view)
         self._table.begin_epoch(context)
-        self._donor = WorkDonor(context, self.issue, self._table)
+        self._owner = WorkOwner(context, self.issue, self._table)
         self._thief = WorkThief(context, resolver, self.issue, self._table)
         self._result_sender = ResultSender(context, self.issue, self._cache)
         self.result_receiver = ResultReceiver(context, self._view, self._table, self._cache)
@@ -120,7 +133,7 @@ class Scheduler:
             case TaskFinished():
                 self._finish_attempt(self.issue.vacate_slot(event.slot), event.result, event.now)
             case InputResolved():
-                self._handle_input(cast(BlockTask, event.consumer), event)
+                self._handle_input(cast(Task, event.consumer), event)
             case Dispatch():
                 launch = NodeLaunch(event, self._payloads, self._context, self._resolver)
                 self._table.backlog.add_launch(launch)
@@ -159,8 +172,8 @@ class Scheduler:
         while True:
             while table.resolved:
                 self._start_task(table.resolved.popleft())
-            if (task := table.backlog.get_next_task()) is not None and self._can_admit():
-                self._admit_task(task)
+            if (next_task := table.backlog.get_next_task()) is not None and self._can_admit():
+                self._admit_task(next_task)
             elif (task := self.issue.pop_issuable_task()) is not None:
                 self._issue_task(task, now)
             else:
@@ -171,7 +184,7 @@ class Scheduler:
     def forget_stealing_peer(self, peer: str) -> bool:
         """Negotiate no more with peer in this epoch. Return whether it is a peer for stealing."""
         self._thief.handle_refusal(peer)
-        return self._donor.forget_peer(peer)
+        return self._owner.forget_peer(peer)
 
     def _take_actions(self) -> list[Action]:
         actions, self._table.actions = self._table.actions, []
@@ -182,14 +195,14 @@ class Scheduler:
             case WorkOffer():
                 self._thief.handle_offer(peer)
             case WorkRequest():
-                self._donor.handle_request(peer, self._squash_count)
+                self._owner.handle_request(peer, self._squash_count)
             case WorkRefusal():
                 self._thief.handle_refusal(peer)
             case WorkGrant():
-                if piece := self._thief.handle_grant(peer, message, self._payloads, self._squash_count):
-                    self._admit_task(piece)
+                if subtask := self._thief.handle_grant(peer, message, self._payloads, self._squash_count):
+                    self._admit_task(subtask)
             case WorkOutput() | WorkResult():
-                if answer := self._donor.handle_answer(peer, message):
+                if answer := self._owner.handle_answer(peer, message):
                     self._handle_result(*answer)
             case ResultRequest():
                 self._result_sender.handle_request(peer, message)
@@ -204,18 +217,17 @@ class Scheduler:
             count < self._max_admitted and self._resolver.fetched_bytes <= self._max_fetch_bytes
         )
 
-    def _admit_task(self, task: BlockTask) -> None:
-        stage = task.stage
+    def _admit_task(self, task: Task) -> None:
         self._table.open_task(task)
-        if stage.base is not None and stage.is_block_shared(task.block):
-            self._resolver.request_local_block(task, stage.base, task.block)
-        elif not stage.is_upload:
-            for key, (version, region) in group_reads(stage.get_block_reads(task.block)).items():
+        if isinstance(task, AliasTask):
+            self._resolver.request_local_block(task, cast(Version, task.stage.base), task.block)
+        elif not isinstance(task, UploadTask):
+            for key, (version, region) in group_reads(task.stage.get_block_reads(task.block)).items():
                 self._resolver.request_part(task, version, key[1], region)
         if not task.pending_count:
             self._table.resolved.append(task)
 
-    def _handle_input(self, task: BlockTask, event: InputResolved) -> None:
+    def _handle_input(self, task: Task, event: InputResolved) -> None:
         if task.is_cancelled:
             return
         if event.failure is None:
@@ -223,27 +235,32 @@ class Scheduler:
         else:
             self._table.fail_task(task, TaskFault(task.key, event.failure.kind, event.failure.text.encode()))
 
-    def _start_task(self, task: BlockTask) -> None:
-        stage, table = task.stage, self._table
+    def _start_task(self, task: Task) -> None:
+        """Take the next step of a task that no longer waits."""
         if task.is_cancelled:
             return
-        if stage.base is not None and stage.is_block_shared(task.block):
-            self._resolver.request_local_block(task, stage.base, task.block)
-            if (base_key := (stage.base.id, task.block)) in self._store:
-                self._resolver.add_alias(task.get_output_keys()[0], base_key)
-            if not task.pending_count:
-                table.finish_task(task, TaskSummary(), [])
-        elif stage.is_upload:
-            self._start_upload(task)
-        elif task in table.splits:
-            table.continue_split(table.splits[task])
-        elif task.is_piece:
-            self.issue.add_task(task)
-        elif not self.result_receiver.delay_task(task) and not self._adopter.claim_running_task(task):
-            task.is_probe = self._cache.find_result(task) is not None
-            self.issue.add_task(task)
+        match task:
+            case BlockTask():
+                if task in self._table.splits:
+                    self._table.continue_split(self._table.splits[task])
+                elif not self.result_receiver.delay_task(task) and not self._adopter.claim_running_task(task):
+                    self._adopter.queue_task(task)
+            case AliasTask():
+                self._start_alias(task)
+            case UploadTask():
+                self._start_upload(task)
+            case _:
+                self.issue.add_task(task)
 
-    def _start_upload(self, task: BlockTask) -> None:
+    def _start_alias(self, task: AliasTask) -> None:
+        base = cast(Version, task.stage.base)
+        self._resolver.request_local_block(task, base, task.block)
+        if (base.id, task.block) in self._store:
+            self._resolver.add_alias(task.get_output_keys()[0], (base.id, task.block))
+        if not task.pending_count:
+            self._table.finish_task(task, TaskSummary(), [])
+
+    def _start_upload(self, task: UploadTask) -> None:
         if is_empty_region(task.stage.outputs[0].version.get_block_region(task.block)):
             self._table.finish_task(task, TaskSummary(), [])
         elif isinstance(buffer := self._uploads.take_block(task), StorageFullError):
@@ -253,27 +270,26 @@ class Scheduler:
             self._table.name_outputs(task)
             self._table.finish_task(task, TaskSummary(), [])
 
-    def _issue_task(self, task: BlockTask, now: float) -> None:
+    def _issue_task(self, task: Task, now: float) -> None:
         table, cost = self._table, task.launch.costs.get(task.key[1])
         try:
             if (
                 cost is not None
-                and not (task.is_piece or task.is_probe)
-                and (task in table.splits or costs.is_worth_splitting(task, cost, task.tile_count))
+                and isinstance(task, BlockTask)
+                and (task in table.splits or costs.exceeds_split_seconds(task, cost, task.tile_count))
             ):
                 split = table.split_block(task)
-                task = split.plan_piece(cost)
-                table.open_piece(split, task)
+                task = split.plan_subtask(cost)
+                table.open_subtask(split, task)
             if (inputs := pin_inputs(task)) is None:
                 return
-            if not task.is_probe:
-                task.allocate_outputs()
+            task.allocate_outputs()
         except StorageFullError as error:
             table.fail_allocation(task, error)
             return
         slot = self.issue.assign_slot(task, now)
         table.actions.append(StartTask(slot, build_request(task, inputs)))
-        if task.is_piece:
+        if isinstance(task, (Subtask, StolenTask)):
             self._request_keys(slot, task)
 
     # While a task runs
@@ -284,11 +300,11 @@ class Scheduler:
             table.enforce_limit(task, tick.current_tiles[slot])
         table.actions += self.issue.handle_tick(tick)
         for slot, task in self.issue.running.items():
-            if not (task.is_cancelled or task.is_piece or task.is_probe):
+            if isinstance(task, BlockTask) and task.state is RUNNING:
                 self._monitor_block(slot, task, tick.now)
         self._cache.handle_tick(tick.now)
         if table.tasks:
-            self._donor.handle_tick()
+            self._owner.handle_tick()
             # The next task must not wait for later tiles that may never end.
             if self.issue.has_only_stalled_tasks(tick.now):
                 next_task = table.backlog.get_next_task()
@@ -296,23 +312,23 @@ class Scheduler:
                     self._admit_task(next_task)
 
     def _monitor_block(self, slot: int, task: BlockTask, now: float) -> None:
-        if not task.progress.is_stopping and costs.needs_split(task, now):
-            task.progress.is_stopping = task.was_stopped = True
+        if not task.attempt.is_splitting and costs.needs_split(task, now):
+            task.attempt.is_splitting = task.was_stopped = True
             self._request_keys(slot, task)
             self._table.actions.append(StopTask(slot))
-        elif not task.progress.has_requested_keys and costs.needs_keys(task, now):
+        elif not task.attempt.has_requested_keys and costs.needs_keys(task, now):
             self._request_keys(slot, task)
 
-    def _request_keys(self, slot: int, task: BlockTask) -> None:
-        task.progress.has_requested_keys = True
+    def _request_keys(self, slot: int, task: Task) -> None:
+        task.attempt.has_requested_keys = True
         if can_reuse_task(task):
             self._table.actions.append(RequestKeys(slot))
 
     # The end of an attempt
 
-    def _finish_attempt(self, task: BlockTask, result: TaskResult, now: float) -> None:
+    def _finish_attempt(self, task: Task, result: TaskResult, now: float) -> None:
         self.finished_count += 1
-        task.seconds += now - task.progress.start_time
+        task.seconds += now - task.attempt.start_time
         if result.read_bytes:
             self._context.tree.statistics["bytes_read"] += result.read_bytes
         if task.is_cancelled:
@@ -320,16 +336,16 @@ class Scheduler:
         elif result.status in (TaskStatus.CORRUPT_INPUT, TaskStatus.UNAVAILABLE_INPUT):
             # The task stays open, so that its launch cannot complete before the new epoch replays it.
             report_unusable_input(task, result)
-        elif task.grant is not None:
+        elif isinstance(task, StolenTask):
             self._thief.return_result(task, result)
-        elif task.is_probe:
+        elif isinstance(task, ProbeTask):
             self._adopter.handle_input_keys(task, result.input_keys)
-        else:
-            if task.progress.has_requested_keys and not task.is_piece and has_finished_tiles(result):
+        elif isinstance(task, (BlockTask, Subtask)):
+            if task.attempt.has_requested_keys and isinstance(task, BlockTask) and has_finished_tiles(result):
                 costs.record_block_cost(task, result, now)
             self._handle_result(task, result)
 
-    def _handle_result(self, task: BlockTask, result: TaskResult) -> None:
+    def _handle_result(self, task: BlockTask | Subtask, result: TaskResult) -> None:
         table = self._table
         if (fault := find_result_fault(task, result)) is not None:
             table.fail_task(task, fault)
@@ -338,9 +354,9 @@ class Scheduler:
             self._context.tree.tile_faults.append(
                 TaskFault((*task.key[:2], tile), FaultKind.EXCEPTION, detail)
             )
-        if task.is_piece:
-            costs.record_piece_cost(task)
-            table.finish_piece(task, result)
+        if isinstance(task, Subtask):
+            costs.record_subtask_cost(task)
+            table.finish_subtask(task, result)
         elif result.status == TaskStatus.STOPPED and result.tile == task.key[2]:
             task.release_buffers()
             self.issue.add_task(task)
@@ -351,10 +367,10 @@ class Scheduler:
         else:
             table.complete_run(task, result)
 
-    def _handle_exit(self, task: BlockTask, event: ExecutorExited) -> None:
+    def _handle_exit(self, task: Task, event: ExecutorExited) -> None:
         if task.is_cancelled:
             self._table.release_cancelled_task(task, None)
-        elif task.grant is not None:
+        elif isinstance(task, StolenTask):
             self._table.cancel_task(task)
         elif (fault := record_exit(task, event)) is not None:
             self._table.fail_task(task, fault)

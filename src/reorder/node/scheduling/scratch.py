@@ -4,7 +4,11 @@ from collections.abc import Collection
 from math import prod
 
 from reorder.node.config import ARENA_FRACTION, HEAP_DIVISOR
-from reorder.node.scheduling.task import BlockTask
+from reorder.node.scheduling.task import (
+    StolenTask,
+    Subtask,
+    Task,
+)
 from reorder.primitives.decoded_cache import get_cache_capacity
 from reorder.primitives.expressions import Reads, collect_reads, has_source
 from reorder.primitives.stage import Stage
@@ -27,15 +31,15 @@ class ScratchBudget:
         cache_bytes = get_cache_capacity(arena_bytes // HEAP_DIVISOR)
         self._reserved_bytes = arena_bytes * (1 - ARENA_FRACTION) / ARENA_FRACTION - cache_bytes
 
-    def can_start(self, task: BlockTask, running: Collection[BlockTask]) -> bool:
+    def can_start(self, task: Task, running: Collection[Task]) -> bool:
         if not running:
             return True
         excess_bytes = _get_scratch_bytes(task) + sum(map(_get_scratch_bytes, running)) - self._reserved_bytes
         return excess_bytes <= 0 or excess_bytes <= self._store.get_unbacked_bytes() / 2
 
 
-def _get_scratch_bytes(task: BlockTask) -> int:
-    if task.is_piece:
+def _get_scratch_bytes(task: Task) -> int:
+    if isinstance(task, (Subtask, StolenTask)):
         return _estimate_scratch_bytes(task.stage, task.block, task.launch.command.side_effects)
     estimates, stage_index = task.launch.scratch_bytes, task.key[1]
     if stage_index not in estimates:

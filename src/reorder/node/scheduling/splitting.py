@@ -1,4 +1,4 @@
-"""A slow block that runs as pieces, which any executor of any node can take and which are reused singly."""
+"""A slow block that runs as subtasks, which any executor of any node can take and which are reused singly."""
 
 from typing import Any
 
@@ -7,10 +7,15 @@ from numpy.typing import NDArray
 
 from reorder.executor.digests import compute_digest
 from reorder.executor.messages import TaskResult, TaskStatus
-from reorder.node.scheduling.costs import choose_piece_size
-from reorder.node.scheduling.pieces import derive_stage, find_piece_ranges, get_tile_rank
+from reorder.node.scheduling.costs import choose_subtask_size
+from reorder.node.scheduling.launch import StageCost
 from reorder.node.scheduling.results import BlockResult
-from reorder.node.scheduling.task import BlockTask, StageCost
+from reorder.node.scheduling.subtasks import find_subtask_ranges, get_tile_rank
+from reorder.node.scheduling.task import (
+    BlockTask,
+    Subtask,
+    Task,
+)
 from reorder.protocol.grid import (
     get_chunk_counts,
     get_region_shape,
@@ -19,14 +24,14 @@ from reorder.protocol.grid import (
 )
 from reorder.storage.interface import Buffer
 
-PIECE_GROWTH_FACTOR = 4
-"""A piece has at most this many times the tiles of the one before, since tiles differ in cost."""
+SUBTASK_GROWTH_FACTOR = 4
+"""A subtask has at most this many times the tiles of the one before, since tiles differ in cost."""
 
 
 class SplitBlock:
-    """Pieces are created on demand in order of rank, so that each is sized by the latest measurement.
+    """Subtasks are created on demand in order of rank, so that each is sized by the latest measurement.
 
-    It owns the block's output buffers, because pieces can outlive the task of the block.
+    It owns the block's output buffers, because subtasks can outlive the task of the block.
     """
 
     def __init__(self, task: BlockTask) -> None:
@@ -34,10 +39,10 @@ class SplitBlock:
         self.result = BlockResult(task.tile_count)
         self.buffers: list[Buffer] = []
         self.is_pending = np.ones(task.tile_count, bool)
-        """By rank: no piece or earlier run covers the tile."""
-        self.open_count = 0
-        """Pieces that may still deliver a result."""
-        self._max_piece_size = task.tile_count
+        """By rank: no subtask or earlier run covers the tile."""
+        self.open_subtasks: set[Subtask] = set()
+        """Those that may still deliver a result."""
+        self._max_subtask_size = task.tile_count
 
     @property
     def pending_count(self) -> int:
@@ -45,33 +50,33 @@ class SplitBlock:
 
     def get_next_tile(self) -> int:
         loop = self.task.stage.loop
-        ranges = find_piece_ranges(loop.get_tile_ranges(self.task.block), int(self.is_pending.argmax()), 1)
+        ranges = find_subtask_ranges(loop.get_tile_ranges(self.task.block), int(self.is_pending.argmax()), 1)
         return ravel_index([start for start, _ in ranges], get_chunk_counts(loop.tiles))
 
-    def plan_piece(self, cost: StageCost) -> BlockTask:
-        """Return the next piece, which exists only once it is passed to open_piece."""
+    def plan_subtask(self, cost: StageCost) -> Subtask:
+        """Return the next subtask, which exists only once it is passed to open_subtask."""
         task, rank = self.task, int(self.is_pending.argmax())
-        window = self.is_pending[rank : rank + min(choose_piece_size(task, cost), self._max_piece_size)]
+        window = self.is_pending[rank : rank + min(choose_subtask_size(task, cost), self._max_subtask_size)]
         tile_count = len(window) if window.all() else int(window.argmin())
-        ranges = find_piece_ranges(task.stage.loop.get_tile_ranges(task.block), rank, tile_count)
-        piece = BlockTask(task.launch, task.key[1], *derive_stage(task.stage, ranges))
-        piece.expected_seconds = piece.tile_count * cost.tile_seconds
-        return piece
+        ranges = find_subtask_ranges(task.stage.loop.get_tile_ranges(task.block), rank, tile_count)
+        subtask = Subtask(task, ranges)
+        subtask.expected_seconds = subtask.tile_count * cost.tile_seconds
+        return subtask
 
-    def open_piece(self, piece: BlockTask) -> None:
-        rank = self._get_rank(piece.key[2])
-        self.is_pending[rank : rank + piece.tile_count] = False
-        self.open_count += 1
-        self._max_piece_size = PIECE_GROWTH_FACTOR * piece.tile_count
+    def open_subtask(self, subtask: Subtask) -> None:
+        rank = self._get_rank(subtask.key[2])
+        self.is_pending[rank : rank + subtask.tile_count] = False
+        self.open_subtasks.add(subtask)
+        self._max_subtask_size = SUBTASK_GROWTH_FACTOR * subtask.tile_count
 
-    def add_run(self, task: BlockTask, result: TaskResult) -> int:
-        """Record the tiles that a piece, or the task of the block itself, has run. Return their number."""
+    def add_run(self, task: Task, result: TaskResult) -> int:
+        """Record the tiles that a subtask, or the task of the block itself, has run. Return their number."""
         start = self._get_rank(task.key[2])
         stop = self._get_rank(result.tile) if result.status == TaskStatus.STOPPED else start + task.tile_count
         if stop == start:
             return 0
         if task is not self.task:
-            for output, piece_output, target, source in zip(
+            for output, subtask_output, target, source in zip(
                 self.task.stage.outputs,
                 task.stage.outputs,
                 _view_outputs(self.task, self.buffers),
@@ -79,7 +84,9 @@ class SplitBlock:
                 strict=True,
             ):
                 outer = output.version.get_block_region(self.task.block)
-                target[get_relative_slices(piece_output.version.get_block_region(task.block), outer)] = source
+                target[get_relative_slices(subtask_output.version.get_block_region(task.block), outer)] = (
+                    source
+                )
         self.is_pending[start:stop] = False
         self.result.add_run(range(start, stop), result)
         self.result.is_reusable[[self._get_rank(tile) for tile, _ in result.failures]] = False
@@ -96,7 +103,7 @@ class SplitBlock:
         return get_tile_rank(self.task.stage.loop, self.task.block, tile)
 
 
-def _view_outputs(task: BlockTask, buffers: list[Buffer]) -> list[NDArray[Any]]:
+def _view_outputs(task: Task, buffers: list[Buffer]) -> list[NDArray[Any]]:
     """Return the output blocks of task, as opaque items."""
     get_memory = task.launch.context.store.get_memory
     return [

@@ -1,10 +1,7 @@
-"""The open tasks of a node, and the ways in which each can end.
-
-A task is a block of this node, a piece of such a block, or a piece that was stolen from another node. Only
-the first kind names blocks, so that only a shard's primary ever does.
-"""
+"""The open tasks of a node, and the ways in which each can end."""
 
 from collections import deque
+from collections.abc import Container
 
 from reorder.executor.messages import TaskResult, TaskStatus
 from reorder.node.context import EpochContext
@@ -15,7 +12,22 @@ from reorder.node.scheduling.outcomes import has_finished_tiles
 from reorder.node.scheduling.results import BlockResult
 from reorder.node.scheduling.reuse import ResultCache, can_reuse_task
 from reorder.node.scheduling.splitting import SplitBlock
-from reorder.node.scheduling.task import BlockTask
+from reorder.node.scheduling.states import (
+    CANCELLED,
+    DETACHED,
+    FINISHED,
+    RUNNING,
+    STOPPING,
+    TaskState,
+)
+from reorder.node.scheduling.task import (
+    BlockTask,
+    ChildTask,
+    PrimaryTask,
+    StolenTask,
+    Subtask,
+    Task,
+)
 from reorder.primitives.input_keys import has_tile_keys
 from reorder.protocol.messages import FIRST_TASK_KEY, FaultKind, TaskFault, TaskKey, TaskOutput, TaskSummary
 from reorder.protocol.stealing import WorkResult
@@ -28,11 +40,11 @@ class TaskTable:
     def __init__(self, issue: IssueQueue, cache: ResultCache) -> None:
         self._issue = issue
         self._cache = cache
-        self.tasks: dict[BlockTask, None] = {}
-        self.resolved: deque[BlockTask] = deque()
+        self.tasks: dict[Task, None] = {}
+        self.resolved: deque[Task] = deque()
         """Tasks that have stopped waiting. A queue, so that a chain of shared blocks does not recurse."""
         self.splits: dict[BlockTask, SplitBlock] = {}
-        """By the task of the block, until it and all its pieces have ended."""
+        """By the task of the block, until it and all its subtasks have ended."""
         self.actions: list[Action] = []
 
     def begin_epoch(self, context: EpochContext) -> None:
@@ -42,20 +54,26 @@ class TaskTable:
 
     def end_epoch(self) -> None:
         """Cancel every task. Those that run continue to the end of their tile, for the replay to adopt."""
+        detached_tasks = set()
         for slot, task in self._issue.running.items():
-            if not task.is_cancelled and _can_outlive_epoch(task):
-                task.is_detached = True
+            if task.state is DETACHED:
+                task.set_state(DETACHED)
+                task.attempt.replay = task.attempt.waiting_task = None
+            elif task.state is RUNNING and _can_outlive_epoch(task):
+                detached_tasks.add(task)
                 self.actions.append(RequestKeys(slot))
-            if task.is_detached:
-                task.replay = task.claimant = task.deadline = None
-        self.squash_tasks(FIRST_TASK_KEY)
+        self.squash_tasks(FIRST_TASK_KEY, detached_tasks)
 
-    def open_task(self, task: BlockTask) -> None:
+    def open_task(self, task: Task) -> None:
         self.tasks[task] = None
-        if task.grant is None:
+        if type(task) is not StolenTask:
             self.backlog.open_task(task)
 
-    def resolve_dependency(self, task: BlockTask) -> None:
+    def open_child(self, task: ChildTask) -> None:
+        task.launch.resolver.share_inputs(task, task.parent)
+        self.open_task(task)
+
+    def resolve_dependency(self, task: Task) -> None:
         task.pending_count -= 1
         if not task.pending_count:
             self.resolved.append(task)
@@ -72,16 +90,14 @@ class TaskTable:
             task.release_buffers()
         return self.splits[task]
 
-    def open_piece(self, split: SplitBlock, piece: BlockTask) -> None:
+    def open_subtask(self, split: SplitBlock, subtask: Subtask) -> None:
         """The task of split must have been removed from the issue queue."""
-        split.open_piece(piece)
-        piece.parent = split.task
-        piece.launch.resolver.share_inputs(piece, split.task)
-        self.open_task(piece)
+        split.open_subtask(subtask)
+        self.open_child(subtask)
         self.continue_split(split)
 
     def continue_split(self, split: SplitBlock) -> None:
-        """Queue the task of split as the source of further pieces, or complete it if all have finished."""
+        """Queue the task of split as the source of further subtasks, or complete it if all have finished."""
         task = split.task
         if split.is_pending.any():
             task.priority = (*task.key[:2], split.get_next_tile())
@@ -89,13 +105,13 @@ class TaskTable:
                 self.cancel_task(task)
             else:
                 self._issue.add_task(task)
-        elif not split.open_count:
+        elif not split.open_subtasks:
             split.result.digest = split.compute_digest()
             task.output_buffers = self.splits.pop(task).buffers
             self.name_outputs(task)
             self.complete_result(task, split.result)
 
-    def add_run(self, split: SplitBlock, task: BlockTask, result: TaskResult) -> int:
+    def add_run(self, split: SplitBlock, task: Task, result: TaskResult) -> int:
         """Record and report the tiles of split that task has run, and return their number."""
         tile_count = split.add_run(task, result)
         split.task.reported_count += tile_count
@@ -103,32 +119,27 @@ class TaskTable:
         task.seconds = 0.0
         return tile_count
 
-    def finish_piece(self, piece: BlockTask, result: TaskResult) -> None:
-        assert piece.parent is not None
-        split = self.splits[piece.parent]
-        self.add_run(split, piece, result)
-        self.end_task(piece)
-        self._close_piece(piece)
+    def finish_subtask(self, subtask: Subtask, result: TaskResult) -> None:
+        split = self.splits[subtask.parent]
+        self.add_run(split, subtask, result)
+        self.end_task(subtask)
+        self._close_subtask(subtask)
         if not split.task.is_cancelled and not split.is_pending.any():
             self.continue_split(split)
 
-    def _close_piece(self, piece: BlockTask) -> None:
-        parent, piece.parent = piece.parent, None
-        if parent is not None:
-            self.splits[parent].open_count -= 1
-            self._close_cancelled_split(parent)
+    def _close_subtask(self, subtask: Subtask) -> None:
+        self.splits[subtask.parent].open_subtasks.discard(subtask)
+        self._close_cancelled_split(subtask.parent)
 
     def _close_cancelled_split(self, task: BlockTask) -> None:
-        if task.is_cancelled and task in self.splits and not self.splits[task].open_count:
+        if task.is_cancelled and task in self.splits and not self.splits[task].open_subtasks:
             split = self.splits.pop(task)
             self._cache.add_result(task, split.result, split.buffers)
             task.launch.context.release_buffers(split.buffers)
 
     # Success
 
-    def name_outputs(self, task: BlockTask) -> None:
-        if task.is_piece:
-            raise RuntimeError(f"task {task.key} is a piece, which must not name a block")
+    def name_outputs(self, task: PrimaryTask) -> None:
         for key, buffer in zip(task.get_output_keys(), task.output_buffers, strict=True):
             task.launch.resolver.add_block(key, buffer)
 
@@ -144,7 +155,7 @@ class TaskTable:
         self._cache.add_result(task, result)
         self.finish_task(task, TaskSummary(result.digest or 0, result.properties), result.get_outputs())
 
-    def finish_task(self, task: BlockTask, summary: TaskSummary, outputs: list[tuple[str, str]]) -> None:
+    def finish_task(self, task: PrimaryTask, summary: TaskSummary, outputs: list[tuple[str, str]]) -> None:
         """Report a block whose outputs have their names."""
         tree = task.launch.context.tree
         tree.outputs += [TaskOutput(task.key, channel, text) for channel, text in outputs]
@@ -154,86 +165,104 @@ class TaskTable:
 
     # Failure and cancellation
 
-    def fail_allocation(self, task: BlockTask, error: StorageFullError) -> None:
+    def fail_allocation(self, task: Task, error: StorageFullError) -> None:
         detail = f"node {task.launch.context.member.node_id}: {error}".encode()
         self.fail_task(task, TaskFault(task.priority, FaultKind.STORAGE_FULL, detail))
 
-    def fail_task(self, task: BlockTask, fault: TaskFault) -> None:
+    def fail_task(self, task: Task, fault: TaskFault) -> None:
         """Report a fault, and cancel the later tasks of this node without waiting for the driver's Squash."""
-        if task.grant is None:
+        if not isinstance(task, StolenTask):
             task.launch.context.tree.launches.record_fault(fault)
             self.squash_tasks(fault.key)
         self.cancel_task(task)
 
-    def squash_tasks(self, key: TaskKey) -> None:
+    def squash_tasks(self, key: TaskKey, detached_tasks: Container[Task] = ()) -> None:
         """Cancel every task that continues after key."""
         self.backlog.limit_launches(key)
         for task in list(self.tasks):
-            if task.grant is not None and task.key[0] >= key[0]:
+            if isinstance(task, StolenTask) and task.key[0] >= key[0]:
                 task.launch.limit = min(task.launch.limit or key, key)
             if task.priority > key:
-                self.cancel_task(task)
+                self.cancel_task(task, DETACHED if task in detached_tasks else STOPPING)
 
-    def enforce_limit(self, task: BlockTask, tile: int) -> None:
+    def enforce_limit(self, task: Task, tile: int) -> None:
         """Cancel a running task if tile comes after a fault, and give up one whose replay has ended."""
-        launch, stage_index = task.replay or (task.launch, task.key[1])
+        launch, stage_index = task.attempt.replay or (task.launch, task.key[1])
         key = (launch.sequence, stage_index, max(tile, task.key[2]))
         is_past_limit = launch.limit is not None and key > launch.limit
-        if task.is_detached and task.replay is not None and (is_past_limit or not launch.open_count):
-            task.is_detached, task.deadline = False, None
+        if task.state is DETACHED and task.attempt.replay and (is_past_limit or not launch.open_count):
+            task.set_state(STOPPING)
         elif is_past_limit:
             self.cancel_task(task)
 
-    def cancel_task(self, task: BlockTask) -> None:
-        """End a task without a result. If it is running, its buffers stay pinned until its executor stops."""
+    def cancel_task(self, task: Task, running_state: TaskState = STOPPING) -> None:
+        """End a task without a result. If it is running, it takes running_state until its executor stops."""
         if task.is_cancelled:
             return
-        task.is_cancelled = True
         context = task.launch.context
-        if task.slot is not None:
-            self.actions.append(StopTask(task.slot))
-        if task.grant is not None and context.is_current:
-            context.network.send(task.grant.peer, WorkResult(context.epoch, task.grant.request_id))
-        self.end_task(task)
-        if task.parent is not None:
+        if task.state is RUNNING:
+            task.set_state(running_state)
+            self.actions.append(StopTask(task.attempt.slot))
+        else:
+            task.set_state(CANCELLED)
+            self._release_task(task)
+        if isinstance(task, StolenTask) and context.is_current:
+            context.network.send(task.peer, WorkResult(context.epoch, task.request_id))
+        self._close_task(task)
+        if isinstance(task, ChildTask):
             self.cancel_task(task.parent)
-            if not task.is_detached:
-                self._close_piece(task)
-        self._close_cancelled_split(task)
+        if isinstance(task, Subtask) and task.state is not DETACHED:
+            self._close_subtask(task)
+        elif isinstance(task, BlockTask):
+            self._close_cancelled_split(task)
 
-    def release_cancelled_task(self, task: BlockTask, result: TaskResult | None) -> None:
+    def release_cancelled_task(self, task: Task, result: TaskResult | None) -> None:
         """The executor of a cancelled task has stopped, with result or by exiting."""
-        if task.is_detached and result is not None and has_finished_tiles(result) and result.input_keys:
-            if task.parent is not None:
-                self.splits[task.parent].add_run(task, result)
-            elif result.status == TaskStatus.SUCCESS:
+        if task.state is DETACHED and result is not None and has_finished_tiles(result) and result.input_keys:
+            self._keep_detached_result(task, result)
+        task.set_state(CANCELLED)
+        if (
+            isinstance(task, Subtask)
+            and task.parent in self.splits
+            and task in self.splits[task.parent].open_subtasks
+        ):
+            self._close_subtask(task)
+        self._release_task(task)
+        if task.attempt.waiting_task is not None:
+            self.resolve_dependency(task.attempt.waiting_task)
+
+    def _keep_detached_result(self, task: Task, result: TaskResult) -> None:
+        if isinstance(task, Subtask):
+            self.splits[task.parent].add_run(task, result)
+        elif isinstance(task, BlockTask):
+            if result.status == TaskStatus.SUCCESS:
                 self._cache.add_result(task, _convert_result(task, result), task.output_buffers)
             elif has_tile_keys(task.stage, task.tile_count):
                 self.split_block(task).add_run(task, result)
                 self._close_cancelled_split(task)
-        self._close_piece(task)
-        self._release_task(task)
-        if task.claimant is not None:
-            self.resolve_dependency(task.claimant)
 
-    def end_task(self, task: BlockTask) -> None:
-        if task.slot is None:
-            self._release_task(task)
+    def end_task(self, task: Task) -> None:
+        task.set_state(FINISHED)
+        self._release_task(task)
+        self._close_task(task)
+
+    def _close_task(self, task: Task) -> None:
         del self.tasks[task]
-        if task.grant is None:
+        if type(task) is not StolenTask:
             self.backlog.close_task(task)
 
     @staticmethod
-    def _release_task(task: BlockTask) -> None:
+    def _release_task(task: Task) -> None:
         task.release_buffers()
         task.launch.resolver.release_inputs(task)
 
 
-def _can_outlive_epoch(task: BlockTask) -> bool:
+def _can_outlive_epoch(task: Task) -> bool:
     """A lease ends with its epoch. A prediction may be on a wrong path, where it may never end."""
     return (
-        can_reuse_task(task)
-        and not (task.grant or task.is_probe or task.is_killed or task.launch.command.is_predicted)
+        isinstance(task, BlockTask | Subtask)
+        and can_reuse_task(task)
+        and not (task.attempt.is_killed or task.launch.command.is_predicted)
         and not any(transfer.is_lease for transfer in task.transfers)
     )
 

@@ -2,7 +2,9 @@
 
 from collections.abc import Callable
 
-from reorder.node.scheduling.task import BlockTask
+from reorder.node.scheduling.task import (
+    UploadTask,
+)
 from reorder.protocol.fragments import FragmentAssembler
 from reorder.protocol.identifiers import SequenceNumber
 from reorder.protocol.messages import Upload
@@ -21,9 +23,9 @@ class UploadReceiver:
     def __init__(self, store: Store) -> None:
         self._store = store
         self._blocks: dict[BlockKey, _PartialBlock] = {}
-        self._waiting_tasks: dict[BlockKey, BlockTask] = {}
+        self._waiting_tasks: dict[BlockKey, UploadTask] = {}
 
-    def handle_upload(self, upload: Upload) -> BlockTask | None:
+    def handle_upload(self, upload: Upload) -> UploadTask | None:
         """Return the task that waits for the block, once the block is complete."""
         block = self._blocks.get(upload.key)
         if block is None:
@@ -36,7 +38,7 @@ class UploadReceiver:
         is_complete = block.assembler.add_fragment(memory, upload.offset, upload.data)
         return self._waiting_tasks.pop(upload.key, None) if is_complete else None
 
-    def take_block(self, task: BlockTask) -> Buffer | StorageFullError | None:
+    def take_block(self, task: UploadTask) -> Buffer | StorageFullError | None:
         """Hand over the block and its pin, or return None and let task wait if it is incomplete."""
         (key,) = task.get_output_keys()
         if key not in self._blocks or self._blocks[key].assembler.missing_bytes:

@@ -1,4 +1,4 @@
-"""The geometry of pieces. A piece is a box of a block's tiles that are consecutive in C order.
+"""The geometry of subtasks. A subtask is a box of a block's tiles that are consecutive in C order.
 
 A tile's rank is its index in C order among the tiles of its block.
 """
@@ -29,8 +29,8 @@ def get_tile_rank(loop: Loop, block: int, tile: int) -> int:
     return ravel_index(offsets, get_region_shape(ranges))
 
 
-def find_piece_ranges(block_ranges: Region, rank: int, max_tile_count: int) -> Region:
-    """Return the largest piece that starts at rank and has at most max_tile_count tiles."""
+def find_subtask_ranges(block_ranges: Region, rank: int, max_tile_count: int) -> Region:
+    """Return the largest subtask that starts at rank and has at most max_tile_count tiles."""
     shape = get_region_shape(block_ranges)
     offsets, lengths = unravel_index(rank, shape), [1] * len(shape)
     for axis in reversed(range(len(shape))):

@@ -1,0 +1,69 @@
+"""A node's record of one launch."""
+
+from typing import NamedTuple
+
+from reorder.node.context import EpochContext
+from reorder.node.transfer.resolver import BlockResolver
+from reorder.primitives.input_keys import compute_signature
+from reorder.primitives.stage import Descriptor, encode_inline, make_decoder
+from reorder.protocol.messages import Dispatch, TaskKey
+
+_decode_descriptor = make_decoder(Descriptor)
+
+
+class StageCost(NamedTuple):
+    tile_seconds: float
+    setup_seconds: float
+    """What each task may need before its first tile."""
+
+
+class NodeLaunch:
+    """This node's share of one Dispatch. A running task can outlive the epoch of context and resolver."""
+
+    __slots__ = (
+        "_signatures",
+        "_stage_bytes",
+        "command",
+        "context",
+        "costs",
+        "descriptor",
+        "limit",
+        "open_count",
+        "payloads",
+        "resolver",
+        "scratch_bytes",
+        "sequence",
+    )
+
+    def __init__(
+        self, command: Dispatch, payloads: dict[bytes, bytes], context: EpochContext, resolver: BlockResolver
+    ) -> None:
+        self.command = command
+        self.sequence = command.sequence
+        self.descriptor: Descriptor = _decode_descriptor(command.descriptor)
+        self.payloads: dict[bytes, bytes | None] = {digest: payloads[digest] for digest in command.digests}
+        self.context = context
+        self.resolver = resolver
+        self.open_count = 1
+        """Admitted tasks that have not ended, plus one until all tasks have been enumerated."""
+        self.limit: TaskKey | None = None
+        """Tasks that start after this key are cancelled."""
+        self.costs: dict[int, StageCost] = {}
+        """By stage index: the latest measurement of a per-tile stage that has proved slow."""
+        self.scratch_bytes: dict[int, int] = {}
+        self._stage_bytes: dict[int, bytes] = {}
+        self._signatures: dict[int, bytes] = {}
+
+    def get_signature(self, stage_index: int) -> bytes:
+        if stage_index not in self._signatures:
+            stage, environment = (
+                self.descriptor.stages[stage_index],
+                self.descriptor.environments[stage_index],
+            )
+            self._signatures[stage_index] = compute_signature(stage, environment)
+        return self._signatures[stage_index]
+
+    def get_stage_bytes(self, stage_index: int) -> bytes:
+        if stage_index not in self._stage_bytes:
+            self._stage_bytes[stage_index] = encode_inline(self.descriptor.stages[stage_index])
+        return self._stage_bytes[stage_index]
