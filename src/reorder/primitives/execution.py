@@ -21,7 +21,7 @@ from reorder.primitives.expressions import (
     evaluate_regions,
 )
 from reorder.primitives.layout import is_piecewise
-from reorder.primitives.stage import Stage, make_identity_axes, map_tile_ranges
+from reorder.primitives.stage import Axes, Stage, make_identity_axes, map_tile_ranges
 from reorder.primitives.tiles import (
     PIECE_BYTES,
     PieceConsumer,
@@ -87,6 +87,14 @@ class TaskContext(NamedTuple):
         """The box in elements of the loop."""
         tiles = self.stage.loop.tiles
         return map_tile_ranges(tiles, self.tile_ranges, make_identity_axes(len(tiles)), get_grid_shape(tiles))
+
+    @property
+    def operand_axes(self) -> Sequence[Axes]:
+        return [operand.axes for operand in self.stage.operands]
+
+    @property
+    def output_axes(self) -> Sequence[Axes]:
+        return [output.axes for output in self.stage.outputs]
 
     def get_operand_region(self, operand_index: int) -> Region:
         return self.stage.operands[operand_index].get_region(self.stage.loop, self.tile_ranges)

@@ -7,6 +7,7 @@ from math import prod
 from typing import NamedTuple
 
 from reorder.primitives.expressions import (
+    Blockwise,
     Concatenate,
     Elementwise,
     Expression,
@@ -181,7 +182,7 @@ def count_leaf_elements(expression: Expression) -> int:
 
 
 def _count_region_elements(expression: Expression, region: Region) -> int:
-    if type(expression) is Stored or type(expression) is Source:
+    if type(expression) in (Stored, Source, Blockwise):
         return prod(get_region_shape(region))
     counts = [_count_region_elements(*part) for part in expression.get_child_regions(region)]
     return max(counts) if isinstance(expression, Elementwise) else sum(counts)
@@ -195,10 +196,10 @@ def is_piecewise(expression: Expression) -> bool:
         return (
             type(expression) is Strided and type(inner) is Stored and _spans_blocks(expression, inner.version)
         )
-    has_overlap = type(inner) is Reshape
+    has_overlap = type(inner) in (Reshape, Blockwise)
     while stack and not has_overlap:
         node = stack.pop()
-        has_overlap = type(node) is Reshape or type(node) is Source
+        has_overlap = type(node) in (Reshape, Source, Blockwise)
         stack.extend(node.get_children())
     return not has_overlap or 2 * count_leaf_elements(inner) <= prod(inner.shape)
 

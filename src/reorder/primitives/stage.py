@@ -6,16 +6,18 @@ operands' expressions and axis maps.
 
 from bisect import bisect_left, bisect_right
 from collections.abc import Callable, Mapping
-from functools import lru_cache
 from math import prod
 from typing import Any
 
 from msgspec import Struct, msgpack
 
+from reorder.primitives.axes import Axes as Axes
+from reorder.primitives.axes import AxisMap as AxisMap
+from reorder.primitives.axes import make_identity_axes as make_identity_axes
+from reorder.primitives.axes import map_tile_ranges as map_tile_ranges
 from reorder.primitives.expressions import ErrorState, Expression, Reads, collect_reads
 from reorder.primitives.payload import MAX_INLINE_BYTES, REFERENCE_PREFIX, Payload
 from reorder.protocol.grid import (
-    Chunks,
     Grid,
     Region,
     get_bounds,
@@ -56,42 +58,6 @@ class Loop(Struct, frozen=True, array_like=True, gc=False):
     def get_first_tile(self, block: int) -> int:
         """Return the least linear tile index in the block."""
         return ravel_index([start for start, _ in self.get_tile_ranges(block)], get_chunk_counts(self.tiles))
-
-
-class AxisMap(Struct, frozen=True, array_like=True, gc=False):
-    """Ties an axis of an operand or output to an axis of the loop."""
-
-    loop_axis: int
-    chunks: Chunks | None = None
-    """Chunk k belongs to tile k of the loop axis, and may be empty. None means the loop's own tiles."""
-    before: int = 0
-    """Halo, for operands only. It is clipped at the ends of the axis."""
-    after: int = 0
-
-
-Axes = tuple[AxisMap | None, ...]
-"""One entry per axis. None means that every tile sees the whole axis."""
-
-
-@lru_cache(maxsize=64)
-def make_identity_axes(ndim: int) -> tuple[AxisMap, ...]:
-    return tuple(AxisMap(axis) for axis in range(ndim))
-
-
-@lru_cache(maxsize=16384)
-def map_tile_ranges(tiles: Grid, tile_ranges: Region, axes: Axes, shape: tuple[int, ...]) -> Region:
-    """Return the region of an array of shape that corresponds to a box of the loop's tiles."""
-    ranges = []
-    for axis_map, length in zip(axes, shape, strict=True):
-        if axis_map is None:
-            ranges.append((0, length))
-        else:
-            bounds = get_bounds(axis_map.chunks or tiles[axis_map.loop_axis])
-            first, last = tile_ranges[axis_map.loop_axis]
-            ranges.append(
-                (max(0, bounds[first] - axis_map.before), min(length, bounds[last] + axis_map.after))
-            )
-    return tuple(ranges)
 
 
 class Operand(Struct, array_like=True, gc=False):

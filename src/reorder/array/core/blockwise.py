@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 
 from reorder.array.core.array import Array
 from reorder.array.core.file_stages import StagePlan, launch_stage, plan_file_reads
+from reorder.array.core.lazy_results import defer_kernel, make_unit_tiles, should_defer_result
 from reorder.array.core.lowering import (
     Input,
     Tiled,
@@ -19,6 +20,7 @@ from reorder.array.core.lowering import (
     load_input,
     make_literal,
 )
+from reorder.array.core.materialization import MaterializationPolicy
 from reorder.array.core.reading import check_gather_size
 from reorder.array.core.strip_kernels import wrap_in_strips
 from reorder.driver.frontend.session import Session
@@ -160,7 +162,10 @@ def apply_blockwise(
     tiles: Grid | None = None,
     **stage_options: bool,
 ) -> list[Array]:
-    """Run add_blockwise as one launch on Arrays or array-likes. With Python objects it runs in the driver."""
+    """Run add_blockwise as one launch on Arrays or array-likes. With Python objects it runs in the driver.
+
+    Unless fallible, a result that does not fit stays an expression, and kernel is called on any region.
+    """
     values = [(convert_input(value), labels) for value, labels in inputs]
     session = find_session(value for value, _ in values)
     if any(value.dtype.hasobject for value, _ in values) or any(
@@ -181,6 +186,17 @@ def apply_blockwise(
 
     if tiles is None:
         kernel, stage_options = wrap_in_strips(kernel, [value.shape for value, _ in values], stage_options)
+    if not fallible and not stage_options.get("per_tile"):
+        lengths = {**get_label_sizes(values), **(sizes or {})}
+        nbytes = sum(
+            prod(lengths[label] for label in labels) * np.dtype(dtype).itemsize for labels, dtype in outputs
+        )
+        if should_defer_result(MaterializationPolicy(session), nbytes):
+            with session.begin_launch(operation) as launch:
+                loop_tiles, operands, specs, output_tiles = plan_stage(launch)
+                loop_tiles = make_unit_tiles(get_grid_shape(loop_tiles))
+                if results := defer_kernel(launch, kernel, loop_tiles, operands, specs, **stage_options):
+                    return [create_array(launch, *item) for item in zip(results, output_tiles, strict=True)]
     begin_launch = partial(session.begin_launch, operation, fallible=fallible)
     return launch_stage(begin_launch, plan_stage, kernel, **stage_options)
 

@@ -12,10 +12,12 @@ from reorder.driver.call_site import is_warning_ignored, raises_on_floating_poin
 from reorder.driver.launch import Origin
 from reorder.primitives.expressions import (
     CONDITION_NAMES,
+    OTHER_WARNINGS_BIT,
     Expression,
     Formula,
     Instruction,
     Map,
+    WarningSite,
     get_structure_key,
     has_source,
     iterate_nodes,
@@ -54,6 +56,12 @@ def _get_warning_mask(function: Any) -> int:
         for bit, (condition, mode) in enumerate(zip(CONDITION_NAMES, np.geterr().values(), strict=True))
         if mode != "ignore" and not is_warning_ignored(RuntimeWarning, f"{condition} encountered in {name}")
     )
+
+
+def make_warning_site(origin: Origin) -> WarningSite:
+    """Return the site of a kernel that the current line leaves unevaluated."""
+    mask = _get_warning_mask(None) | (not is_warning_ignored(RuntimeWarning, "")) << OTHER_WARNINGS_BIT
+    return WarningSite(mask, origin.filename, origin.lineno)
 
 
 def _make_formula(node: Map, children: tuple[Expression, ...], origin: Origin) -> Formula:

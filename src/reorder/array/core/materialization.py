@@ -3,6 +3,7 @@
 The rules:
 - Whatever is derived safely from a file stays an expression, because the file may be larger than the cluster.
 - Whatever is derived from stored data is stored, unless it is a copy or a much larger form of that data.
+- The result of any other kernel is stored if it fits, and is an expression otherwise.
 - An expression is stored once it is oversized, so that its description and its cost per use stay bounded.
 """
 
@@ -47,6 +48,12 @@ MIN_OUTER_PRODUCT_ELEMENTS = 1 << 22
 WORKING_SET_FACTOR = 3
 """Operations on a stored array store their results too, so it must leave room for them."""
 
+RESULT_FRACTION = 0.5
+"""Of the free storage. A larger result would leave too little for the results that follow it."""
+
+MAX_SMALL_RESULT_BYTES = 1 << 12
+"""A result of this size is no larger than the description of an expression."""
+
 BUFFER_FRACTION = 0.6
 """Of the free storage. The rest is for the transfer buffers of the shuffle, and for blocks of uneven size."""
 
@@ -68,6 +75,10 @@ class MaterializationPolicy:
     def can_keep(self, expression: Expression) -> bool:
         """Return whether the value fits as a stored array, together with results that are derived from it."""
         return WORKING_SET_FACTOR * get_nbytes(expression) <= self._session.get_free_bytes()
+
+    def should_store_result(self, nbytes: int) -> bool:
+        """Return whether to store the outputs of a kernel, if its consumers could also compute them again."""
+        return nbytes <= MAX_SMALL_RESULT_BYTES or nbytes <= RESULT_FRACTION * self._session.get_free_bytes()
 
     def get_buffer_bytes(self, result_bytes: int = 0) -> int:
         """Return how large the temporaries of a launch may be, beside results of result_bytes."""

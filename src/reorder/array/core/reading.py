@@ -11,6 +11,7 @@ from reorder.array.core.views import Shape, select_region_expression
 from reorder.driver.frontend.session import Session
 from reorder.primitives.execution import PartReader
 from reorder.primitives.expressions import (
+    Blockwise,
     Expression,
     Formula,
     Source,
@@ -39,7 +40,7 @@ def gather_expression(session: Session, expression: Expression, tiles: Grid) -> 
         session.sync()
         return np.array(evaluate_on_driver(expression))
     if 0 in expression.shape or not any(
-        type(node) in (Source, Formula) for node in iterate_nodes(expression)
+        type(node) in (Source, Formula, Blockwise) for node in iterate_nodes(expression)
     ):
         return session.read(expression)
     if has_source(expression):

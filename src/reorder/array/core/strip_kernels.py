@@ -36,9 +36,9 @@ def wrap_in_strips(
 
 
 def _call_in_strips(function: Callable[..., Any], context: TaskContext, *blocks: NDArray[Any]) -> Any:
-    shape, stage = get_region_shape(context.region), context.stage
-    inputs = [(block, operand.axes) for block, operand in zip(blocks, stage.operands, strict=True)]
-    outputs = [(block, output.axes) for block, output in zip(context.outputs, stage.outputs, strict=True)]
+    shape = get_region_shape(context.region)
+    inputs = list(zip(blocks, context.operand_axes, strict=True))
+    outputs = list(zip(context.outputs, context.output_axes, strict=True))
     largest_size = max(block.size for block, _ in (*inputs, *outputs))
     # Each call repeats the work on an operand that is not split, such as sorting a lookup table.
     strip_size = max([STRIP_ELEMENTS, *[block.size for block, axes in inputs if not any(axes)]])

@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 
 from reorder.array.core.array import Array
 from reorder.array.core.file_stages import plan_file_reads
+from reorder.array.core.lazy_results import defer_kernel, make_unit_tiles
 from reorder.array.core.lowering import create_array
 from reorder.array.reductions.grouped import split_other_axes
 from reorder.array.reductions.strips import iterate_series
@@ -40,6 +41,12 @@ def reduce_windows(array: Array, name: str, halos: Halos, min_count: int) -> Arr
     """
     expression, tiles, axes = array.get_expression(), array.tiles, make_identity_axes(array.ndim)
     with array.session.begin_launch(f"rolling {name}") as launch:
+        operand_axes = tuple(AxisMap(axis, None, *halos.get(axis, (0, 0))) for axis in range(array.ndim))
+        operands, outputs = [Operand(expression, operand_axes)], [OutputSpec(array.shape, array.dtype, axes)]
+        kernel = pack_importable(WindowKernel(name, dict(halos), min_count))
+        units = make_unit_tiles(array.shape)
+        if deferred := defer_kernel(launch, kernel, units, operands, outputs, takes_context=True):
+            return create_array(launch, deferred[0], array.tiles)
         blocks = launch.plan_loop(tiles, [Operand(expression, axes)]).blocks
         loop_tiles, growth = list(tiles), 1
         for axis, halo in halos.items():
@@ -51,12 +58,8 @@ def reduce_windows(array: Array, name: str, halos: Halos, min_count: int) -> Arr
                 growth *= tile_count
         if growth > 1:
             tiles = split_other_axes(launch, tuple(loop_tiles), list(halos), growth)
-        operand_axes = tuple(AxisMap(axis, None, *halos.get(axis, (0, 0))) for axis in range(array.ndim))
-        operands = [Operand(expression, operand_axes)]
-        kernel = pack_importable(WindowKernel(name, dict(halos), min_count))
-        output = OutputSpec(array.shape, array.dtype, axes)
         loop, operands = plan_file_reads(launch, tiles, operands)
-        (result,) = launch.add_stage(loop, kernel, operands, [output], takes_context=True)
+        (result,) = launch.add_stage(loop, kernel, operands, outputs, takes_context=True)
         return create_array(launch, result, array.tiles)
 
 

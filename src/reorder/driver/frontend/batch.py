@@ -11,7 +11,7 @@ from reorder.driver.call_site import CallerState, get_working_directory
 from reorder.driver.entry import Entry, Load, StageRecord
 from reorder.driver.frontend.fusion import fuse_stages
 from reorder.driver.launch import Launch, LaunchProperties, Origin, Value
-from reorder.primitives.expressions import Expression, Formula, Gather, Literal, Map, Source, Stored, Take
+from reorder.primitives.expressions import Expression, Literal, Source, Stored
 from reorder.primitives.payload import MAX_INLINE_BYTES
 from reorder.protocol.version import Version
 
@@ -94,19 +94,8 @@ def _scan_expressions(nodes: list[Expression], versions: list[Version], payloads
         if type(node) is Stored:
             versions.append(node.version)
             continue
-        if type(node) is Map:
-            payloads.append(node.function.data)
-        elif type(node) is Literal:
-            payloads.append(node.value.data)
-        elif type(node) is Source:
-            payloads.append(node.source.data)
-            has_source = True
-        elif type(node) is Formula:
-            payloads += [instruction.function.data for instruction in node.instructions]
-        elif type(node) is Take:
-            payloads.append(node.indices)
-        elif type(node) is Gather:
-            payloads.append(node.points)
+        payloads += node.get_payloads()
+        has_source |= type(node) is Source
         nodes += node.get_children()
     return has_source
 

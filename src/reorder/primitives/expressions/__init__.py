@@ -11,12 +11,13 @@ from reorder.primitives.expressions.file_reads import (
     split_file_region,
 )
 from reorder.primitives.expressions.instructions import (
-    CONDITION_NAMES,
     STRIP_ELEMENTS,
     ErrorState,
     Instruction,
 )
+from reorder.primitives.expressions.kernel_calls import BoxContext, KernelCall, KernelOutput
 from reorder.primitives.expressions.nodes import (
+    Blockwise,
     Concatenate,
     Elementwise,
     Expression,
@@ -44,10 +45,14 @@ from reorder.primitives.expressions.traversal import (
     measure_expression,
     replace_sources,
 )
+from reorder.primitives.expressions.warning_sites import CONDITION_NAMES, OTHER_WARNINGS_BIT, WarningSite
 
 __all__ = [
     "CONDITION_NAMES",
+    "OTHER_WARNINGS_BIT",
     "STRIP_ELEMENTS",
+    "Blockwise",
+    "BoxContext",
     "Concatenate",
     "Elementwise",
     "ErrorState",
@@ -55,6 +60,8 @@ __all__ = [
     "Formula",
     "Gather",
     "Instruction",
+    "KernelCall",
+    "KernelOutput",
     "Literal",
     "Map",
     "Overlay",
@@ -65,6 +72,7 @@ __all__ = [
     "Stored",
     "Strided",
     "Take",
+    "WarningSite",
     "collect_reads",
     "collect_source_reads",
     "evaluate_into",

@@ -15,6 +15,7 @@ from reorder.primitives.expressions.file_reads import (
     split_file_region,
 )
 from reorder.primitives.expressions.nodes import Expression, Reader, Source
+from reorder.primitives.expressions.task_memo import get_task_reader
 from reorder.primitives.expressions.traversal import has_source
 from reorder.primitives.regions import slice_array
 from reorder.protocol.grid import (
@@ -44,7 +45,7 @@ class _SharingReader:
     """A Reader that serves the reads of a source which decode the same chunks from one read."""
 
     def __init__(self, reader: Reader, reads: Sequence[tuple[Source, Region]]) -> None:
-        self._reader = reader
+        self.task_reader: Reader = get_task_reader(reader)
         self._shared: dict[tuple[bytes, Region], _SharedRead] = {}
         by_source: dict[bytes, list[_SharedRead]] = {}
         for source, region in reads:
@@ -64,7 +65,7 @@ class _SharingReader:
             self._shared[key] = shared
 
     def __call__(self, version: Version, region: Region) -> NDArray[Any]:
-        return self._reader(version, region)
+        return self.task_reader(version, region)
 
     def get_shared_values(self, source: Source, region: Region) -> NDArray[Any] | None:
         """Return the values of region, or None if no other read needs its chunks."""

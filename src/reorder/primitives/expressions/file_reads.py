@@ -7,6 +7,7 @@ from math import prod
 import numpy as np
 
 from reorder.primitives.expressions.nodes import (
+    Blockwise,
     Concatenate,
     Elementwise,
     Expression,
@@ -71,6 +72,8 @@ def get_read_grid(expression: Expression) -> Grid:
         return make_single_tile(shape)
     if type(expression) is Source:
         return get_source_chunks(expression)
+    if type(expression) is Blockwise:
+        return tuple(map(merge_runs, expression.call.get_output_cells(expression.output_index)))
     children = [child for child in expression.get_children() if has_source(child)]
     units = tuple([((1, length),) for length in shape])
     if not children or (type(expression) is Overlay and children[0] is not expression.operands[0]):

@@ -5,7 +5,6 @@ give the same bits each time. NumPy selects among loops of different rounding by
 function that is not exactly rounded always receives contiguous arrays of at least two elements.
 """
 
-import warnings
 from collections.abc import Iterator, Sequence
 from itertools import product
 from typing import Any
@@ -14,14 +13,12 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
+from reorder.primitives.expressions.warning_sites import ConditionLog, WarningSite
 from reorder.primitives.payload import Payload
 from reorder.protocol.version import decode_dtype
 
 ErrorState = tuple[Any, Any, Any, Any]
 """NumPy's modes for divide, over, under and invalid."""
-
-CONDITION_NAMES = ("divide by zero", "overflow", "underflow", "invalid value")
-"""How NumPy's messages begin, in the order of ErrorState."""
 
 STRIP_ELEMENTS = 1 << 16
 """Temporaries of this size stay in the L2 cache."""
@@ -42,38 +39,19 @@ class Instruction(Struct, frozen=True, array_like=True, gc=False):
     lineno: int
 
 
-class _LocatedWarning(RuntimeWarning):
-    is_located = True
-    """Tells an executor to report the location that comes with the warning, instead of the launch's."""
-
-
-class _ConditionLog:
-    """Receives NumPy's messages in the error mode "log"."""
-
-    instruction: Instruction
-
-    def __init__(self) -> None:
-        self.reports: dict[tuple[str, str, int], None] = {}
-
-    def write(self, message: str) -> None:
-        text, instruction = message.removeprefix("Warning: ").strip(), self.instruction
-        for bit, name in enumerate(CONDITION_NAMES):
-            if instruction.warning_mask >> bit & 1 and text.startswith(name):
-                self.reports[text, instruction.filename, instruction.lineno] = None
-
-
 def run_instructions(instructions: Sequence[Instruction], operands: Sequence[Any], out: NDArray[Any]) -> None:
     """Write the last result to out. operands are Python scalars, or arrays that broadcast against out."""
     functions = [instruction.function.load() for instruction in instructions]
+    sites = [WarningSite(item.warning_mask, item.filename, item.lineno) for item in instructions]
     last_uses = {argument: index for index, item in enumerate(instructions) for argument in item.arguments}
     operands = [np.broadcast_to(value, out.shape) if np.ndim(value) else value for value in operands]
-    log = _ConditionLog()
+    log = ConditionLog()
     with np.errstate(all="log", call=log):
         for key in _iterate_strips(out.shape):
             target = out[key]
             values = {~index: value[key] if np.ndim(value) else value for index, value in enumerate(operands)}
             for index, (instruction, function) in enumerate(zip(instructions, functions, strict=True)):
-                log.instruction = instruction
+                log.site = sites[index]
                 arguments = [values[argument] for argument in instruction.arguments]
                 for argument in instruction.arguments:
                     if last_uses[argument] == index:
@@ -87,9 +65,7 @@ def run_instructions(instructions: Sequence[Instruction], operands: Sequence[Any
                 values[index] = np.asarray(result).astype(decode_dtype(instruction.dtype_code), copy=False)
             else:
                 target[...] = values[len(instructions) - 1]
-    # The filters of the line that built an instruction have been applied. The consumer's must not raise.
-    for text, filename, lineno in log.reports:
-        warnings.showwarning(_LocatedWarning(text), RuntimeWarning, filename, lineno)
+    log.show_warnings()
 
 
 def _call_contiguous(function: Any, arguments: list[Any]) -> Any:

@@ -19,6 +19,7 @@ from reorder.primitives.expressions.instructions import (
     Instruction,
     run_instructions,
 )
+from reorder.primitives.expressions.kernel_calls import KernelCall, evaluate_call
 from reorder.primitives.payload import Payload
 from reorder.primitives.regions import (
     IndexRun,
@@ -60,6 +61,10 @@ class _Node(Struct, tag=True, array_like=True, eq=False, gc=False):
 
     def replace_children(self, children: tuple["Expression", ...]) -> Self:
         return self
+
+    def get_payloads(self) -> list[bytes]:
+        """Return the functions, constants and indices that this node itself carries."""
+        return []
 
     def get_child_regions(self, region: Region) -> list[tuple["Expression", Region]]:
         """Return the regions of the children that evaluating region reads."""
@@ -110,6 +115,9 @@ class Literal(_Typed):
 
     value: Payload
 
+    def get_payloads(self) -> list[bytes]:
+        return [self.value.data]
+
     def evaluate(self, region: Region, reader: Reader) -> NDArray[Any]:
         return slice_array(np.asarray(self.value.load(), self.dtype), get_region_slices(region))
 
@@ -123,6 +131,9 @@ class Source(_Typed):
     source: Payload
     chunks: Grid | None = None
     """The units in which the data is decoded. None is a single chunk."""
+
+    def get_payloads(self) -> list[bytes]:
+        return [self.source.data]
 
     def read_region(self, region: Region) -> NDArray[Any]:
         """The values must not be written."""
@@ -253,6 +264,9 @@ class Take(_Unary):
     cells: Chunks | None = None
     """The file chunks of base along axis. One range is read from each."""
 
+    def get_payloads(self) -> list[bytes]:
+        return [self.indices]
+
     def _group_indices(self, region: Region) -> list[IndexRun]:
         start, stop = region[self.axis]
         indices = self.indices[8 * start : 8 * stop]
@@ -303,6 +317,9 @@ class Gather(_Unary):
     """Non-negative int64 values, one row per axis."""
     cells: Grid
     """A partition of axes. The bounding box of the points is read from each cell."""
+
+    def get_payloads(self) -> list[bytes]:
+        return [self.points]
 
     def _get_source_region(self, region: Region, box: Region) -> Region:
         ranges = [*region[: self.axes[0]], *region[self.axes[0] + 1 :]]
@@ -391,6 +408,9 @@ class Map(Elementwise):
     error_state: ErrorState | None = None
     """Set when the expression is fused into a stage that has another error state."""
 
+    def get_payloads(self) -> list[bytes]:
+        return [self.function.data]
+
     def evaluate(self, region: Region, reader: Reader, out: NDArray[Any] | None = None) -> NDArray[Any]:
         if self.error_state is None:
             return self._apply_function(region, reader, out)
@@ -423,6 +443,9 @@ class Formula(Elementwise):
     """
 
     instructions: tuple[Instruction, ...]
+
+    def get_payloads(self) -> list[bytes]:
+        return [instruction.function.data for instruction in self.instructions]
 
     def evaluate(self, region: Region, reader: Reader) -> NDArray[Any]:
         operands = self._evaluate_operands(region, reader)
@@ -470,8 +493,41 @@ class Overlay(_Variadic):
             child.evaluate_into(part, reader, slice_array(out, slices))
 
 
+class Blockwise(_Variadic):
+    """One output of a kernel over aligned regions of operands, with halos and whole axes as in a Stage."""
+
+    call: KernelCall
+    output_index: int = 0
+
+    def get_payloads(self) -> list[bytes]:
+        return [self.call.kernel.data]
+
+    def get_child_regions(self, region: Region) -> list[tuple["Expression", Region]]:
+        tile_ranges = self.call.find_tile_ranges(self.output_index, region)
+        pairs = zip(self.operands, self.call.get_operand_regions(self.operands, tile_ranges), strict=True)
+        return [(child, part) for child, part in pairs if not is_empty_region(part)]
+
+    def evaluate(self, region: Region, reader: Reader) -> NDArray[Any]:
+        self.evaluate_into(region, reader, out := np.empty(get_region_shape(region), self.dtype))
+        return out
+
+    def evaluate_into(self, region: Region, reader: Reader, out: NDArray[Any]) -> None:
+        evaluate_call(self.call, self.operands, self.output_index, region, reader, out)
+
+
 Expression = (
-    Stored | Literal | Source | Strided | Reshape | Take | Gather | Concatenate | Map | Formula | Overlay
+    Stored
+    | Literal
+    | Source
+    | Strided
+    | Reshape
+    | Take
+    | Gather
+    | Concatenate
+    | Map
+    | Formula
+    | Overlay
+    | Blockwise
 )
 
 
@@ -479,7 +535,7 @@ def _has_temporaries(expression: Map) -> bool:
     """Return whether expression is a chain of elementwise functions that benefits from strips."""
     nodes = list(expression.operands)
     for node in nodes:
-        if type(node) is Source:
+        if type(node) is Source or type(node) is Blockwise:
             return False
         nodes += node.get_children()
     return any(type(child) in (Map, Take) for child in expression.operands)

@@ -7,6 +7,7 @@ from msgspec import Struct
 from msgspec.structs import astuple
 
 from reorder.primitives.expressions.nodes import (
+    Blockwise,
     Expression,
     Formula,
     Gather,
@@ -44,7 +45,9 @@ def get_versions(expression: Expression) -> list[Version]:
 
 
 def has_source(expression: Expression) -> bool:
-    """Return whether expression is file-backed."""
+    """Return whether expression may exceed the cluster: it has a file or a kernel's unstored result."""
+    if type(expression) is Blockwise:
+        return True
     for child in expression.get_children():
         if type(child) is not Stored and type(child) is not Literal and has_source(child):
             return True
@@ -54,7 +57,7 @@ def has_source(expression: Expression) -> bool:
 def is_derived(expression: Expression) -> bool:
     """Return whether expression computes or patches values of a file, and does not only select them."""
     return any(
-        type(node) in (Formula, Map, Overlay, Gather) and has_source(node)
+        type(node) in (Formula, Map, Overlay, Gather, Blockwise) and has_source(node)
         for node in iterate_nodes(expression)
     )
 
@@ -91,7 +94,7 @@ class ExpressionSize(NamedTuple):
     """Nodes and instructions, once per occurrence, as they are encoded. A large literal counts as several."""
     depth: int
     source_count: int
-    """Distinct sources."""
+    """Distinct sources. At least 1 if has_source is true."""
 
 
 def measure_expression(expression: Expression) -> ExpressionSize:
@@ -104,7 +107,7 @@ def measure_expression(expression: Expression) -> ExpressionSize:
         )
         sources.update([node.source.data for node in level if type(node) is Source])
         level, depth = [child for node in level for child in node.get_children()], depth + 1
-    return ExpressionSize(term_count, depth, len(sources))
+    return ExpressionSize(term_count, depth, len(sources) or has_source(expression))
 
 
 def get_structure_key(value: Any) -> Hashable:

@@ -1,0 +1,166 @@
+"""Keeps the result of a kernel as an expression, which each consumer evaluates for the regions it reads."""
+
+from collections.abc import Sequence
+from math import prod
+
+import numpy as np
+
+from reorder.array.core.formulas import make_warning_site
+from reorder.array.core.materialization import MaterializationPolicy, get_nbytes
+from reorder.array.core.redistribution import get_policy
+from reorder.array.core.streaming import get_state_limit
+from reorder.driver.call_site import raises_on_floating_point
+from reorder.driver.launch import Launch, OutputSpec
+from reorder.primitives.expressions import (
+    Blockwise,
+    KernelCall,
+    KernelOutput,
+    WarningSite,
+    get_read_grid,
+    has_source,
+)
+from reorder.primitives.payload import Payload
+from reorder.primitives.planning import ClusterShape
+from reorder.primitives.stage import AxisMap, Operand
+from reorder.primitives.tiling import get_max_chunk, get_tile_elements
+from reorder.protocol.grid import (
+    Chunks,
+    Grid,
+    encode_chunks,
+    get_bounds,
+    get_chunk_counts,
+    get_grid_shape,
+    group_chunks,
+    make_regular_chunks,
+)
+from reorder.protocol.version import encode_dtype
+
+MIN_CELL_HALOS = 4
+"""A cell is this many times as long as its halo, if it then fits in a task."""
+
+MAX_CHUNK_EXCESS = 4
+"""A cell may exceed the limit of a task by this factor in order to hold one whole file chunk."""
+
+
+def make_unit_tiles(shape: Sequence[int]) -> Grid:
+    """Return the tiles of a kernel that accepts any region."""
+    return tuple([((1, length),) for length in shape])
+
+
+def count_output_bytes(outputs: Sequence[OutputSpec]) -> int:
+    return sum([prod(output.shape) * output.dtype.itemsize for output in outputs])
+
+
+def should_defer_result(policy: MaterializationPolicy, nbytes: int) -> bool:
+    """Return whether the result of an operation that is safe for all values stays an expression."""
+    return not policy.should_store_result(nbytes) and not raises_on_floating_point()
+
+
+def defer_kernel(
+    launch: Launch,
+    kernel: Payload,
+    tiles: Grid,
+    operands: Sequence[Operand],
+    outputs: Sequence[OutputSpec],
+    *,
+    takes_context: bool = False,
+) -> list[Blockwise] | None:
+    """Return the outputs of a built-in kernel as expressions, or None if launch has to store them."""
+    policy = get_policy(launch)
+    if launch.fallible or not should_defer_result(policy, count_output_bytes(outputs)):
+        return None
+    cluster, site = launch.session.cluster_shape, make_warning_site(launch.origin)
+    results = make_blockwise(
+        cluster, kernel, tiles, operands, outputs, takes_context=takes_context, site=site
+    )
+    call = results[0].call
+    tile_bytes = call.count_box_bytes(results[0].operands, ((0, 1),) * len(tiles))
+    return None if tile_bytes > cluster.executor_bytes // 2 or policy.is_oversized(results[0]) else results
+
+
+def make_blockwise(
+    cluster: ClusterShape,
+    kernel: Payload,
+    tiles: Grid,
+    operands: Sequence[Operand],
+    outputs: Sequence[OutputSpec],
+    *,
+    takes_context: bool = False,
+    site: WarningSite | None = None,
+) -> list[Blockwise]:
+    """Return one expression per output of the stage with these arguments. No axis of tiles is empty."""
+    call = KernelCall(
+        kernel,
+        tiles,
+        make_unit_tiles(get_chunk_counts(tiles)),
+        get_state_limit(cluster),
+        tuple([operand.axes for operand in operands]),
+        tuple([KernelOutput(shape, encode_dtype(dtype), axes) for shape, dtype, axes in outputs]),
+        takes_context,
+        site,
+    )
+    _plan_cells(call, operands)
+    expressions = tuple([operand.expression for operand in operands])
+    return [
+        Blockwise(output.shape, output.dtype_code, expressions, call, index)
+        for index, output in enumerate(call.outputs)
+    ]
+
+
+def _plan_cells(call: KernelCall, operands: Sequence[Operand]) -> None:
+    """Set call.cells to the chunks of the largest file, lengthened for halos and split to fit in a task."""
+    files = [operand for operand in operands if has_source(operand.expression)]
+    if not files:
+        return
+    expression, axes = (
+        (main := max(files, key=lambda item: get_nbytes(item.expression))).expression,
+        main.axes,
+    )
+    grid, cells, halos = get_read_grid(expression), list(call.cells), dict[int, int]()
+    for axis, chunks in zip(axes, grid, strict=True):
+        if axis is not None:
+            cells[axis.loop_axis] = _align_cells(axis.chunks or call.tiles[axis.loop_axis], chunks, axis)
+            if halo := axis.before + axis.after:
+                tile_count = get_grid_shape(call.cells)[axis.loop_axis]
+                halos[axis.loop_axis] = -(-halo * tile_count // get_bounds(chunks)[-1])
+
+    def count_cell_bytes() -> int:
+        lengths = [get_max_chunk(chunks) for chunks in cells]
+        starts = [(count - length) // 2 for count, length in zip(tile_counts, lengths, strict=True)]
+        box = tuple([(start, start + length) for start, length in zip(starts, lengths, strict=True)])
+        return call.count_box_bytes([operand.expression for operand in operands], box)
+
+    tile_counts = get_chunk_counts(call.tiles)
+    for index, halo in halos.items():
+        while (
+            get_max_chunk(cells[index]) < min(MIN_CELL_HALOS * halo, tile_counts[index])
+            and 2 * count_cell_bytes() <= call.max_bytes
+        ):
+            cells[index] = group_chunks(
+                cells[index], make_regular_chunks(len(get_bounds(cells[index])) - 1, 2)
+            )
+    chunk_bytes = get_tile_elements(grid) * expression.dtype.itemsize
+    max_bytes = max(call.max_bytes, MAX_CHUNK_EXCESS * min(chunk_bytes, call.max_bytes))
+    # Shortening a cell along an axis with a halo saves little, so those axes come last.
+    for index in sorted(range(len(cells)), key=halos.__contains__):
+        while (nbytes := count_cell_bytes()) > max_bytes and (length := get_max_chunk(cells[index])) > 1:
+            cells[index] = _split_chunks(cells[index], max(1, min(length - 1, length * max_bytes // nbytes)))
+    call.cells = tuple(cells)
+
+
+def _align_cells(tiles: Chunks, chunks: Chunks, axis: AxisMap) -> Chunks:
+    """Group tiles so that each group, with the halo after it, ends at about the end of one of chunks."""
+    if len(tiles) == 1 and tiles[0][0] == 1 and not axis.after:
+        return chunks
+    tile_bounds = np.asarray(get_bounds(tiles))
+    cuts = tile_bounds.searchsorted(np.asarray(get_bounds(chunks))[1:-1] - axis.after)
+    return encode_chunks(np.diff(np.union1d(cuts, [0, len(tile_bounds) - 1])).tolist())
+
+
+def _split_chunks(chunks: Chunks, max_length: int) -> Chunks:
+    """Split each of chunks into nearly equal parts of at most max_length."""
+    runs: list[tuple[int, int]] = []
+    for length, count in chunks:
+        parts = make_regular_chunks(length, -(-length // -(-length // max_length)))
+        runs += [(parts[0][0], parts[0][1] * count)] if len(parts) == 1 else parts * count
+    return tuple(runs)
