@@ -108,6 +108,8 @@ class Entry(Struct, eq=False):
     dispatched_load: Load | None = None
     """What the entry contributes to the dispatched load of the window."""
     is_replay: bool = False
+    can_reuse: bool = True
+    """False once a kept result of its function has proved stale."""
     dispatch_time: float = 0.0
     complete_time: float = 0.0
 

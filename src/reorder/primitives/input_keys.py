@@ -15,8 +15,8 @@ from xxhash import xxh3_128
 
 from reorder.primitives.expressions import Expression, Overlay, Reader, Stored
 from reorder.primitives.payload import REFERENCE_PREFIX, Payload
-from reorder.primitives.stage import Environment, Stage
-from reorder.protocol.grid import Region, get_region_shape, is_empty_region, split_region
+from reorder.primitives.stage import Environment, Operand, Stage
+from reorder.protocol.grid import Region, get_region_shape, get_relative_slices, is_empty_region, split_region
 
 KEY_BYTES = 16
 MAX_KEYED_TILES = 1 << 16
@@ -30,11 +30,21 @@ def has_tile_keys(stage: Stage, tile_count: int) -> bool:
 
 def compute_signature(stage: Stage, environment: Environment) -> bytes:
     """Return a digest of everything besides the operands' values that determines the result of a tile."""
-    operands = [(item.axes, item.expression.shape, str(item.expression.dtype)) for item in stage.operands]
+    operands = [(_describe_geometry(stage, item), str(item.expression.dtype)) for item in stage.operands]
     outputs = [(item.axes, item.version.shape, item.version.dtype_code) for item in stage.outputs]
     options = (stage.per_tile, stage.takes_context, stage.exact_dtypes, stage.lazy_operands)
     grids = (stage.loop.tiles, () if stage.per_tile else stage.loop.blocks)
     return _compute_digest((stage.kernel, options, grids, operands, outputs, environment))
+
+
+def _describe_geometry(stage: Stage, operand: Operand) -> object:
+    """A function that sees only its tile does not depend on the lengths of the other tiles of operand."""
+    axes = operand.axes
+    if stage.per_tile and not stage.takes_context:
+        ragged_axes = [axis for axis in axes if axis and axis.chunks and not (axis.before or axis.after)]
+        if len(ragged_axes) == len(axes):
+            return [axis.loop_axis for axis in ragged_axes]
+    return axes, operand.expression.shape
 
 
 def compute_input_keys(stage: Stage, block: int, reader: Reader) -> bytes:
@@ -68,7 +78,9 @@ class _RegionHasher:
         if type(expression) is Stored:
             version, hasher = expression.version, xxh3_128(msgpack.encode(expression.version.dtype_code))
             for _, part in split_region(version.blocks, region):
-                hasher.update(msgpack.encode(part))
+                hasher.update(
+                    msgpack.encode([(item.start, item.stop) for item in get_relative_slices(part, region)])
+                )
                 hasher.update(
                     np.ascontiguousarray(self._reader(version, part)).reshape(-1).view(np.uint8).data
                 )

@@ -8,20 +8,24 @@ import cloudpickle
 import numpy as np
 from numpy.typing import NDArray
 
-from reorder.primitives.execution import TaskContext, send_result
+from reorder.primitives.execution import send_result
 
 MAX_RESULT_BYTES = 64 << 20
+INDEX_BYTES = 8
 
 
-def apply_to_item(
-    function: Callable[[Any], Any], context: TaskContext, pickled_item: NDArray[np.uint8]
-) -> None:
-    """Send the pickle of (index of the item, result)."""
-    (index,) = context.tile_index
-    data = cloudpickle.dumps((index, function(pickle.loads(pickled_item.data))))
+def encode_item(index: int, pickled_item: bytes) -> bytes:
+    return index.to_bytes(INDEX_BYTES) + pickled_item
+
+
+def apply_to_item(function: Callable[[Any], Any], encoded_item: NDArray[np.uint8]) -> NDArray[np.bool_]:
+    """Send the pickle of (index of the item, result). A node keeps it under the name of the returned tile."""
+    index = int.from_bytes(encoded_item.data[:INDEX_BYTES])
+    data = cloudpickle.dumps((index, function(pickle.loads(encoded_item.data[INDEX_BYTES:]))))
     if len(data) > MAX_RESULT_BYTES:
         raise ValueError(
             f"the result of item {index} takes {len(data):,} bytes, above the limit of {MAX_RESULT_BYTES:,}; "
             "use map_blocks for results that are arrays, or write them to a file"
         )
     send_result(data)
+    return np.ones(1, bool)

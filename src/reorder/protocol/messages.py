@@ -45,6 +45,8 @@ class FaultKind(IntEnum):
     DATA_LOST = 4
     PREMATURE_READ = 5
     """A predicted task read a file. Its launch has to run again once the real program reaches it."""
+    STALE_RESULT = 6
+    """A tile that a retry would have reused gave other values. The launch has to run again without reuse."""
 
 
 class TaskFault(Struct, frozen=True, array_like=True):
@@ -143,6 +145,8 @@ class Dispatch(Command):
     """The driver's wall clock when the launching call returned, or 0 while that call blocks."""
     runs_to_end: bool = False
     """An exception stops only its own tile, and is reported in Report.tile_faults instead of as a fault."""
+    can_reuse: bool = True
+    """If false, the nodes discard the results that they have kept for these stages."""
 
 
 class DefinePayloads(Command):

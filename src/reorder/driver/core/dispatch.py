@@ -93,6 +93,7 @@ class Dispatcher:
                 entry.origin is None,
                 entry.return_time,
                 entry.runs_to_end,
+                can_reuse=entry.can_reuse,
             )
         )
         self.tree.launches.finish_command(entry.sequence)

@@ -408,6 +408,10 @@ class DriverCore:
             self.kernels.record_file_read(entry)
             self.statistics["read_reissues"] += 1
             self.window.requeue_entries()
+        elif fault.kind == FaultKind.STALE_RESULT:
+            entry.can_reuse = False
+            self.statistics["stale_reissues"] += 1
+            self.window.requeue_entries()
         elif fault.kind != FaultKind.DATA_LOST or self.recovery.has_data_loss_timed_out:
             origin = entry.records[fault.key[1]].origin
             # The launches of a batch that precede the failed one must stay. Part of an observed batch has no

@@ -9,10 +9,10 @@ from numpy.typing import NDArray
 
 from reorder.driver.frontend.faults import MAP_OPERATION
 from reorder.driver.frontend.session import get_session
-from reorder.driver.launch import Launch
+from reorder.driver.launch import Launch, OutputSpec
 from reorder.primitives.exceptions import load_in_client
 from reorder.primitives.expressions import Literal
-from reorder.primitives.items import apply_to_item
+from reorder.primitives.items import apply_to_item, encode_item
 from reorder.primitives.payload import pack_importable, pack_object
 from reorder.primitives.stage import AxisMap, Operand
 from reorder.protocol.grid import encode_chunks
@@ -44,7 +44,8 @@ def map(
                 release.result_origin, release.results = launch.origin, []
                 operands = _upload_items(launch, pickled_items)
                 loop = launch.plan_loop((((1, len(pickled_items)),),), operands, per_tile=True)
-                launch.add_stage(loop, kernel, operands, (), per_tile=True, takes_context=True)
+                output = OutputSpec((len(pickled_items),), np.dtype(bool), (AxisMap(0),))
+                launch.add_stage(loop, kernel, operands, [output], per_tile=True)
             session.wait_until_observable()
             pickled_results = release.results
         finally:
@@ -57,8 +58,9 @@ def map(
 
 def _upload_items(launch: Launch, pickled_items: list[bytes]) -> list[Operand]:
     """Return the operand of the next stage. Each node receives only the items of its own tasks."""
-    chunks = encode_chunks(len(data) for data in pickled_items)
-    stored = launch.upload(np.frombuffer(b"".join(pickled_items), np.uint8), (chunks,))
+    encoded_items = [encode_item(index, data) for index, data in enumerate(pickled_items)]
+    chunks = encode_chunks(len(data) for data in encoded_items)
+    stored = launch.upload(np.frombuffer(b"".join(encoded_items), np.uint8), (chunks,))
     items = pack_importable(_PickledItems(pickled_items))
     reported = Literal((len(pickled_items),), encode_dtype(np.dtype(object)), items)
     launch.reported_operands[len(launch.stages)] = (Operand(reported, (AxisMap(0),)),)

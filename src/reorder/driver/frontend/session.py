@@ -49,6 +49,7 @@ STATISTIC_NAMES = (
     "window_peak_bytes",
     "effect_reissues",
     "read_reissues",
+    "stale_reissues",
     "recoveries",
     "cuts_committed",
     "cuts_abandoned",

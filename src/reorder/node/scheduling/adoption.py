@@ -5,6 +5,7 @@ from functools import partial
 import numpy as np
 from numpy.typing import NDArray
 
+from reorder.node.scheduling.checks import MIN_REUSED_PER_CHECK, ReuseCheck, choose_checked_units
 from reorder.node.scheduling.issue import IssueQueue
 from reorder.node.scheduling.launch import NodeLaunch, StageCost
 from reorder.node.scheduling.reuse import CachedResult, ResultCache
@@ -80,14 +81,37 @@ class ResultAdopter:
         if cached.cost is not None:
             task.launch.costs.setdefault(task.key[1], cached.cost)
         matches = cached.result.match_units(input_keys)
-        if matches.all() and cached.result.digest is not None:
+        is_whole = matches.all() and cached.result.digest is not None
+        is_checked = self._admit_check(task, cached, matches)
+        if is_whole and not is_checked:
             self._adopt_block(task, cached)
-        elif matches.any() and can_split_block(task.stage, task.tile_count):
+        elif (
+            matches.any()
+            and (task.tile_count > 1 or not is_whole)
+            and can_split_block(task.stage, task.tile_count)
+        ):
             task.launch.costs.setdefault(task.key[1], StageCost(0.0, 0.0))
+            if is_checked:
+                units = choose_checked_units(cached.result, matches, task.key[0] + task.block)
+                task.check = ReuseCheck(units, None, cached.result.get_sent_results(units))
             self._adopt_tiles(task, cached, matches)
         else:
+            if is_whole:
+                task.check = ReuseCheck(
+                    range(len(matches)), cached.result.digest, cached.result.get_sent_results()
+                )
             self._cache.discard_result(cached)
             self._issue.add_task(task)
+
+    def _admit_check(self, task: BlockTask, cached: CachedResult, matches: NDArray[np.bool_]) -> bool:
+        """Return whether task runs tiles that it could reuse: one block per executor that would be idle."""
+        launch = task.launch
+        if not (cached.has_launch_failed and task.stage.per_tile):
+            return False
+        if not matches.all():
+            return int(np.count_nonzero(matches)) >= MIN_REUSED_PER_CHECK
+        launch.checked_count += 1
+        return launch.checked_count <= launch.context.member.executor_count
 
     def _adopt_block(self, task: BlockTask, cached: CachedResult) -> None:
         for key, source_key in zip(task.get_output_keys(), cached.keys, strict=True):
@@ -110,12 +134,17 @@ class ResultAdopter:
         """Copy the cached blocks from index on, which may be on disk. If one is gone, adopt nothing."""
         task = split.task
         if index == len(cached.keys):
+            if check := task.check:
+                task.check = check._replace(digest=split.compute_tiles_digest(check.units))
+                matches[check.units.start : check.units.stop] = False
             split.result, split.is_pending = cached.result.select_units(matches), ~matches
             reused_count = task.reported_count = int(np.count_nonzero(matches))
             task.launch.context.tree.record_summary(task.key, TaskSummary(), reused_count, 0.0, reused_count)
         elif (source := self._store.acquire(cached.keys[index])) is not None:
             self._store.open_memory(source, partial(self._finish_copy, split, cached, matches, index, source))
             return
+        else:
+            task.check = None
         self._cache.discard_result(cached)
         self._table.resolved.append(task)
 
@@ -130,6 +159,7 @@ class ResultAdopter:
     ) -> None:
         if not split.task.is_cancelled:
             if memory is None:
+                split.task.check = None
                 self._cache.discard_result(cached)
                 self._table.resolved.append(split.task)
             else:

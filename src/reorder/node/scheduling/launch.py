@@ -23,6 +23,7 @@ class NodeLaunch:
     __slots__ = (
         "_signatures",
         "_stage_bytes",
+        "checked_count",
         "command",
         "context",
         "costs",
@@ -50,6 +51,8 @@ class NodeLaunch:
         """Tasks that start after this key are cancelled."""
         self.costs: dict[int, StageCost] = {}
         """By stage index: the latest measurement of a per-tile stage that has proved slow."""
+        self.checked_count = 0
+        """Blocks that could have been reused whole, and that run again in part as a check."""
         self.scratch_bytes: dict[int, int] = {}
         self._stage_bytes: dict[int, bytes] = {}
         self._signatures: dict[int, bytes] = {}

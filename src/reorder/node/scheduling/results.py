@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 
 from reorder.executor.messages import TaskResult
 from reorder.primitives.input_keys import KEY_BYTES
-from reorder.protocol.messages import TaskProperties
+from reorder.protocol.messages import RESULT_CHANNEL, TaskProperties
 
 Outputs = list[tuple[str, str]]
 """(channel, text), as in protocol.messages.TaskOutput."""
@@ -58,6 +58,14 @@ class BlockResult:
 
     def get_outputs(self) -> Outputs:
         return [item for units in sorted(self.outputs, key=min) for item in self.outputs[units]]
+
+    def get_sent_results(self, units: range | None = None) -> frozenset[Any]:
+        """Return what the tasks that began in units, or all tasks, sent on RESULT_CHANNEL."""
+        runs = [items for run, items in self.outputs.items() if units is None or run.start in units]
+        return frozenset(data for items in runs for channel, data in items if channel == RESULT_CHANNEL)
+
+    def count_output_bytes(self) -> int:
+        return sum(len(data) for items in self.outputs.values() for _, data in items)
 
     def get_state(self) -> tuple[Any, ...]:
         """Return the argument of restore_result, in the types of MessagePack."""

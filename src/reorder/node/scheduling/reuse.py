@@ -13,7 +13,7 @@ from typing import cast
 
 from msgspec import Struct, msgpack
 
-from reorder.node.scheduling.launch import StageCost
+from reorder.node.scheduling.launch import NodeLaunch, StageCost
 from reorder.node.scheduling.results import BlockResult, restore_result
 from reorder.node.scheduling.task import (
     BlockTask,
@@ -28,6 +28,8 @@ from reorder.storage.interface import CACHE_VERSION_ID, Buffer, Store
 
 RETENTION_SECONDS = 3600.0
 MAX_FAILED_LAUNCHES = 3
+MAX_KEPT_OUTPUT_BYTES = 16 << 20
+"""Per block: text and results of reorder.map, which are on the heap of the node and not in its store."""
 
 
 def can_reuse_task(task: Task) -> bool:
@@ -86,6 +88,8 @@ class ResultCache:
         launch = task.launch
         if not can_reuse_task(task) or not result.is_reusable.any():
             return
+        if result.count_output_bytes() > MAX_KEPT_OUTPUT_BYTES:
+            return
         cached = _describe_result(task, result)
         has_failed = launch.command.runs_to_end or (launch.limit or (0,))[0] == launch.sequence
         if buffers is None:
@@ -115,7 +119,7 @@ class ResultCache:
 
     def find_result(self, task: BlockTask) -> CachedResult | None:
         """Return the result that task may adopt, as far as their input keys are equal."""
-        if not self._retained or not can_reuse_task(task):
+        if not self._retained or not can_reuse_task(task) or not task.launch.command.can_reuse:
             return None
         serial = task.stage.outputs[0].version.serial
         candidates = [
@@ -139,6 +143,10 @@ class ResultCache:
                 del self._retained[cached.block]
             for key in cached.keys:
                 self._store.discard(key)
+
+    def discard_stale_results(self, launch: NodeLaunch) -> None:
+        signatures = {launch.get_signature(index) for index in range(len(launch.descriptor.stages))}
+        self._discard_results(lambda cached: cached.signature in signatures)
 
     def forget_versions(self, version_ids: Iterable[VersionId]) -> None:
         for version_id in version_ids if self._live else ():
@@ -165,7 +173,7 @@ class ResultCache:
     def begin_epoch(self, view: View) -> None:
         """Keep the uncommitted results. Call this before their versions are discarded."""
         live, self._live = self._live, {}
-        if view.driver != self._driver:
+        if view.driver not in (None, self._driver):  # A detached driver may attach again.
             self._driver = view.driver
             self._discard_results(lambda cached: True)
             return

@@ -138,6 +138,8 @@ class Scheduler:
                 launch = NodeLaunch(event, self._payloads, self._context, self._resolver)
                 self._table.backlog.add_launch(launch)
                 self._adopter.link_detached_tasks(launch)
+                if not event.can_reuse:
+                    self._cache.discard_stale_results(launch)
             case Free():
                 self._cache.forget_versions(event.version_ids)
             case Squash():

@@ -16,6 +16,7 @@ from reorder.node.scheduling.task import (
     Subtask,
     Task,
 )
+from reorder.primitives.stage import map_tile_ranges
 from reorder.protocol.grid import (
     get_chunk_counts,
     get_region_shape,
@@ -93,11 +94,22 @@ class SplitBlock:
         return stop - start
 
     def compute_digest(self) -> int:
-        arrays = _view_outputs(self.task, self.buffers)
-        outputs = zip(arrays, self.task.stage.outputs, strict=True)
-        return compute_digest(
-            [array.view(output.version.dtype) for array, output in outputs], self.task.block
-        )
+        return compute_digest(self._get_output_values(), self.task.block)
+
+    def compute_tiles_digest(self, ranks: range) -> int:
+        stage, block = self.task.stage, self.task.block
+        tiles = []
+        for rank in ranks:
+            ranges = find_subtask_ranges(stage.loop.get_tile_ranges(block), rank, 1)
+            for values, output in zip(self._get_output_values(), stage.outputs, strict=True):
+                region = map_tile_ranges(stage.loop.tiles, ranges, output.axes, output.version.shape)
+                slices = get_relative_slices(region, output.version.get_block_region(block))
+                tiles.append(np.array(values[slices], order="C"))
+        return compute_digest(tiles, block)
+
+    def _get_output_values(self) -> list[NDArray[Any]]:
+        outputs = zip(_view_outputs(self.task, self.buffers), self.task.stage.outputs, strict=True)
+        return [array.view(output.version.dtype) for array, output in outputs]
 
     def _get_rank(self, tile: int) -> int:
         return get_tile_rank(self.task.stage.loop, self.task.block, tile)

@@ -106,6 +106,11 @@ class TaskTable:
             else:
                 self._issue.add_task(task)
         elif not split.open_subtasks:
+            if task.check is not None and not task.check.is_confirmed(
+                split.compute_tiles_digest(task.check.units), split.result
+            ):
+                self._reject_kept_results(task)
+                return
             split.result.digest = split.compute_digest()
             task.output_buffers = self.splits.pop(task).buffers
             self.name_outputs(task)
@@ -145,6 +150,11 @@ class TaskTable:
 
     def complete_run(self, task: BlockTask, result: TaskResult) -> None:
         """Complete a block that ran in one task."""
+        if task.check is not None and not task.check.is_confirmed(
+            result.summary.digest, _convert_result(task, result)
+        ):
+            self._reject_kept_results(task)
+            return
         self.name_outputs(task)
         if result.input_keys and not result.failures:
             self._cache.add_result(task, _convert_result(task, result))
@@ -164,6 +174,9 @@ class TaskTable:
         self.end_task(task)
 
     # Failure and cancellation
+
+    def _reject_kept_results(self, task: BlockTask) -> None:
+        self.fail_task(task, TaskFault(task.key, FaultKind.STALE_RESULT, b""))
 
     def fail_allocation(self, task: Task, error: StorageFullError) -> None:
         detail = f"node {task.launch.context.member.node_id}: {error}".encode()

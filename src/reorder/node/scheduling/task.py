@@ -3,6 +3,7 @@
 from functools import lru_cache
 from math import prod
 
+from reorder.node.scheduling.checks import ReuseCheck
 from reorder.node.scheduling.launch import NodeLaunch
 from reorder.node.scheduling.states import CANCELLED_STATES, TRANSITIONS, WAITING, TaskState
 from reorder.node.scheduling.subtasks import derive_stage
@@ -123,6 +124,8 @@ class BlockTask(PrimaryTask):
 
     overhead_seconds: float | None = None
     was_stopped = False
+    check: ReuseCheck | None = None
+    """Must be confirmed before the block is named."""
 
     @property
     def needs_frequent_ticks(self) -> bool:
