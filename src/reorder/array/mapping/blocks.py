@@ -58,6 +58,8 @@ class _TileFunction:
     """(axes, shape) for block_info. The output of the stage is only a part of it in a pass."""
     unused_operand_count: int
     """The leading tiles that function does not receive. An executor does not copy them."""
+    is_stateless_adapter = True
+    """As in user_code.purity."""
 
     def __call__(self, context: TaskContext, *tiles: NDArray[Any]) -> Any:
         arguments = list(self.arguments)
