@@ -108,8 +108,15 @@ class TaskRunner:
         decoded_cache.can_add = decoded_cache.can_read and stage.lazy_operands
         network_access.can_move_task = monitor.is_confined and manifest is None
         blocks: list[ref[NDArray[Any]]] = []
+        read_counter.has_unverified_read = False
         result = self._run_on_blocks(request, stage, manifest, blocks)
         result.read_bytes = read_counter.take_bytes()
+        if read_counter.has_unverified_read:
+            if request.is_predicted:
+                return TaskResult(TaskStatus.PREMATURE_READ, 0, b"", [])
+            result.summary = TaskSummary(
+                result.summary.digest, result.summary.properties | TaskProperties.READS_FILES
+            )
         if manifest is not None:
             monitor.check_tiles_released(blocks)
             if request.is_predicted and monitor.properties & TaskProperties.READS_FILES:

@@ -1,6 +1,7 @@
 """Keeps the values of the live arrays that read a file, before a write changes that file.
 
-A source names its file or directory in the attribute path. A source of one file is affected as a whole.
+A source names its file or directory in the attribute path, or several files in paths. A source of files is
+affected as a whole.
 """
 
 from bisect import bisect_left
@@ -116,18 +117,22 @@ class _Rewriter:
             launch.assign(register, expression)
         self._patches = patches
 
+    def _is_replaced(self, path: str) -> bool:
+        return any(is_at_or_below(path, prefix) for prefix in self._replaced_paths)
+
     def _find_effect(self, leaf: Source) -> _Effect | None:
         try:
             source = leaf.source.load()
         except PermissionError:
             return None
+        if any(map(self._is_replaced, getattr(source, "paths", ()))):
+            return _Effect(leaf.source, make_full_region(leaf.shape), is_readable=False)
         if not (path := getattr(source, "path", "")):
             return None
         # "0" is the character after "/".
         first, last = (bisect_left(self._changed_files, path + suffix) for suffix in "/0")
         names = [file[len(path) + 1 :] for file in self._changed_files[first:last]]
-        is_replaced = any(is_at_or_below(path, prefix) for prefix in self._replaced_paths)
-        if is_replaced or (names and not isinstance(source, PartlyChangeableSource)):
+        if self._is_replaced(path) or (names and not isinstance(source, PartlyChangeableSource)):
             return _Effect(leaf.source, make_full_region(leaf.shape), is_readable=False)
         if not names:
             return None

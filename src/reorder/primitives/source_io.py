@@ -12,6 +12,8 @@ class ReadCounter:
     def __init__(self) -> None:
         self._lock = threading.Lock()
         self._byte_count = 0
+        self.has_unverified_read = False
+        """Set by a source that cannot prove that its values are those of its opening."""
 
     def add_bytes(self, byte_count: int) -> None:
         with self._lock:

@@ -18,7 +18,7 @@ from reorder.files.sessions import find_usable_session
 from reorder.files.zarr_opening import wait_for_writers
 from reorder.files.zarr_overlay import OverlayStore
 from reorder.xarray.compat.patching import Original, Patch
-from reorder.xarray.compat.readers import FINGERPRINT_ATTRIBUTE, prepare_sources
+from reorder.xarray.compat.readers import FINGERPRINT_ATTRIBUTE, prepare_sources, record_identity
 
 MIN_DISTRIBUTED_FILE_COUNT = 64
 """Fewer files are opened by the client in less time than an executor takes to import xarray."""
@@ -67,6 +67,13 @@ def chunk_variables(original: Original, backend_ds: Any, *args: Any, **options: 
         return original(backend_ds, *args, **options)
 
 
+def identify_variables(original: Original, dataset: Any, *args: Any, **options: Any) -> Any:
+    with combine_clock_waits():
+        for variable in dataset.variables.values():
+            record_identity(variable._data)
+    return original(dataset, *args, **options)
+
+
 def open_zarr_group(
     original: Original, *, store: Any, group: Any, storage_options: Any, **options: Any
 ) -> Any:
@@ -74,13 +81,16 @@ def open_zarr_group(
         location, node_path = resolve_location(store, storage_options)
         wait_for_writers(location, join_key(node_path, (group or "").strip("/")))
     if is_remote_url(store):
-        storage_options = complete_storage_options(store, storage_options)
+        storage_options = complete_storage_options(store, storage_options) or None
     return original(store=store, group=group, storage_options=storage_options, **options)
 
 
 def create_file_manager(original: Original, manager: Any, opener: Any, *args: Any, **options: Any) -> None:
     """Fingerprint a file when it is opened, because its variables may be chunked much later."""
-    if options.get("mode") == "r" and args and isinstance(args[0], str) and os.path.isfile(args[0]):
+    is_path = bool(args) and isinstance(args[0], str | os.PathLike)
+    if options.get("mode") == "r" and is_path and os.path.isfile(args[0]):
+        # The manager opens the file again in processes with another working directory.
+        args = (os.path.join(os.getcwd(), args[0]) if not os.path.isabs(args[0]) else args[0], *args[1:])
         vars(manager)[FINGERPRINT_ATTRIBUTE] = fingerprint = take_fingerprint(os.path.realpath(args[0]))
         if options.get("share"):
             # xarray would share the handle of a file that had this path before it was replaced.
@@ -91,6 +101,7 @@ def create_file_manager(original: Original, manager: Any, opener: Any, *args: An
 PATCHES = [
     Patch(xr, "open_mfdataset", open_files),
     Patch(api, "_chunk_ds", chunk_variables),
+    Patch(api, "_protect_dataset_variables_inplace", identify_variables),
     Patch(zarr_backend, "_get_open_params", open_zarr_group),
     Patch(CachingFileManager, "__init__", create_file_manager),
 ]

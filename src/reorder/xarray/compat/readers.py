@@ -7,9 +7,10 @@ import copy
 import io
 import os
 import pickle
+import secrets
 from collections.abc import Iterator, Mapping
 from concurrent.futures import Future, ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from contextvars import ContextVar
 from dataclasses import dataclass
 from functools import partial
@@ -24,6 +25,7 @@ from xarray.core import indexing
 from zarr.storage import FsspecStore, ObjectStore
 
 from reorder.errors import SourceChangedError
+from reorder.files.backend_source import BackendSource, identify_reader
 from reorder.files.decoding import DecodedSource, Decoder, mask_values, unpack_values
 from reorder.files.hdf5_chunks import has_known_filters
 from reorder.files.locations import remove_credentials
@@ -40,6 +42,22 @@ from reorder.protocol.grid import Grid
 
 FINGERPRINT_ATTRIBUTE = "_reorder_fingerprint"
 """Of a file manager that was created while a client was connected."""
+
+_IDENTITY_ATTRIBUTE = "_reorder_identity"
+"""Of the array of another library's backend."""
+
+PRIVATE_ATTRIBUTES = [
+    "xarray.backends:CachingFileManager._args",
+    "xarray.backends:CachingFileManager._kwargs",
+    "xarray.backends:CachingFileManager._mode",
+    "xarray.backends:NetCDF4DataStore._group",
+    "xarray.backends:NetCDF4DataStore._manager",
+    "xarray.backends.netCDF4_:NetCDF4ArrayWrapper",
+    "xarray.backends.scipy_:ScipyArrayWrapper",
+    "xarray.backends.zarr:ZarrArrayWrapper",
+]
+
+_PICKLING_ERRORS = (TypeError, NotImplementedError, pickle.PicklingError)
 
 opened_variables: ContextVar[Mapping[Any, Any]] = ContextVar("reorder_opened_variables")
 """Those of the dataset that is being opened. Their encodings spare the client from opening the file."""
@@ -77,12 +95,13 @@ class DirectZarrArray(BackendArray):
 
 @dataclass(frozen=True)
 class ReaderSource:
-    """A reader that decodes as it reads. path is empty if it is unknown."""
+    """A reader that decodes another source as it reads. Release 0.2 left path empty for any other reader."""
 
     reader: Any
     path: str = ""
 
     def __getitem__(self, slices: tuple[slice, ...]) -> NDArray[Any]:
+        read_counter.has_unverified_read |= not self.path
         return np.asarray(self.reader[slices])
 
 
@@ -115,6 +134,8 @@ class FileObjectSource:
     file_system: Any
     file_path: str
     opened_info: ObjectInfo
+    token: bytes = b""
+    """Unique if opened_info has no version."""
 
     @property
     def path(self) -> str:
@@ -131,10 +152,12 @@ class FileObjectSource:
     def _check_version(self) -> None:
         self.file_system.invalidate_cache(self.file_path)
         try:
-            if make_object_info(self.file_system.info(self.file_path)) != self.opened_info:
-                raise make_change_error(self.path, exists=True)
+            size, version = make_object_info(self.file_system.info(self.file_path))
         except FileNotFoundError:
             raise make_change_error(self.path, exists=False) from None
+        if size != self.opened_info.size or self.opened_info.version not in ("", version):
+            raise make_change_error(self.path, exists=True)
+        read_counter.has_unverified_read |= not self.opened_info.version
 
 
 class Version1CachingFileManager(CachingFileManager[Any]):
@@ -177,20 +200,34 @@ def is_file_reader(reader: Any) -> bool:
     backend = _get_wrapper_chain(reader)[-1]
     if type(backend).__name__ == "ZarrArrayWrapper":
         return is_readable_by_tasks(backend.get_array())
+    if not isinstance(backend, BackendArray):
+        return False
     manager, opened = _find_file(backend)
-    if not isinstance(backend, BackendArray) or (
-        isinstance(opened, str) and getattr(manager, "_mode", "r") == "r"
-    ):
-        return isinstance(backend, BackendArray)
+    if isinstance(opened, str) and getattr(manager, "_mode", "r") == "r":
+        return True
     # xarray's SciPy backend pickles a file object with a class that other processes lack.
     if isinstance(opened, io.BytesIO | bytes | memoryview) or type(backend).__name__ == "ScipyArrayWrapper":
         return False
     try:
         pack_source(reader)
-    except (TypeError, NotImplementedError, pickle.PicklingError):
+    except _PICKLING_ERRORS:
         # The reader holds an open file of this process.
         return False
     return True
+
+
+def record_identity(reader: Any) -> None:
+    """Identify the inputs of another library's backend at its opening. It may be chunked much later."""
+    backend = _get_wrapper_chain(reader)[-1]
+    if isinstance(backend, BackendArray) and not _is_xarray_backend(backend):
+        # A backend that cannot be pickled is loaded, and one with slots is identified when it is chunked.
+        with suppress(Exception):
+            if _IDENTITY_ATTRIBUTE not in vars(backend):
+                vars(backend)[_IDENTITY_ATTRIBUTE] = identify_reader(backend)
+
+
+def _is_xarray_backend(backend: Any) -> bool:
+    return type(backend).__module__.startswith("xarray.")
 
 
 def _find_file(backend: Any) -> tuple[Any, Any]:
@@ -224,10 +261,14 @@ def make_reader_source(reader: Any) -> tuple[object, Grid | None]:
     datastore = getattr(backend, "datastore", None)
     manager, path = _find_file(backend)
     if hasattr(path, "fs") and hasattr(path, "path"):
-        details = getattr(path, "details", None) or path.fs.info(path.path)
-        return FileObjectSource(reader, path.fs, path.path, make_object_info(details)), None
-    if not isinstance(path, str) or not os.path.isabs(path) or os.path.isdir(path):
-        return ReaderSource(reader), None
+        return _make_file_object_source(reader, path), None
+    if (
+        not _is_xarray_backend(backend)
+        or not isinstance(path, str)
+        or not os.path.isabs(path)
+        or os.path.isdir(path)
+    ):
+        return _make_backend_source(reader, backend, manager, path), None
     fingerprint = _take_opened_fingerprint(manager, path)
     if type(backend).__name__ != "NetCDF4ArrayWrapper":
         # The backend opens the path that it was given, so the fingerprint must follow the same links.
@@ -235,7 +276,7 @@ def make_reader_source(reader: Any) -> tuple[object, Grid | None]:
             reader, fingerprint.path, datastore or manager, fingerprint._replace(path=path)
         ), None
     variable_path = os.path.join("/", backend.datastore._group or "", backend.variable_name)
-    is_auto_complex = bool(getattr(manager, "_kwargs", {}).get("auto_complex"))
+    is_auto_complex = bool(manager._kwargs.get("auto_complex"))
     if (variable := opened_variables.get({}).get(backend.variable_name)) is not None:
         chunk_shape, filters = variable.encoding.get("chunksizes"), variable.encoding
     else:
@@ -245,6 +286,23 @@ def make_reader_source(reader: Any) -> tuple[object, Grid | None]:
     hdf5_shape = backend.shape if has_known_filters(filters, backend.dtype) else None
     source = NetcdfSource(fingerprint, variable_path, is_auto_complex, hdf5_shape)
     return _wrap_source(source, get_netcdf_chunks(backend.shape, chunk_shape), wrappers, backend)
+
+
+def _make_file_object_source(reader: Any, file: Any) -> FileObjectSource:
+    info = make_object_info(getattr(file, "details", None) or {})
+    if not info.version:
+        # The details of an HTTP file hold only its size.
+        info = make_object_info(file.fs.info(file.path))
+    return FileObjectSource(
+        reader, file.fs, file.path, info, b"" if info.version else secrets.token_bytes(16)
+    )
+
+
+def _make_backend_source(reader: Any, backend: Any, manager: Any, path: Any) -> BackendSource:
+    identity = getattr(backend, _IDENTITY_ATTRIBUTE, None) or identify_reader(backend)
+    if (fingerprint := getattr(manager, FINGERPRINT_ATTRIBUTE, None)) is not None:
+        identity = identity._replace(fingerprints=(fingerprint, *identity.fingerprints))
+    return BackendSource(reader, identity, manager if isinstance(path, str | os.PathLike) else None)
 
 
 def _take_opened_fingerprint(manager: Any, path: str) -> FileFingerprint:

@@ -1,0 +1,89 @@
+"""Sources of other libraries' backends keep the values of their opening, or raise."""
+
+import os
+import time
+
+import numpy as np
+import pytest
+import xarray as xr
+from xarray.core import indexing
+
+from reorder.errors import SourceChangedError
+
+
+@pytest.fixture
+def open_binary():
+    """The classes are local, so that they are pickled by value."""
+
+    class BinaryArray(xr.backends.BackendArray):
+        shape, dtype = (6,), np.dtype(float)
+
+        def __init__(self, path_parts):
+            self.path_parts = path_parts
+
+        def __getitem__(self, key):
+            values = np.fromfile("".join(self.path_parts))
+            support = indexing.IndexingSupport.BASIC
+            return indexing.explicit_indexing_adapter(key, self.shape, support, values.__getitem__)
+
+    def open_binary(path, hides_path=False, **options):
+        class BinaryBackend(xr.backends.BackendEntrypoint):
+            def open_dataset(self, filename_or_obj, *, drop_variables=None):
+                parts = [f"{path}"[:-1], f"{path}"[-1]] if hides_path else [str(path)]
+                return xr.Dataset({"v": ("x", indexing.LazilyIndexedArray(BinaryArray(parts)))})
+
+        return xr.open_dataset(path, engine=BinaryBackend, **options).v
+
+    return open_binary
+
+
+def test_relative_path_is_resolved_at_opening(client, open_binary, tmp_path, monkeypatch):
+    variables = []
+    for value in (1.0, 5.0):
+        (directory := tmp_path / str(value)).mkdir()
+        monkeypatch.chdir(directory)
+        np.full(6, value).tofile("v.bin")
+        variables.append(open_binary("v.bin"))
+    assert (variables[1].chunk(x=2) - variables[0].chunk(x=2)).values.tolist() == [4] * 6
+
+
+def test_change_between_opening_and_chunking_is_detected(client, open_binary, tmp_path):
+    np.ones(6).tofile(path := tmp_path / "v.bin")
+    variable = open_binary(path)
+    np.zeros(6).tofile(path)
+    with pytest.raises(SourceChangedError, match=r"v\.bin was modified"):
+        variable.chunk(x=2).sum().item()
+
+
+def test_values_are_kept_when_a_write_replaces_the_file(client, open_binary, tmp_path):
+    np.ones(6).tofile(path := tmp_path / "v.bin")
+    variable = open_binary(path, chunks={"x": 2})
+    xr.Dataset({"t": ("x", np.zeros(9))}).to_netcdf(path)
+    assert variable.values.tolist() == [1] * 6
+
+
+def test_launch_on_an_unidentified_file_commits_before_it_returns(client, open_binary, tmp_path):
+    np.ones(6).tofile(path := tmp_path / "v.bin")
+    variable = open_binary(path, hides_path=True, chunks={"x": 2})
+    total = variable.data.sum()
+    assert not client.session.queue.channel.has_uncommitted_launches
+    os.remove(path)
+    assert total.item() == 6
+
+
+def test_retry_reuses_no_tile_of_an_earlier_opening(client, open_binary, tmp_path):
+    def validate_tile(tile):
+        time.sleep(0.3)
+        if tile.max() > 40:
+            raise ValueError("too large")
+        return tile
+
+    def load_values():
+        variable = open_binary(path, hides_path=True, chunks={"x": 1})
+        return xr.apply_ufunc(validate_tile, variable, dask="parallelized", output_dtypes=[float]).values
+
+    (np.arange(6.0) * 10).tofile(path := tmp_path / "v.bin")
+    with pytest.raises(ValueError, match="too large"):
+        load_values()
+    np.arange(6.0).tofile(path)
+    assert load_values().tolist() == list(range(6))
