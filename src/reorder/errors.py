@@ -21,6 +21,14 @@ class ClusterMemoryError(ClusterError, MemoryError):
     """The outputs of a launch do not fit in the memory and disk of the cluster."""
 
 
+class UnrepeatableResultError(ClusterMemoryError):
+    """A result does not fit in the cluster, and its function cannot be run again to make it."""
+
+
+class RecomputationError(ClusterError):
+    """A function whose result is not stored gave other values, or failed, when it was run again."""
+
+
 class DiscardedArrayError(RuntimeError):
     """The array does not exist: the launch that would have created it was squashed, or its client closed."""
 

@@ -10,9 +10,11 @@ from math import prod
 from typing import Any, NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from reorder.primitives.casts import copy_checked
+from reorder.primitives.digests import compute_digest
 from reorder.primitives.expressions import (
     Expression,
     Reader,
@@ -33,6 +35,7 @@ from reorder.primitives.tiles import (
     get_tile_indices,
     has_consecutive_tiles,
     iterate_tiles,
+    make_c_contiguous,
     split_tiles,
 )
 from reorder.protocol.grid import (
@@ -168,7 +171,7 @@ class _KernelCaller:
     ) -> None:
         stage = self._stage
         if self.kernel is None:
-            (operand,) = stage.operands
+            operand = stage.operands[0]
             region = operand.get_region(stage.loop, tile_ranges)
             evaluate_into(operand.expression, region, self._reader, outputs[0])
             return
@@ -204,6 +207,45 @@ class _KernelCaller:
             return False
         self.kernel, self._copies_inputs = partial(_call_with_copies, self.kernel), True
         return True
+
+
+class _DigestingCaller(_KernelCaller):
+    """Writes the digest of the results to the first output, and the results to any further outputs."""
+
+    def __init__(self, stage: Stage, reader: Reader, kernel: Any) -> None:
+        super().__init__(stage, reader, kernel)
+        self._value_stage = get_value_stage(stage)
+        self._value_caller = _KernelCaller(self._value_stage, reader, kernel)
+        self._unused_count = _count_unused_operands(stage, kernel)
+
+    def compute_box(
+        self, tile_ranges: Region, inputs: Sequence[Any], outputs: Sequence[NDArray[Any]]
+    ) -> None:
+        digests, *targets = outputs
+        results = targets
+        if not targets or not all(target.flags.c_contiguous for target in targets):
+            results = allocate_scratch_outputs(self._value_stage, tile_ranges)
+        if results:
+            # Rounding depends on strides, which differ between a file, a buffer and a recomputed operand.
+            inputs = [*inputs[: self._unused_count], *map(make_c_contiguous, inputs[self._unused_count :])]
+        self._value_caller.compute_box(tile_ranges, inputs, results)
+        digests[...] = compute_digest(results, 0)
+        for target, values in zip(() if results is targets else targets, results, strict=False):
+            copy_rows(target, values)
+
+
+def _make_caller(stage: Stage, reader: Reader, kernel: Any) -> _KernelCaller:
+    return (_KernelCaller if stage.digested is None else _DigestingCaller)(stage, reader, kernel)
+
+
+def get_value_stage(stage: Stage) -> Stage:
+    """Return stage with the results of its kernel as outputs, in place of their digests."""
+    return stage if stage.digested is None else replace(stage, outputs=stage.digested, digested=None)
+
+
+def _count_unused_operands(stage: Stage, kernel: Any) -> int:
+    """Only the runtime's adapters take a context. Their leading operands may serve just to place blocks."""
+    return getattr(kernel, "unused_operand_count", 0) if stage.takes_context else 0
 
 
 class BlockRun:
@@ -244,7 +286,7 @@ class BlockRun:
         With on_failure, pass it each failing tile's exception instead, and continue. Return False if
         STOP_REQUESTED ended the run, in which case CURRENT_TILE is the first tile that has not run.
         """
-        caller = _KernelCaller(self._stage, self._reader, kernel)
+        caller = _make_caller(self._stage, self._reader, kernel)
         error, self._read_error = self._read_error, None
         try:
             if self._inputs is not None:
@@ -273,7 +315,7 @@ class BlockRun:
         first_results = [next(target).copy() for target in targets]
         new_results = [np.zeros_like(values) for values in first_results]
         self._progress[CURRENT_TILE], tile_range = next(iterate_tiles(self._stage, self._tile_ranges))
-        caller = _KernelCaller(self._stage, self._reader, kernel)
+        caller = _make_caller(self._stage, self._reader, kernel)
         caller.compute_box(tile_range, [next(column) for column in columns], new_results)
         return first_results, new_results
 
@@ -324,10 +366,9 @@ class BlockRun:
         self, caller: _KernelCaller, inputs: Sequence[NDArray[Any]], on_failure: FailureHandler | None
     ) -> bool:
         stage, progress = self._stage, self._progress
-        # Only the runtime's adapters take a context. Their leading operands may serve just to place blocks.
-        unused_count = getattr(caller.kernel, "unused_operand_count", 0) if stage.takes_context else 0
-        columns, targets = self._split_block(inputs, unused_count)
-        if len(targets) == 1 and columns and not (stage.takes_context or on_failure):
+        columns, targets = self._split_block(inputs, _count_unused_operands(stage, caller.kernel))
+        is_plain = not (stage.takes_context or on_failure) and stage.digested is None
+        if len(targets) == 1 and columns and is_plain:
             return self._run_plain_tiles(caller, columns, targets[0])
         for (progress[CURRENT_TILE], tile_range), *views in zip(
             iterate_tiles(stage, self._tile_ranges), *columns, *targets, strict=True
@@ -383,6 +424,7 @@ def run_block(
 
 def run_tile(stage: Stage, tile: int, reader: Reader) -> list[NDArray[Any]]:
     """Return the results of the tile with a linear index, computed in this process as an executor would."""
+    stage = get_value_stage(stage)
     index = unravel_index(tile, get_chunk_counts(stage.loop.tiles))
     tile_range = tuple([(position, position + 1) for position in index])
     outputs = allocate_scratch_outputs(stage, tile_range)

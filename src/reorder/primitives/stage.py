@@ -5,7 +5,8 @@ operands' expressions and axis maps.
 """
 
 from bisect import bisect_left, bisect_right
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
+from itertools import accumulate
 from math import prod
 from typing import Any
 
@@ -80,7 +81,10 @@ class Stage(Struct, array_like=True, gc=False):
     operands: tuple[Operand, ...]
     outputs: tuple[Output, ...]
     kernel: Payload | None = None
-    """Without a kernel, the output is the value of the one operand, or an upload if there is no operand."""
+    """Without a kernel, the output is the value of the first operand, or an upload if there is no operand.
+
+    Any further operand only delays the tasks until it exists.
+    """
     per_tile: bool = False
     """Call kernel once per tile. Otherwise it is called once per block, and per tile to locate a fault."""
     takes_context: bool = False
@@ -92,13 +96,19 @@ class Stage(Struct, array_like=True, gc=False):
     written_region: Region = ()
     lazy_operands: bool = False
     """Pass each operand as an execution.RegionReader, so that the kernel can evaluate it in pieces."""
+    digested: tuple[Output, ...] | None = None
+    """The outputs as kernel sees them, if they are not stored. Output 0 is then one digest per tile."""
+    released: Version | None = None
+    """A temporary with the placement of loop. Once its operands exist, each task frees its block of it."""
 
     @property
     def is_upload(self) -> bool:
         return self.kernel is None and not self.operands
 
     def get_allocated_bytes(self) -> int:
-        """Return the bytes of new blocks, over all nodes."""
+        """Return the bytes of new blocks, over all nodes. They are negative for a stage that frees blocks."""
+        if self.released is not None:
+            return -self.released.nbytes
         if self.base is None:
             return sum([output.version.nbytes for output in self.outputs])
         nbytes = self.base.dtype.itemsize
@@ -118,6 +128,11 @@ class Stage(Struct, array_like=True, gc=False):
         for operand in self.operands:
             collect_reads(operand.expression, operand.get_region(self.loop, tile_ranges), reads)
         return reads
+
+
+def count_peak_bytes(stages: Iterable[Stage]) -> int:
+    """Return the most bytes of new blocks that exist at once while stages run."""
+    return max(accumulate([stage.get_allocated_bytes() for stage in stages], initial=0))
 
 
 def group_reads(reads: Reads) -> dict[BlockKey, tuple[Version, Region]]:

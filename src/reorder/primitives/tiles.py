@@ -110,6 +110,15 @@ def compact_tile(values: NDArray[Any]) -> NDArray[Any]:
     return copy if copy.shape == values.shape else np.broadcast_to(copy, values.shape)
 
 
+def make_c_contiguous(values: NDArray[Any]) -> NDArray[Any]:
+    """Return read-only values in C order."""
+    if values.flags.c_contiguous:
+        return values
+    copy_rows(copy := np.empty(values.shape, values.dtype), values)
+    copy.flags.writeable = False
+    return copy
+
+
 def copy_rows(target: NDArray[Any], values: NDArray[Any]) -> None:
     """Copy values of the same shape and dtype. Short rows move as single elements, which is faster.
 

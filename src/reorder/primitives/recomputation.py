@@ -1,0 +1,118 @@
+"""The kernel of a result that keeps only one digest per tile: it runs the function again and verifies it.
+
+The function travels in a stored array of bytes, so that it never becomes part of a description.
+"""
+
+from collections.abc import Callable, Sequence
+from typing import Any
+
+import numpy as np
+from msgspec import Struct
+from msgspec.structs import replace
+from numpy.typing import NDArray
+
+from reorder.errors import RecomputationError
+from reorder.primitives.execution import PROGRESS_BYTES, BlockRun, load_kernel
+from reorder.primitives.expressions import BoxContext, Stored
+from reorder.primitives.stage import (
+    Axes,
+    AxisMap,
+    Environment,
+    Loop,
+    Operand,
+    Output,
+    Stage,
+    encode_inline,
+    make_decoder,
+)
+from reorder.primitives.tiling import make_single_tile
+from reorder.protocol.grid import Grid, get_chunk_counts, get_region_shape
+from reorder.protocol.identifiers import VersionSerial
+from reorder.protocol.version import Placement, Version, encode_dtype
+
+DIGEST_DTYPE = np.dtype(np.uint64)
+_SINGLE_BLOCK = Placement(1, 1, 0)
+
+
+class RecordedCall(Struct, array_like=True):
+    """Operand k of stage is a placeholder with serial k. Its outputs are the digests and the results."""
+
+    stage: Stage
+    environment: Environment
+
+
+_decode_call = make_decoder(RecordedCall)
+
+
+class RestartRequired(BaseException):
+    """The executor holds state that could change the result of the function."""
+
+
+def _run_in_process(call: RecordedCall, run: BlockRun) -> None:
+    run.run_kernel(load_kernel(call.stage))
+
+
+class CallRunner:
+    """An executor replaces run_call, in order to isolate the function and to discard its output."""
+
+    def __init__(self) -> None:
+        self.run_call: Callable[[RecordedCall, BlockRun], None] = _run_in_process
+
+
+call_runner = CallRunner()
+
+
+def make_placeholder(shape: Sequence[int], dtype: np.dtype[Any], serial: int = 0) -> Version:
+    """Return a version that has a shape and a dtype, and is not on the nodes."""
+    return Version(VersionSerial(serial), encode_dtype(dtype), make_single_tile(shape), _SINGLE_BLOCK)
+
+
+def get_digest_layout(tiles: Grid) -> tuple[tuple[int, ...], np.dtype[Any], Axes]:
+    """Return the shape, the dtype and the axes of an output with one digest per tile."""
+    counts = get_chunk_counts(tiles)
+    return counts, DIGEST_DTYPE, tuple([AxisMap(axis, ((1, count),)) for axis, count in enumerate(counts)])
+
+
+def encode_call(stage: Stage, environment: Environment) -> NDArray[np.uint8]:
+    """Return the first operand of recompute_tiles, for a stage whose output is digests."""
+    shape, dtype, axes = get_digest_layout(stage.loop.tiles)
+    operands = [
+        Operand(Stored(make_placeholder(item.expression.shape, item.expression.dtype, index)), item.axes)
+        for index, item in enumerate(stage.operands)
+    ]
+    outputs = (Output(make_placeholder(shape, dtype), axes), *(stage.digested or ()))
+    loop = Loop(stage.loop.tiles, (), _SINGLE_BLOCK)
+    call = RecordedCall(replace(stage, loop=loop, operands=tuple(operands), outputs=outputs), environment)
+    return np.frombuffer(encode_inline(call), np.uint8)
+
+
+def recompute_tiles(
+    label: str,
+    context: BoxContext,
+    encoded_call: NDArray[np.uint8],
+    expected_digests: NDArray[np.uint64],
+    *inputs: NDArray[Any],
+) -> None:
+    """Fill the outputs of context. label names the launch. Stored descriptions refer to this function."""
+    call, box = _decode_call(encoded_call.tobytes()), context.tile_ranges
+    origin = tuple([start for start, _ in box])
+    call.stage.loop = Loop(
+        call.stage.loop.tiles, make_single_tile(get_region_shape(box)), _SINGLE_BLOCK, origin
+    )
+    digests, progress = np.empty_like(expected_digests), memoryview(bytearray(PROGRESS_BYTES)).cast("q")
+    run = BlockRun(
+        call.stage, 0, lambda version, _: inputs[version.serial], [digests, *context.outputs], progress
+    )
+    advice = (
+        "Its result is not stored, so the function must be deterministic, and the files that it reads must "
+        "not change. Make that launch again"
+    )
+    try:
+        call_runner.run_call(call, run)
+    except Exception as error:
+        raise RecomputationError(f"{label} raised {error!r} when it was run again. {advice}") from error
+    if len(mismatches := np.argwhere(digests != expected_digests)):
+        tile_index = tuple((mismatches[0] + origin).tolist())
+        raise RecomputationError(
+            f"{label} returned other values for tile {tile_index} when it was run again. {advice}"
+        )
