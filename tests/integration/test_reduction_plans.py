@@ -8,6 +8,7 @@ import pytest
 import xarray as xr
 import zarr
 
+from reorder.array.core.array import Array
 from reorder.array.elementwise import aligned
 from reorder.driver.frontend.session import Session
 from reorder.primitives.planning import ClusterShape
@@ -75,6 +76,8 @@ def plan_reductions(monkeypatch, path, chunks, cluster, names):
         patches.setattr(Session, "exit_launch", record_launch)
         # Every launch then passes through exit_launch.
         patches.setattr(aligned, "launch_aligned_map", lambda *args: None)
+        # xr.cov asks whether its result has an infinite element.
+        patches.setattr(Array, "__bool__", lambda array: False)
         for name in names:
             versions.clear()
             plans[name] = REDUCTIONS[name](t).nbytes, list(versions)

@@ -73,6 +73,7 @@ class Register:
     __slots__ = (
         "__weakref__",
         "discard_reason",
+        "fallback",
         "key",
         "release_index",
         "session",
@@ -85,6 +86,8 @@ class Register:
         self.key = key
         self.value = value
         self.discard_reason = "the launch that would have created it did not complete"
+        self.fallback: Register | None = None
+        """The unwritten register that this one copies. It has the value if the copy is rolled back."""
         self.view_references: dict[int, Any] | None = None
         self.release_index = 0
         """The number of launches before the latest death of an array in view_references."""
@@ -96,6 +99,8 @@ class Register:
     def get_value(self) -> Value:
         """Return the current value. Its expression is valid while the register is alive and unassigned."""
         if self.value is None:
+            if self.fallback is not None:
+                return self.fallback.get_value()
             raise DiscardedArrayError(f"the array does not exist: {self.discard_reason}")
         return self.value
 

@@ -1,4 +1,4 @@
-"""Implicit casts of results. They may round, but never wrap, overflow, cut a string or lose a NaT."""
+"""Implicit casts of results. They may round a float, but never wrap, overflow, or cut a string or a time."""
 
 from typing import Any
 
@@ -40,9 +40,7 @@ def _find_lost_values(output: NDArray[Any], values: NDArray[Any]) -> Any:
     """Return a mask of the elements that the cast changed by more than rounding, or None if it cannot."""
     kind = output.dtype.kind
     if kind in "mM":
-        # NumPy calls the cast to a finer unit safe, although it overflows. A coarser unit only rounds.
-        if values.dtype.kind in "mM" and not np.can_cast(values.dtype, output.dtype):
-            return None
+        # NumPy calls the cast to a finer unit safe, although it overflows. A coarser unit truncates.
         return output.astype(values.dtype).astype(np.int64) != values.astype(np.int64)
     if np.can_cast(values.dtype, output.dtype) and kind not in "SU":
         return None

@@ -101,6 +101,8 @@ class Template(NamedTuple):
     partial_object: PartialObject
     dtypes: list[np.dtype[Any]]
     chunks: dict[Hashable, Chunks]
+    inherited: dict[Hashable, int]
+    """The index of the xarray argument from which the result takes each of these coordinates."""
 
 
 def map_blocks(
@@ -202,8 +204,9 @@ class ProbeKernel:
             raise ValueError(f"the function changed the split indexes {changed_indexes}; pass template")
         partial_object = _remove_variables(result, computed)
         partial_object = partial_object._replace(rest=partial_object.rest.drop_vars(list(inherited)))
+        attributes = {name: variables[name].attrs for name in inherited}
         dtypes = [variables[name].dtype for name in computed]
-        data = cloudpickle.dumps((partial_object, dtypes, dict(result.sizes), inherited))
+        data = cloudpickle.dumps((partial_object, dtypes, dict(result.sizes), inherited, attributes))
         if len(data) > MAX_TEMPLATE_BYTES:
             raise ValueError(
                 f"the new coordinates and attributes exceed {MAX_TEMPLATE_BYTES} bytes; pass template"
@@ -228,7 +231,9 @@ def _infer_template(
         ]
         results = _add_tile_stage(launch, ProbeKernel(call, frozenset(split)), variables, first_tile, outputs)
         buffer, length = (create_array(launch, stored, stored.version.blocks) for stored in results)
-    partial_object, dtypes, sizes, inherited = pickle.loads(buffer[: length.item()].compute().data)
+    partial_object, dtypes, sizes, inherited, attributes = pickle.loads(
+        buffer[: length.item()].compute().data
+    )
     for name, tiles in split.items():
         if sizes.get(name, tiles[0][0]) != tiles[0][0]:
             raise ValueError(
@@ -240,10 +245,12 @@ def _infer_template(
         coordinates = coordinates.drop_vars(
             [name for name in coordinates.coords if inherited.get(name) != index]
         )
+        coordinates = coordinates.copy()
+        for name, variable in coordinates.variables.items():
+            variable.attrs = attributes[name]
         partial_object = partial_object._replace(rest=partial_object.rest.assign_coords(coordinates.coords))
-    return Template(
-        partial_object, dtypes, {name: split.get(name, ((size, 1),)) for name, size in sizes.items()}
-    )
+    result_chunks = {name: split.get(name, ((size, 1),)) for name, size in sizes.items()}
+    return Template(partial_object, dtypes, result_chunks, inherited)
 
 
 def _convert_template(template: Labelled, input_chunks: Mapping[Hashable, Chunks]) -> Template:
@@ -268,7 +275,7 @@ def _convert_template(template: Labelled, input_chunks: Mapping[Hashable, Chunks
                 f"dimension {name!r} has {counts[0]} tiles in the input, {counts[1]} in template"
             )
     return Template(
-        _remove_variables(template, computed), [variables[name].dtype for name in computed], chunks
+        _remove_variables(template, computed), [variables[name].dtype for name in computed], chunks, {}
     )
 
 
@@ -280,10 +287,12 @@ class TileKernel:
     output_dimensions: dict[Hashable, tuple[Hashable, ...]]
     chunks: dict[Hashable, Chunks]
     coordinates: xr.Dataset
-    """Those of the template that are not computed."""
+    """Those of the template that are neither computed nor distributed."""
+    distributed_coordinates: dict[Hashable, int | None]
+    """Those that are distributed and not computed, with the index of the argument that has them, if any."""
 
     def __call__(self, context: TaskContext, *arrays: NDArray[Any]) -> Any:
-        _, result = self.call.run(context, arrays)
+        arguments, result = self.call.run(context, arrays)
         variables = get_variables(result)
         positions = dict(zip(self.call.dimensions, context.tile_index, strict=True))
         ranges = {
@@ -292,19 +301,21 @@ class TileKernel:
         expected_sizes = {name: stop - start for name, (start, stop) in ranges.items()}
         if dict(result.sizes) != expected_sizes:
             raise ValueError(f"the function returned sizes={dict(result.sizes)}, not {expected_sizes}")
-        if (
-            extra_names := set(variables)
-            - set(result.coords)
-            - {*self.output_dimensions, *self.coordinates.coords}
-        ):
+        known_names = {*self.output_dimensions, *self.coordinates.coords, *self.distributed_coordinates}
+        if extra_names := set(variables) - known_names:
             raise ValueError(f"the function returned variables that the template lacks: {extra_names}")
         slices = {name: slice(*span) for name, span in ranges.items()}
-        for name, expected in self.coordinates.variables.items():
+        expected_coordinates = {
+            name: item.isel(slices, missing_dims="ignore")
+            for name, item in self.coordinates.variables.items()
+        }
+        for name, index in self.distributed_coordinates.items():
+            if index is not None:
+                expected_coordinates[name] = get_variables(arguments[index])[name]
+        for name, expected in expected_coordinates.items():
             if name not in variables and name in self.coordinates.xindexes:
                 raise ValueError(f"the function returned no index {name!r}, which the template has")
-            if name in variables and not variables[name].broadcast_equals(
-                expected.isel(slices, missing_dims="ignore")
-            ):  # type: ignore[no-untyped-call]
+            if name in variables and not variables[name].broadcast_equals(expected):  # type: ignore[no-untyped-call]
                 raise ValueError(
                     f"the function returned a coordinate {name!r} that differs from the template's"
                 )
@@ -319,13 +330,16 @@ class TileKernel:
             )
         ]
         declared = tuple(output.dtype for output in context.outputs)
-        dtypes = tuple(
-            dtype if np.can_cast(item.dtype, dtype, "same_kind") else np.promote_types(item.dtype, dtype)
-            for item, dtype in zip(values, declared, strict=True)
-        )
+        dtypes = tuple(map(_widen_dtype, declared, values))
         if dtypes != declared:
             raise DtypeMismatchError(f"the function returned dtypes {dtypes}, not {declared}", dtypes)
         return values[0] if len(values) == 1 else values
+
+
+def _widen_dtype(declared: np.dtype[Any], values: NDArray[Any]) -> np.dtype[Any]:
+    """Numbers of the declared kind are cast. A longer string or a finer unit of time widens the result."""
+    is_cast = np.can_cast(values.dtype, declared, "safe" if declared.kind in "SUmM" else "same_kind")
+    return declared if is_cast else np.promote_types(values.dtype, declared)
 
 
 def _launch_tiles(
@@ -352,10 +366,10 @@ def _launch_tiles(
         output_dimensions[name] = stored_dimensions
         outputs.append(OutputSpec(get_grid_shape(tiles), dtype, axes))
         output_tiles.append(tiles)
-    local_names = [name for name, item in rest.variables.items() if item.chunks is None]
-    kernel = TileKernel(
-        call, output_dimensions, template.chunks, rest.drop_vars(set(rest.variables) - set(local_names))
-    )
+    distributed = {
+        name: template.inherited.get(name) for name, item in rest.variables.items() if item.chunks is not None
+    }
+    kernel = TileKernel(call, output_dimensions, template.chunks, rest.drop_vars(distributed), distributed)
     with find_session(item.data for item in variables).begin_launch("map_blocks", fallible=True) as launch:
         results = _add_tile_stage(launch, kernel, variables, tuple(input_chunks.values()), outputs)
         arrays = [create_array(launch, *item) for item in zip(results, output_tiles, strict=True)]

@@ -69,7 +69,10 @@ def create_from_array(data: Any, chunks: Any) -> Any:
 
 
 def rechunk_array(data: Array, chunks: Any) -> Array:
-    return creation.asarray(data, chunks=chunks)
+    """The result never aliases data, even if it has the same chunks."""
+    result = creation.asarray(data, chunks=chunks, copy=True)
+    result.is_opened_variable = data.is_opened_variable
+    return result
 
 
 def unify_chunks(*args: Any) -> tuple[dict[Any, Any], list[Array]]:
@@ -83,7 +86,7 @@ def unify_chunks(*args: Any) -> tuple[dict[Any, Any], list[Array]]:
         dimension: tuple(stop - start for start, stop in pairwise(sorted(points))) or (0,)
         for dimension, points in bounds.items()
     }
-    return sizes, [rechunk_array(array, [sizes[name] for name in names]) for array, names in pairs]
+    return sizes, [creation.asarray(array, chunks=[sizes[name] for name in names]) for array, names in pairs]
 
 
 def shuffle_groups(x: Array, indexer: Any, axis: int, chunks: Any) -> Array:
@@ -98,7 +101,7 @@ def shuffle_groups(x: Array, indexer: Any, axis: int, chunks: Any) -> Array:
             bounds.append(start)
     indices = np.concatenate(groups)
     sizes = np.diff([*bounds, len(indices)])
-    return rechunk_array(x[(*[slice(None)] * axis, indices)], {axis: sizes})
+    return creation.asarray(x[(*[slice(None)] * axis, indices)], chunks={axis: sizes})
 
 
 def reduce_whole_axes(

@@ -74,6 +74,9 @@ class ReorderManager(ChunkManagerEntrypoint[Any]):
         return gufunc.apply_gufunc(func, signature, *args, **options)
 
     def map_blocks(self, func: Callable[..., Any], *args: Any, **options: Any) -> Any:
+        if getattr(options.get("dtype"), "kind", None) in ("m", "M") and args[0].size:
+            # xarray's decoders return a finer unit than they declare if the values need it.
+            options["dtype"] = None
         return importlib.import_module("reorder.array.mapping.blocks").map_blocks(func, *args, **options)
 
     def reduction(self, *args: Any, **options: Any) -> Any:

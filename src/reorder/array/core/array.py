@@ -58,6 +58,7 @@ class Array(NDArrayOperatorsMixin):
         "_register_tiles",
         "_tiles",
         "dtype",
+        "is_lazy_copy",
         "is_opened_variable",
         "register",
         "shape",
@@ -75,6 +76,8 @@ class Array(NDArrayOperatorsMixin):
         self.writeable = True
         self.is_opened_variable = False
         """xarray opened it and nothing has written to it, so its selections and transposes are copies."""
+        self.is_lazy_copy = False
+        """It takes a register of its own before it is written, if another array has the same."""
         self._register_tiles = tiles
         self._tiles: Grid | None = tiles
 
@@ -96,11 +99,31 @@ class Array(NDArrayOperatorsMixin):
         result = type(self)(self.register, view.shape, dtype, self._register_tiles)
         result.views = append_view(self.views, view, self.register_shape)
         result.writeable = writeable and self.writeable
-        result.is_opened_variable = self.is_opened_variable
+        result.is_opened_variable, result.is_lazy_copy = self.is_opened_variable, self.is_lazy_copy
         if result.views:
             result._tiles = None
         self.register.track_view(self, result)
         return result
+
+    def make_lazy_copy(self) -> Self:
+        """Return a copy of an opened variable without a launch. Both arrays become lazy copies."""
+        result = type(self)(self.register, self.shape, self.dtype, self._register_tiles)
+        result.views, result._tiles, result.writeable = self.views, self._tiles, self.writeable
+        self.is_lazy_copy = result.is_lazy_copy = result.is_opened_variable = True
+        self.register.track_view(self, result)
+        return result
+
+    def unshare_register(self) -> None:
+        """Call this before a write, outside any launch."""
+        if not self.is_lazy_copy:
+            return
+        shared = self.register
+        if sum(reference() is not None for reference in list((shared.view_references or {}).values())) > 1:
+            with self.session.begin_launch("copy") as launch:
+                value = shared.get_value()
+                register = launch.create_register(value.expression, value.tiles)
+            register.fallback, self.register = shared, register
+        self.is_lazy_copy = self.is_opened_variable = False
 
     @property  # type: ignore[misc]
     def __class__(self) -> type:
@@ -181,6 +204,7 @@ class Array(NDArrayOperatorsMixin):
 
     @real.setter
     def real(self, value: Any) -> None:
+        self.unshare_register()
         self.real[...] = value
 
     @property
@@ -189,6 +213,7 @@ class Array(NDArrayOperatorsMixin):
 
     @imag.setter
     def imag(self, value: Any) -> None:
+        self.unshare_register()
         self.imag[...] = value
 
     def compute(self) -> NDArray[Any]:

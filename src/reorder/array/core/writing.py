@@ -45,6 +45,7 @@ class Patch(NamedTuple):
 
 
 def check_writeable(target: Any) -> None:
+    """Raise unless target can be written, and prepare it for that. Call this before reading its register."""
     if not isinstance(target, Array):
         raise TypeError(
             f"the result of a distributed operation cannot be written to a {type(target).__name__}; "
@@ -52,6 +53,7 @@ def check_writeable(target: Any) -> None:
         )
     if not target.writeable:
         raise ValueError("assignment destination is read-only")
+    target.unshare_register()
 
 
 def cast_expression(expression: Expression, dtype: np.dtype[Any]) -> Expression:

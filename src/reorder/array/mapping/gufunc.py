@@ -170,11 +170,25 @@ def _call_with_objects(function: Callable[..., Any], indices: Sequence[int], *ti
 
 
 def _call_vectorized(function: Callable[..., Any], signature: str, dtypes: Any, *tiles: Any) -> Any:
-    # np.vectorize would cut every string to one character.
-    if dtypes is None or not any(dtype.kind in "SU" for dtype in dtypes):
+    if dtypes is not None and not any(dtype.kind in "SU" for dtype in dtypes):
         return np.vectorize(function, otypes=dtypes, signature=signature)(*tiles)
-    results = np.vectorize(function, otypes=[object] * len(dtypes), signature=signature)(*tiles)
-    return tuple(map(np.asarray, results, dtypes)) if len(dtypes) > 1 else np.asarray(results, dtypes[0])
+    # np.vectorize would cast every result to the dtype, or the string width, of the first in the tile.
+    columns: list[list[Any]] = [[] for _ in _parse_signature(signature)[1]]
+
+    def record_results(*values: Any) -> Any:
+        results = function(*values)
+        for column, result in zip(columns, results if len(columns) > 1 else [results], strict=True):
+            column.append(np.array(result))
+        return results
+
+    outputs = np.vectorize(record_results, otypes=[object] * len(columns), signature=signature)(*tiles)
+    arrays = [
+        np.array(column, dtype).reshape(output.shape)
+        for column, dtype, output in zip(
+            columns, dtypes or [None] * len(columns), outputs if len(columns) > 1 else [outputs], strict=True
+        )
+    ]
+    return tuple(arrays) if len(arrays) > 1 else arrays[0]
 
 
 @implements("ufunc.gufunc")

@@ -26,7 +26,8 @@ def covary_valid_elements(
 ) -> Array:
     """Return the covariance of the pairs without NaN, or with ddof=None their correlation.
 
-    Both are floating-point, and second broadcasts against first.
+    Both are floating-point, and second broadcasts against first. The covariance of pairs that include an
+    infinite value is inf.
     """
     reducer = CovarianceReducer(np.result_type(first.dtype, second.dtype), ddof)
     plan = plan_reduction(reducer, axes, first.ndim, [first.dtype, second.dtype], [np.dtype(dtype)])
@@ -90,7 +91,8 @@ class CovarianceReducer:
 
     @np.errstate(divide="ignore", invalid="ignore")
     def finish(self, state: State) -> NDArray[Any]:
-        count, _, _, product, *squares = state
+        count, first_mean, second_mean, product, *squares = state
         if self.ddof is None:
             return np.asarray(product / (np.sqrt(squares[0]) * np.sqrt(squares[1])))
-        return np.asarray(product / count * (count / (count - self.ddof)))
+        covariance = product / count * (count / (count - self.ddof))
+        return np.where(np.isfinite(first_mean) & np.isfinite(second_mean), covariance, np.inf)

@@ -20,9 +20,11 @@ def apply_to_variables(original: Original, func: Any, *args: Any, **options: Any
         else item
         for item in args
     ]
-    if any(np.dtype(dtype).kind in "SU" for dtype in options.get("output_dtypes") or ()):
-        # The str accessor declares the width of its input, which Dask does not enforce.
-        options["output_dtypes"] = None
+    if dtypes := options.get("output_dtypes"):
+        # The str accessor declares the width of its input, which neither NumPy nor Dask enforces.
+        options["output_dtypes"] = [
+            item.kind if item.kind in "SU" else item for item in map(np.dtype, dtypes)
+        ]
     options["dask_gufunc_kwargs"] = {"allow_rechunk": True, **(options.get("dask_gufunc_kwargs") or {})}
     return original(func, *operands, **options)
 

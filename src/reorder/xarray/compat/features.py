@@ -22,6 +22,11 @@ FEATURES = (
     Feature(f"{_PACKAGE}.statistics", "weighted means, cov and corr"),
     Feature(f"{_PACKAGE}.wrapping", "small reductions"),
     Feature(
+        f"{_PACKAGE}.aliasing",
+        "copying opened variables",
+        [f"xarray:Variable.{name}" for name in ("__setitem__", "_inplace_binary_op")],
+    ),
+    Feature(
         f"{_PACKAGE}.mapping",
         "calling a function on each tile",
         ("xarray:map_blocks", "xarray:Dataset.map_blocks", "xarray:DataArray.map_blocks"),

@@ -1,9 +1,10 @@
 """Lowers a groupby or resample reduction to one launch per variable, instead of several per group."""
 
+import copy
 from collections.abc import Callable, Hashable, Mapping
 from functools import partial
 from math import prod
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 import xarray as xr
@@ -12,7 +13,7 @@ from xarray.core import _aggregations, duck_array_ops, groupby
 from xarray.core.common import _is_numeric_aggregatable_dtype
 from xarray.core.options import _get_keep_attrs
 from xarray.core.resample import Resample
-from xarray.groupers import RESAMPLE_DIM
+from xarray.groupers import RESAMPLE_DIM, EncodedGroups
 from xarray.namedarray.parallelcompat import guess_chunkmanager
 
 from reorder.array.core.array import Array
@@ -37,68 +38,107 @@ _SUPPORTED_OPTIONS = {"skipna", "ddof", "min_count", "numeric_only", "keep_attrs
 _FLOX_STRATEGY_OPTIONS = {"method", "engine", "reindex"}
 """They choose among algorithms of flox that give the same result."""
 
+_QUANTILE_OPTIONS = {"method", "skipna", "keep_attrs"}
+
 Dimensions = tuple[Hashable, ...]
+
+
+class _ReductionPlan(NamedTuple):
+    variables: dict[Hashable, xr.Variable]
+    """The distributed variables that have the dimension of the labels."""
+    dimensions: Dimensions
+    """The reduced dimensions, starting with that of the labels."""
+    new_dimension: Hashable
+    groups: list[Any]
+    codes: NDArray[np.int64]
 
 
 def reduce_grouped(
     original: Original, grouped: Any, func: Callable[..., Any], dim: Any = None, **options: Any
 ) -> Any:
     """Replace GroupBy.reduce. What this does not cover goes to original, which reduces group by group."""
-    if func in _REDUCTION_NAMES and not _is_local(grouped):
+    if _is_local(grouped):
+        return original(grouped, func, dim, **options)
+    if func in _REDUCTION_NAMES:
         options = {key: value for key, value in options.items() if key not in _FLOX_STRATEGY_OPTIONS}
         if set(options) <= _SUPPORTED_OPTIONS and options.get("axis") is None:
-            for reduce in (_reduce_by_codes, partial(call_with_gathered_labels, _reduce_along_dimension)):
+            for reduce in (_reduce_by_codes, partial(_call_with_present_groups, _reduce_along_dimension)):
                 if (result := reduce(grouped, _REDUCTION_NAMES[func], dim, options)) is not None:
                     return result
-    return call_with_gathered_labels(original, grouped, func, dim, **options)
+    return _call_with_present_groups(original, grouped, func, dim, **options)
 
 
 def _is_local(grouped: Any) -> bool:
     return not is_distributed(grouped._original_obj) and not is_distributed(grouped.encoded.codes)
 
 
+def _call_with_present_groups(function: Original, grouped: Any, *args: Any, **options: Any) -> Any:
+    grouped = call_with_gathered_labels(_drop_absent_groups, grouped)
+    return function(grouped, *args, **options)
+
+
+def _drop_absent_groups(grouped: Any) -> Any:
+    """Return a GroupBy whose unique_coord lists exactly the groups with elements, in their order.
+
+    Some groupers list others too. _maybe_reindex adds those to the result again.
+    """
+    encoded = grouped.encoded
+    present = [index for index, members in enumerate(encoded.group_indices) if members]
+    if len(present) == encoded.unique_coord.size:
+        return grouped
+    if len(encoded.group_indices) != encoded.unique_coord.size:
+        codes = np.unique(encoded.codes.values)
+        present = codes[codes >= 0].tolist()
+    grouped = copy.copy(grouped)
+    grouped.encoded = EncodedGroups(
+        encoded.codes, encoded.full_index, encoded.group_indices, encoded.unique_coord[present]
+    )
+    return grouped
+
+
 def estimate_quantiles(original: Original, grouped: Any, q: Any, dim: Any = None, **options: Any) -> Any:
     """Replace GroupBy.quantile, with one launch per quantile of a DataArray."""
-    fractions = np.asarray(q, np.float64)
-    data = grouped._original_obj
+    if _is_local(grouped):
+        return original(grouped, q, dim, **options)
+    grouped = call_with_gathered_labels(_drop_absent_groups, grouped)
+    fractions, data = np.asarray(q, np.float64), grouped._obj
     if (
-        isinstance(data, xr.DataArray)
-        and data.dtype.kind in "iuf"
-        and fractions.size
-        and fractions.ndim <= 1
-        and options.get("interpolation") is None
+        not isinstance(data, xr.DataArray)
+        or data.dtype.kind not in "iuf"
+        or not fractions.size
+        or fractions.ndim > 1
+        or not {key for key, value in options.items() if value is not None} <= _QUANTILE_OPTIONS
+        or (plan := _plan_reduction(grouped, dim, options)) is None
     ):
-        results = [
-            call_with_gathered_labels(
-                _reduce_along_dimension,
-                grouped,
-                "quantile",
-                dim,
-                {"method": "linear", **options, "q": fraction},
-            )
-            for fraction in fractions.ravel()
+        return original(grouped, q, dim, **options)
+    results = [
+        _reduce_variable(data.variable, plan, "quantile", {"method": "linear", **options, "q": fraction})
+        for fraction in fractions.ravel()
+    ]
+    result = results[0]
+    if fractions.ndim:
+        result = xr.Variable.concat(results, "quantile").transpose(plan.new_dimension, ...)  # type: ignore[no-untyped-call]
+    # Like DataArray.quantile, keep only the coordinates that have dimensions and are not reduced.
+    coordinates = data.coords.to_dataset().drop_vars(
+        [
+            key
+            for key, item in data.coords.variables.items()
+            if not item.ndim or {*item.dims} & {*plan.dimensions}
         ]
-        if results[0] is not None:
-            scalar_names = [name for name, item in data.coords.items() if not item.ndim]
-            results = [item.drop_vars(scalar_names) for item in results]
-            combined = (
-                xr.concat(results, "quantile", coords="minimal", compat="override", join="exact")
-                if fractions.ndim
-                else results[0]
-            )
-            return grouped._restore_dim_order(
-                combined.transpose(..., *["quantile"][: fractions.ndim])
-            ).assign_coords(quantile=fractions)
-    return call_with_gathered_labels(original, grouped, q, dim, **options)
+    )
+    combined = xr.DataArray(result, coordinates.coords).rename(data.name).assign_coords(quantile=fractions)
+    return _label_groups(grouped, grouped._restore_dim_order(combined))
 
 
 def _select_variables(data: Any, options: Mapping[str, Any]) -> dict[Hashable, Any]:
+    """Return the variables that xarray's reduction keeps. It drops pandas extension arrays."""
     if isinstance(data, xr.DataArray):
         return {VALUES_NAME: data.variable}
     return {
         name: variable
         for name, variable in data.data_vars.variables.items()
-        if not options.get("numeric_only") or _is_numeric_aggregatable_dtype(variable)
+        if isinstance(variable.dtype, np.dtype)
+        and (not options.get("numeric_only") or _is_numeric_aggregatable_dtype(variable))
     }
 
 
@@ -106,8 +146,8 @@ def _keeps_attributes(options: Mapping[str, Any]) -> bool:
     return bool(_get_keep_attrs(default=True) if options.get("keep_attrs") is None else options["keep_attrs"])
 
 
-def _reduce_along_dimension(grouped: Any, name: str, dim: Any, options: Mapping[str, Any]) -> Any:
-    """Reduce the one dimension of the labels, which may be stacked, and others of a DataArray. Else None."""
+def _plan_reduction(grouped: Any, dim: Any, options: Mapping[str, Any]) -> _ReductionPlan | None:
+    """Plan to reduce the one dimension of the labels, which may be stacked, and others of a DataArray."""
     data, dimension = grouped._obj, grouped._group_dim
     requested = (
         [dimension] if dim is None else data.dims if dim is ... else [dim] if isinstance(dim, str) else dim
@@ -128,10 +168,15 @@ def _reduce_along_dimension(grouped: Any, name: str, dim: Any, options: Mapping[
     if codes is None or (extra_dimensions and isinstance(data, xr.Dataset)):
         return None
     (new_dimension,) = grouped.encoded.unique_coord.dims
-    reduced = {
-        key: _reduce_variable(variable, (dimension, *extra_dimensions), new_dimension, codes, name, options)
-        for key, variable in distributed.items()
-    }
+    return _ReductionPlan(distributed, (dimension, *extra_dimensions), new_dimension, groups, codes)
+
+
+def _reduce_along_dimension(grouped: Any, name: str, dim: Any, options: Mapping[str, Any]) -> Any:
+    """Return None if _plan_reduction does."""
+    if (plan := _plan_reduction(grouped, dim, options)) is None:
+        return None
+    data, dimension = grouped._obj, grouped._group_dim
+    reduced = {key: _reduce_variable(item, plan, name, options) for key, item in plan.variables.items()}
     if isinstance(data, xr.DataArray):
         return _label_groups(
             grouped, grouped._restore_dim_order(data._replace_maybe_drop_dims(reduced[VALUES_NAME]))
@@ -142,7 +187,9 @@ def _reduce_along_dimension(grouped: Any, name: str, dim: Any, options: Mapping[
         dim=[dimension],
         **{key: value for key, value in options.items() if key not in ("axis", "shortcut")},
     )
-    combined = _reduce_remainder(data.drop_vars(list(reduced)), reduce, dimension, new_dimension, groups)
+    combined = _reduce_remainder(
+        data.drop_vars(list(reduced)), reduce, dimension, plan.new_dimension, plan.groups
+    )
     results = {**combined.variables, **reduced}
     return _label_groups(
         grouped,
@@ -170,14 +217,9 @@ def _encode_groups(groups: list[Any], length: int) -> NDArray[np.int64] | None:
 
 
 def _reduce_variable(
-    variable: xr.Variable,
-    dimensions: Dimensions,
-    new_dimension: Hashable,
-    codes: NDArray[np.int64],
-    name: str,
-    options: Mapping[str, Any],
+    variable: xr.Variable, plan: _ReductionPlan, name: str, options: Mapping[str, Any]
 ) -> xr.Variable:
-    """Reduce dimensions, of which the first has the codes."""
+    _, dimensions, new_dimension, _, codes = plan
     kept = [item for item in variable.dims if item not in dimensions]
     axis = len(set(kept) & set(variable.dims[: variable.get_axis_num(dimensions[0])]))
     array = variable.data
@@ -246,7 +288,7 @@ def _reduce_by_codes(grouped: Any, name: str, dim: Any, options: Mapping[str, An
         or not set(labels.dims) & set(dimensions)
         or not all(
             item.size
-            and item.dtype.char in "?bBhHiIlLqQefd"
+            and getattr(item.dtype, "char", "O") in "?bBhHiIlLqQefd"
             and (item.chunks is None or is_distributed(item))
             for item in variables.values()
         )
@@ -254,11 +296,14 @@ def _reduce_by_codes(grouped: Any, name: str, dim: Any, options: Mapping[str, An
     ):
         return None
     if labels.chunks is None:
+        grouped = _drop_absent_groups(grouped)
+        if grouped._stacked_dim in grouped.encoded.unique_coord.dims and dim is None:
+            return None  # The groupers are the dimensions, and xarray may keep the coordinates along those.
         codes = _encode_groups([indices for indices in grouped.encoded.group_indices if indices], labels.size)
         if codes is None:
             return None
         labels = xr.Variable(labels.dims, codes.astype(np.int32).reshape(labels.shape))
-    group_sizes = grouped.encoded.unique_coord.sizes
+    group_sizes = {grouped.encoded.unique_coord.dims[0]: grouped.encoded.unique_coord.size}
     reduce = partial(_reduce_variable_by_codes, labels=labels, dimensions=dimensions, group_sizes=group_sizes)
     results = {key: reduce(item, name=name, options=options) for key, item in variables.items()}
     is_partial = not set(labels.dims) <= set(dimensions)

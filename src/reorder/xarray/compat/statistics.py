@@ -17,11 +17,13 @@ from reorder.array.reductions.covariance import covary_valid_elements
 from reorder.array.reductions.functions import average_valid_elements
 from reorder.primitives.expressions import has_source
 from reorder.xarray.compat.patching import Original, Patch
+from reorder.xarray.objects import is_distributed
 
 
 def average_weighted(original: Original, weighted: Any, da: Any, dim: Any = None, skipna: Any = None) -> Any:
     weights = weighted.weights
-    if not _can_reduce_together(da, weights) or not (skipna or skipna is None):
+    is_single_pass = _can_reduce_together(da, weights) and has_source(da.data.get_expression())
+    if not is_single_pass or not (skipna or skipna is None):
         return original(weighted, da, dim, skipna)
     join: Any = "exact" if OPTIONS["arithmetic_join"] == "exact" else "inner"
     mean = _reduce_together(average_valid_elements, xr.align(da, weights, join=join, copy=False), dim)
@@ -38,31 +40,41 @@ def compute_covariance(
     method: Any = None,
 ) -> Any:
     """Replace the function behind xr.cov and xr.corr."""
+    if weights is not None or not (is_distributed(da_a) or is_distributed(da_b)):
+        return original(da_a, da_b, weights, dim, ddof, method)
     order = 1 if _can_reduce_together(da_a, da_b) else -1
-    if weights is None and _can_reduce_together(*(da_a, da_b)[::order]):
-        operands = xr.align(da_a, da_b, join="inner", copy=False)
-        # xarray checks dim, and chooses the name, the attributes, the dtype and the order of the dimensions.
-        probes = [
-            xr.DataArray(np.ones((2,) * item.ndim, item.dtype), None, item.dims, item.name, item.attrs)
-            for item in operands
-        ]
-        with np.errstate(all="ignore"):
-            template = original(*probes, None, dim, ddof, method)
-        reduce = partial(covary_valid_elements, ddof=ddof if method == "cov" else None, dtype=template.dtype)
-        if (result := _reduce_together(reduce, operands[::order], dim)) is not None:
-            return result.transpose(*template.dims).rename(template.name).assign_attrs(template.attrs)
-    return original(da_a, da_b, weights, dim, ddof, method)
+    is_single_pass = _can_reduce_together(*(da_a, da_b)[::order])
+    if not is_single_pass and not {da_a.dtype.char, da_b.dtype.char} & set("efF"):
+        return original(da_a, da_b, weights, dim, ddof, method)
+    operands = xr.align(da_a, da_b, join="inner", copy=False)
+    # xarray checks dim, and chooses the name, the attributes, the dtype and the order of the dimensions.
+    probes = [
+        xr.DataArray(np.ones((2,) * item.ndim, item.dtype), None, item.dims, item.name, item.attrs)
+        for item in operands
+    ]
+    with np.errstate(all="ignore"):
+        template = original(*probes, None, dim, ddof, method)
+    reduce = partial(covary_valid_elements, ddof=ddof if method == "cov" else None, dtype=template.dtype)
+    result = _reduce_together(reduce, operands[::order], dim) if is_single_pass else None
+    # With an infinite input, xarray's covariance depends on the sign of each deviation.
+    if result is not None and (method != "cov" or not np.isinf(result.data).any()):
+        return result.transpose(*template.dims).rename(template.name).assign_attrs(template.attrs)
+    # In single precision, the rounding of the means would enter the covariance but not the variances.
+    widened = [
+        item.astype(np.promote_types(item.dtype, float)) if item.dtype.char in "efF" else item
+        for item in operands
+    ]
+    return original(*widened, None, dim, ddof, method).astype(template.dtype, copy=False)
 
 
 def _can_reduce_together(data: Any, other: Any) -> bool:
-    """Return whether both are plain floating-point arrays, and data reads a file and has every dimension."""
+    """Return whether both are plain floating-point arrays, and data is an Array with every dimension."""
     array, other_array = data.variable._data, other.variable._data
     return (
         type(array) is Array
         and (type(other_array) in (Array, np.ndarray) or isinstance(other_array, ExplicitlyIndexed))
         and {data.dtype.char, other.dtype.char} <= set("fd")
         and set(other.dims) <= set(data.dims)
-        and has_source(array.get_expression())
     )
 
 

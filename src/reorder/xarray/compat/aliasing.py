@@ -1,0 +1,35 @@
+"""Keeps the variables that derive from an opened, unwritten variable from aliasing it.
+
+xarray gives a shallow copy, a renamed or a merged variable the same array. Each gets an Array of its own
+instead, which shares the register until it is written.
+"""
+
+from typing import Any
+
+from xarray.core import duck_array_ops, variable
+from xarray.structure import concat, merge
+
+from reorder.array.core.array import Array
+from reorder.xarray.compat.patching import Original, Patch
+
+
+def share_until_written(original: Original, *args: Any, **options: Any) -> Any:
+    """Replace as_compatible_data, through which every Variable receives its array."""
+    data = original(*args, **options)
+    return data.make_lazy_copy() if type(data) is Array and data.is_opened_variable else data
+
+
+def compare_without_reading(original: Original, first: Any, second: Any, /) -> Any:
+    """xarray compares the identities of the arrays, and otherwise reads both."""
+    if type(first) is type(second) is Array and first.register is second.register:
+        return first.views == second.views or original(first, second)
+    return original(first, second)
+
+
+PATCHES = [
+    Patch(variable, "as_compatible_data", share_until_written),
+    *[
+        Patch(module, "lazy_array_equiv", compare_without_reading)
+        for module in (duck_array_ops, concat, merge)
+    ],
+]
