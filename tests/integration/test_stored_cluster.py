@@ -1,27 +1,77 @@
-"""What commit 7cd7d75 stored still opens: connection file, coordinator logs, descriptions and blocks."""
+"""What each release stored still opens: connection file, coordinator logs, descriptions and blocks."""
 
+import base64
+import json
 import tarfile
 from pathlib import Path
 
 import numpy as np
 import pytest
+import xarray as xr
 from msgspec import msgpack
 
 import reorder as ro
 from reorder.consensus.log import FORMAT_VERSION, Log
 from reorder.coordinator.record import Record, RecordCommand
-from reorder.transport.credentials import read_connection_file
+from reorder.deploy.directories import claim_directory
+from reorder.transport.credentials import Credentials, read_connection_file
 from tests.fixtures.write_cluster import OPTIONS
 from tests.unit.test_coordinator_log import MemoryDisk
 
 GRID = np.arange(480.0).reshape(24, 20) * 2
 
 
+COMMITS = ["7cd7d75", "9fe0683"]
+
+
+@pytest.fixture(params=COMMITS)
+def commit(request):
+    return request.param
+
+
 @pytest.fixture
-def directory(tmp_path):
-    with tarfile.open(Path(__file__).parents[1] / "fixtures/cluster-7cd7d75.tar.gz") as archive:
+def stored_directory(tmp_path, commit):
+    """The archive has no keys, so the cluster gets a new secret and a key that does not match."""
+    with tarfile.open(Path(__file__).parents[1] / f"fixtures/cluster-{commit}.tar.gz") as archive:
         archive.extractall(tmp_path, filter="data")
+    credentials = Credentials.generate()
+    replace_credentials(
+        tmp_path, secret=base64.b64encode(credentials.secret).decode(), private_key=credentials.private_key
+    )
     return tmp_path
+
+
+@pytest.fixture
+def directory(stored_directory):
+    """A cluster's id is derived from its certificate, so a new key pair needs a new id in each directory."""
+    stored = read_connection_file(stored_directory / "connection.json").credentials
+    credentials = Credentials.generate()
+    for path in stored_directory.glob("*/cluster-id"):
+        claim_directory(path.parent, stored)
+        path.unlink()
+        claim_directory(path.parent, credentials)
+    replace_credentials(
+        stored_directory, certificate=credentials.certificate, private_key=credentials.private_key
+    )
+    return stored_directory
+
+
+def replace_credentials(directory, **fields):
+    connection = json.loads((directory / "connection.json").read_text())
+    connection["credentials"] |= fields
+    (directory / "connection.json").write_text(json.dumps(connection))
+
+
+def check_published_objects(client):
+    coordinates = {"time": xr.date_range("2000", periods=24, calendar="noleap"), "x": np.arange(20)}
+    dataset = xr.Dataset({"grid": (("time", "x"), GRID, {"units": "K"})}, coordinates, {"title": "Grid"})
+    xr.testing.assert_identical(client.get_published("dataset").compute(), dataset)
+    xr.testing.assert_identical(
+        client.get_published("anomaly").compute(), dataset.grid - dataset.grid.mean("time")
+    )
+    xr.testing.assert_identical(
+        client.get_published("tree").compute(), xr.DataTree.from_dict({"child": dataset})
+    )
 
 
 def check_published_arrays(client):
@@ -30,11 +80,12 @@ def check_published_arrays(client):
     np.testing.assert_array_equal(client.get_published("dates").compute(), np.arange(9).astype("M8[D]"))
 
 
-def test_connection_file_opens(directory):
-    connection = read_connection_file(directory / "connection.json")
+def test_connection_file_opens(stored_directory):
+    connection = read_connection_file(stored_directory / "connection.json")
     assert [address.partition(":")[0] for address in connection.coordinators] == ["127.0.0.77"] * 3
 
 
+@pytest.mark.parametrize("commit", COMMITS[:1])
 def test_coordinator_log_is_migrated(directory):
     disk = MemoryDisk((directory / "coordinator-0/record.log").read_bytes())
     assert disk.content[8] == 1
@@ -48,7 +99,7 @@ def test_coordinator_log_is_migrated(directory):
     assert Log(MemoryDisk(disk.content), lambda: None).get_entries(2) == log.get_entries(2)
 
 
-def test_cluster_opens_whole_and_keeps_working(directory):
+def test_cluster_opens_whole_and_keeps_working(directory, commit):
     with ro.LocalCluster(**OPTIONS, data_directory=directory) as cluster:
         with ro.connect(cluster.address) as client:
             check_published_arrays(client)
@@ -62,3 +113,5 @@ def test_cluster_opens_whole_and_keeps_working(directory):
         with ro.connect(cluster.address) as client:
             check_published_arrays(client)
             np.testing.assert_array_equal(client.get_published("derived").compute(), GRID + 1)
+            if commit != COMMITS[0]:
+                check_published_objects(client)

@@ -1,8 +1,10 @@
-"""The stored format of array descriptions, and the migration from format 1."""
+"""The stored format of array descriptions, and the migrations from released formats."""
 
 import json
 import os
+import secrets
 import shutil
+import zlib
 from pathlib import Path
 
 import msgspec
@@ -19,7 +21,8 @@ from reorder.primitives.remote import RemotePayload
 from reorder.protocol.cluster import Binding, Catalog, Cut
 from reorder.protocol.grid import get_region_slices, make_full_region
 
-FIXTURE_PATH = Path(__file__).parents[1] / "fixtures/descriptions/version_1.zip"
+FIXTURE_DIRECTORY = Path(__file__).parents[1] / "fixtures/descriptions"
+COMPRESSED_PREFIX = msgspec.msgpack.encode([2, True, None])[:-1]
 
 
 def commit_values(table, catalog, values):
@@ -41,42 +44,51 @@ def evaluate_value(value, versions=None):
     return evaluate_region(value.expression, make_full_region(value.expression.shape), read_version)
 
 
-@pytest.fixture
-def version_1_catalog(tmp_path, monkeypatch):
-    """The pickles hold absolute paths, so a relative directory of the same length replaces theirs."""
-    shutil.unpack_archive(FIXTURE_PATH, tmp_path)
+def replace_in_description(data, old, new):
+    if not data.startswith(COMPRESSED_PREFIX):
+        return data.replace(old, new)
+    body = zlib.decompress(msgspec.msgpack.decode(data)[2])
+    return msgspec.msgpack.encode([2, True, zlib.compress(body.replace(old, new))])
+
+
+@pytest.fixture(params=[1, 2])
+def released_catalog(request, tmp_path, monkeypatch):
+    """The pickles hold absolute paths, so the name of a link of the same length replaces their directory."""
+    shutil.unpack_archive(FIXTURE_DIRECTORY / f"version_{request.param}.zip", tmp_path)
     files = json.loads((tmp_path / "files.json").read_text())
-    old_directory = files["directory"]
-    new_directory = "d" * len(old_directory)
+    old_name = Path(files["directory"]).name
+    link = Path(files["directory"]).with_name(secrets.token_hex(len(old_name))[: len(old_name)])
+    link.symlink_to(tmp_path)
     monkeypatch.chdir(tmp_path)
-    os.symlink(".", new_directory)
-    states = {
-        path.replace(old_directory, new_directory): tuple(state) for path, state in files["states"].items()
-    }
+    states = {path.replace(old_name, link.name): tuple(state) for path, state in files["states"].items()}
     monkeypatch.setattr(fingerprints, "get_file_state", states.__getitem__)
-    data = (tmp_path / "catalog.msgpack").read_bytes().replace(old_directory.encode(), new_directory.encode())
-    return msgspec.msgpack.decode(data, type=Catalog)
+    catalog = msgspec.msgpack.decode((tmp_path / "catalog.msgpack").read_bytes(), type=Catalog)
+    for key, binding in catalog.bindings.items():
+        value = replace_in_description(binding.value, old_name.encode(), link.name.encode())
+        catalog.bindings[key] = msgspec.structs.replace(binding, value=value)
+    yield catalog
+    link.unlink()
 
 
 @pytest.mark.parametrize("is_rewritten", [False, True])
-def test_every_array_of_format_1_keeps_its_values(version_1_catalog, is_rewritten):
-    values = (table := DescriptionTable()).decode_catalog(version_1_catalog)
+def test_every_array_of_a_released_format_keeps_its_values(released_catalog, is_rewritten):
+    values = (table := DescriptionTable()).decode_catalog(released_catalog)
     if is_rewritten:
-        commit_values(table, version_1_catalog, values)
-        values = DescriptionTable().decode_catalog(version_1_catalog)
+        commit_values(table, released_catalog, values)
+        values = DescriptionTable().decode_catalog(released_catalog)
     with np.load("expected.npz", allow_pickle=True) as expected, np.load("versions.npz") as versions:
         assert set(values) == {f"published/{name}" for name in expected}
         for name in expected:
             value = values[f"published/{name}"]
             np.testing.assert_array_equal(evaluate_value(value, versions), expected[name], name, strict=True)
-            assert value.origin.filename.endswith("write_version_1.py")
+            assert value.origin.filename.endswith(("write_version_1.py", "write_descriptions.py"))
 
 
 @pytest.mark.parametrize("name", ["zarr", "packed_zarr", "netcdf"])
-def test_migrated_source_still_detects_a_change(version_1_catalog, monkeypatch, name):
+def test_migrated_source_still_detects_a_change(released_catalog, monkeypatch, name):
     monkeypatch.setattr(fingerprints, "get_file_state", lambda path: (0, 0, 0))
     with pytest.raises(SourceChangedError):
-        evaluate_value(DescriptionTable().decode_catalog(version_1_catalog)[f"published/{name}"])
+        evaluate_value(DescriptionTable().decode_catalog(released_catalog)[f"published/{name}"])
 
 
 def test_shared_source_is_recorded_once_and_removed_with_its_last_user():
