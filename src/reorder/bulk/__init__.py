@@ -1,0 +1,1 @@
+"""Data connections: encrypted reads of leased blocks, outside the event loop."""

@@ -1,0 +1,259 @@
+"""The production BulkNetwork: divides reads into chunks, and those among the connections to each peer.
+
+It runs on the event loop and touches no array byte. A connection is dialled when chunks wait for one, and
+closed when it has been idle.
+"""
+
+import asyncio
+import logging
+import secrets
+import socket
+from collections import deque
+from collections.abc import Callable
+from itertools import count
+from typing import Protocol
+
+from msgspec.structs import replace
+
+from reorder.bulk.reading import ChunkEnded, ReadEvent
+from reorder.bulk.records import KEY_BYTES
+from reorder.bulk.requests import divide_region
+from reorder.protocol.bulk import BulkRead, LeasedRegion
+from reorder.protocol.messages import Location
+from reorder.transport.endpoint import Endpoint
+
+logger = logging.getLogger(__name__)
+
+SERVICE_NAME = "bulk"
+CHUNK_BYTES = 4 << 20
+CREDIT_BYTES = 8 << 20
+CREDIT_CHUNK_COUNT = 64
+"""A connection gets no further chunk while it has CREDIT_BYTES or this many chunks outstanding."""
+IDLE_SECONDS = 60.0
+
+
+class ReadWorkers(Protocol):
+    """Whatever runs the ReadingThreads. Each opened connection ends in one ConnectionEnded."""
+
+    def open_connection(
+        self, connection_id: int, connection: socket.socket, access_key: bytes, timeout: float
+    ) -> None: ...
+
+    def read_chunk(
+        self, connection_id: int, source: LeasedRegion, target: Location | memoryview, target_offset: int
+    ) -> None: ...
+
+    def close_connection(self, connection_id: int) -> None: ...
+
+
+class _OpenRead:
+    __slots__ = ("error", "next_offset", "outstanding_count", "read", "regions", "waiting_bytes")
+
+    def __init__(self, read: BulkRead) -> None:
+        self.read = read
+        self.regions = divide_region(read.source.region, read.source.itemsize, CHUNK_BYTES)
+        self.next_offset = self.outstanding_count = 0
+        self.waiting_bytes = read.source.nbytes
+        """In chunks that no connection has yet."""
+        self.error: OSError | None = None
+
+
+class _Peer:
+    """One run of a node."""
+
+    def __init__(self, address: str, access_key: bytes) -> None:
+        self.address = address
+        self.access_key = access_key
+        self.queues: tuple[dict[_OpenRead, None], dict[_OpenRead, None]] = ({}, {})
+        """The reads that have waiting bytes, indexed by is_background."""
+        self.waiting_bytes = 0
+        self.connections: list[_Connection] = []
+        self.dials: set[asyncio.Task[socket.socket]] = set()
+
+
+class _Connection:
+    def __init__(self, connection_id: int, peer: _Peer) -> None:
+        self.id = connection_id
+        self.peer = peer
+        self.chunks: deque[tuple[_OpenRead, int]] = deque()
+        """(read, size in bytes), in the order of their requests."""
+        self.outstanding_bytes = 0
+        self.last_use_time = 0.0
+
+
+class BulkClient:
+    """stream_count is the number of connections that the peers with waiting reads divide among them.
+
+    on_bytes_received(peer, byte_count) is told of each chunk, as compressed and encrypted. on_activity runs
+    after each batch of on_end callbacks.
+    """
+
+    def __init__(
+        self,
+        endpoint: Endpoint,
+        workers: ReadWorkers,
+        stream_count: int,
+        on_bytes_received: Callable[[str, int], None],
+        on_activity: Callable[[], None],
+    ) -> None:
+        self.access_key = secrets.token_bytes(KEY_BYTES)
+        self._loop = asyncio.get_running_loop()
+        self._endpoint = endpoint
+        self._workers = workers
+        self._stream_count = stream_count
+        self._on_bytes_received = on_bytes_received
+        self._on_activity = on_activity
+        self._connection_ids = count()
+        self._peers: dict[bytes, _Peer] = {}
+        """By access key."""
+        self._connections: dict[int, _Connection] = {}
+        self._reads: dict[BulkRead, _OpenRead] = {}
+        self._waiting_peers: set[_Peer] = set()
+        self._changed_peers: dict[_Peer, None] = {}
+
+    def start_read(self, read: BulkRead) -> None:
+        if (peer := self._peers.get(read.access_key)) is None:
+            peer = self._peers[read.access_key] = _Peer(read.peer, read.access_key)
+        state = self._reads[read] = _OpenRead(read)
+        peer.queues[read.is_background][state] = None
+        peer.waiting_bytes += state.waiting_bytes
+        self._waiting_peers.add(peer)
+        self._schedule_chunks(peer)
+
+    def cancel_read(self, read: BulkRead) -> None:
+        if (state := self._reads.get(read)) is not None:
+            self._fail_read(state, ConnectionAbortedError("the read was cancelled"))
+
+    def disconnect(self, address: str) -> None:
+        """Fail the reads from address, and close its connections."""
+        for peer in [peer for peer in self._peers.values() if peer.address == address]:
+            self._reset_peer(peer, ConnectionAbortedError(f"{address} has left the cluster"))
+
+    def close(self) -> None:
+        for peer in list(self._peers.values()):
+            self.disconnect(peer.address)
+
+    def close_idle_connections(self) -> None:
+        deadline = self._loop.time() - IDLE_SECONDS
+        for connection in [each for each in self._connections.values() if each.last_use_time < deadline]:
+            if not connection.chunks and connection in connection.peer.connections:
+                connection.peer.connections.remove(connection)
+                self._workers.close_connection(connection.id)
+
+    def handle_event(self, event: ReadEvent) -> None:
+        connection = self._connections[event.connection_id]
+        peer = connection.peer
+        if isinstance(event, ChunkEnded):
+            self._on_bytes_received(peer.address, event.wire_bytes)
+            self._end_chunk(connection, None if event.is_complete else OSError("the lease has ended"))
+            self._schedule_chunks(peer)
+            return
+        del self._connections[connection.id]
+        error = (TimeoutError if event.is_stalled else ConnectionError)(event.reason)
+        if connection in peer.connections:
+            peer.connections.remove(connection)
+            logger.info("A data connection to %s failed: %s", peer.address, event.reason)
+            self._reset_peer(peer, error)
+        while connection.chunks:
+            self._end_chunk(connection, error)
+
+    def _reset_peer(self, peer: _Peer, error: OSError) -> None:
+        """The other connections probably share the cause, and each would fail another attempt of a read."""
+        for dial in peer.dials:
+            dial.cancel()
+        peer.dials.clear()
+        for state in [*peer.queues[False], *peer.queues[True]]:
+            self._fail_read(state, error)
+        while peer.connections:
+            connection = peer.connections.pop()
+            for state, _ in connection.chunks:
+                self._fail_read(state, error)
+            self._workers.close_connection(connection.id)
+        del self._peers[peer.access_key]
+
+    def _fail_read(self, state: _OpenRead, error: OSError) -> None:
+        state.error = state.error or error
+        if state.waiting_bytes:
+            self._remove_waiting_bytes(self._peers[state.read.access_key], state, state.waiting_bytes)
+            self._finish_if_done(state)
+
+    def _remove_waiting_bytes(self, peer: _Peer, state: _OpenRead, byte_count: int) -> None:
+        state.waiting_bytes -= byte_count
+        peer.waiting_bytes -= byte_count
+        if not state.waiting_bytes:
+            del peer.queues[state.read.is_background][state]
+        if not peer.waiting_bytes:
+            self._waiting_peers.discard(peer)
+
+    def _end_chunk(self, connection: _Connection, error: OSError | None) -> None:
+        state, byte_count = connection.chunks.popleft()
+        connection.outstanding_bytes -= byte_count
+        connection.last_use_time = self._loop.time()
+        if error is not None:
+            self._fail_read(state, error)
+        state.outstanding_count -= 1
+        self._finish_if_done(state)
+
+    def _finish_if_done(self, state: _OpenRead) -> None:
+        if not state.waiting_bytes and not state.outstanding_count:
+            del self._reads[state.read]
+            self._loop.call_soon(self._report_end, state)
+
+    def _report_end(self, state: _OpenRead) -> None:
+        state.read.on_end(state.error)
+        self._on_activity()
+
+    def _schedule_chunks(self, peer: _Peer) -> None:
+        if not self._changed_peers:
+            self._loop.call_soon(self._assign_all_chunks)
+        self._changed_peers[peer] = None
+
+    def _assign_all_chunks(self) -> None:
+        peers, self._changed_peers = self._changed_peers, {}
+        for peer in peers:
+            if peer.waiting_bytes:
+                self._dial_connections(peer)
+                self._assign_chunks(peer)
+
+    def _dial_connections(self, peer: _Peer) -> None:
+        share = -(-self._stream_count // len(self._waiting_peers))
+        load_bytes = peer.waiting_bytes + sum(each.outstanding_bytes for each in peer.connections)
+        for _ in range(min(share, 1 + load_bytes // CHUNK_BYTES) - len(peer.connections) - len(peer.dials)):
+            dial = self._loop.create_task(self._endpoint.router.open_socket(peer.address, SERVICE_NAME))
+            dial.add_done_callback(lambda task: self._finish_dial(peer, task))
+            peer.dials.add(dial)
+
+    def _finish_dial(self, peer: _Peer, dial: asyncio.Task[socket.socket]) -> None:
+        if dial not in peer.dials:
+            if not dial.cancelled() and dial.exception() is None:
+                dial.result().close()
+            return
+        peer.dials.remove(dial)
+        try:
+            connected_socket = dial.result()
+        except OSError as error:
+            logger.info("A data connection to %s could not be opened: %r", peer.address, error)
+            self._reset_peer(peer, error)
+            return
+        connection = _Connection(next(self._connection_ids), peer)
+        connection.last_use_time = self._loop.time()
+        self._connections[connection.id] = connection
+        peer.connections.append(connection)
+        timeout = self._endpoint.timeouts.silence_seconds
+        self._workers.open_connection(connection.id, connected_socket, peer.access_key, timeout)
+        self._schedule_chunks(peer)
+
+    def _assign_chunks(self, peer: _Peer) -> None:
+        while peer.waiting_bytes and peer.connections:
+            connection = min(peer.connections, key=lambda each: each.outstanding_bytes)
+            if connection.outstanding_bytes >= CREDIT_BYTES or len(connection.chunks) >= CREDIT_CHUNK_COUNT:
+                return
+            state = next(iter(peer.queues[False] or peer.queues[True]))
+            source = replace(state.read.source, region=next(state.regions))
+            byte_count = source.nbytes
+            self._workers.read_chunk(connection.id, source, state.read.target, state.next_offset)
+            connection.chunks.append((state, byte_count))
+            connection.outstanding_bytes += byte_count
+            state.next_offset += byte_count
+            state.outstanding_count += 1
+            self._remove_waiting_bytes(peer, state, byte_count)

@@ -1,0 +1,84 @@
+"""The interface through which a state machine moves array bytes between hosts.
+
+A transfer is a one-sided read. The owner of a block pins it and sends a Lease with its location. The reader
+then reads a region of that location into its own buffer, without any step of the owner's state machine.
+"""
+
+from collections import deque
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass
+from math import prod
+from typing import Protocol
+
+from msgspec import Struct
+
+from reorder.protocol.cluster import Member
+from reorder.protocol.grid import Region, get_region_shape
+from reorder.protocol.identifiers import Epoch
+from reorder.protocol.messages import Location, Pull
+
+MAX_STALL_COUNT = 2
+"""Of a part's first source. A stall takes a whole timeout, whereas a dead transfer process shows at once."""
+
+
+class LeasedRegion(Struct, frozen=True, array_like=True, gc=False):
+    """A region of the C-ordered block at location. It is readable while its owner is in epoch."""
+
+    epoch: Epoch
+    location: Location
+    block_shape: tuple[int, ...]
+    itemsize: int
+    region: Region
+
+    @classmethod
+    def from_pull(cls, pull: Pull, location: Location) -> "LeasedRegion":
+        return cls(pull.epoch, location, pull.block_shape, pull.itemsize, pull.region)
+
+    @property
+    def nbytes(self) -> int:
+        return prod(get_region_shape(self.region)) * self.itemsize
+
+
+@dataclass(eq=False, slots=True)
+class BulkRead:
+    peer: str
+    access_key: bytes
+    """From the Lease of peer."""
+    source: LeasedRegion
+    target: Location | memoryview
+    """Receives source in C order. A node passes a location in its arenas, and the driver its own memory."""
+    on_end: Callable[[OSError | None], None]
+    """Runs exactly once, when nothing can write to target any more. None means that target is complete and
+    authenticated, and TimeoutError that the connection stalled."""
+    is_background: bool = False
+    """It proceeds only while no other read waits for the same peer."""
+
+
+class BulkNetwork(Protocol):
+    """Transfer processes in production, a simulator in tests. No method runs on_end before it returns."""
+
+    access_key: bytes
+    """What a peer needs to read from this process."""
+
+    def start_read(self, read: BulkRead) -> None: ...
+
+    def cancel_read(self, read: BulkRead) -> None:
+        """End read soon. Its target must stay allocated until on_end."""
+
+
+class RetrySources:
+    """Where a part is requested after failed reads: its first source, each other copy, the first again."""
+
+    def __init__(self, first: Member, others: Iterable[Member]) -> None:
+        self._first = self._current = first
+        self._remaining = deque([first, *(member for member in others if member is not first), *[first] * 3])
+        self._stall_count = 0
+
+    def take_source(self, error: OSError | None) -> Member | None:
+        """Return the next source, if any. error ended the last attempt; None means an absent block."""
+        self._stall_count += self._current is self._first and isinstance(error, TimeoutError)
+        while self._remaining:
+            self._current = self._remaining.popleft()
+            if self._current is not self._first or self._stall_count < MAX_STALL_COUNT:
+                return self._current
+        return None
