@@ -1,8 +1,9 @@
 PYTHON ?= python3
 BIN := .venv/bin
 INSTALLED := .venv/.installed
+DEMO_INSTALLED := .venv/demo/.installed
 PYTEST := HYPOTHESIS_STORAGE_DIRECTORY=.venv/hypothesis $(BIN)/pytest --quiet -o cache_dir=.venv/pytest-cache \
-	--numprocesses auto --maxprocesses 8 --dist worksteal
+	--numprocesses auto --maxprocesses 12 --dist worksteal
 
 # Without cached byte code, each of the many processes that the tests start compiles the package again.
 unexport PYTHONDONTWRITEBYTECODE
@@ -14,12 +15,16 @@ $(INSTALLED): pyproject.toml
 	$(BIN)/pip install --quiet --no-compile --editable '.[dev]'
 	touch $@
 
-demo: $(INSTALLED)
-	$(BIN)/reorder demo
+$(DEMO_INSTALLED): pyproject.toml
+	$(PYTHON) -m venv .venv/demo
+	.venv/demo/bin/pip install --quiet --no-compile --editable .
+	touch $@
 
-# On fewer than 8 cores, the tests in tests/sampling.py run only some of their seeds and cases.
+demo: $(DEMO_INSTALLED)
+	.venv/demo/bin/reorder demo
+
 test: $(INSTALLED)
-	$(PYTEST) --sample-below-cores 8
+	$(PYTEST) -m 'not long'
 
 test-all: $(INSTALLED)
 	$(PYTEST)

@@ -3,6 +3,8 @@
 import inspect
 import time
 
+import pytest
+
 
 def wait_until(predicate, timeout=60.0):
     deadline = time.monotonic() + timeout
@@ -11,6 +13,14 @@ def wait_until(predicate, timeout=60.0):
             raise TimeoutError(f"{predicate} was still false after timeout={timeout} s")
         time.sleep(0.01)
     return result
+
+
+def mark_long_seeds(seeds, short_count):
+    """Return seeds as parameters, of which `make test` runs the first short_count."""
+    return [
+        pytest.param(seed, marks=pytest.mark.long if index >= short_count else ())
+        for index, seed in enumerate(seeds)
+    ]
 
 
 def get_next_lineno():

@@ -192,15 +192,21 @@ class Injector:
         self.driver.process.send_signal(signal.SIGINT)
 
     def signal_runahead(self):
-        """Kill the runahead process, or an executor if the driver does not fork, as in deferred mode."""
-        if not self.driver.wait_for_child(timeout=3):
+        """Kill the runahead process, or an executor if there is none, as in deferred mode."""
+        if not (self.driver.wait_for_child(timeout=3) and self.kill_runahead()):
             self.signal_executor()
+
+    def kill_runahead(self):
+        """Return whether a fork was killed. The child that was seen may have ended, or be another process."""
+        is_killed = False
         for child in psutil.Process(self.driver.process.pid).children():
             with contextlib.suppress(psutil.NoSuchProcess):
                 # A writer's renames also run in a child, whose death the write rightly reports as OSError.
                 if child.cmdline() == self.driver.process.args:
                     child.kill()
                     self.record_fault("kill_runahead")
+                    is_killed = True
+        return is_killed
 
     def wait_until_healthy(self):
         """Wait until all servers are back and all shards have two copies, so that failures do not overlap."""

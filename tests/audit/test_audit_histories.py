@@ -1,34 +1,42 @@
-"""One round of the main fault schedules. `python -m tests.audit.campaign` runs all of them for longer."""
+"""Every fault schedule, briefly. `python -m tests.audit.campaign` runs them for longer, with more seeds."""
 
 import pytest
 
 from tests.audit import planted_bugs
+from tests.audit.schedules import SCHEDULES
 from tests.audit.trial import run_trial
 
+pytestmark = pytest.mark.long
 
-@pytest.mark.parametrize(
-    ("schedule_name", "mode", "has_hosts", "duration"),
-    [
-        ("single_failures", "precise", True, 4),
-        ("single_failures", "deferred", False, 4),
-        ("mass_failure", "precise", False, 0),
-        ("mass_failure", "deferred", True, 0),
-        ("commit_sweep", "precise", True, 2),
-        ("squash_sweep", "deferred", False, 2),
-        ("repair_sweep", "deferred", True, 2),
-        ("predictions", "precise", False, 0),
-        ("observation_sweep", "precise", True, 2),
-        ("too_few_nodes", "deferred", False, 0),
-        ("drivers", "deferred", True, 2),
-        ("hosts", "precise", True, 0),
-        ("interrupts", "precise", False, 2),
-        ("small_window", "deferred", False, 0),
-        ("rolling_node_wipe", "deferred", True, 0),
-        ("durable_restart", "precise", False, 0),
-        ("both_holders_paused", "precise", True, 0),
-        ("restart_after_repair", "deferred", False, 0),
-    ],
-)
+CHOSEN_TRIALS = [
+    ("single_failures", "precise", True, 4),
+    ("single_failures", "deferred", False, 4),
+    ("mass_failure", "precise", False, 0),
+    ("mass_failure", "deferred", True, 0),
+    ("commit_sweep", "precise", True, 2),
+    ("squash_sweep", "deferred", False, 2),
+    ("repair_sweep", "deferred", True, 2),
+    ("predictions", "precise", False, 0),
+    ("observation_sweep", "precise", True, 2),
+    ("too_few_nodes", "deferred", False, 0),
+    ("drivers", "deferred", True, 2),
+    ("hosts", "precise", True, 0),
+    ("interrupts", "precise", False, 2),
+    ("small_window", "deferred", False, 0),
+    ("rolling_node_wipe", "deferred", True, 0),
+    ("durable_restart", "precise", False, 0),
+    ("both_holders_paused", "precise", True, 0),
+    ("restart_after_repair", "deferred", False, 0),
+]
+OTHER_TRIALS = [
+    (name, mode, has_hosts, 2)
+    for name in SCHEDULES
+    if name not in ("no_faults", *(trial[0] for trial in CHOSEN_TRIALS))
+    for mode, has_hosts in (("precise", True), ("deferred", False))
+]
+
+
+@pytest.mark.parametrize(("schedule_name", "mode", "has_hosts", "duration"), CHOSEN_TRIALS + OTHER_TRIALS)
 def test_history_keeps_every_promise(tmp_path, schedule_name, mode, has_hosts, duration):
     report = run_trial(tmp_path, schedule_name, mode, has_hosts, seed=0, duration=duration)
     assert report.violations == [], f"the history and the logs are in {tmp_path}"
@@ -36,7 +44,7 @@ def test_history_keeps_every_promise(tmp_path, schedule_name, mode, has_hosts, d
     assert any(name.startswith("fault.") for name in report.counts)
 
 
-@pytest.mark.parametrize("bug_name", list(planted_bugs.PLANTED_BUGS)[:3])
+@pytest.mark.parametrize("bug_name", planted_bugs.PLANTED_BUGS)
 def test_planted_bug_is_detected(tmp_path_factory, monkeypatch, bug_name):
     monkeypatch.setenv(planted_bugs.VARIABLE_NAME, bug_name)
     schedule_name, mode = planted_bugs.PLANTED_BUGS[bug_name]

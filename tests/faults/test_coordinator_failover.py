@@ -105,6 +105,7 @@ async def test_replica_restarts_from_its_disk_while_another_is_down(cluster):
     assert await cluster.read_value() == leader.encode()
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("disk_state", ["empty", "copied", "overwritten", "corrupt"])
 @run_with_clients
 async def test_replica_that_lost_a_cut_forms_no_quorum(cluster, disk_state, tmp_path):

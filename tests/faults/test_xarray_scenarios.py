@@ -84,6 +84,7 @@ def record_peak_memory(cluster):
         thread.join()
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("frequency", ["D", "MS"])
 def test_climatology_of_three_times_the_memory(tmp_path, frequency):
     """The disks cannot hold the data either: reductions must stream, and storing the anomaly must fail."""
@@ -151,6 +152,7 @@ with ro.connect(sys.argv[1], min_block_elements=1):
 """
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("kind", ["array", "dataset"])
 def test_killed_driver_leaves_the_old_or_the_new_store(shared_cluster, tmp_path, kind):
     path = tmp_path / "store"

@@ -12,6 +12,7 @@ ONE_RUN = "--rounds 1 --warmups 0"
 SMALL_JOB = f"--shape 24 25 31 --tile-shape 6 7 {ONE_RUN}"
 
 
+@pytest.mark.long
 @pytest.mark.parametrize(
     ("command", "key"),
     [

@@ -66,6 +66,7 @@ def test_zarr_input_with_gaps_and_another_axis_order(run_demo, tmp_path):
     xr.testing.assert_identical(xr.load_dataset(tmp_path / "input.zarr", engine="zarr"), dataset)
 
 
+@pytest.mark.long
 @pytest.mark.parametrize(
     ("pattern", "variable"),
     [("ostia_monthly.nc", "surface_temperature"), ("A1B_*.nc", "air_temperature"), ("prsn_*.nc", "prsn")],

@@ -65,6 +65,7 @@ def run_command(arguments, directory):
     )
 
 
+@pytest.mark.long
 @parametrize_pages([page for page in PAGES if get_blocks(page, "python")])
 def test_python_blocks_run(page, tmp_path):
     source = ""

@@ -27,6 +27,7 @@ def test_notebook_stores_no_outputs(name):
     assert [(cell.outputs, cell.execution_count) for cell in cells] == [([], None)] * len(cells)
 
 
+@pytest.mark.long
 def test_debugging_notebook_finds_the_cause(shared_cluster, sample_data, tmp_path, monkeypatch):
     monkeypatch.setenv("REORDER_SAMPLE_DATA", str(sample_data.resolve()))
     notebook = load_notebook("debugging.ipynb", shared_cluster)
@@ -39,6 +40,7 @@ def test_debugging_notebook_finds_the_cause(shared_cluster, sample_data, tmp_pat
     assert "Verified against NumPy" in text
 
 
+@pytest.mark.long
 def test_notebook_catches_both_errors_and_matches_numpy(shared_cluster, tmp_path):
     notebook = load_notebook("main_job.ipynb", shared_cluster)
     notebook.cells.insert(

@@ -14,6 +14,7 @@ from reorder.array.core import materialization
 from reorder.primitives.expressions import has_source
 from tests.array_support import assert_same
 from tests.integration.test_random_programs import assert_same_state, generate_step, run_step
+from tests.support import mark_long_seeds
 
 SEED_COUNT = int(os.environ.get("REORDER_PROGRAM_SEEDS", "8"))
 STEP_COUNT = 50
@@ -37,7 +38,7 @@ class Archive:
         return ro.asarray(values, chunks=2)
 
 
-@pytest.mark.parametrize("seed", range(SEED_COUNT))
+@pytest.mark.parametrize("seed", mark_long_seeds(range(SEED_COUNT), 2))
 def test_random_program(client, tmp_path, monkeypatch, seed):
     if seed % 2:
         # Nothing is stored voluntarily, as on an archive that is larger than the cluster.

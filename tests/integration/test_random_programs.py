@@ -12,6 +12,7 @@ import pytest
 
 import reorder as ro
 from tests.array_support import assert_same, generate_key
+from tests.support import mark_long_seeds
 
 SEED_COUNT = int(os.environ.get("REORDER_PROGRAM_SEEDS", "16"))
 STEP_COUNT = 60
@@ -154,7 +155,7 @@ def run_past_fault(generator, step, actual, expected, client):
     return [array for array in speculative.values() if array.register not in old_registers]
 
 
-@pytest.mark.parametrize("seed", range(SEED_COUNT))
+@pytest.mark.parametrize("seed", mark_long_seeds(range(SEED_COUNT), 3))
 def test_random_program(any_mode_client, seed):
     generator = np.random.default_rng(seed)
     expected = {0: np.arange(7 * 6 * 5).reshape(7, 6, 5).copy()}

@@ -15,7 +15,7 @@ import pytest
 import reorder as ro
 from reorder.driver.runahead import controller, predictor
 from tests.runahead_support import force_runahead, list_forks, make_gated_kernel, release_when
-from tests.support import get_next_lineno, wait_until
+from tests.support import get_next_lineno, mark_long_seeds, wait_until
 
 TILE_COUNT = 6
 
@@ -374,7 +374,7 @@ def test_launches_block_where_runahead_is_unavailable(shared_cluster, monkeypatc
     assert (statistics["runahead_state"], statistics["runahead_forks"]) == (expected_state, 0)
 
 
-@pytest.mark.parametrize("seed", range(8))
+@pytest.mark.parametrize("seed", mark_long_seeds(range(8), 2))
 def test_random_program_matches_numpy(client, seed):
     def add_or_fail(block, step, should_fail):
         if should_fail:

@@ -92,6 +92,7 @@ def test_traffic_between_hosts_is_encrypted(namespace_pair, peers, tmp_path):  #
     assert b"reorder" not in packets
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("is_connected", [True, False])
 def test_large_cluster_outlasts_a_silent_network(namespace_pair, peers, is_connected):  # noqa: F811
     if is_connected:
@@ -110,6 +111,7 @@ def test_large_cluster_outlasts_a_silent_network(namespace_pair, peers, is_conne
     assert peers[0].stdout.readline() == "reply\n"
 
 
+@pytest.mark.long
 def test_stopped_peer_keeps_its_link_and_a_partition_fails_it(namespace_pair, peers):  # noqa: F811
     send_line(peers[0], "first")
     assert peers[1].stdout.readline() == "first\n"

@@ -10,9 +10,10 @@ from reorder.coordinator.repair import RepairTracker
 from reorder.protocol.cluster import Binding, Cut
 from tests.simulation.coordinator_faults import HistoryError, run_seed
 from tests.simulation.link_clients import LinkCluster
+from tests.support import mark_long_seeds
 
 
-@pytest.mark.parametrize("first_seed", range(0, 100, 20))
+@pytest.mark.parametrize("first_seed", mark_long_seeds(range(0, 100, 20), 1))
 def test_record_is_linearizable_and_makes_progress(first_seed):
     for seed in range(first_seed, first_seed + 20):
         print(f"seed={seed}")
@@ -60,6 +61,7 @@ def plant_release_before_repair(monkeypatch):
     monkeypatch.setattr(RepairTracker, "is_repaired", lambda tracker, number: True)
 
 
+@pytest.mark.long
 @pytest.mark.parametrize(
     "plant_bug",
     [

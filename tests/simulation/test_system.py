@@ -8,11 +8,12 @@ import pytest
 from tests.simulation import planted_bugs
 from tests.simulation.scenarios import SCENARIOS
 from tests.simulation.system import run_seed
+from tests.support import mark_long_seeds
 
 SEEDS_PER_TEST = 75
 
 
-@pytest.mark.parametrize("first_seed", range(0, 6 * SEEDS_PER_TEST, SEEDS_PER_TEST))
+@pytest.mark.parametrize("first_seed", mark_long_seeds(range(0, 6 * SEEDS_PER_TEST, SEEDS_PER_TEST), 1))
 def test_random_programs_under_random_faults(first_seed):
     totals = sum(map(run_seed, range(first_seed, first_seed + SEEDS_PER_TEST)), Counter())
     covered = (
@@ -29,6 +30,7 @@ def test_random_programs_under_random_faults(first_seed):
     assert [name for name in covered if not totals[name]] == []
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("scenario_name", SCENARIOS)
 def test_scenario(scenario_name):
     totals = sum((run_seed(seed, scenario_name) for seed in range(20)), Counter())
@@ -46,6 +48,7 @@ def test_seed_determines_the_run():
     assert [record_trace(seed) for seed in reversed(range(10))] == traces[::-1]
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("plant_bug", planted_bugs.PLANTED_BUGS, ids=lambda function: function.__name__)
 def test_planted_bug_is_detected(plant_bug):
     seed, error = next(planted_bugs.iterate_detections(plant_bug, range(1500)))
