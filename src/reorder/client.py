@@ -280,9 +280,7 @@ def get_fault(error: BaseException | None = None) -> Fault:
     """Return the Fault of error or of the error that it was raised from. The default is the latest fault."""
     if error is not None:
         return faults.get_fault(error)
-    if not (history := get_session().faults):
-        raise ValueError("the client has reported no fault")
-    return history[-1]
+    return get_session().faults.get_latest_fault()
 
 
 def deferred() -> DeferredBlock:

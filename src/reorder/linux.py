@@ -3,11 +3,14 @@
 import ctypes
 import os
 import signal
+import time
 from pathlib import Path
 
 _PR_SET_PDEATHSIG = 1
 _PR_SET_CHILD_SUBREAPER = 36
 _MFD_CLOEXEC = 1
+_SIGEV_SIGNAL = 0
+_TIMER_ABSTIME = 1
 
 _libc = ctypes.CDLL(None, use_errno=True)
 
@@ -25,6 +28,26 @@ def request_kill_on_parent_exit() -> None:
 def become_subreaper() -> None:
     """Make this process the parent of its orphaned descendants."""
     _set_process_option(_PR_SET_CHILD_SUBREAPER, 1)
+
+
+class KillTimer:
+    """Has the kernel send SIGKILL to this process at a deadline, even if the process is stopped."""
+
+    def __init__(self) -> None:
+        self._library = ctypes.CDLL("librt.so.1", use_errno=True)
+        self._id = ctypes.c_void_p()
+        event = (ctypes.c_int * 16)(0, 0, signal.SIGKILL, _SIGEV_SIGNAL)  # struct sigevent
+        result = self._library.timer_create(time.CLOCK_BOOTTIME, event, ctypes.byref(self._id))
+        _check_result("timer_create", result)
+
+    def set_deadline(self, deadline: float) -> None:
+        """deadline is on the clock of time.monotonic. A suspension of the host counts toward it."""
+        boot_deadline = time.clock_gettime(time.CLOCK_BOOTTIME) + deadline - time.monotonic()
+        # A time of 0 would disarm the timer.
+        times = (ctypes.c_long * 4)(
+            0, 0, *divmod(int(max(1, boot_deadline * 1e9)), 10**9)
+        )  # struct itimerspec
+        _check_result("timer_settime", self._library.timer_settime(self._id, _TIMER_ABSTIME, times, None))
 
 
 def read_boot_id() -> str:

@@ -1,6 +1,7 @@
-"""fault.arrays keeps the arrays that a deferred error would otherwise leave without a name."""
+"""A fault belongs to the right error, and keeps the arrays that a deferred error leaves without a name."""
 
 import gc
+import sys
 
 import numpy as np
 import pytest
@@ -23,3 +24,51 @@ def test_rebound_array_outlives_the_garbage_that_held_it(client):
     gc.collect()
     (values,) = ro.get_fault().arrays.values()
     np.testing.assert_array_equal(values, [1, 2, 3, 4])
+
+
+def test_rebound_array_outlives_a_live_holder_until_its_release(client):
+    values = ro.arange(4, chunks=2) + 1
+    holder = [values]
+    with pytest.raises(ValueError, match="rejected"), ro.deferred():
+        values = ro.map_blocks(reject_tile, values, dtype=int)
+    holder[0] += 10
+    holder.clear()
+    gc.collect()
+    client.sync()
+    fault = ro.get_fault()
+    assert [array.compute().tolist() for array in fault.arrays.values()] == [[11, 12, 13, 14]]
+    fault.release()
+    gc.collect()
+    assert client.list_arrays() == []
+
+
+def test_next_fault_frees_the_arrays_that_nobody_took(client):
+    for _ in range(4):
+        values = ro.arange(4, chunks=2) + 1
+        holder = [values]
+        with pytest.raises(ValueError, match="rejected"), ro.deferred():
+            values = ro.map_blocks(reject_tile, values, dtype=int)
+        holder.clear()
+        gc.collect()
+        client.sync()
+        assert len(client.list_arrays()) == 1
+
+
+def test_error_without_a_fault_does_not_get_an_older_one(client, monkeypatch):
+    monkeypatch.setattr(sys, "last_value", OSError("before the fault"), raising=False)
+    try:
+        raise KeyError("before the fault")
+    except KeyError:
+        with pytest.raises(ValueError, match="rejected"):
+            ro.map_blocks(reject_tile, ro.arange(4), dtype=int)
+        assert ro.get_fault().message == "rejected"
+    try:
+        raise OSError("truncated file")
+    except OSError:
+        with pytest.raises(ValueError, match="OSError, was not raised by a task"):
+            ro.get_fault()
+    sys.last_value = NameError("mistyped")
+    assert ro.get_fault().message == "rejected"
+    sys.last_value = OSError("uncaught in a notebook")
+    with pytest.raises(ValueError, match="OSError, was not raised by a task"):
+        ro.get_fault()

@@ -80,8 +80,6 @@ class CheckedProgram:
         self._session = None
         self._variables = {}
         self._pending_error = None
-        self._has_unfinished_cancel = False
-        """A cancel() that is interrupted, or times out without a quorum, leaves its error to a later call."""
         self._last_failure = None
         """The fault of the latest TileError, and all tiles on which its launch fails."""
         self._saved_values = {}
@@ -222,10 +220,6 @@ class CheckedProgram:
                 getattr(self, f"_run_{step.kind}")(step, Random(step.seed))
         except _PROGRAM_ERRORS as caught:
             error = caught
-        except ro.LaunchCancelledError as caught:
-            if not self._has_unfinished_cancel:
-                raise
-            error = caught
         finally:
             interrupted_backends.clear()
             backend.is_interrupt_pending = False
@@ -349,12 +343,7 @@ class CheckedProgram:
             self._append_snapshot(step, values | {variable.key: values[PUBLISHED_PREFIX + name]})
 
     def _run_cancel(self, step, random):
-        try:
-            fault = self._session.cancel()
-        except (KeyboardInterrupt, ro.ClusterError):
-            self._has_unfinished_cancel = True
-            raise
-        if fault is not None:
+        if (fault := self._session.cancel()) is not None:
             self._trace("cancelled", fault.launch_index)
             self.statistics["cancellations"] += 1
             self._check_error(step, ro.LaunchCancelledError(), fault, 0)

@@ -1,6 +1,7 @@
 """The leader's service to nodes and the driver: routes their requests, and proposes commands."""
 
 import logging
+from math import inf
 
 from msgspec import msgpack
 
@@ -46,13 +47,13 @@ class Leader:
         self._is_epoch_pending = False
         self._pending_cut: tuple[int, int] | None = None
         self._sessions: dict[str, PeerSession] = {}
-        self._views = ViewSender(record, network)
         self._repair = RepairTracker(record)
         self._handover = Handover(record, self._sessions, self._repair)
         self._handover.handle_epoch(now)
         self._membership = Membership(
-            record, settings, self._sessions, self._handover, network, self._send_probe, now
+            record, settings, self._sessions, self._handover, self._repair, network, self._send_probe, now
         )
+        self._views = ViewSender(record, self._membership.leases, network)
 
     def get_clients(self) -> list[str]:
         addresses = [member.address for member in self._record.members.values()]
@@ -165,10 +166,13 @@ class Leader:
             self._is_epoch_pending = True
             self._propose(command)
 
-    def _send_contact(self, peer: str, is_probe: bool = False) -> None:
+    def _send_contact(self, peer: str, is_probe: bool = False, lease_deadline: float = -inf) -> None:
         log, requests_commit = self._replica.log, self._handover.requests_commit
         self._network.send(
-            peer, LeaderContact(log.term, self._now, log.get_addresses(), is_probe, requests_commit)
+            peer,
+            LeaderContact(
+                log.term, self._now, log.get_addresses(), is_probe, requests_commit, lease_deadline
+            ),
         )
 
     def _send_probe(self, address: str) -> None:
@@ -180,7 +184,7 @@ class Leader:
             logger.warning("Rejected: %s", rejection)
             self._network.send(peer, Rejected(rejection))
             return
-        self._send_contact(peer)
+        self._send_contact(peer, lease_deadline=self._membership.grant_lease(peer, heartbeat, self._now))
         self._views.handle_heartbeat(peer, heartbeat, self._now)
         if not isinstance(heartbeat, NodeHeartbeat):
             self._propose_epoch()  # A driver attaches without waiting for a tick.

@@ -1,7 +1,10 @@
 """The leader's handling of links that fail although both of their ends send heartbeats.
 
+The transport reports a link only after it has found no route through other members either.
+
 1. A report costs one epoch, and starts a check of the link.
-2. One end is evicted if the check fails, or if the link fails again after it has passed.
+2. One end is evicted if the check fails, or if the link fails again after it has passed, unless that would
+   remove the last complete copy of a shard.
 3. A node joins only once the other ends of its failed links, or else any one member, have reached it.
 """
 
@@ -12,7 +15,7 @@ from collections.abc import Collection, Mapping
 
 from reorder.coordinator.reachability import LinkChecker
 from reorder.coordinator.session import PeerSession
-from reorder.coordinator.suspicion import PeerPair, SuspicionPolicy
+from reorder.coordinator.suspicion import EvictionCheck, PeerPair, SuspicionPolicy
 from reorder.protocol.cluster import Member
 from reorder.protocol.network import Network
 
@@ -26,9 +29,11 @@ PROBER_ROTATION_SECONDS = 1.0
 
 
 class LinkMonitor:
-    def __init__(self, network: Network, sessions: Mapping[str, PeerSession]) -> None:
+    def __init__(
+        self, network: Network, sessions: Mapping[str, PeerSession], can_evict: EvictionCheck
+    ) -> None:
         self._sessions = sessions
-        self.policy = SuspicionPolicy()
+        self.policy = SuspicionPolicy(can_evict)
         self.checker = LinkChecker(network, sessions)
         self.reports: dict[tuple[str, str | None], None] = {}
         """(reporter, suspect) of the current epoch."""

@@ -7,8 +7,10 @@ from reorder.coordinator.config import ClusterSettings
 from reorder.coordinator.congestion import CongestionEstimator
 from reorder.coordinator.driver_slot import DriverSlot
 from reorder.coordinator.handover import Handover
+from reorder.coordinator.leases import LeaseTable
 from reorder.coordinator.link_monitor import LinkMonitor
 from reorder.coordinator.record import EpochPlan, Record, StartEpoch
+from reorder.coordinator.repair import RepairTracker
 from reorder.coordinator.session import CONFLICT_TIMEOUT, SUSPECT_TIMEOUT, PeerSession, find_software_mismatch
 from reorder.protocol.cluster import Member
 from reorder.protocol.coordination import DriverHeartbeat, Heartbeat, NodeHeartbeat, PeerReached
@@ -36,6 +38,7 @@ class Membership:
         settings: ClusterSettings,
         sessions: dict[str, PeerSession],
         handover: Handover,
+        repair: RepairTracker,
         network: Network,
         send_probe: Callable[[str], None],
         now: float,
@@ -44,7 +47,8 @@ class Membership:
         self._settings = settings
         self._send_probe = send_probe
         self._handover = handover
-        self._links = LinkMonitor(network, sessions)
+        self._links = LinkMonitor(network, sessions, repair.has_copies_without)
+        self.leases = LeaseTable(record, now + settings.failure_timeout)
         self._congestion = CongestionEstimator(settings.failure_timeout)
         self._start_time = now
         self._has_probed_members = False
@@ -79,7 +83,9 @@ class Membership:
         }
         self._failures = {peer: cause for peer, cause in self._failures.items() if peer in self._member_ids}
         self._probed_addresses.intersection_update(self._member_ids)
-        self._links.handle_epoch(previous_addresses - self._member_ids.keys())
+        departed_addresses = previous_addresses - self._member_ids.keys()
+        self._links.handle_epoch(departed_addresses)
+        self.leases.handle_departures(departed_addresses)
         self._epoch_time = now
         for address, member in list(self._candidates.items()):
             if self.is_member(member):
@@ -127,11 +133,19 @@ class Membership:
                 self._handle_report(peer, suspect, now)
         return rejection
 
+    def grant_lease(self, peer: str, heartbeat: Heartbeat, now: float) -> float:
+        """Return the deadline of the sender's lease on its own clock. An eviction for silence comes later."""
+        if not (isinstance(heartbeat, NodeHeartbeat) and self.is_member(heartbeat.member)):
+            return -inf
+        self.leases.extend_lease(peer, now + self._congestion.timeout)
+        return heartbeat.send_time + self._congestion.timeout
+
     def handle_link_failure(self, peer: str, now: float) -> None:
         self._end_session(peer)
         self.driver_slot.mark_lost(peer, "its connection closed")
         if peer in self._probed_addresses:
             self._mark_failed(peer, "connection closed", now)
+            self.leases.handle_exit(peer)
         elif peer in self._member_ids:
             self._probe_member(peer)  # This dials again, and a dead process refuses at once.
 

@@ -1,5 +1,7 @@
 """The leader's knowledge of which holders have every committed block of their shards."""
 
+from collections.abc import Collection
+
 from reorder.coordinator.record import Record
 
 
@@ -36,6 +38,17 @@ class RepairTracker:
     def is_repaired(self, number: int) -> bool:
         holders = self._record.shards[number].holders
         return bool(holders) and all(number in self._repaired_shards.get(node_id, ()) for node_id in holders)
+
+    def has_copies_without(self, node_ids: Collection[str]) -> bool:
+        """Return whether each shard that node_ids store is known to be complete on some other holder."""
+        return not self._record.catalog.versions or all(
+            any(
+                node_id not in node_ids and number in self._repaired_shards.get(node_id, ())
+                for node_id in shard.holders
+            )
+            for number, shard in enumerate(self._record.shards)
+            if any(node_id in node_ids for node_id in shard.holders + shard.former_holders)
+        )
 
     def count_repairing(self) -> int:
         return sum(not self.is_repaired(number) for number in range(len(self._record.shards)))

@@ -1,11 +1,14 @@
 """Policy for links that fail although both of their ends send heartbeats."""
 
 from collections import defaultdict
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from math import inf
 
-HISTORY_SECONDS = 60.0
-"""A link that fails again within this time, although it passed a check, costs one end the membership."""
+HISTORY_SECONDS = 240.0
+"""A link that fails again within this time, although it passed a check, costs one end the membership.
+
+It must exceed the time that the transport takes to report a link, which is a minute in a large cluster.
+"""
 
 MIN_QUARANTINE = 2.0
 MAX_QUARANTINE = 300.0
@@ -18,10 +21,13 @@ MAX_EPOCH_INTERVAL = 2.0
 
 PeerPair = tuple[str, str]
 """(sender, receiver) of a link, as peer names."""
+EvictionCheck = Callable[[Collection[str]], bool]
+"""Returns whether the nodes with these ids can all be evicted without making committed data unreachable."""
 
 
 class SuspicionPolicy:
-    def __init__(self) -> None:
+    def __init__(self, can_evict: EvictionCheck) -> None:
+        self._can_evict = can_evict
         self._failure_times: dict[PeerPair, float] = {}
         self._epoch_times: list[float] = []
         self._quarantines: dict[str, tuple[float, float]] = {}
@@ -75,7 +81,11 @@ class SuspicionPolicy:
         ):
             if sender in evicted or receiver in evicted or quarantined_count + len(evicted) >= half_count:
                 continue
-            ends = [peer for peer in (receiver, sender) if peer in node_ids]
+            ends = [
+                peer
+                for peer in (receiver, sender)
+                if peer in node_ids and self._can_evict({*evicted.values(), node_ids[peer]})
+            ]
             is_driver_faulty = any(
                 peer not in node_ids and len(counterparts[peer]) > half_count for peer in (receiver, sender)
             )

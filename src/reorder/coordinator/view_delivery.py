@@ -2,6 +2,7 @@
 
 from msgspec.structs import replace
 
+from reorder.coordinator.leases import LeaseTable
 from reorder.coordinator.record import Record
 from reorder.protocol.coordination import (
     HEARTBEAT_INTERVAL,
@@ -21,8 +22,9 @@ RELAY_TIMEOUT = HEARTBEAT_INTERVAL
 
 
 class ViewSender:
-    def __init__(self, record: Record, network: Network) -> None:
+    def __init__(self, record: Record, leases: LeaseTable, network: Network) -> None:
         self._record = record
+        self._leases = leases
         self._network = network
         self._node_view: EncodedView | None = None
         self._unconfirmed_epochs: dict[str, int] = {}
@@ -33,11 +35,11 @@ class ViewSender:
         """Send the view of a new epoch to driver and to the members."""
         self._node_view = None
         if driver is not None:
-            self._send_view(driver)
+            self._send_view(driver, now)
         addresses = [member.address for member in self._record.members.values()]
         if len(addresses) <= MAX_DIRECT_MEMBER_COUNT:
             for address in addresses:
-                self._send_view(address)
+                self._send_view(address, now)
             return
         self._relay_deadline = now + RELAY_TIMEOUT
         message = replace(self._get_node_view(), fan_out=FAN_OUT)
@@ -56,17 +58,18 @@ class ViewSender:
         else:
             is_due = heartbeat.epoch > 0  # A former member must learn that it is out. A new node can wait.
         if is_due:
-            self._send_view(peer)
+            self._send_view(peer, now)
 
     def handle_link_failure(self, peer: str) -> None:
         self._unconfirmed_epochs.pop(peer, None)
 
-    def _send_view(self, peer: str) -> None:
+    def _send_view(self, peer: str, now: float) -> None:
         if peer in self._unconfirmed_epochs:
             return
         self._unconfirmed_epochs[peer] = self._record.epoch
         if peer == self._record.driver:
-            self._network.send(peer, encode_view(self._record.make_view(has_bindings=True)))
+            message = encode_view(self._record.make_view(has_bindings=True))
+            self._network.send(peer, replace(message, fence_seconds=self._leases.get_fence_seconds(now)))
         else:
             self._network.send(peer, self._get_node_view())
 

@@ -68,6 +68,9 @@ class Channel:
         """Make the oldest unfinished launch fail with LaunchCancelledError, if there is one."""
         self.post(self._core.cancel_launches)
 
+    def withdraw_cancellation(self) -> None:
+        self.post(self._core.withdraw_cancellation)
+
     def stop(self, error: ClusterError) -> None:
         """End every present and future wait with error."""
         self._core.fatal_error = error

@@ -33,6 +33,7 @@ from reorder.executor.messages import (
 from reorder.executor.output_files import OutputFiles, read_file_end, remove_runtime_frames
 from reorder.executor.worker import run_executor
 from reorder.linux import create_memory_file
+from reorder.node.effect_fence import EffectFence
 from reorder.primitives.execution import (
     CURRENT_TILE,
     KEYS_REQUESTED,
@@ -74,6 +75,8 @@ class _Executor:
         self.sampled_tile = -1
         self.tile_start_time = 0.0
         self.request: TaskRequest | None = None
+        self.held_frame: bytes | None = None
+        """The encoded request, while a task with side effects waits for the node's lease."""
         self.received = bytearray()
         self.unsent = memoryview(b"")
         self.stopped_count = 0
@@ -103,6 +106,8 @@ class ExecutorPool:
         self._unreaped: list[_Executor] = []
         self._busy: dict[int, _Executor] = {}
         self._crash_outputs: dict[int, str] = {}
+        self._fence = EffectFence(_fork_process)
+        self._epoch = 0
         self._dispatch_level = get_dispatch_level()
         self._environment: dict[str, str] | None = None
         platform.processor()  # Executors need its cached result, which costs a subprocess.
@@ -122,15 +127,7 @@ class ExecutorPool:
         )
         os.ftruncate(config.progress, PROGRESS_BYTES)
         executor = _Executor(slot, config, node_end)
-        with warnings.catch_warnings(action="ignore", category=DeprecationWarning):
-            executor.pid = os.fork()
-        if executor.pid == 0:
-            try:
-                self._enter_executor(config)
-                os._exit(0)
-            except BaseException:
-                traceback.print_exc()
-                os._exit(1)
+        executor.pid = _fork_process(lambda: self._enter_executor(config), config.descriptors)
         executor_end.close()
         os.close(config.progress)
         node_end.setblocking(False)
@@ -140,14 +137,6 @@ class ExecutorPool:
         return executor
 
     def _enter_executor(self, config: ExecutorConfig) -> None:
-        # The node's objects own descriptors that are closed below, so none of them may be finalized here.
-        gc.freeze()
-        signal.set_wakeup_fd(-1)
-        signal.signal(signal.SIGTERM, signal.SIG_DFL)
-        signal.signal(signal.SIGCHLD, signal.SIG_DFL)
-        signal.signal(signal.SIGINT, signal.SIG_IGN)
-        asyncio._set_running_loop(None)
-        _close_descriptors({0, 1, 2, *config.descriptors})
         if self._environment is None:
             run_executor(config)
             return
@@ -195,7 +184,28 @@ class ExecutorPool:
             request = replace(request, squashed_sequence=executor.squashed_sequence)
             executor.squashed_sequence = None
         frame = _encode_request(request)
-        self._send_frame(executor, FRAME_HEADER.pack(len(frame)) + frame)
+        self._release_frame(executor, FRAME_HEADER.pack(len(frame)) + frame, request.side_effects)
+
+    def _release_frame(self, executor: _Executor, frame: bytes, side_effects: bool) -> None:
+        is_held = side_effects and not self._fence.protect_process(executor.pid)
+        executor.held_frame = frame if is_held else None
+        if not is_held:
+            self._send_frame(executor, frame)
+
+    def set_lease(self, epoch: int, deadline: float) -> None:
+        """Let tasks with side effects run until deadline, and start those of epoch that wait for it."""
+        self._epoch = epoch
+        self._fence.set_deadline(deadline)
+        for executor in self._busy.values():
+            if executor.held_frame is not None and not executor.is_killed:
+                if self._is_task_current(executor):
+                    self._release_frame(executor, executor.held_frame, side_effects=True)
+                else:
+                    self.kill_task(executor.slot)
+
+    def _is_task_current(self, executor: _Executor) -> bool:
+        request = executor.request
+        return request is not None and request.epoch >= self._epoch and not executor.progress[STOP_REQUESTED]
 
     def report_squash(self, sequence: int) -> None:
         """Tell each executor, with its next task, that the launches from sequence on have been discarded."""
@@ -299,6 +309,7 @@ class ExecutorPool:
             result = _decode_result(memoryview(received)[FRAME_HEADER.size :])
             received.clear()
             request, executor.request = executor.request, None
+            executor.is_outdated |= self._fence.release_process(executor.pid)
             if request is not None and result.status in _RESEND_STATUSES:
                 executor.is_outdated |= result.status == TaskStatus.STALE_EXECUTOR
                 needs_network = result.status == TaskStatus.NETWORK_REQUIRED
@@ -326,6 +337,11 @@ class ExecutorPool:
             os.close(descriptor)
         if self._executors.get((slot, executor.side_effects)) is executor:
             del self._executors[slot, executor.side_effects]
+        if self._fence.release_process(executor.pid) and not executor.is_killed:
+            _logger.warning("Executor pid=%d was killed because the node's lease expired", executor.pid)
+            executor.is_killed = True
+            if executor.request is not None and self._is_task_current(executor):
+                self.start_task(slot, executor.request)
         if self._busy.get(slot) is executor:
             del self._busy[slot]
             self._crash_outputs[slot] = remove_runtime_frames(output)
@@ -337,10 +353,33 @@ class ExecutorPool:
 
     def close(self) -> None:
         signal.signal(signal.SIGCHLD, signal.SIG_DFL)
+        self._fence.close()
         for executor in self._unreaped:
             self._kill_executor(executor)
         while self._unreaped:
             os.waitpid(self._unreaped.pop().pid, 0)
+
+
+def _fork_process(function: Callable[[], None], descriptors: set[int]) -> int:
+    """Run function in a child that keeps only descriptors and the standard streams. Return its process id."""
+    with warnings.catch_warnings(action="ignore", category=DeprecationWarning):
+        pid = os.fork()
+    if pid:
+        return pid
+    try:
+        # The node's objects own descriptors that are closed below, so none of them may be finalized here.
+        gc.freeze()
+        signal.set_wakeup_fd(-1)
+        signal.signal(signal.SIGTERM, signal.SIG_DFL)
+        signal.signal(signal.SIGCHLD, signal.SIG_DFL)
+        signal.signal(signal.SIGINT, signal.SIG_IGN)
+        asyncio._set_running_loop(None)
+        _close_descriptors({0, 1, 2, *descriptors})
+        function()
+        os._exit(0)
+    except BaseException:
+        traceback.print_exc()
+        os._exit(1)
 
 
 def _close_descriptors(kept: set[int]) -> None:

@@ -17,6 +17,7 @@ from reorder.node.machine import NodeMachine
 from reorder.node.pool import ExecutorPool
 from reorder.node.scheduling.actions import ExecutorExited, SchedulingMessage, TaskFinished
 from reorder.protocol.cluster import Member, Rejected, get_software_versions
+from reorder.protocol.coordination import EncodedView, LeaderContact
 from reorder.protocol.link import LinkMessage
 from reorder.protocol.messages import DataMessage
 from reorder.storage.interface import CACHE_VERSION_ID
@@ -104,6 +105,8 @@ class NodeServer:
             return
         view = self._machine.view
         self._machine.handle_message(peer, message, time.monotonic())
+        if type(message) in (LeaderContact, EncodedView) and self._machine.view is not None:
+            self._pool.set_lease(self._machine.view.epoch, self._machine.link.lease_deadline)
         if view is not None and self._machine.view is not None and self._machine.view is not view:
             for address in view.get_departed_peers(self._machine.view, self._endpoint.name):
                 self._endpoint.disconnect(address)

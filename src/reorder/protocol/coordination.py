@@ -3,6 +3,7 @@
 import os
 import socket
 import zlib
+from math import inf
 
 from msgspec import Struct, field, msgpack
 
@@ -39,6 +40,8 @@ class LeaderContact(ControlMessage):
     """Answer at once with a heartbeat."""
     requests_commit: bool = False
     """The driver should commit what has retired, because primaries are about to move."""
+    lease_deadline: float = -inf
+    """On the receiver's clock. Until then, this member may run tasks with external effects."""
 
 
 class NotLeader(ControlMessage):
@@ -56,10 +59,13 @@ class CheckPeer(ControlMessage):
 
 class Ping(ControlMessage):
     check_time: float
+    padding: bytes = b""
+    """Returned in the Pong, so that a link which drops only large packets fails the check."""
 
 
 class Pong(ControlMessage):
     check_time: float
+    padding: bytes = b""
 
 
 class PeerReached(ControlMessage):
@@ -81,6 +87,8 @@ class Heartbeat(ControlMessage):
     """Echo of the last LeaderContact."""
     suspects: list[str | None]
     metrics: dict[str, float]
+    send_time: float
+    """On the sender's clock. A lease counts from here, so a late answer cannot extend it."""
 
 
 class NodeHeartbeat(Heartbeat):
@@ -112,6 +120,8 @@ class EncodedView(ControlMessage):
     data: bytes
     fan_out: int = 0
     """If not 0, the receiver forwards the message to its children in the tree with this fan-out."""
+    fence_seconds: float = 0.0
+    """For the driver: the time until the lease of every former member has expired."""
 
 
 def encode_view(view: View) -> EncodedView:

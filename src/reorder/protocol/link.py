@@ -53,6 +53,9 @@ RECONNECT_INTERVAL = 5.0
 PROMPT_REPORT_COUNT = 4
 """Further suspects of one epoch wait for the next heartbeat."""
 
+PING_PADDING_BYTES = 128 << 10
+"""More than the largest IP packet."""
+
 DRAIN_TIMEOUT = 300.0
 """A node that was told to stop does so after this long, even if the others have not taken all of its data."""
 
@@ -74,6 +77,9 @@ class CoordinatorLink:
         """Nodes wait to leave or to take over shards. The driver should commit whatever retires."""
         self.has_uncommitted_work = False
         """Kept current by the driver. While it is true, primaries move only if they must."""
+        self.lease_deadline = -inf
+        """Until this time, the node may run tasks with external effects."""
+        self._fence_deadline = -inf
         self._coordinators = tuple(coordinators)
         self._known_coordinators = set(coordinators)
         self._connected_coordinators: set[str] = set()
@@ -109,6 +115,11 @@ class CoordinatorLink:
             or self._now - self._unanswered_since > LEADER_TIMEOUT
             or self._now >= self._stop_deadline
         )
+
+    @property
+    def have_former_leases_expired(self) -> bool:
+        """For the driver: whether no evicted node can still run a task with external effects."""
+        return self._now >= self._fence_deadline
 
     def is_coordinator(self, peer: str) -> bool:
         return peer in self._known_coordinators
@@ -195,9 +206,9 @@ class CoordinatorLink:
             self._connected_coordinators.add(peer)
         match message:
             case CheckPeer():
-                self._network.send(message.address, Ping(message.check_time))
+                self._network.send(message.address, Ping(message.check_time, bytes(PING_PADDING_BYTES)))
             case Ping():
-                self._network.send(peer, Pong(message.check_time))
+                self._network.send(peer, Pong(message.check_time, message.padding))
             case Pong():
                 if self._leader is not None:
                     self._network.send(self._leader, PeerReached(peer, message.check_time))
@@ -228,6 +239,7 @@ class CoordinatorLink:
         self._connected_coordinators.add(peer)
         self.last_contact_time = self._now
         self.is_commit_requested = message.requests_commit
+        self.lease_deadline = max(self.lease_deadline, message.lease_deadline)
         self._unanswered_since = inf
         if is_new_leader or message.is_probe:
             self._send_heartbeat()
@@ -275,9 +287,12 @@ class CoordinatorLink:
                 return None
             self._binding_sizes = {key: len(binding.value) for key, binding in view.catalog.bindings.items()}
             self._binding_bytes = sum(self._binding_sizes.values())
+            self._fence_deadline = max(self._fence_deadline, self._now + message.fence_seconds)
         else:
             index = view.members.index(self._identity) if self._identity in view.members else -1
-            if message.fan_out and index >= 0:
+            if index < 0:
+                self.lease_deadline = -inf
+            elif message.fan_out:
                 for subtree in get_subtrees(len(view.members), index, message.fan_out):
                     self._network.send(view.members[subtree.start].address, message)
             self._former_shards = {
@@ -317,7 +332,7 @@ class CoordinatorLink:
     def _send_heartbeat(self) -> None:
         if self._leader is None:
             return
-        common = (self._epoch, self._term, self._leader_time, list(self._suspects), self._metrics)
+        common = (self._epoch, self._term, self._leader_time, list(self._suspects), self._metrics, self._now)
         heartbeat: Heartbeat
         if isinstance(self._identity, DriverIdentity):
             heartbeat = DriverHeartbeat(*common, self._identity, self.has_uncommitted_work)

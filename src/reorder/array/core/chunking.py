@@ -1,7 +1,9 @@
 """Chooses a tile grid from the user's chunks= argument."""
 
 import operator
+import sys
 from collections.abc import Mapping
+from math import prod
 from typing import Any
 
 import numpy as np
@@ -19,6 +21,14 @@ AUTO_TILE_BYTES = 16 << 20
 """Upper bound on the size of a tile chosen by chunks="auto"."""
 
 
+def check_shape_size(shape: tuple[int, ...]) -> None:
+    """Raise ValueError, as NumPy does, unless every index into shape fits in a signed 64-bit integer."""
+    if prod(filter(None, shape)) > sys.maxsize:
+        raise ValueError(
+            f"array is too big: the lengths of shape={shape} multiply to more than {sys.maxsize}"
+        )
+
+
 def normalize_chunks(
     chunks: Any,
     shape: tuple[int, ...],
@@ -33,6 +43,7 @@ def normalize_chunks(
     "auto" chooses tiles of at most limit bytes, which are multiples of previous where those are smaller.
     A size such as "64MiB" is "auto" with that limit.
     """
+    check_shape_size(shape)
     if chunks is None:
         chunks = "auto" if previous is None else None
     if isinstance(chunks, Mapping):

@@ -9,6 +9,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.lib.stride_tricks import as_strided
 
+from reorder.array.core.chunking import check_shape_size
 from reorder.primitives.expressions import (
     Concatenate,
     Expression,
@@ -103,6 +104,7 @@ def is_identity(view: ViewStep, base_shape: Shape) -> bool:
 
 def append_view(chain: tuple[ViewStep, ...], view: ViewStep, register_shape: Shape) -> tuple[ViewStep, ...]:
     """Return chain followed by view, with steps of the same kind merged and identities removed."""
+    check_shape_size(view.shape)
     if chain:
         last = chain[-1]
         if type(last) is StridedView and type(view) is StridedView:

@@ -9,6 +9,7 @@ from numpy.lib.array_utils import normalize_axis_index, normalize_axis_tuple
 from numpy.lib.stride_tricks import sliding_window_view
 
 from reorder.array.core.array import Array
+from reorder.array.core.chunking import check_shape_size
 from reorder.array.core.creation import asarray, detach_selection, normalize_shape
 from reorder.array.core.dispatch import implements
 from reorder.array.core.lowering import copy_expression
@@ -157,6 +158,7 @@ def _resolve_shape(shape: Any, size: int) -> Shape:
 def reshape(a: Array, /, shape: Any, order: str = "C", *, copy: bool | None = None) -> Array:
     """Return a view where NumPy would for a C-contiguous base, and otherwise a copy."""
     shape = _resolve_shape(shape, a.size)
+    check_shape_size(shape)
     if order not in ("C", "F", "A", None):
         raise ValueError(f"order must be 'C', 'F' or 'A', not {order!r}")
     if order == "F" or (order == "A" and make_layout(a.register_shape, a.views).flags.fnc):

@@ -120,6 +120,12 @@ class DriverCore:
         if oldest is not None and self.failure is None:
             oldest.abort_cause = LaunchCancelledError("cancelled")
 
+    def withdraw_cancellation(self) -> None:
+        """Undo cancel_launches, unless it has already led to a failure."""
+        for entry in self.window.get_entries():
+            if isinstance(entry.abort_cause, LaunchCancelledError):
+                entry.abort_cause = None
+
     def add_request(self, request: SyncRequest) -> None:
         includes_drops = request.level in (SyncLevel.COMMITTED, SyncLevel.DURABLE)
         request.position = self._last_position if includes_drops else self._last_launch_position
@@ -357,7 +363,7 @@ class DriverCore:
         return self.observations.can_observe(entry.position)
 
     def _admit_effects(self, entry: Entry) -> bool:
-        if not self._can_run_effects(entry):
+        if not (self._can_run_effects(entry) and self.link.have_former_leases_expired):
             return False
         self._observe_state_before(entry)
         return True

@@ -8,6 +8,7 @@ from reorder.driver.frontend.atomic import apply_steps
 from reorder.driver.frontend.batch import LogRecord, continues_chain
 from reorder.driver.frontend.faults import FaultHistory, make_fault
 from reorder.driver.frontend.inventory import describe_largest_arrays
+from reorder.driver.frontend.registers import Retention
 from reorder.driver.frontend.submission import LaunchQueue
 from reorder.driver.frontend.waiting import Waiter
 from reorder.driver.launch import Origin
@@ -113,6 +114,8 @@ class Admission:
         )
         pins = self._history.find_inherited_pins(origin.launch_index)
         apply_steps(
-            self._history.plan_append(make_fault(error, origin), queue.registers.get_registers(), pins)
+            self._history.plan_append(
+                make_fault(error, origin), queue.registers.get_registers(), Retention(pins, {})
+            )
         )
         raise error

@@ -6,15 +6,16 @@ import sys
 from collections import deque
 from collections.abc import Callable, Hashable, Iterable, Iterator
 from dataclasses import dataclass, field
+from operator import setitem
 from textwrap import shorten
 from typing import Any, Protocol
 from weakref import ref
 
 from numpy.typing import NDArray
 
-from reorder.driver.frontend.atomic import Step, plan_assignments
+from reorder.driver.frontend.atomic import Step, apply_steps
 from reorder.driver.frontend.failed_launch import FailedLaunch
-from reorder.driver.frontend.registers import PUBLISHED_PREFIX
+from reorder.driver.frontend.registers import PUBLISHED_PREFIX, Retention
 from reorder.driver.launch import Origin, Register
 from reorder.primitives.expressions import Expression
 from reorder.protocol.grid import Region, get_region_slices
@@ -23,6 +24,9 @@ MAX_FAULT_HISTORY = 1000
 MAX_REPR_MESSAGE_LENGTH = 200
 MAP_OPERATION = "reorder.map"
 _FAULT_ATTRIBUTE = "__reorder_fault__"
+_PRECEDES_FAULT_ATTRIBUTE = "__reorder_precedes_fault__"
+_TYPING_ERRORS = (NameError, SyntaxError, AttributeError)
+"""A mistyped line between an error and the call of get_fault does not hide that error's fault."""
 
 ArrayFactory = Callable[[Register], list[Any]]
 """Returns the arrays through which the program held a register: its base, or views of it."""
@@ -32,6 +36,8 @@ class FaultSession(Protocol):
     """The part of a session that a Fault uses."""
 
     def create_arrays(self, register: Register) -> list[Any]: ...
+
+    def collect_drops(self) -> None: ...
 
     def read_region(self, expression: Expression, region: Region) -> NDArray[Any]: ...
 
@@ -63,8 +69,8 @@ class Fault:
     _task: tuple[FailedLaunch, int] | None = None
     _session: FaultSession | None = None
     _inputs: tuple[NDArray[Any], ...] | None = None
-    _registers: list[ref[Register]] = field(default_factory=list)
-    _pinned_registers: list[Register] = field(default_factory=list)
+    _registers: dict[str, ref[Register]] = field(default_factory=dict)
+    _retention: Retention = field(default_factory=lambda: Retention([], {}))
     _has_offered_arrays: bool = False
 
     @property
@@ -79,8 +85,14 @@ class Fault:
     def arrays(self) -> dict[str, Any]:
         """The arrays live at the rollback point, by their creating "filename:lineno", oldest first."""
         self._has_offered_arrays = True
-        registers = [register for reference in self._registers if (register := reference()) is not None]
-        return label_registers(registers, self._session.create_arrays) if self._session else {}
+        return label_registers(self._get_registers(), self._session.create_arrays) if self._session else {}
+
+    def _get_registers(self) -> list[Register]:
+        registers = {key: reference() for key, reference in self._registers.items()}
+        if self._session is not None and self._retention.watched_values:
+            self._session.collect_drops()
+        registers.update((register.key, register) for register in self._retention.registers)
+        return [register for register in registers.values() if register is not None]
 
     def rerun_task(self) -> Any:
         """Run the failing task in this process, so that its exception has every frame for a debugger.
@@ -113,13 +125,13 @@ class Fault:
     def _pin_inputs(self, launch: FailedLaunch) -> None:
         """In a notebook the rerun's traceback replaces the one that keeps the launch's temporaries alive."""
         inputs = {version for record in launch.records for version in record.inputs}
-        for register in (reference() for reference in self._registers):
-            if register and register.value and not inputs.isdisjoint(register.value.versions):
-                self._pinned_registers.append(register)
+        for register in self._get_registers():
+            if register.value and not inputs.isdisjoint(register.value.versions):
+                self._retention.registers.append(register)
 
     def release(self) -> None:
         """Free the arrays that only this fault keeps alive. The next error does the same."""
-        self._pinned_registers.clear()
+        apply_steps(self._retention.plan_release())
 
     def __repr__(self) -> str:
         region = "" if self.tile_index is None else f"{describe_region(self)} of "
@@ -139,17 +151,16 @@ class FaultHistory:
         self._latest: Fault | None = None
         self._entries: deque[tuple[ref[Fault], Fault]] = deque(maxlen=MAX_FAULT_HISTORY)
 
-    def plan_append(
-        self, fault: Fault, registers: Iterable[Register], pinned_registers: list[Register]
-    ) -> list[Step]:
-        """registers exist at the rollback point. Only fault keeps pinned_registers alive."""
-        fault._session, fault._pinned_registers = self._session, pinned_registers
-        fault._registers = [ref(item) for item in registers if not item.key.startswith(PUBLISHED_PREFIX)]
-        steps = (
-            []
-            if self._latest is None
-            else plan_assignments(self._latest, _registers=[], _pinned_registers=[])
-        )
+    def plan_append(self, fault: Fault, registers: Iterable[Register], retention: Retention) -> list[Step]:
+        """registers exist at the rollback point."""
+        fault._session, fault._retention = self._session, retention
+        fault._registers = {
+            item.key: ref(item) for item in registers if not item.key.startswith(PUBLISHED_PREFIX)
+        }
+        steps: list[Step] = []
+        if (latest := self._latest) is not None:
+            steps += [*latest._retention.plan_release(), (latest._registers.clear,)]
+        steps += [(setitem, vars(error), _PRECEDES_FAULT_ATTRIBUTE, True) for error in _get_current_errors()]
         return [
             *steps,
             (self._entries.append, (ref(fault), copy.copy(fault))),
@@ -161,20 +172,39 @@ class FaultHistory:
 
         The program either held them at that launch, or has had no opportunity to take them.
         """
-        if (latest := self._latest) is None or not latest._pinned_registers:
+        if (latest := self._latest) is None or not latest._retention.registers:
             return []
         error = sys.exception()
         is_propagating = error is not None and latest in map(get_attached_fault, get_error_chain(error))
         if launch_index < latest.launch_index or (is_propagating and not latest._has_offered_arrays):
-            return latest._pinned_registers
+            return list(latest._retention.registers)
         return [
             register
-            for register in latest._pinned_registers
+            for register in latest._retention.registers
             if register.release_index >= launch_index and not register.view_references
         ]
 
     def get_pinned_keys(self) -> list[str]:
-        return [] if self._latest is None else [item.key for item in self._latest._pinned_registers]
+        return [] if self._latest is None else [item.key for item in self._latest._retention.registers]
+
+    def get_unheld_keys(self) -> set[str]:
+        """Return the keys of the registers that the latest fault keeps, and the program has not taken."""
+        pinned_registers = [] if self._latest is None else self._latest._retention.registers
+        return {item.key for item in pinned_registers if not item.view_references}
+
+    def get_latest_fault(self) -> Fault:
+        """Raise ValueError if there is none, or if a later error, which the caller may mean, has none."""
+        if self._latest is None:
+            raise ValueError("the client has reported no fault")
+        for error in _get_current_errors():
+            if any(map(get_attached_fault, get_error_chain(error))):
+                break
+            if _PRECEDES_FAULT_ATTRIBUTE not in vars(error) and not isinstance(error, _TYPING_ERRORS):
+                raise ValueError(
+                    f"the latest error, {type(error).__name__}, was not raised by a task or by a rollback, "
+                    "so it has no fault; client.get_faults() returns the faults of earlier errors"
+                )
+        return self._latest
 
     def __len__(self) -> int:
         return len(self._entries)
@@ -206,6 +236,11 @@ def get_fault(error: BaseException) -> Fault:
         if (fault := get_attached_fault(cause)) is not None:
             return fault
     raise ValueError(f"{type(error).__name__} was not raised by a task or by a rollback, so it has no fault")
+
+
+def _get_current_errors() -> list[BaseException]:
+    """Return the error that is being handled, and the last uncaught one of an interactive session."""
+    return [error for error in (sys.exception(), getattr(sys, "last_value", None)) if error is not None]
 
 
 def get_attached_fault(error: BaseException) -> Fault | None:

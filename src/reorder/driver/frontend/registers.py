@@ -17,6 +17,18 @@ class _RegisterReference(ref[Register]):
     key: str
 
 
+class Retention:
+    """The registers that a fault keeps alive for the program to take."""
+
+    def __init__(self, registers: list[Register], watched_values: dict[str, Value]) -> None:
+        self.registers = registers
+        self.watched_values = watched_values
+        """Of the registers that something else holds. Each is added to registers when it is dropped."""
+
+    def plan_release(self) -> list[Step]:
+        return [(self.watched_values.clear,), (self.registers.clear,)]
+
+
 class RegisterFile:
     """The plan methods change nothing. They return steps for atomic.apply_steps."""
 
@@ -26,6 +38,7 @@ class RegisterFile:
         self._references: dict[str, _RegisterReference] = {}
         self.dropped: deque[_RegisterReference] = deque()
         """References of registers that have died. A finalizer only appends here, and runs no Python code."""
+        self.retention = Retention([], {})
         self.published: dict[str, Register] = {}
         self.orphans: dict[str, Register] = {}
         """Arrays of earlier drivers that have not yet been recovered."""
@@ -41,10 +54,24 @@ class RegisterFile:
 
     def plan_write(self, register: Register, value: Value) -> list[Step]:
         steps: list[Step] = [(setattr, register, "value", value)]
+        if register.key in self.retention.watched_values:
+            steps.append((setitem, self.retention.watched_values, register.key, value))
         reference = self._references.get(register.key)
         if reference is None or reference() is not register:
             steps.append((setitem, self._references, register.key, self._make_reference(register)))
         return steps
+
+    def plan_retention(self, key: str, launch_count: int) -> list[Step]:
+        """Plan to revive the dead register of key for the latest fault, if that watches it."""
+        if (value := self.retention.watched_values.get(key)) is None:
+            return []
+        register = Register(self._session, key, value)
+        register.release_index = launch_count
+        return [
+            (setitem, self._references, key, self._make_reference(register)),
+            (self.retention.registers.append, register),
+            (self.retention.watched_values.pop, key, None),
+        ]
 
     def plan_removal(self, key: str) -> Step:
         return (self._references.pop, key, None)

@@ -1,12 +1,11 @@
 """Returns the user's arrays to the state of a Failure, and reports it as an exception."""
 
-import gc
-
 from reorder.driver.call_site import find_user_line
 from reorder.driver.entry import Failure
 from reorder.driver.frontend.atomic import apply_steps
 from reorder.driver.frontend.fault_errors import build_error
 from reorder.driver.frontend.faults import FaultHistory, describe_launch
+from reorder.driver.frontend.registers import Retention
 from reorder.driver.frontend.submission import LaunchQueue
 from reorder.driver.launch import Origin
 from reorder.primitives.execution import DtypeMismatchError
@@ -22,10 +21,7 @@ def roll_back(queue: LaunchQueue, history: FaultHistory, failure: Failure) -> Ba
     reason = (
         f"it was rolled back by {fault.error_type} in {describe_launch(origin)}" if origin else fault.message
     )
-    if any(item.key not in failure.table for item in queue.registers.get_registers()):
-        # A discarded array may have taken the name of one that only garbage, such as an old traceback, holds.
-        # The fault pins that one only if it is dead by now.
-        gc.collect()
+    is_array_discarded = any(item.key not in failure.table for item in queue.registers.get_registers())
     steps, registers, restored_registers = queue.registers.plan_rollback(failure.table, reason)
     steps += queue.plan_rollback(failure, next_origin.launch_index - 1)
     # The array layer retries a wrong prediction of dtypes, unless its launch has already returned.
@@ -35,7 +31,13 @@ def roll_back(queue: LaunchQueue, history: FaultHistory, failure: Failure) -> Ba
             item for item in history.find_inherited_pins(fault.launch_index) if item.key in registers
         ]
         steps += [(setattr, register, "release_index", 0) for register in inherited]
-        steps += history.plan_append(fault, registers.values(), restored_registers + inherited)
+        pinned = restored_registers + inherited
+        # A discarded array may have taken the name of one that some other object holds only for the moment.
+        watched_keys = registers.keys() - history.get_unheld_keys() if is_array_discarded else set()
+        watched_keys -= {*queue.registers.published, *(item.key for item in pinned)}
+        retention = Retention(pinned, {key: failure.table[key] for key in watched_keys})
+        steps += history.plan_append(fault, registers.values(), retention)
+        steps.append((setattr, queue.registers, "retention", retention))
     queue.views.mark_changed(registers.values())
     queue.output_release.discard_outputs(next_origin.launch_index)
     try:

@@ -2,7 +2,6 @@
 
 from _thread import RLock
 from collections.abc import Callable, Sequence
-from contextlib import suppress
 from functools import partial
 from math import prod
 from typing import Any, TypeVar
@@ -126,9 +125,7 @@ class Session(FrontEnd):
         def cancel_launches() -> None:
             if find_cancellation() is None:
                 self.enter_sync_point("cancel")
-                self.channel.cancel_launches()
-                with suppress(LaunchCancelledError):
-                    self.waiter.wait_for_level(SyncLevel.OBSERVABLE)
+                self.waiter.wait_for_cancellation()
 
         def find_cancellation() -> Fault | None:
             fault = self.faults[-1] if self.faults else None
@@ -138,11 +135,15 @@ class Session(FrontEnd):
                 else None
             )
 
-        while not call_with_lock(self.lock, WAIT_SLICE_SECONDS / 5, cancel_launches):
-            if find_cancellation() is not None:
-                break
-            # The waiting thread rolls back, and raises LaunchCancelledError.
-            self.channel.cancel_launches()
+        try:
+            while not call_with_lock(self.lock, WAIT_SLICE_SECONDS / 5, cancel_launches):
+                if find_cancellation() is not None:
+                    break
+                # The waiting thread rolls back, and raises LaunchCancelledError.
+                self.channel.cancel_launches()
+        except KeyboardInterrupt:
+            self.channel.withdraw_cancellation()
+            raise
         return find_cancellation()
 
     def create_arrays(self, register: Register) -> list[Any]:
@@ -151,6 +152,11 @@ class Session(FrontEnd):
         for array in arrays:
             self.queue.views.track_array(register, array)
         return arrays
+
+    def collect_drops(self) -> None:
+        with self.lock:
+            if not self.is_closed and self.registers.retention.watched_values:
+                self.queue.log_drops()
 
     def get_registers(self) -> list[Register]:
         return self.registers.get_registers()

@@ -87,7 +87,8 @@ class LaunchQueue:
         dropped = self.registers.dropped
         while dropped:
             if self.registers.is_current(dropped[0]):
-                apply_steps(self.plan_drop(dropped[0].key))
+                key = dropped[0].key
+                apply_steps(self.registers.plan_retention(key, self.launch_count) or self.plan_drop(key))
             dropped.popleft()
 
     def prepare_operation(self) -> None:

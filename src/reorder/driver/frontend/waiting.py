@@ -10,7 +10,7 @@ from reorder.driver.entry import Entry, EntryState, Failure
 from reorder.driver.frontend.faults import FaultHistory
 from reorder.driver.frontend.rollback import roll_back
 from reorder.driver.frontend.submission import LaunchQueue
-from reorder.errors import ClusterError
+from reorder.errors import ClusterError, LaunchCancelledError
 from reorder.primitives.exceptions import break_reference_cycles
 
 
@@ -48,8 +48,9 @@ class Waiter:
                 waited_seconds = backend.get_time() - start
                 if min(channel.seconds_without_quorum, waited_seconds) > max(timeout, 2.0):
                     raise ClusterError(
-                        f"no coordinator majority answered for recovery_timeout={timeout} s. This call had "
-                        "no effect; launches that have returned will commit when the coordinators are back"
+                        f"no coordinator majority answered for recovery_timeout={timeout} s. Nothing was "
+                        "rolled back: changes that this call has made can still commit when the coordinators "
+                        "are back. Before you repeat it, wait with client.sync() and check its result"
                     )
                 if self.observer is not None:
                     self.observer.update(waited_seconds)
@@ -89,6 +90,24 @@ class Waiter:
         if request.error is not None:
             # Raising the original would form a reference cycle that keeps the caller's arrays alive.
             raise copy.copy(request.error)
+
+    def wait_for_cancellation(self) -> None:
+        """Cancel the unfinished launches. If this raises, the cancellation has no later effect."""
+        queue, channel = self._queue, self._queue.channel
+        try:
+            channel.cancel_launches()
+            self.wait_for_level(SyncLevel.OBSERVABLE)
+        except LaunchCancelledError:
+            pass
+        except (ClusterError, KeyboardInterrupt) as error:
+            channel.withdraw_cancellation()
+            failure = channel.inspect_core(lambda core: core.failure)
+            if failure is None or not isinstance(failure.cause, LaunchCancelledError):
+                error.add_note("cancel() has cancelled no launch.")
+                raise
+            cancellation = break_reference_cycles(roll_back(queue, self._history, failure))
+            if isinstance(error, KeyboardInterrupt):
+                raise error from cancellation
 
     def wait_for_level(self, level: SyncLevel) -> None:
         self.wait_for_request(SyncRequest(level))

@@ -1,0 +1,102 @@
+"""What tasks with effects, and calls that time out, may still do after a node or the quorum is lost."""
+
+import os
+import signal
+import time
+from contextlib import contextmanager
+
+import numpy as np
+import pytest
+
+import reorder as ro
+from tests.support import wait_until
+
+
+@pytest.fixture
+def cluster():
+    with ro.LocalCluster(nodes=3, hosts=3, executors_per_node=1, memory_limit="256MiB") as cluster:
+        yield cluster
+
+
+@contextmanager
+def pause_coordinators(cluster):
+    for index in range(3):
+        cluster.pause_coordinator(index)
+    try:
+        yield
+    finally:
+        for index in range(3):
+            cluster.resume_coordinator(index)
+
+
+def wait_for_commit(client):
+    for _ in range(10):
+        try:
+            return client.sync()
+        except ro.ClusterError as error:
+            if "no coordinator majority" not in str(error):
+                raise
+    raise TimeoutError("the coordinators did not regain their quorum")
+
+
+def write_when_released(tile, directory):
+    """The first attempt waits for the file 'release'."""
+    is_first_attempt = not (directory / "node_pid").exists()
+    (directory / "temporary").write_text(str(os.getppid()))
+    (directory / "temporary").rename(directory / "node_pid")
+    while is_first_attempt and not (directory / "release").exists():
+        time.sleep(0.01)
+    (directory / "result").write_text("first attempt" if is_first_attempt else "second attempt")
+    return tile
+
+
+def start_writer(directory):
+    """Return the launch's array, and the process id of the node that runs its one task."""
+    result = ro.map_blocks(write_when_released, ro.zeros(1), directory, dtype=float, side_effects=True)
+    wait_until((directory / "node_pid").exists)
+    return result, int((directory / "node_pid").read_text())
+
+
+@pytest.mark.parametrize("pauses_executors", [True, False])
+def test_task_of_an_evicted_node_has_no_further_effect(cluster, tmp_path, pauses_executors):
+    with ro.connect(cluster.address, mode="deferred") as client:
+        _result, node_pid = start_writer(tmp_path)
+        index = cluster.node_pids.index(node_pid)
+        if pauses_executors:
+            cluster.pause_node(index)
+        else:
+            os.kill(node_pid, signal.SIGSTOP)
+        client.sync()
+        (tmp_path / "release").touch()
+        time.sleep(0.2)
+        cluster.resume_node(index)
+        wait_until(lambda: len(cluster.get_status().members) == 3)
+        assert (tmp_path / "result").read_text() == "second attempt"
+
+
+def test_task_with_effects_runs_again_once_the_quorum_is_back(cluster, tmp_path):
+    with ro.connect(cluster.address, mode="deferred") as client:
+        _result, _ = start_writer(tmp_path)
+        with pause_coordinators(cluster):
+            time.sleep(5)
+            assert not (tmp_path / "result").exists()
+        client.sync()
+        assert (tmp_path / "result").read_text() == "second attempt"
+
+
+def test_calls_without_a_quorum_report_their_true_outcome(cluster):
+    with ro.connect(cluster.address, recovery_timeout=2, mode="deferred") as client:
+        values = ro.ones(4)
+        client.sync()
+        with pause_coordinators(cluster):
+            with pytest.raises(ro.ClusterError, match="can still commit"):
+                client.publish("total", values + 10)
+            noise = ro.map_blocks(lambda tile: np.random.default_rng().random(4), values, dtype=float)
+            wait_until(lambda: client.get_stats()["launches_retired"] == client.session.launch_count)
+            # An error cannot be reported before the irreproducible launch has committed.
+            doubled = ro.map_blocks(lambda tile: tile * 2, values, dtype=float, side_effects=True)
+            with pytest.raises(ro.ClusterError, match="has cancelled no launch"):
+                client.cancel()
+        wait_for_commit(client)
+        assert client.get_published("total").max().item() == 11
+        assert (noise.max().item() < 1, doubled.sum().item()) == (True, 8)
