@@ -24,7 +24,9 @@ def report_first_error_to_arrive():
 def free_version_before_commit():
     def begin_cut_and_free(rename_tables):
         cut = begin_cut(rename_tables)
-        rename_tables._versions._freed += [(version.id, version.placement) for version in cut.removed]
+        rename_tables.reduced_versions._versions._freed += [
+            (version.id, version.placement) for version in cut.removed
+        ]
         return cut
 
     begin_cut = tables.RenameTables.begin_cut

@@ -49,7 +49,7 @@ class EntryState(IntEnum):
     COMPLETE = 2
     """Complete without a fault, as is every older entry."""
     RETIRED = 3
-    """Part of the state that the program can observe. A new epoch queues it again."""
+    """Part of the state that the program can observe. A full replay queues it again."""
     COMMITTED = 4
 
 
@@ -93,6 +93,10 @@ class Entry(Struct, eq=False):
     sequence: SequenceNumber = SequenceNumber(0)
     summary: LaunchSummary = LaunchSummary()
     """Of the tasks that have finished since the last dispatch."""
+    task_digests: bytearray = field(default_factory=bytearray)
+    """Records of TASK_DIGEST_DTYPE, for the same tasks."""
+    expected_digests: dict[int, dict[int, int]] = field(default_factory=dict)
+    """For a step of a restricted replay. See Dispatch."""
     lost_tile_count: int = 0
     """The most tasks that had finished when a dispatch was undone."""
     departed_tile_count: int = 0
@@ -129,7 +133,8 @@ class Entry(Struct, eq=False):
     @property
     def log_bytes(self) -> int:
         """Return the memory of the driver that only a commit frees."""
-        return self.payload_bytes + sum([values.nbytes for values in self.uploads.values()])
+        upload_bytes = sum([values.nbytes for values in self.uploads.values()])
+        return self.payload_bytes + upload_bytes + len(self.task_digests)
 
     def get_output_versions(self) -> list[Version]:
         return [output.version for record in self.records for output in record.stage.outputs]

@@ -6,6 +6,7 @@ from typing import Protocol, assert_never
 
 from reorder.executor.messages import TaskRequest
 from reorder.node.context import EpochContext
+from reorder.node.kept_blocks import KeptBlocks
 from reorder.node.scheduling.actions import (
     Action,
     ExecutorExited,
@@ -31,6 +32,8 @@ from reorder.protocol.messages import (
     Dispatch,
     Free,
     InterruptedTile,
+    KeepBlocks,
+    ListBlocks,
     Message,
     Report,
     Squash,
@@ -38,7 +41,7 @@ from reorder.protocol.messages import (
     Upload,
 )
 from reorder.protocol.network import Network
-from reorder.storage.interface import CACHE_VERSION_ID, Store
+from reorder.storage.interface import Store
 
 logger = logging.getLogger(__name__)
 
@@ -88,6 +91,7 @@ class NodeMachine:
         self._store = store
         self._executors = executors
         self._scheduler = Scheduler(member, store)
+        self._kept_blocks = KeptBlocks(store)
         self.traffic = TrafficCounter(member)
         self._restored_keys = set(store.get_keys())
         self._epoch: _EpochState | None = None
@@ -131,6 +135,10 @@ class NodeMachine:
                 self._perform_actions(self._scheduler.handle_event(message))
             case Report():
                 context.tree.handle_report(peer, message)
+            case ListBlocks():
+                self._kept_blocks.list_blocks(context, message)
+            case KeepBlocks():
+                self._kept_blocks.keep_blocks(context, message)
             case Free():
                 self._perform_actions(self._scheduler.handle_event(message))
                 epoch.transfers.handle_message(peer, message)
@@ -169,6 +177,7 @@ class NodeMachine:
     def handle_tick(self, now: float) -> None:
         self.link.handle_tick(now)
         self.handle_busy_tick(now)
+        self._kept_blocks.handle_tick(now)
         self._is_progress_due = True
         if self._epoch is not None:
             self._epoch.transfers.repair.handle_tick(now)
@@ -257,9 +266,7 @@ class NodeMachine:
         transfers = TransferEngine(context, self._restored_keys)
         self._epoch = _EpochState(context, transfers)
         self._scheduler.begin_epoch(context, transfers.resolver)
-        for key in self._store.get_keys():
-            if key[0] not in view.catalog.versions and key[0] != CACHE_VERSION_ID:
-                self._store.discard(key)
+        self._kept_blocks.begin_epoch(view)
         roles = [index in shard.holders or index in shard.former_holders for shard in view.shards]
         self._discard_shards(view, {number for number, has_role in enumerate(roles) if not has_role})
         logger.info(

@@ -10,7 +10,7 @@ from msgspec import Struct, field
 
 from reorder.protocol.dispatch_level import DispatchLevel
 from reorder.protocol.identifiers import Epoch
-from reorder.protocol.version import Version
+from reorder.protocol.version import Version, get_member_shard
 
 MAX_BINDING_BYTES = 1 << 27
 """For the whole catalog. The coordinators keep it in memory, and send it in one message."""
@@ -129,10 +129,11 @@ class View(Struct, tag=True, array_like=True):
         return self.shards[shard].holders[0]
 
     def get_block_shard(self, version: Version, block: int) -> Shard:
-        return self.shards[version.placement.get_shard(block)]
+        shard = version.placement.get_shard(block)
+        return self.shards[shard] if shard >= 0 else Shard((get_member_shard(shard),))
 
     def get_block_primary(self, version: Version, block: int) -> Member:
-        return self.members[self.get_primary_index(version.placement.get_shard(block))]
+        return self.members[self.get_block_shard(version, block).holders[0]]
 
     def compute_capacity(self, get_member_bytes: Callable[[Member], int]) -> int:
         """Return the size of one copy of evenly placed data at which the first member is full."""

@@ -47,6 +47,8 @@ class FaultKind(IntEnum):
     """A predicted task read a file. Its launch has to run again once the real program reaches it."""
     STALE_RESULT = 6
     """A tile that a retry would have reused gave other values. The launch has to run again without reuse."""
+    DIGEST_MISMATCH = 7
+    """A task of a restricted replay gave other values than in its first run."""
 
 
 class TaskFault(Struct, frozen=True, array_like=True):
@@ -147,6 +149,8 @@ class Dispatch(Command):
     """An exception stops only its own tile, and is reported in Report.tile_faults instead of as a fault."""
     can_reuse: bool = True
     """If false, the nodes discard the results that they have kept for these stages."""
+    expected_digests: dict[int, dict[int, int]] = field(default_factory=dict)
+    """By stage and block. The outputs have had their keys before, and get them only with this digest."""
 
 
 class DefinePayloads(Command):
@@ -179,6 +183,27 @@ class Free(Command):
     version_ids: list[VersionId]
 
 
+class ListBlocks(Command):
+    """Discard the uncommitted blocks of earlier epochs except those of versions, and report a listing."""
+
+    sequence: SequenceNumber
+    versions: list[Version]
+
+
+class KeepBlocks(Command):
+    """Of the uncommitted blocks of earlier epochs, each member keeps those of versions in its shards."""
+
+    versions: list[Version]
+
+
+class BlockListing(Struct, array_like=True):
+    member_index: int
+    missing: dict[int, list[int]]
+    """By version id: the nonempty blocks whose primary the member is, and that it lacks."""
+    copies: dict[int, set[int]]
+    """By version id: the blocks that the member has, and whose primary it is not."""
+
+
 class Report(Message):
     """State of a subtree. All work that it received up to each watermark is complete or squashed."""
 
@@ -196,6 +221,9 @@ class Report(Message):
     """Of launches that run to their end, since the previous report."""
     interrupted_tile: InterruptedTile | None = None
     """Present if it ran longer than every other that the subtree reported since the last Squash."""
+    task_digests: dict[SequenceNumber, bytearray] = field(default_factory=dict)
+    """Records of tree.TASK_DIGEST_DTYPE, for the same tasks as summaries."""
+    listings: list[BlockListing] = field(default_factory=list)
 
 
 class Pull(Message):
@@ -256,6 +284,8 @@ DataMessage = (
     | Replicate
     | CancelReplication
     | Free
+    | ListBlocks
+    | KeepBlocks
     | Report
     | Pull
     | Fragment

@@ -3,11 +3,14 @@
 The driver is the root. Each subtree is a contiguous range of member indices, headed by its first member.
 """
 
+import struct
 from bisect import bisect_left
-from collections import Counter, OrderedDict, deque
+from collections import Counter, OrderedDict, defaultdict, deque
 from functools import lru_cache
 from itertools import pairwise
 from math import isqrt
+
+import numpy as np
 
 from reorder.protocol.identifiers import NO_SEQUENCE, Epoch, SequenceNumber
 from reorder.protocol.messages import (
@@ -15,11 +18,13 @@ from reorder.protocol.messages import (
     FIRST_TASK_KEY,
     RESULT_CHANNEL,
     STREAM_CHANNELS,
+    BlockListing,
     CancelReplication,
     Command,
     Dispatch,
     InterruptedTile,
     LaunchSummary,
+    ListBlocks,
     Replicate,
     Report,
     Squash,
@@ -41,6 +46,9 @@ packets per launch. See journal/node-structure.md.
 """
 MIN_ATTRIBUTED_SECONDS = 0.02
 """Faster tasks are left out of LaunchSummary.member_tile_counts, which keeps most reports small."""
+TASK_DIGEST_DTYPE = np.dtype([("stage", "<u4"), ("tile", "<u8"), ("digest", "<u8")])
+"""The record of one finished block, which is named by its first tile."""
+_pack_task_digest = struct.Struct("<IQQ").pack
 
 
 def _split_members(members: range, fan_out: int) -> list[range]:
@@ -125,6 +133,9 @@ class RetireTree:
         self.interrupted_tile: InterruptedTile | None = None
         """The longest-running tile that the last Squash has stopped."""
         self.summaries: dict[SequenceNumber, LaunchSummary] = {}
+        self.task_digests: defaultdict[SequenceNumber, bytearray] = defaultdict(bytearray)
+        """Records of TASK_DIGEST_DTYPE."""
+        self.listings: list[BlockListing] = []
         self.statistics: Counter[str] = Counter()
         """Increments of the client's statistics. Like outputs and summaries, a report empties them."""
         self._last_report = Report(epoch, NO_SEQUENCE, NO_SEQUENCE, None, None, [])
@@ -140,7 +151,7 @@ class RetireTree:
                 self._network.send(children[-1], command)
         if type(command) is Dispatch:
             self.launches.open_command(command.sequence, children)
-        elif type(command) is Replicate:
+        elif type(command) is Replicate or type(command) is ListBlocks:
             self.replicas.fault = None
             self.replicas.open_command(command.sequence, children)
         elif type(command) is Squash:
@@ -158,6 +169,8 @@ class RetireTree:
         reused_tile_count: int = 0,
     ) -> None:
         """Count finished tiles, each exactly once and before their launch is finished."""
+        if summary.digest:
+            self.task_digests[key[0]] += _pack_task_digest(key[1], key[2], summary.digest)
         # The odd factor tells equal outputs of different stages apart, and loses no bit of the digest.
         digest = summary.digest * (2 * key[1] + 1) % DIGEST_MODULUS
         self._add_summary(
@@ -193,6 +206,9 @@ class RetireTree:
         self.tile_faults += report.tile_faults
         for sequence, summary in report.summaries.items():
             self._add_summary(sequence, summary)
+        for sequence, records in report.task_digests.items():
+            self.task_digests[sequence] += records
+        self.listings += report.listings
         if report.statistics:
             self.statistics.update(report.statistics)
         self.launches.record_child_watermark(child, report.launch_watermark)
@@ -232,6 +248,8 @@ class RetireTree:
             report = Report(self._epoch, launches.value, replicas.value, fault, replica_fault, outputs)
             report.summaries, report.statistics = self.summaries, dict(self.statistics)
             report.tile_faults, self.tile_faults = self.tile_faults, []
+            report.task_digests, self.task_digests = self.task_digests, defaultdict(bytearray)
+            report.listings, self.listings = self.listings, []
             report.interrupted_tile, last.interrupted_tile = tile, self.interrupted_tile
             self._network.send(parent, report)
             self._last_report_time = now

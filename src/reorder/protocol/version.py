@@ -1,12 +1,13 @@
 """Immutable array versions, their division into blocks, and the placement of blocks on shards."""
 
 import ast
+from collections.abc import Mapping, Sequence
 from functools import lru_cache
 from math import prod
 from typing import Any
 
 import numpy as np
-from msgspec import Struct
+from msgspec import Struct, msgpack
 
 from reorder.protocol.grid import Grid, Region, get_cell_region, get_chunk_counts, get_grid_shape
 from reorder.protocol.identifiers import VersionId, VersionSerial
@@ -35,18 +36,47 @@ def decode_dtype(code: str) -> np.dtype[Any]:
     return dtype
 
 
-class Placement(Struct, frozen=True, array_like=True, gc=False):
+def get_member_shard(member_index: int) -> int:
+    """Return a shard number that stands for one member of the current epoch, and vice versa."""
+    return ~member_index
+
+
+@lru_cache(maxsize=256)
+def _decode_assignments(data: bytes) -> tuple[dict[int, int], dict[int, list[int]]]:
+    """Return the shard of each block, and the blocks of each shard."""
+    shards: dict[int, int] = msgpack.decode(data)
+    blocks: dict[int, list[int]] = {}
+    for block, shard in shards.items():
+        blocks.setdefault(shard, []).append(block)
+    return shards, blocks
+
+
+class Placement(Struct, frozen=True, array_like=True, omit_defaults=True, gc=False):
     """Spreads block_count blocks evenly, in order, over shard_count shards, starting at offset."""
 
     block_count: int
     shard_count: int
     offset: int
+    assignments: bytes = b""
+    """If not empty, the only blocks that exist, with their shards. Such a placement is never committed."""
+
+    def assign_blocks(self, shards: Mapping[int, int]) -> "Placement":
+        """Return the placement that has only the blocks that are keys of shards."""
+        assignments = msgpack.encode(dict(sorted(shards.items())))
+        return Placement(self.block_count, self.shard_count, self.offset, assignments)
+
+    def get_all_blocks(self) -> Sequence[int]:
+        return list(_decode_assignments(self.assignments)[0]) if self.assignments else range(self.block_count)
 
     def get_shard(self, block: int) -> int:
+        if self.assignments:
+            return _decode_assignments(self.assignments)[0][block]
         return (self.offset + block * self.shard_count // self.block_count) % self.shard_count
 
-    def get_blocks(self, shard: int) -> range:
+    def get_blocks(self, shard: int) -> Sequence[int]:
         """Return the blocks of one shard, in constant time."""
+        if self.assignments:
+            return _decode_assignments(self.assignments)[1].get(shard, ())
         if shard >= self.shard_count:
             return range(0)
         rank = (shard - self.offset) % self.shard_count
@@ -68,7 +98,7 @@ class Version(Struct, frozen=True, eq=False, array_like=True, gc=False):
     blocks: Grid
     placement: Placement
     id: VersionId = NO_VERSION_ID
-    """Name on the nodes. Each dispatch, including a replay, assigns an id that was never used before.
+    """Name on the nodes. Each dispatch, including a full replay, assigns an id that was never used before.
 
     In the driver, core.versions.VersionTable owns it. It is NO_VERSION_ID unless the version is on the nodes.
     """

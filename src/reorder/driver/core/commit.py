@@ -108,6 +108,12 @@ class Committer:
         if is_commit_required or self._tables.dead_cut_bytes >= MIN_LARGE_CUT_BYTES:
             self._abandon_cut(attempt, dispatcher)
 
+    def handle_epoch(self, dispatcher: Dispatcher) -> None:
+        """End the cut in progress, which the coordinators have not recorded. Its copies serve the next."""
+        if self._attempt is not None:
+            self._abandon_cut(self._attempt, dispatcher)
+        self._tables.forget_replication()
+
     def _abandon_cut(self, attempt: _Attempt, dispatcher: Dispatcher) -> None:
         dispatcher.cancel_replication()
         self._tables.abandon_cut(attempt.cut)
@@ -171,11 +177,13 @@ class Committer:
         self._attempt, self._has_partial_copies = None, False
         if attempt.durability_request is not None:
             attempt.durability_request.finish()
+        self._tables.reduced_versions.forget_entries(attempt.backlog.entries)
         self._committed_entries += attempt.backlog.entries
 
     def discard_uncommitted(self) -> list[Entry]:
         """Return to the committed table, and return the entries that had retired since, oldest first."""
         entries = [*(self._attempt.backlog.entries if self._attempt else []), *self.backlog.entries]
         self._attempt, self.backlog, self._has_partial_copies = None, Backlog(), False
+        self._tables.reduced_versions.forget_entries(entries)
         self._tables.discard_uncommitted()
         return entries

@@ -16,6 +16,8 @@ from reorder.protocol.messages import (
     DefinePayloads,
     Dispatch,
     Free,
+    KeepBlocks,
+    ListBlocks,
     Replicate,
     Squash,
     TaskKey,
@@ -64,9 +66,10 @@ class Dispatcher:
         targets: set[int] = set()
         for placement, include_backups in set(placements):
             executor_count = len(self.view.shards) // self.view.shards_per_executor
-            if placement.block_count > MAX_ROUTED_BLOCKS or placement.block_count >= executor_count:
+            blocks = placement.get_all_blocks()
+            if len(blocks) > MAX_ROUTED_BLOCKS or len(blocks) >= executor_count:
                 return None
-            for block in range(placement.block_count):
+            for block in blocks:
                 holders = self.view.shards[placement.get_shard(block)].holders
                 targets.update(holders if include_backups else holders[:1])
         return sorted(targets)
@@ -94,12 +97,18 @@ class Dispatcher:
                 entry.return_time,
                 entry.runs_to_end,
                 can_reuse=entry.can_reuse,
+                expected_digests=entry.expected_digests,
             )
         )
         self.tree.launches.finish_command(entry.sequence)
-        for version, values in entry.uploads.items():
-            for block in range(version.placement.block_count):
-                uploads = self._iterate_uploads(entry.sequence, version, version.id, block, values)
+        for stage in (
+            (record.stage for record in entry.records if record.stage.is_upload) if entry.uploads else ()
+        ):
+            version = stage.outputs[0].version
+            for block in stage.loop.placement.get_all_blocks():
+                uploads = self._iterate_uploads(
+                    entry.sequence, version, version.id, block, entry.uploads[version]
+                )
                 self.network.send_bulk(
                     self.view.get_block_primary(version, block).address, uploads, lambda: None
                 )
@@ -144,6 +153,16 @@ class Dispatcher:
         )
         self.tree.replicas.finish_command(sequence)
         return sequence
+
+    def list_blocks(self, versions: list[Version]) -> SequenceNumber:
+        """Return the sequence number that the replica watermark reaches when tree.listings is complete."""
+        sequence = self._allocate_sequence()
+        self.tree.forward_command(ListBlocks(self.view.epoch, None, self._fan_out, sequence, versions))
+        self.tree.replicas.finish_command(sequence)
+        return sequence
+
+    def keep_blocks(self, versions: list[Version]) -> None:
+        self.tree.forward_command(KeepBlocks(self.view.epoch, None, self._fan_out, versions))
 
     def cancel_replication(self) -> None:
         self.tree.forward_command(CancelReplication(self.view.epoch, None, self._fan_out))

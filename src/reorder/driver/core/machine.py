@@ -3,6 +3,7 @@
 Only the driver's I/O thread calls it. The user's thread reaches it through driver.channel.
 """
 
+import logging
 from collections import Counter, deque
 from collections.abc import Callable
 
@@ -13,8 +14,10 @@ from reorder.driver.core.kernels import KernelHistory
 from reorder.driver.core.limits import Limits, compute_limits
 from reorder.driver.core.observation import ObservationTracker
 from reorder.driver.core.recovery_policy import RecoveryPolicy
+from reorder.driver.core.replay_plan import UnrestrictableReplayError
 from reorder.driver.core.request_queue import RequestQueue
 from reorder.driver.core.requests import SyncLevel, SyncRequest
+from reorder.driver.core.restricted_replay import RestrictedReplay, can_restrict_replay
 from reorder.driver.core.tables import RenameTables
 from reorder.driver.core.versions import VersionTable
 from reorder.driver.core.window import Window
@@ -32,6 +35,9 @@ from reorder.protocol.link import CoordinatorLink, DriverIdentity, LinkMessage
 from reorder.protocol.messages import FaultKind, Fragment, Message, Missing, Report, TaskFault
 from reorder.protocol.network import Network
 
+logger = logging.getLogger(__name__)
+
+NO_LOAD = Load()
 MAX_DELAYED_FREE_BYTES = 1 << 20
 """In a predicted loop, less is freed with the next dispatch, which saves each launch a packet."""
 
@@ -66,6 +72,7 @@ class DriverCore:
         """While set, submitted entries and requests are dropped: they are younger than the failure."""
         self.fatal_error: ClusterError | None = None
         self._network = network
+        self._replay: RestrictedReplay | None = None
         self._cut_policy = CutPolicy(settings.commit_interval)
         self._last_position = self._last_launch_position = LaunchPosition(0)
         self._now = 0.0
@@ -178,7 +185,7 @@ class DriverCore:
             has_progress = self.window.has_new_results
             if has_progress:
                 self.recovery.handle_progress()
-            self._replay_uncommitted(view)
+            self._end_epoch(view)
             self.recovery.handle_epoch(self._has_work() and not is_growth and not has_progress)
         elif view.members:
             self.tables = RenameTables(view.catalog, self.versions)
@@ -191,15 +198,18 @@ class DriverCore:
         self.versions.begin_epoch(view.epoch)
         self.window.dispatcher = Dispatcher(view, self._network, self.settings.fan_out)
         self._cut_policy.handle_view(view)
+        self.tables.reduced_versions.handle_view(view)
         if view.members:
             self.limits = compute_limits(view, self.settings)
+        if self.is_attached:
+            self._begin_replay()
         self.is_attached = True
         if self.recovery.has_too_many_restarts:
             self._abandon_work()
 
-    def _replay_uncommitted(self, view: View) -> None:
-        """Learn from view whether the cut in progress committed, and queue every later entry again."""
-        # The nodes discard all uncommitted work themselves, so the old epoch needs no more commands.
+    def _end_epoch(self, view: View) -> None:
+        """Learn from view whether the cut in progress committed, and queue the unretired entries again."""
+        # The nodes cancel all tasks themselves, so the old epoch needs no more commands.
         self.window.dispatcher.mute()
         self._requests.reader.forget_pulls()
         self.committer.handle_cut_number(view.catalog.cut_number)
@@ -208,11 +218,48 @@ class DriverCore:
             raise RuntimeError(f"cut_number={view.catalog.cut_number} differs from {self.tables.cut_number}")
         members, old_members = set(view.members), self.window.dispatcher.view.members
         self.window.count_departed_tiles([i for i, member in enumerate(old_members) if member not in members])
-        self.window.requeue_entries(self._discard_uncommitted())
-        self.tables.forget_replication()
+        self.committer.handle_epoch(self.window.dispatcher)
+        self.window.reset_entries()
         for entry in self.window.queued:
             entry.is_replay = True
         self.statistics["recoveries"] += 1
+
+    def _begin_replay(self) -> None:
+        """Restore what the retired entries have lost."""
+        entries = [*self.committer.backlog.entries]
+        # Only a full replay commits on its way, and so advances between failures that keep coming.
+        is_starved = self._replay is not None and self.recovery.forces_cuts
+        self._replay = None
+        if can_restrict_replay(entries) and not is_starved:
+            dispatcher = self.window.dispatcher
+            self._replay = RestrictedReplay(entries, self.tables, self.versions, dispatcher, self.statistics)
+        else:
+            self._replay_in_full()
+
+    def _advance_replay(self, replay: RestrictedReplay) -> None:
+        try:
+            replay.advance(self.limits.window)
+        except UnrestrictableReplayError as error:
+            logger.info("Replaying every uncommitted launch, because %s", error)
+            self._replay_in_full()
+        else:
+            if replay.is_finished:
+                self._replay = None
+
+    def _replay_in_full(self) -> None:
+        """Discard every uncommitted block, and queue the retired entries again."""
+        replay, self._replay, entries = self._replay, None, self._discard_uncommitted()
+        if replay is not None and replay.has_dispatched:
+            self.window.requeue_entries(entries)
+            replay.abandon()
+        else:
+            # A Squash or a Free would also discard the results of slow tasks, which the replay reuses.
+            self.window.reset_entries(entries)
+            self.versions.take_freed()
+        self.window.dispatcher.keep_blocks([])
+        for entry in entries:
+            entry.is_replay = True
+        self.statistics["replays_full"] += any(entry.records for entry in entries)
 
     def _discard_uncommitted(self) -> list[Entry]:
         self.observations.discard_uncommitted()
@@ -254,15 +301,21 @@ class DriverCore:
 
     def _advance_pipeline(self) -> None:
         window, now = self.window, self._now
+        if self._replay is not None and window.dispatcher.can_dispatch:
+            self._advance_replay(self._replay)
         window.collect_reports(now)
-        self._retire_and_commit()
-        self._resolve_oldest_entry()
-        self._requests.serve_requests()
-        if window.dispatcher.can_dispatch:
+        if (replay := self._replay) is None:
+            self._retire_and_commit()
+            self._resolve_oldest_entry()
+            self._requests.serve_requests()
+        if window.dispatcher.can_dispatch and (replay is None or replay.is_dispatched):
             if self.versions.freed_bytes > MAX_DELAYED_FREE_BYTES or not window.awaits_predictions:
                 window.dispatcher.send_frees(self.versions.take_freed())
             prediction_limit = self.limits.get_prediction_limit(self.tables.stored_bytes)
-            window.dispatch_entries(self._admit_effects, self.limits.window, prediction_limit, now)
+            replay_load = NO_LOAD if replay is None else replay.load
+            window.dispatch_entries(
+                self._admit_effects, self.limits.window, prediction_limit, replay_load, now
+            )
             if window.running and not window.running[0].records:
                 self._advance_pipeline()
 
@@ -312,6 +365,7 @@ class DriverCore:
             self.statistics["tasks_committed"] += entry.load.tasks
             self._record_event(entry, "committed")
             entry.uploads, entry.split, entry.state = {}, None, EntryState.COMMITTED
+            entry.task_digests = bytearray()
 
     @property
     def has_uncommitted_launches(self) -> bool:
@@ -363,6 +417,8 @@ class DriverCore:
         return self.observations.can_observe(entry.position)
 
     def _admit_effects(self, entry: Entry) -> bool:
+        if self._replay is not None:
+            return False
         if not (self._can_run_effects(entry) and self.link.have_former_leases_expired):
             return False
         self._observe_state_before(entry)
@@ -452,6 +508,8 @@ class DriverCore:
             f"({view.reason})"
         )
         self.recovery.handle_rollback()
+        if self._replay is not None:
+            self._replay_in_full()
         if not self.window.is_empty or self._is_commit_stalled():
             self._roll_back_to_commit(NodeLostError(reason))
         else:

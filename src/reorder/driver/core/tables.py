@@ -4,6 +4,7 @@ from collections import Counter
 from typing import NamedTuple
 
 from reorder.driver.core.descriptions import DescriptionTable
+from reorder.driver.core.reduced_versions import ReducedVersions
 from reorder.driver.core.versions import VersionTable
 from reorder.driver.entry import Entry
 from reorder.driver.launch import Value
@@ -41,10 +42,10 @@ def make_cut_message(cut: PendingCut, durable: DurablePart) -> Cut:
 
 
 class RenameTables:
-    """A version is freed as soon as neither table, nor the cut in progress, refers to it."""
+    """A version is released as soon as neither table, nor the cut in progress, refers to it."""
 
     def __init__(self, catalog: Catalog, versions: VersionTable) -> None:
-        self._versions = versions
+        self.reduced_versions = ReducedVersions(versions)
         versions.add_committed(catalog.versions.values())
         self._replicated: set[Version] = set()
         """Committed versions that every holder has confirmed in this epoch."""
@@ -80,6 +81,7 @@ class RenameTables:
         self._replicated.clear()
 
     def retire_entry(self, entry: Entry) -> None:
+        self.reduced_versions.retire_entry(entry)
         counts = self._reference_counts
         unreferenced = entry.get_output_versions()
         for version in unreferenced:
@@ -114,7 +116,7 @@ class RenameTables:
 
     def _release_version(self, version: Version) -> None:
         self.stored_bytes -= version.nbytes
-        self._versions.free_version(version)
+        self.reduced_versions.release_version(version)
 
     def is_live(self, version: Version) -> bool:
         return version in self._reference_counts
@@ -153,7 +155,7 @@ class RenameTables:
         return cut
 
     def abandon_cut(self, cut: PendingCut) -> None:
-        """Return the changes of cut, which was never proposed, to those of the next cut."""
+        """Return the changes of cut, which cannot commit any more, to those of the next cut."""
         self._changed_keys = dict.fromkeys(cut.values) | self._changed_keys
         self._removed = dict.fromkeys(cut.removed) | self._removed
         self.reclaimable_bytes += sum(version.nbytes for version in cut.removed) - self.dead_cut_bytes

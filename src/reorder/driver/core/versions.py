@@ -23,7 +23,7 @@ class VersionTable:
     def begin_epoch(self, epoch: Epoch) -> None:
         """Ids start from the epoch, so that no other epoch or driver repeats them."""
         self._last_id = epoch << ID_BITS_PER_EPOCH
-        # The nodes discard uncommitted and removed versions themselves.
+        # The nodes discard every version of an earlier epoch that neither the catalog nor KeepBlocks names.
         self.take_freed()
 
     def add_committed(self, versions: Iterable[Version]) -> None:
@@ -33,8 +33,11 @@ class VersionTable:
         for version in versions:
             if version.id:
                 raise RuntimeError(f"the version with serial={version.serial} already has id={version.id}")
-            self._last_id += 1
-            self._set_id(version, VersionId(self._last_id))
+            self._set_id(version, self.allocate_id())
+
+    def allocate_id(self) -> VersionId:
+        self._last_id += 1
+        return VersionId(self._last_id)
 
     def transfer_ids(self, sources: Iterable[Version], targets: Iterable[Version]) -> None:
         """Let each target name the blocks of its source, as when a launch adopts its prediction."""

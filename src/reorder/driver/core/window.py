@@ -154,7 +154,7 @@ class Window:
         self._reserve_load(entry)
         entry.state, entry.sequence = EntryState.DISPATCHED, prediction.sequence
         entry.outputs, entry.dispatch_time = prediction.outputs, prediction.dispatch_time
-        entry.summary = prediction.summary
+        entry.summary, entry.task_digests = prediction.summary, prediction.task_digests
         self._by_sequence[entry.sequence] = entry
         # Only entries without stages can be queued ahead of a running prediction.
         self.running += [*self.queued, entry]
@@ -170,9 +170,19 @@ class Window:
             self._drop_entries(self.running_predictions)
 
     def dispatch_entries(
-        self, admit_effects: Callable[[Entry], bool], limit: Load, prediction_limit: Load, now: float
+        self,
+        admit_effects: Callable[[Entry], bool],
+        limit: Load,
+        prediction_limit: Load,
+        replay_load: Load,
+        now: float,
     ) -> None:
-        """Dispatch what may run. One that runs alone also needs admit_effects, once it is the oldest."""
+        """Dispatch what may run. One that runs alone also needs admit_effects, once it is the oldest.
+
+        replay_load is what a restricted replay occupies of both limits.
+        """
+        if replay_load.launches:
+            limit, prediction_limit = limit.subtract(replay_load), prediction_limit.subtract(replay_load)
         while self.queued:
             entry = self.queued[0]
             if entry.records:
@@ -180,9 +190,8 @@ class Window:
                     return
                 if entry.runs_alone and (self.complete or self.running or not admit_effects(entry)):
                     return
-                if self._dispatched_load.launches and not self._dispatched_load.add(entry.load).is_within(
-                    limit
-                ):
+                is_occupied = self._dispatched_load.launches or replay_load.launches
+                if is_occupied and not self._dispatched_load.add(entry.load).is_within(limit):
                     return
                 if not self._dispatch_entry(entry, now):
                     return
@@ -257,6 +266,10 @@ class Window:
             if (entry := self._by_sequence.get(sequence)) is not None:
                 entry.summary = entry.summary.combine(summary)
         tree.summaries.clear()
+        for sequence, records in tree.task_digests.items():
+            if (entry := self._by_sequence.get(sequence)) is not None:
+                entry.task_digests += records
+        tree.task_digests.clear()
         for tile_fault in tree.tile_faults:
             if (entry := self._by_sequence.get(tile_fault.key[0])) is not None:
                 entry.tile_faults.append(tile_fault)
@@ -328,7 +341,7 @@ class Window:
             self._versions.free_version(version)
         entry.state, entry.sequence, entry.outputs = EntryState.QUEUED, SequenceNumber(0), []
         entry.lost_tile_count = max(entry.lost_tile_count, entry.summary.tile_count)
-        entry.summary, entry.tile_faults = LaunchSummary(), []
+        entry.summary, entry.task_digests, entry.tile_faults = LaunchSummary(), bytearray(), []
 
     def _drop_entries(self, entries: deque[Entry]) -> None:
         while entries:
@@ -339,6 +352,10 @@ class Window:
     def requeue_entries(self, retired_entries: Iterable[Entry] = ()) -> None:
         """Undo every dispatch. retired_entries, which are older than the window, join it again."""
         self.dispatcher.squash_after(FIRST_TASK_KEY)
+        self.reset_entries(retired_entries)
+
+    def reset_entries(self, retired_entries: Iterable[Entry] = ()) -> None:
+        """Like requeue_entries, if the nodes run nothing of this epoch."""
         self.fault = None
         self.queued_predictions.clear()
         self._drop_entries(self.running_predictions)

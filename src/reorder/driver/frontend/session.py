@@ -50,6 +50,8 @@ STATISTIC_NAMES = (
     "read_reissues",
     "stale_reissues",
     "recoveries",
+    "replays_restricted",
+    "replays_full",
     "cuts_committed",
     "cuts_abandoned",
     "digest_mismatches",

@@ -114,6 +114,8 @@ class ResultAdopter:
         return launch.checked_count <= launch.context.member.executor_count
 
     def _adopt_block(self, task: BlockTask, cached: CachedResult) -> None:
+        if not self._table.verify_digest(task, cached.result.digest):
+            return
         for key, source_key in zip(task.get_output_keys(), cached.keys, strict=True):
             task.launch.resolver.add_alias(key, source_key)
         task.reused_count = task.tile_count

@@ -78,6 +78,8 @@ class ResultCache:
         self._live: dict[int, list[CachedResult]] = {}
         """By the id of the first output version."""
         self._retained: dict[tuple[int, Region], list[CachedResult]] = {}
+        self._retained_by_version: dict[int, list[CachedResult]] = {}
+        """Those of _retained whose version a restricted replay may keep, until its Free."""
         self._indices = count()
         self._driver: str | None = None
         self._next_scan_time = 0.0
@@ -149,8 +151,10 @@ class ResultCache:
         self._discard_results(lambda cached: cached.signature in signatures)
 
     def forget_versions(self, version_ids: Iterable[VersionId]) -> None:
-        for version_id in version_ids if self._live else ():
+        for version_id in version_ids if self._live or self._retained_by_version else ():
             self._live.pop(version_id, None)
+            for cached in self._retained_by_version.pop(version_id, ()):
+                self.discard_result(cached)
 
     def handle_squash(self, epoch: Epoch, key: TaskKey) -> None:
         """Keep the results of the oldest squashed launch for a retry, and none of a younger one."""
@@ -173,12 +177,18 @@ class ResultCache:
     def begin_epoch(self, view: View) -> None:
         """Keep the uncommitted results. Call this before their versions are discarded."""
         live, self._live = self._live, {}
+        self._retained_by_version = {
+            version_id: results
+            for version_id, results in self._retained_by_version.items()
+            if any(map(self.has_blocks, results))
+        }
         if view.driver not in (None, self._driver):  # A detached driver may attach again.
             self._driver = view.driver
             self._discard_results(lambda cached: True)
             return
         for version_id, results in live.items():
             if version_id not in view.catalog.versions:
+                self._retained_by_version[version_id] = results
                 for cached in results:
                     self._retain_result(cached)
 

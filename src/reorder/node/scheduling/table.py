@@ -112,6 +112,8 @@ class TaskTable:
                 self._reject_kept_results(task)
                 return
             split.result.digest = split.compute_digest()
+            if not self.verify_digest(task, split.result.digest):
+                return
             task.output_buffers = self.splits.pop(task).buffers
             self.name_outputs(task)
             self.complete_result(task, split.result)
@@ -144,6 +146,14 @@ class TaskTable:
 
     # Success
 
+    def verify_digest(self, task: BlockTask, digest: int | None) -> bool:
+        """Fail a task that would give other bytes to a key than it had. Return whether task continues."""
+        digests = task.launch.command.expected_digests.get(task.key[1])
+        if digests is None or digests[task.block] == digest:
+            return True
+        self.fail_task(task, TaskFault(task.key, FaultKind.DIGEST_MISMATCH, b""))
+        return False
+
     def name_outputs(self, task: PrimaryTask) -> None:
         for key, buffer in zip(task.get_output_keys(), task.output_buffers, strict=True):
             task.launch.resolver.add_block(key, buffer)
@@ -154,6 +164,8 @@ class TaskTable:
             result.summary.digest, _convert_result(task, result)
         ):
             self._reject_kept_results(task)
+            return
+        if not self.verify_digest(task, result.summary.digest):
             return
         self.name_outputs(task)
         if result.input_keys and not result.failures:

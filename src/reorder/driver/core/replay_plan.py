@@ -1,0 +1,215 @@
+"""Walks the log backwards from the missing blocks to the tasks that compute them again.
+
+A version with an id is on the nodes. Its missing blocks are computed under their old keys, and a node names
+such a block only if its digest is that of the first run. A freed version is computed only in the regions that
+are read, as a temporary with a new id.
+"""
+
+from collections import defaultdict
+from collections.abc import Callable
+from typing import NamedTuple
+
+import numpy as np
+from msgspec.structs import replace
+
+from reorder.driver.core import partial_stages
+from reorder.driver.core.block_listing import BlockIndex
+from reorder.driver.entry import Entry, StageRecord
+from reorder.primitives.expressions import get_versions
+from reorder.primitives.stage import Stage
+from reorder.protocol.grid import Region
+from reorder.protocol.identifiers import VersionId
+from reorder.protocol.tree import TASK_DIGEST_DTYPE
+from reorder.protocol.version import Version, get_member_shard
+
+STAGE_COST = 4
+"""Planning a stage takes as long as following the reads of this many blocks."""
+
+
+class UnrestrictableReplayError(Exception):
+    """Only the full replay can, or should, restore the missing blocks. args[0] is the reason."""
+
+
+class ReplayStep(NamedTuple):
+    entry: Entry
+    """The derived stages of one entry of the log. It is dispatched, and never enters the window."""
+    dead_versions: list[Version]
+    """The temporaries that no later step reads."""
+
+
+class _PlannedStage(NamedTuple):
+    record: StageRecord
+    """Of the original."""
+    stage: Stage
+    expected_digests: dict[int, int]
+
+
+class ReplayPlanner:
+    def __init__(
+        self,
+        entries: list[Entry],
+        index: BlockIndex,
+        is_live: Callable[[Version], bool],
+        max_cost: float,
+        part_count: int,
+    ) -> None:
+        """entries have retired and not committed. max_cost bounds the number of blocks that are followed."""
+        self._entries = entries
+        self._index = index
+        self._is_live = is_live
+        self._remaining_cost = max_cost
+        self._part_count = part_count
+        self._reads: defaultdict[Version, list[Region]] = defaultdict(list)
+        self._indivisible: set[Version] = set()
+        self._temporaries: dict[Version, Version] = {}
+        """By the freed version for which each stands."""
+        self._producers: dict[Version, tuple[Entry, int]] = {}
+        self.tile_count = 0
+        """The tiles that run again."""
+
+    def plan_steps(self, allocate_id: Callable[[], VersionId]) -> list[ReplayStep]:
+        """Return the steps in program order, or raise UnrestrictableReplayError."""
+        plans = [(entry, self._plan_entry(entry)) for entry in reversed(self._entries)]
+        replacements = {}
+        for version, temporary in self._temporaries.items():
+            replacements[version] = replacements[temporary] = replace(temporary, id=allocate_id())
+        steps, unread = [], set(replacements.values())
+        for entry, plan in plans:
+            if plan:
+                step = _make_step_entry(entry, plan, replacements)
+                versions = [*step.get_output_versions(), *(v for item in step.records for v in item.inputs)]
+                steps.append(ReplayStep(step, [v for v in dict.fromkeys(versions) if v in unread]))
+                unread.difference_update(versions)
+        return steps[::-1]
+
+    def _add_cost(self, cost: int) -> None:
+        self._remaining_cost -= cost
+        if self._remaining_cost < 0:
+            raise UnrestrictableReplayError("planning would take a large part of the time of the full replay")
+
+    def _plan_entry(self, entry: Entry) -> list[_PlannedStage]:
+        plan: list[_PlannedStage] = []
+        for stage_index in reversed(range(len(entry.records))):
+            versions = [output.version for output in entry.records[stage_index].stage.outputs]
+            if any(version.id or version in self._reads for version in versions):
+                plan += self._plan_stage(entry, stage_index)
+        return plan[::-1]
+
+    def _plan_stage(self, entry: Entry, stage_index: int) -> list[_PlannedStage]:
+        record = entry.records[stage_index]
+        stage, plan, blocks = record.stage, [], set[int]()
+        if (divided := self._divide_stage(stage)) is not None:
+            return [self._plan_run(entry, stage_index, divided)]
+        for version in (output.version for output in stage.outputs):
+            lost_blocks, holders = self._locate_blocks(version)
+            blocks.update(lost_blocks)
+            if holders:
+                shards = {block: get_member_shard(member) for block, member in holders.items()}
+                source = replace(version, placement=version.placement.assign_blocks(shards))
+                self._add_cost(STAGE_COST)
+                plan.append(
+                    _PlannedStage(record, partial_stages.make_copy_stage(source, version, holders), {})
+                )
+        if not blocks:
+            return plan
+        for version in (output.version for output in stage.outputs if not output.version.id):
+            self._temporaries[version] = version
+        shared_blocks = set(filter(stage.is_block_shared, blocks))
+        plan += self._plan_shared_blocks(record, sorted(shared_blocks))
+        if blocks - shared_blocks:
+            selection = partial_stages.select_blocks(replace(stage, base=None), blocks - shared_blocks)
+            plan.append(self._plan_run(entry, stage_index, selection))
+        return plan
+
+    def _divide_stage(self, stage: Stage) -> Stage | None:
+        version = stage.outputs[0].version
+        if version.id or len(stage.outputs) > 1 or version in self._indivisible:
+            return None
+        if not partial_stages.has_divisible_operands(stage):
+            return None
+        if (
+            divided := partial_stages.divide_stage(stage, self._reads[version], self._part_count)
+        ) is not None:
+            self._temporaries[version] = divided.outputs[0].version
+        return divided
+
+    def _locate_blocks(self, version: Version) -> tuple[list[int], dict[int, int]]:
+        """Return the required blocks that no member has, and a source for each that its primary lacks."""
+        blocks = self._index.get_missing_blocks(version)
+        if not self._is_live(version):
+            read_blocks = partial_stages.find_blocks(version.blocks, self._reads.get(version, ()))
+            blocks = sorted(set(blocks).intersection(read_blocks)) if version.id else read_blocks
+        holders = self._index.find_copies(version, blocks) if version.id else {}
+        return [block for block in blocks if block not in holders], holders
+
+    def _plan_run(self, entry: Entry, stage_index: int, stage: Stage) -> _PlannedStage:
+        """Record what stage, which is derived from a stage of entry, reads."""
+        if not entry.is_reproducible or entry.runs_alone:
+            raise UnrestrictableReplayError("a launch that would run again is not reproducible")
+        if any(record.stage.released for record in entry.records):
+            raise UnrestrictableReplayError("the temporaries of a launch in passes do not fit together")
+        record, blocks = entry.records[stage_index], stage.loop.placement.get_all_blocks()
+        self._add_cost(STAGE_COST + len(blocks) * bool(record.inputs))
+        if not partial_stages.has_divisible_operands(stage):
+            self._indivisible.update(record.inputs)
+        for block in blocks if record.inputs else ():
+            for version, region in stage.get_block_reads(block):
+                self._reads[version].append(region)
+        self.tile_count += partial_stages.count_tiles(record.stage, stage)
+        is_checked = not stage.is_upload and any(output.version.id for output in stage.outputs)
+        return _PlannedStage(record, stage, get_digests(entry, stage_index, [*blocks]) if is_checked else {})
+
+    def _plan_shared_blocks(self, record: StageRecord, blocks: list[int]) -> list[_PlannedStage]:
+        """Copy blocks that a partial write shared, from the nearest version that has or wrote each."""
+        target, source, plan = record.stage.outputs[0].version, record.stage.base, []
+        while blocks and source is not None:
+            self._add_cost(1 + len(blocks) // 8)
+            copied, blocks, digests, base = blocks, [], {}, None
+            if not source.id:
+                entry, stage_index = self._find_producer(source)
+                stage = entry.records[stage_index].stage
+                blocks, base = list(filter(stage.is_block_shared, copied)), stage.base
+                copied = sorted(set(copied).difference(blocks))
+                if copied and len(stage.outputs) > 1:
+                    raise UnrestrictableReplayError("a shared block has no digest of its own")
+                if copied and not stage.is_upload:
+                    digests = get_digests(entry, stage_index, copied)
+            if copied:
+                self._reads[source] += map(source.get_block_region, copied)
+                plan.append(
+                    _PlannedStage(record, partial_stages.make_copy_stage(source, target, copied), digests)
+                )
+            source = base
+        return plan
+
+    def _find_producer(self, version: Version) -> tuple[Entry, int]:
+        if not self._producers:
+            self._producers = {
+                output.version: (entry, stage_index)
+                for entry in self._entries
+                for stage_index, record in enumerate(entry.records)
+                for output in record.stage.outputs
+            }
+        return self._producers[version]
+
+
+def get_digests(entry: Entry, stage_index: int, blocks: list[int]) -> dict[int, int]:
+    """Return the digests with which blocks of a stage finished when entry last ran."""
+    records = np.frombuffer(bytes(entry.task_digests), TASK_DIGEST_DTYPE)
+    first_tiles = list(map(entry.records[stage_index].stage.loop.get_first_tile, blocks))
+    records = records[(records["stage"] == stage_index) & np.isin(records["tile"], first_tiles)]
+    digests = dict(zip(records["tile"].tolist(), records["digest"].tolist(), strict=True))
+    return {block: digests.get(tile, 0) for block, tile in zip(blocks, first_tiles, strict=True)}
+
+
+def _make_step_entry(entry: Entry, plan: list[_PlannedStage], replacements: dict[Version, Version]) -> Entry:
+    step = Entry([], {}, entry.load, entry.origin, return_time=entry.return_time, is_replay=True)
+    for stage_index, (record, stage, digests) in enumerate(plan):
+        derived = partial_stages.substitute_versions(stage, replacements)
+        inputs = [version for operand in derived.operands for version in get_versions(operand.expression)]
+        step.records.append(replace(record, stage=derived, inputs=inputs))
+        if derived.is_upload:
+            step.uploads[derived.outputs[0].version] = entry.uploads[stage.outputs[0].version]
+        if digests:
+            step.expected_digests[stage_index] = digests
+    return step
