@@ -53,4 +53,6 @@ def test_planted_bug_is_detected(tmp_path_factory, monkeypatch, bug_name):
         for seed in range(12)
     )
     violation = next(report.violations[0] for report in reports if report.violations)
-    assert violation.startswith(("P2", "output"))
+    # A driver that dies after it has seen an uncommitted irreproducible value leaves an array that is lost.
+    loss_labels = ["P4"] if bug_name == "observe_irreproducible_launch" else []
+    assert violation.startswith(("P2", "output", *loss_labels))
