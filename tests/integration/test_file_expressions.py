@@ -42,6 +42,11 @@ def corrupt_chunks(tmp_path, *indices):
         (tmp_path / f"a/c/{index}/0/0").write_bytes(b"corrupt")
 
 
+def assert_buffers_are_slabs(client):
+    """Without buffers, the window would hold only the small results."""
+    assert VALUES.nbytes // 8 < client.get_stats()["window_peak_bytes"] < VALUES.nbytes // 2
+
+
 def derive_fields(values):
     anomaly = values - values[0]
     anomaly *= 2
@@ -181,7 +186,8 @@ def test_consumer_of_a_large_rechunk_runs_in_passes(client, archive, small_clust
     series[5] = VALUES[5]
     launch_count = client.get_stats()["launches_dispatched"]
     result = summarize(series)
-    assert client.get_stats()["launches_dispatched"] - launch_count >= 3
+    assert client.get_stats()["launches_dispatched"] - launch_count == 1
+    assert_buffers_are_slabs(client)
     assert_same(result, (VALUES * 2).sum(axis=0) + np.arange(12) // tile_shape[1] * tile_shape[1], 1e-12)
 
 
@@ -191,7 +197,8 @@ def test_gather_of_more_than_fits_is_read_in_slabs(archive, small_cluster):
 
 def test_large_rechunk_is_written_in_passes(client, archive, small_cluster, tmp_path):
     ro.to_zarr(archive.rechunk((-1, 2, 3)) - 1, tmp_path / "series")
-    assert client.get_stats()["launches_dispatched"] >= 3
+    assert client.get_stats()["launches_dispatched"] == 1
+    assert_buffers_are_slabs(client)
     stored = zarr.open_array(tmp_path / "series")
     assert stored.chunks == (24, 2, 3)
     np.testing.assert_array_equal(stored[...], VALUES - 1)

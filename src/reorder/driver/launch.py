@@ -172,6 +172,8 @@ class Launch:
         "operation",
         "origin",
         "properties",
+        "refusal_reason",
+        "regrouped_stage",
         "reported_operands",
         "reports_arguments",
         "session",
@@ -193,6 +195,10 @@ class Launch:
         """By index of a stage that reads partial results: the inputs that its fault should name."""
         self.reports_arguments = True
         """Whether a fault names a region of an argument of the user's call, and not of an operand."""
+        self.regrouped_stage: Stage | None = None
+        """A built-in stage whose kernel accepts any box of tiles, so that passes may choose other blocks."""
+        self.refusal_reason = ""
+        """Why the results have to be stored, for the error if they do not fit."""
         self.cost: MeasuredCost | None = None
         """What the duration of this launch is a sample of."""
         self.writes: list[tuple[Register, Value]] = []

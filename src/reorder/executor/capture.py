@@ -7,7 +7,7 @@ import pickle
 import sys
 import warnings
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, chdir, contextmanager, suppress
 from functools import lru_cache
 from typing import Any, TextIO
 
@@ -102,14 +102,26 @@ class OutputCapture:
 
     def begin(self, environment: Environment) -> None:
         """Start a task under the driver's error state and warning filters, whatever the last task left."""
+        self._apply_environment(environment)
+        self._progress[LOGGED_TILE] = -1
+        self._is_active = True
+
+    def _apply_environment(self, environment: Environment) -> None:
         error_modes, filters = _load_environment(environment)
         np.seterr(**error_modes)
         # This also invalidates the per-module registries of warnings that have already been shown.
         warnings.resetwarnings()
         warnings.filters.extend(filters)  # type: ignore[attr-defined]
         warnings.showwarning = self._record_warning
-        self._progress[LOGGED_TILE] = -1
-        self._is_active = True
+
+    @contextmanager
+    def replace_environment(self, environment: Environment) -> Iterator[None]:
+        """Run part of a task under the environment of an earlier launch, which has shown its output."""
+        with self.discard_output(), warnings.catch_warnings(), np.errstate(), ExitStack() as stack:
+            self._apply_environment(environment)
+            with suppress(OSError):
+                stack.enter_context(chdir(environment.working_directory))
+            yield
 
     def get_tile_output(self) -> str:
         """Return the text of the current tile, which is kept even if the task's records were truncated."""

@@ -32,7 +32,7 @@ def compute_signature(stage: Stage, environment: Environment) -> bytes:
     """Return a digest of everything besides the operands' values that determines the result of a tile."""
     operands = [(_describe_geometry(stage, item), str(item.expression.dtype)) for item in stage.operands]
     outputs = [(item.axes, item.version.shape, item.version.dtype_code) for item in stage.outputs]
-    options = (stage.per_tile, stage.takes_context, stage.exact_dtypes, stage.lazy_operands)
+    options = (stage.per_tile, stage.takes_context, stage.exact_dtypes, stage.lazy_operands, stage.digested)
     grids = (stage.loop.tiles, () if stage.per_tile else stage.loop.blocks)
     return _compute_digest((stage.kernel, options, grids, operands, outputs, environment))
 

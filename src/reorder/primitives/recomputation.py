@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 
 from reorder.errors import RecomputationError
 from reorder.primitives.execution import PROGRESS_BYTES, BlockRun, load_kernel
-from reorder.primitives.expressions import BoxContext, Stored
+from reorder.primitives.expressions import Blockwise, BoxContext, Expression, Stored
 from reorder.primitives.stage import (
     Axes,
     AxisMap,
@@ -31,6 +31,10 @@ from reorder.protocol.identifiers import VersionSerial
 from reorder.protocol.version import Placement, Version, encode_dtype
 
 DIGEST_DTYPE = np.dtype(np.uint64)
+UNREPEATABLE_ADVICE = (
+    "it cannot be run again for each consumer. Make it deterministic and free of effects, reduce its result "
+    "inside the function, apply it to one part of the array at a time, or add memory or disk"
+)
 _SINGLE_BLOCK = Placement(1, 1, 0)
 
 
@@ -48,7 +52,7 @@ class RestartRequired(BaseException):
     """The executor holds state that could change the result of the function."""
 
 
-def _run_in_process(call: RecordedCall, run: BlockRun) -> None:
+def run_in_process(call: RecordedCall, run: BlockRun) -> None:
     run.run_kernel(load_kernel(call.stage))
 
 
@@ -56,7 +60,7 @@ class CallRunner:
     """An executor replaces run_call, in order to isolate the function and to discard its output."""
 
     def __init__(self) -> None:
-        self.run_call: Callable[[RecordedCall, BlockRun], None] = _run_in_process
+        self.run_call: Callable[[RecordedCall, BlockRun], None] = run_in_process
 
 
 call_runner = CallRunner()
@@ -71,6 +75,10 @@ def get_digest_layout(tiles: Grid) -> tuple[tuple[int, ...], np.dtype[Any], Axes
     """Return the shape, the dtype and the axes of an output with one digest per tile."""
     counts = get_chunk_counts(tiles)
     return counts, DIGEST_DTYPE, tuple([AxisMap(axis, ((1, count),)) for axis, count in enumerate(counts)])
+
+
+def is_recomputed(expression: Expression) -> bool:
+    return type(expression) is Blockwise and expression.call.is_verified
 
 
 def encode_call(stage: Stage, environment: Environment) -> NDArray[np.uint8]:

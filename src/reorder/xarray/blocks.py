@@ -3,6 +3,7 @@
 import pickle
 from collections.abc import Callable, Hashable, Mapping, Sequence
 from dataclasses import dataclass
+from functools import partial
 from typing import Any, NamedTuple
 
 import cloudpickle
@@ -12,14 +13,14 @@ from numpy.typing import NDArray
 
 from reorder.array.core.array import Array
 from reorder.array.core.blockwise import apply_blockwise
+from reorder.array.core.file_stages import launch_stage
 from reorder.array.core.lowering import create_array, find_session, pack_kernel
 from reorder.array.sorting.columnsort import differs_ignoring_nan
-from reorder.driver.launch import Launch, OutputSpec
+from reorder.driver.launch import OutputSpec
 from reorder.primitives.execution import DtypeMismatchError, TaskContext
-from reorder.primitives.expressions import Stored
 from reorder.primitives.payload import pack_object
 from reorder.primitives.stage import AxisMap, Operand
-from reorder.protocol.grid import Chunks, Grid, encode_chunks, get_bounds, get_grid_shape, get_region_slices
+from reorder.protocol.grid import Chunks, encode_chunks, get_bounds, get_grid_shape, get_region_slices
 from reorder.xarray.objects import VALUES_NAME, Labelled, convert_to_dataset, get_variables, is_distributed
 
 MAX_TEMPLATE_BYTES = 1 << 20
@@ -160,22 +161,11 @@ def _is_split(chunks: Chunks) -> bool:
     return len(get_bounds(chunks)) > 2
 
 
-def _add_tile_stage(
-    launch: Launch,
-    kernel: Any,
-    variables: Sequence[xr.Variable],
-    tiles: Grid,
-    outputs: Sequence[OutputSpec],
-) -> list[Stored]:
-    operands = [
-        Operand(
-            item.data.get_expression(),
-            tuple(AxisMap(kernel.call.dimensions.index(name)) for name in item.dims),
-        )
+def _make_operands(call: TileCall, variables: Sequence[xr.Variable]) -> list[Operand]:
+    return [
+        Operand(item.data.get_expression(), tuple(AxisMap(call.dimensions.index(name)) for name in item.dims))
         for item in variables
     ]
-    loop = launch.plan_loop(tiles, operands, per_tile=True)
-    return launch.add_stage(loop, pack_object(kernel), operands, outputs, per_tile=True, takes_context=True)
 
 
 @dataclass(frozen=True)
@@ -229,7 +219,9 @@ def _infer_template(
             OutputSpec((MAX_TEMPLATE_BYTES,), np.dtype(np.uint8), (None,)),
             OutputSpec((1,), np.dtype(np.int64), (None,)),
         ]
-        results = _add_tile_stage(launch, ProbeKernel(call, frozenset(split)), variables, first_tile, outputs)
+        operands, kernel = _make_operands(call, variables), pack_object(ProbeKernel(call, frozenset(split)))
+        loop = launch.plan_loop(first_tile, operands, per_tile=True)
+        results = launch.add_stage(loop, kernel, operands, outputs, per_tile=True, takes_context=True)
         buffer, length = (create_array(launch, stored, stored.version.blocks) for stored in results)
     partial_object, dtypes, sizes, inherited, attributes = pickle.loads(
         buffer[: length.item()].compute().data
@@ -370,9 +362,13 @@ def _launch_tiles(
         name: template.inherited.get(name) for name, item in rest.variables.items() if item.chunks is not None
     }
     kernel = TileKernel(call, output_dimensions, template.chunks, rest.drop_vars(distributed), distributed)
-    with find_session(item.data for item in variables).begin_launch("map_blocks", fallible=True) as launch:
-        results = _add_tile_stage(launch, kernel, variables, tuple(input_chunks.values()), outputs)
-        arrays = [create_array(launch, *item) for item in zip(results, output_tiles, strict=True)]
+    arrays = launch_stage(
+        partial(find_session(item.data for item in variables).begin_launch, "map_blocks", fallible=True),
+        lambda _: (tuple(input_chunks.values()), _make_operands(call, variables), outputs, output_tiles),
+        pack_object(kernel),
+        per_tile=True,
+        takes_context=True,
+    )
     return [
         _drop_repeated_axes(name, array, output_dimensions[name], dimensions)
         for array, (name, (dimensions, _)) in zip(arrays, missing.items(), strict=True)

@@ -9,7 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from reorder.array.core.array import Array
-from reorder.array.core.file_stages import StagePlan, launch_stage, plan_file_reads
+from reorder.array.core.file_stages import StagePlan, launch_stage
 from reorder.array.core.lazy_results import defer_kernel, make_unit_tiles, should_defer_result
 from reorder.array.core.lowering import (
     Input,
@@ -145,7 +145,7 @@ def add_blockwise(
     if tiles is None:
         kernel, options = wrap_in_strips(kernel, [value.shape for value, _ in inputs], options)
     tiles, operands, specs, output_tiles = _plan_blockwise(inputs, outputs, whole, sizes, tiles)
-    loop, operands = plan_file_reads(launch, tiles, operands, per_tile)
+    loop = launch.plan_loop(tiles, operands, per_tile)
     results: list[Stored] = launch.add_stage(loop, kernel, operands, specs, **options)
     return list(map(Tiled, results, output_tiles))
 

@@ -25,6 +25,7 @@ from reorder.primitives.expressions import (
     iterate_leaves,
 )
 from reorder.primitives.planning import ClusterShape, plan_loop
+from reorder.primitives.shared_reads import SharedReads
 from reorder.primitives.stage import Loop, Operand
 from reorder.primitives.tiling import count_tiles, get_tile_elements, subdivide_tiles
 from reorder.protocol.grid import (
@@ -135,6 +136,8 @@ def plan_streaming_loop(
     cluster = launch.session.cluster_shape
     tiles = limit_state_size(cluster, tiles, reduced_axes, state_bytes)
     loop = launch.plan_loop(tiles, operands)
+    if SharedReads(loop, operands, is_streaming=True).nodes:
+        return loop  # It runs in passes, each of which holds the inputs of a few blocks.
     if loop.placement.block_count <= cluster.executor_count:
         return _rotate_by_source(cluster, loop, operands)
     kept_tiles = tuple(((1, 1),) if axis in reduced_axes else chunks for axis, chunks in enumerate(tiles))

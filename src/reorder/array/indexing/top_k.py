@@ -12,7 +12,6 @@ from reorder.array.core.blockwise import add_blockwise, get_output_tiles
 from reorder.array.core.core_axes import apply_to_axes, is_long_axis
 from reorder.array.core.creation import asarray
 from reorder.array.core.dispatch import implements
-from reorder.array.core.file_stages import plan_file_reads
 from reorder.array.core.lowering import Tiled, create_array, pack_cached
 from reorder.array.core.safety import are_numeric
 from reorder.driver.launch import OutputSpec
@@ -62,7 +61,8 @@ def _launch_selection(operation: str, array: Array, k: int, axis: int) -> Array:
     shape = (*array.shape[:axis], get_bounds(chunks)[-1], *array.shape[axis + 1 :])
     outputs = [OutputSpec(shape, array.dtype, axes), OutputSpec(shape, np.dtype(np.intp), axes)]
     with array.session.begin_launch(operation, fallible=not are_numeric([array.dtype])) as launch:
-        loop, operands = plan_file_reads(launch, array.tiles, [Operand(array.get_expression(), identity)])
+        operands = [Operand(array.get_expression(), identity)]
+        loop = launch.plan_loop(array.tiles, operands)
         kernel = pack_cached(_select_candidates, k, axis)
         candidates = launch.add_stage(loop, kernel, operands, outputs, per_tile=True, takes_context=True)
         tiles = tuple(map(merge_runs, get_output_tiles(array.tiles, outputs[0])))

@@ -8,7 +8,6 @@ import numpy as np
 from numpy.typing import NDArray
 
 from reorder.array.core.array import Array
-from reorder.array.core.file_stages import plan_file_reads
 from reorder.array.core.lazy_results import defer_kernel, make_unit_tiles
 from reorder.array.core.lowering import create_array
 from reorder.array.reductions.grouped import split_other_axes
@@ -58,7 +57,7 @@ def reduce_windows(array: Array, name: str, halos: Halos, min_count: int) -> Arr
                 growth *= tile_count
         if growth > 1:
             tiles = split_other_axes(launch, tuple(loop_tiles), list(halos), growth)
-        loop, operands = plan_file_reads(launch, tiles, operands)
+        loop = launch.plan_loop(tiles, operands)
         (result,) = launch.add_stage(loop, kernel, operands, outputs, takes_context=True)
         return create_array(launch, result, array.tiles)
 

@@ -36,7 +36,7 @@ class Admission:
         used_bytes = channel.stored_bytes + self._queue.get_unretired_load().nbytes
         return max(0, channel.limits.capacity_bytes - used_bytes)
 
-    def admit_launch(self, origin: Origin, record: LogRecord) -> None:
+    def admit_launch(self, origin: Origin, record: LogRecord, refusal_reason: str = "") -> None:
         queue = self._queue
         if queue.registers.dropped:
             queue.log_drops()
@@ -47,7 +47,7 @@ class Admission:
         channel, limits = queue.channel, queue.channel.limits
         load = queue.get_unretired_load().add(record.load)
         if record.load.nbytes and not limits.can_store(channel.stored_bytes, load.nbytes):
-            self._reclaim_storage(origin, record)
+            self._require_storage(origin, record, refusal_reason)
         elif not load.is_within(limits.window):
             is_batch_alone = queue.submitted_load.launches == channel.retired_load.launches
             fits_when_fused = Load(load.launches, load.tasks).is_within(limits.window)
@@ -93,23 +93,32 @@ class Admission:
         if nbytes <= limit:
             self._payloads.update(payloads)
 
-    def _reclaim_storage(self, origin: Origin, record: LogRecord) -> None:
-        """Free what is no longer live. Raise ClusterMemoryError if the launch still does not fit."""
-        queue, channel = self._queue, self._queue.channel
-        nbytes = record.count_bytes_per_copy(channel.limits.replica_count)
+    def reclaim_storage(self, nbytes: int) -> bool:
+        """Free what is no longer live until nbytes fit, and return whether they do."""
+        channel = self._queue.channel
+        if not channel.limits.can_store(0, nbytes):
+            return False
         # Retirement frees the dead versions that are not committed, and copies nothing.
         for level in (SyncLevel.OBSERVABLE, SyncLevel.COMMITTED):
             self._waiter.wait_for_level(level)
             if channel.limits.can_store(channel.stored_bytes, nbytes):
-                return
+                return True
         gc.collect()  # A traceback in a reference cycle keeps the temporaries of its frames alive.
         self._waiter.wait_for_level(SyncLevel.COMMITTED)
-        if channel.limits.can_store(channel.stored_bytes, nbytes):
+        return channel.limits.can_store(channel.stored_bytes, nbytes)
+
+    def _require_storage(self, origin: Origin, record: LogRecord, refusal_reason: str) -> None:
+        """Raise ClusterMemoryError if the launch does not fit."""
+        queue, channel = self._queue, self._queue.channel
+        nbytes = record.count_bytes_per_copy(channel.limits.replica_count)
+        if self.reclaim_storage(nbytes):
             return
+        self._waiter.wait_for_level(SyncLevel.OBSERVABLE)  # The error of an earlier launch comes first.
         error = ClusterMemoryError(
             f"{origin.operation} needs {nbytes:,} bytes, but live arrays take {channel.stored_bytes:,} "
             f"of the {channel.limits.capacity_bytes:,} bytes that the nodes' memory_limit and disk_limit "
-            "allow for one copy. Nothing has changed: delete arrays or add nodes, and retry"
+            f"allow for one copy. {refusal_reason and refusal_reason + '. '}"
+            "Nothing has changed: delete arrays or add nodes, and retry"
             f"{describe_largest_arrays(queue.registers, self._history)}"
         )
         pins = self._history.find_inherited_pins(origin.launch_index)

@@ -13,6 +13,7 @@ from reorder.driver.frontend.fusion import fuse_stages
 from reorder.driver.launch import Launch, LaunchProperties, Origin, Value
 from reorder.primitives.expressions import Expression, Literal, Source, Stored
 from reorder.primitives.payload import MAX_INLINE_BYTES
+from reorder.primitives.stage import count_peak_bytes
 from reorder.protocol.version import Version
 
 MAX_CHAIN_LAUNCHES = 8
@@ -37,9 +38,9 @@ class LogRecord(Struct, gc=False):
         """Return the storage that the launch needs, in which a temporary counts less: it has no backup."""
         kept = {version for _, value in self.writes if value for version in value.versions}
         stages = [record.stage for record in self.stages]
-        temporaries = [stage for stage in stages if kept.isdisjoint(item.version for item in stage.outputs)]
-        temporary_bytes = sum(stage.get_allocated_bytes() for stage in temporaries)
-        return self.load.nbytes - temporary_bytes + temporary_bytes // replica_count
+        results = [stage for stage in stages if not kept.isdisjoint(item.version for item in stage.outputs)]
+        result_bytes = sum(stage.get_allocated_bytes() for stage in results)
+        return result_bytes + (self.load.nbytes - result_bytes) // replica_count
 
 
 def make_write_record(key: str, value: Value | None) -> LogRecord:
@@ -55,7 +56,7 @@ def make_log_record(launch: Launch, caller: CallerState | None) -> LogRecord:
         if type(value.expression) is Literal:  # An array of objects, of any size, which a commit transmits.
             payloads.append(value.expression.value.data)
     records = []
-    task_count = nbytes = 0
+    task_count = 0
     properties = launch.properties
     if caller is not None:
         reads_sources = False
@@ -65,7 +66,6 @@ def make_log_record(launch: Launch, caller: CallerState | None) -> LogRecord:
             if stage.kernel is not None:
                 payloads.append(stage.kernel.data)
             task_count += stage.loop.tile_count
-            nbytes += stage.get_allocated_bytes()
             operands = launch.reported_operands.get(index, ())
             records.append(
                 StageRecord(stage, origin, caller.environment, caller.warning_state, tuple(inputs), operands)
@@ -80,7 +80,7 @@ def make_log_record(launch: Launch, caller: CallerState | None) -> LogRecord:
             directory = get_working_directory()
             for record in records:
                 record.environment = caller.make_environment(record.stage.per_tile, directory)
-    record_load, uploads = Load(1, task_count, nbytes), launch.uploads or None
+    record_load, uploads = Load(1, task_count, count_peak_bytes(launch.stages)), launch.uploads or None
     log_record = LogRecord(origin, tuple(records), tuple(writes), uploads, record_load, properties)
     if payloads and max(map(len, payloads)) > MAX_INLINE_BYTES:
         log_record.large_payloads = [data for data in payloads if len(data) > MAX_INLINE_BYTES]
@@ -134,9 +134,7 @@ def build_entry(log_records: list[LogRecord]) -> Entry:
     if launch_count > 1 and len(entry.records) > 1:
         live_versions = {version for value in entry.writes.values() if value for version in value.versions}
         entry.records = fuse_stages(entry.records, live_versions)
-    entry.load = Load(
-        launch_count, task_count, sum(record.stage.get_allocated_bytes() for record in entry.records)
-    )
+    entry.load = Load(launch_count, task_count, count_peak_bytes([record.stage for record in entry.records]))
     return entry
 
 

@@ -17,6 +17,7 @@ from reorder.errors import DiscardedArrayError
 from reorder.primitives.exceptions import load_in_client
 from reorder.primitives.execution import run_tile
 from reorder.primitives.expressions import Reader, Reads, collect_reads
+from reorder.primitives.stage import count_peak_bytes
 from reorder.protocol.grid import Region
 from reorder.protocol.messages import FaultKind, TaskFault
 from reorder.protocol.version import Version
@@ -59,14 +60,16 @@ def find_failures(session: FrontEnd, launch: FailedLaunch) -> list[Fault]:
     """Run every tile of launch and then squash it. The caller is at a sync point and holds the lock."""
     if launch.has_effects:
         raise RuntimeError(_EFFECTS_MESSAGE)
-    tasks = sum(record.stage.loop.tile_count for record in launch.records)
-    nbytes = sum(record.stage.get_allocated_bytes() for record in launch.records)
-    entry = Entry(launch.records, {}, Load(1, tasks, nbytes), launch.records[-1].origin, launch.uploads)
+    records = launch.repeated_records
+    stages = [record.stage for record in records]
+    load = Load(1, sum(stage.loop.tile_count for stage in stages), count_peak_bytes(stages))
+    entry = Entry(records, {}, load, records[-1].origin)
+    entry.uploads = {key: launch.uploads[key] for key in entry.get_output_versions() if key in launch.uploads}
     entry.context, entry.runs_to_end = launch.arguments, True
     registers = session.registers.get_registers()  # They keep the inputs alive until the query ends.
     available = {version for register in registers for version in register.get_value().versions}
     available.update(entry.get_output_versions())
-    if not all(version in available for record in launch.records for version in record.inputs):
+    if not all(version in available for record in records for version in record.inputs):
         raise DiscardedArrayError(
             "an input of the launch has been overwritten or dropped; call find_failures before you change it"
         )

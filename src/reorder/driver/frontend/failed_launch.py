@@ -5,14 +5,22 @@ from typing import Any
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from reorder.driver.entry import Entry
+from reorder.driver.entry import Entry, StageRecord
 from reorder.driver.frontend.arguments import PassedArray, RegionMatcher
 from reorder.errors import DiscardedArrayError
+from reorder.primitives.buffers import make_region_view
 from reorder.primitives.expressions import Expression, Literal, Stored
 from reorder.primitives.payload import pack_importable
 from reorder.primitives.stage import Operand, Stage, make_identity_axes, map_tile_ranges
-from reorder.protocol.grid import Region, get_chunk_counts, get_grid_shape, unravel_index
+from reorder.protocol.grid import Region, get_chunk_counts, get_grid_shape, merge_regions, unravel_index
 from reorder.protocol.version import Version
+
+
+def is_same_stage(first: StageRecord, second: StageRecord) -> bool:
+    """Return whether the records are one stage, or passes of one."""
+    return first is second or bool(
+        first.reported_operands and first.reported_operands is second.reported_operands
+    )
 
 
 class FailedLaunch:
@@ -21,14 +29,19 @@ class FailedLaunch:
     def __init__(self, entry: Entry, stage_index: int) -> None:
         self.records = entry.records[: stage_index + 1]
         self.stage = self.records[-1].stage
+        last_index = max(
+            index for index, record in enumerate(entry.records) if is_same_stage(record, self.records[-1])
+        )
+        self.repeated_records = entry.records[: last_index + 1]
+        """records, followed by the remaining passes of the failed stage."""
         self.uploads: dict[Version, NDArray[Any]] = entry.uploads
         self.arguments: list[PassedArray] = entry.context or []
         self.has_effects = entry.runs_alone
         self._operands = self.records[-1].reported_operands or self.stage.operands
         self._temporaries = {
-            stage.outputs[0].version: stage.operands[0].expression
+            stage.outputs[0].version: _get_copied_expression(stage)
             for stage in (record.stage for record in self.records[:-1])
-            if stage.kernel is None and stage.operands
+            if stage.kernel is None and stage.operands and stage.outputs
         }
 
     def get_tile_index(self, tile: int) -> tuple[int, ...]:
@@ -59,9 +72,8 @@ class FailedLaunch:
 
     def get_standalone_stage(self) -> Stage:
         """Return the failed stage with operands that do not depend on the earlier stages."""
-        operands = (
-            Operand(self._inline_temporaries(item.expression), item.axes) for item in self.stage.operands
-        )
+        read = self.stage.operands if self.stage.kernel else self.stage.operands[:1]
+        operands = (Operand(self._inline_temporaries(item.expression), item.axes) for item in read)
         return replace(self.stage, operands=tuple(operands))
 
     def _inline_temporaries(self, expression: Expression) -> Expression:
@@ -81,6 +93,15 @@ class FailedLaunch:
                 "discarded with the launch"
             )
         return expression
+
+
+def _get_copied_expression(stage: Stage) -> Expression:
+    """Return the value of the output of a stage without a kernel. That of a pass is a part of the operand."""
+    loop, operand = stage.loop, stage.operands[0]
+    if not loop.origin:
+        return operand.expression
+    box = merge_regions(loop.get_tile_ranges(0), loop.get_tile_ranges(loop.placement.block_count - 1))
+    return make_region_view(operand.expression, operand.get_region(loop, box))
 
 
 def _remove_halo(operand: Operand) -> Operand:

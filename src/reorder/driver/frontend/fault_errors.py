@@ -3,7 +3,7 @@
 import copy
 
 from reorder.driver.entry import Entry, Failure
-from reorder.driver.frontend.failed_launch import FailedLaunch
+from reorder.driver.frontend.failed_launch import FailedLaunch, is_same_stage
 from reorder.driver.frontend.faults import Fault, describe_fault, locate_tile, make_fault
 from reorder.driver.launch import Origin
 from reorder.errors import ClusterError, ClusterMemoryError, DataLostError, ExecutorCrashError, NodeLostError
@@ -63,14 +63,17 @@ def make_task_faults(entry: Entry, causes: list[TaskFault]) -> list[Fault]:
     if not causes:
         return []
     stage_index = min(cause.key[1] for cause in causes)
-    launch, origin = FailedLaunch(entry, stage_index), entry.records[stage_index].origin
+    record = entry.records[stage_index]
+    causes = [cause for cause in causes if is_same_stage(entry.records[cause.key[1]], record)]
+    launches = {index: FailedLaunch(entry, index) for index in {cause.key[1] for cause in causes}}
+    origin = record.origin
     templates: dict[bytes, Fault] = {
         b"": Fault(
             origin.launch_index, *origin.call_site, "", "the node omitted the exception; use rerun_task"
         )
     }
     faults = []
-    for tile, cause in sorted({item.key[2]: item for item in causes if item.key[1] == stage_index}.items()):
+    for tile, cause in sorted({item.key[2]: item for item in causes}.items()):
         if cause.detail not in templates:
             error, remote_traceback, output = _decode_cause(cause)
             template = templates[cause.detail] = make_fault(break_reference_cycles(error), origin)
@@ -79,7 +82,7 @@ def make_task_faults(entry: Entry, causes: list[TaskFault]) -> list[Fault]:
         if templates[cause.detail].error_type == DtypeMismatchError.__name__:
             continue
         faults.append(copy.copy(templates[cause.detail]))
-        locate_tile(faults[-1], launch, tile)
+        locate_tile(faults[-1], launches[cause.key[1]], tile)
     return faults
 
 

@@ -28,6 +28,7 @@ from reorder.driver.frontend.block_policy import BlockPolicy, FunctionCost
 from reorder.driver.frontend.deferred import is_in_deferred_block
 from reorder.driver.frontend.faults import FaultHistory
 from reorder.driver.frontend.interrupts import add_tile_note
+from reorder.driver.frontend.passes import PassPlanner, count_shared_bytes
 from reorder.driver.frontend.registers import RegisterFile
 from reorder.driver.frontend.submission import LaunchQueue, Runahead
 from reorder.driver.frontend.waiting import Waiter
@@ -35,11 +36,14 @@ from reorder.driver.launch import Launch, LaunchProperties, Origin, Register
 from reorder.driver.settings import Mode
 from reorder.errors import ClusterError
 from reorder.primitives.planning import ClusterShape
+from reorder.primitives.stage import count_peak_bytes
 from reorder.protocol.identifiers import VersionSerial
 from reorder.protocol.version import Version
 
 SERIAL_BITS = 32
 """The bits of a serial above these identify the client."""
+BUFFER_FRACTION = 0.6
+"""Of the free storage. The rest is for the transfer buffers of the shuffle, and for blocks of uneven size."""
 _ARITHMETIC_CHANNEL = "builtins:RuntimeWarning"
 _SAFE_PROPERTIES = LaunchProperties()
 
@@ -141,6 +145,11 @@ class FrontEnd:
     def get_free_bytes(self) -> int:
         return self.admission.get_free_bytes()
 
+    def get_buffer_bytes(self, result_bytes: int = 0) -> int:
+        """Return how large the temporaries of a launch may be, beside results of result_bytes."""
+        replica_count = self.channel.limits.replica_count  # A temporary has no backup.
+        return int(BUFFER_FRACTION * replica_count * (self.get_free_bytes() - result_bytes))
+
     def check_open(self) -> None:
         if self.queue.is_closed:
             raise ClusterError("the client is closed")
@@ -212,13 +221,27 @@ class FrontEnd:
             self.check_versions(value.versions)
         caller = capture_caller_state(launch.module_name, launch.origin.lineno) if launch.stages else None
         record = make_log_record(launch, caller)
+        if record.properties.reads_sources and self._add_passes(launch):
+            record = make_log_record(launch, caller)
         for stage in record.stages:
             self.check_versions(stage.inputs)
-        self.admission.admit_launch(launch.origin, record)
+        self.admission.admit_launch(launch.origin, record, launch.refusal_reason)
         if caller is not None and record.properties.is_fallible:
             self._run_fallible_launch(launch, record, caller)
         else:
             self.queue.add_safe_launch(launch.origin, launch.writes, record)
+
+    def _add_passes(self, launch: Launch) -> bool:
+        """Buffer the reads that the tasks of launch would repeat. Return whether there are any."""
+        if not (shared_bytes := count_shared_bytes(launch.stages)):
+            return False
+        result_bytes = count_peak_bytes(launch.stages)
+        if shared_bytes > self.get_buffer_bytes(result_bytes):
+            # What earlier launches and dropped arrays still hold would make the passes smaller.
+            self.waiter.wait_for_level(SyncLevel.OBSERVABLE)
+        buffer_bytes = self.get_buffer_bytes(result_bytes)
+        PassPlanner(launch, buffer_bytes).rewrite_launch()
+        return True
 
     def _run_fallible_launch(self, launch: Launch, record: LogRecord, caller: CallerState) -> None:
         queue = self.queue

@@ -45,6 +45,7 @@ from reorder.node.scheduling.task import (
     AliasTask,
     BlockTask,
     ProbeTask,
+    ReleaseTask,
     StolenTask,
     Subtask,
     Task,
@@ -249,6 +250,9 @@ class Scheduler:
                     self._adopter.queue_task(task)
             case AliasTask():
                 self._start_alias(task)
+            case ReleaseTask():
+                self._store.discard((cast(Version, task.stage.released).id, task.block))
+                self._table.finish_task(task, TaskSummary(), [])
             case UploadTask():
                 self._start_upload(task)
             case _:

@@ -119,6 +119,10 @@ class UploadTask(PrimaryTask):
     """A block whose bytes the driver sends."""
 
 
+class ReleaseTask(PrimaryTask):
+    """Frees one block of Stage.released. Its operand exists only once every reader of that has finished."""
+
+
 class BlockTask(PrimaryTask):
     """A block that executors compute, in one attempt or as subtasks."""
 
@@ -173,6 +177,8 @@ def create_primary_task(launch: NodeLaunch, stage_index: int, block: int) -> Pri
     stage = launch.descriptor.stages[stage_index]
     if stage.base is not None and stage.is_block_shared(block):
         return AliasTask(launch, stage_index, stage, block)
+    if stage.released is not None:
+        return ReleaseTask(launch, stage_index, stage, block)
     return (UploadTask if stage.is_upload else BlockTask)(launch, stage_index, stage, block)
 
 

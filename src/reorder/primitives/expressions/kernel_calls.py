@@ -68,6 +68,8 @@ class KernelCall(Struct, array_like=True, eq=False, gc=False):
     takes_context: bool = False
     """Pass a BoxContext before the operands."""
     site: WarningSite | None = None
+    is_verified: bool = False
+    """kernel is recomputation.recompute_tiles, whose first operands are a function and its digests."""
 
     def get_output_cells(self, output_index: int) -> Grid:
         """Return cells in the elements of an output."""

@@ -1,0 +1,213 @@
+"""Finds the subexpressions whose work several tasks of a stage would repeat, and plans buffers for them.
+
+The repeated work is the decoding of a file chunk, or the run of a kernel that is inside an expression.
+"""
+
+from collections.abc import Collection, Hashable, Sequence
+from math import prod
+
+from reorder.primitives.expressions import (
+    Blockwise,
+    Expression,
+    collect_source_reads,
+    get_read_amplification,
+    get_structure_key,
+    has_source,
+    iterate_nodes,
+)
+from reorder.primitives.expressions.file_reads import count_decoded_elements
+from reorder.primitives.layout import count_leaf_elements
+from reorder.primitives.recomputation import is_recomputed
+from reorder.primitives.remote import reads_remote_source
+from reorder.primitives.stage import Loop, Operand
+from reorder.protocol.grid import (
+    Region,
+    get_chunk_counts,
+    get_region_shape,
+    group_chunks,
+    is_empty_region,
+    merge_regions,
+)
+
+MAX_READ_AMPLIFICATION = 2.0
+"""Tasks read a file directly if they decode each chunk at most this often on average."""
+
+MAX_KERNEL_AMPLIFICATION = 1.5
+"""The same for the runs of a kernel."""
+
+SAMPLE_BLOCK_COUNT = 7
+MAX_BUFFER_REGIONS = 4
+"""Of one subexpression. A periodic boundary reads both ends of an axis, and nothing in between."""
+
+
+def _count_elements(region: Region) -> int:
+    return prod(get_region_shape(region))
+
+
+def is_operand_amplified(loop: Loop, operand: Operand) -> bool:
+    """Return whether too many blocks of loop would decode the same file chunks of operand."""
+    if not has_source(operand.expression):
+        return False
+    blocks = [
+        ((length, 1),)
+        if axis is None
+        else group_chunks(axis.chunks or loop.tiles[axis.loop_axis], loop.blocks[axis.loop_axis])
+        for axis, length in zip(operand.axes, operand.expression.shape, strict=True)
+    ]
+    return get_read_amplification(operand.expression, tuple(blocks)) > MAX_READ_AMPLIFICATION
+
+
+def has_kernel(expression: Expression) -> bool:
+    return any(type(node) is Blockwise for node in iterate_nodes(expression))
+
+
+class SharedReads:
+    """The subexpressions of the operands of one loop that an earlier stage should store.
+
+    A candidate is a Blockwise, or a largest subexpression that reads a file, has no Blockwise, and is not
+    much larger than what it reads, as sliding windows are.
+    """
+
+    def __init__(
+        self, loop: Loop, operands: Sequence[Operand], per_tile: bool = False, is_streaming: bool = False
+    ) -> None:
+        """A streaming task reads one tile at a time. User code, per_tile or recomputed, has no network."""
+        self._loop = loop
+        self._operands = operands
+        self._keys: dict[int, Hashable] = {}
+        self._interior_ids: set[int] = set()
+        self.nodes: dict[Hashable, Expression] = {}
+        """By structure key. One may lie inside another."""
+        self.remote_keys: set[Hashable] = set()
+        """Those of nodes that must be stored."""
+        for operand in operands:
+            expression = operand.expression
+            is_amplified = not is_streaming and is_operand_amplified(loop, operand)
+            if is_amplified or per_tile or has_kernel(expression):
+                self._scan_node(expression, per_tile)
+            if is_amplified and id(expression) not in self._interior_ids:
+                self.nodes[self.get_key(expression)] = expression
+        if self._interior_ids and loop.tile_count:
+            self._select_candidates(is_streaming)
+
+    def get_key(self, node: Expression) -> Hashable:
+        if id(node) not in self._keys:
+            self._keys[id(node)] = get_structure_key(node)
+        return self._keys[id(node)]
+
+    def _scan_node(self, node: Expression, is_user_input: bool) -> None:
+        """Find the nodes above the candidates, and select the remote files that user code would read."""
+        if has_kernel(node) or (has_source(node) and 0 < 2 * count_leaf_elements(node) <= prod(node.shape)):
+            self._interior_ids.add(id(node))
+            for child in node.get_children():
+                self._scan_node(child, is_user_input or is_recomputed(node))
+        elif is_user_input and reads_remote_source(node):
+            self.nodes[self.get_key(node)] = node
+            self.remote_keys.add(self.get_key(node))
+
+    def _walk_candidates(
+        self, box: Region, stop_keys: Collection[Hashable] = ()
+    ) -> dict[Hashable, tuple[Expression, list[Region]]]:
+        """Return the regions that a box of tiles reads of each candidate, but of none inside stop_keys."""
+        candidates: dict[Hashable, tuple[Expression, list[Region]]] = {}
+        stack = [(item.expression, item.get_region(self._loop, box)) for item in self._operands]
+        while stack:
+            node, region = stack.pop()
+            is_interior = id(node) in self._interior_ids
+            if is_empty_region(region) or not (is_interior or has_source(node)):
+                continue
+            if type(node) is Blockwise or not is_interior:
+                regions = candidates.setdefault(key := self.get_key(node), (node, []))[1]
+                is_repeated = region in regions
+                regions.append(region)
+                if is_repeated or key in stop_keys:
+                    continue
+            if is_interior:
+                stack += node.get_child_regions(region)
+        return candidates
+
+    def _select_candidates(self, is_streaming: bool) -> None:
+        loop = self._loop
+        costs: dict[Hashable, tuple[int, int]] = {}
+        block_count = loop.placement.block_count
+        for block in {
+            (2 * index + 1) * block_count // (2 * SAMPLE_BLOCK_COUNT) for index in range(SAMPLE_BLOCK_COUNT)
+        }:
+            box = loop.get_tile_ranges(block)
+            if is_streaming:
+                box = tuple([((start + stop - 1) // 2, (start + stop + 1) // 2) for start, stop in box])
+            for key, (node, regions) in self._walk_candidates(box).items():
+                merged = _merge_nearby_regions(regions)
+                # A task decodes a chunk once for all of its reads, but runs a kernel for each.
+                work = sum(
+                    _count_work(node, item) for item in (regions if type(node) is Blockwise else merged)
+                )
+                old_work, old_size = costs.get(key, (0, 0))
+                costs[key] = old_work + work, old_size + sum(map(_count_elements, merged))
+        for key, (node, regions) in self._walk_candidates(get_loop_box(loop)).items():
+            if key in costs:
+                merged, (work, size) = _merge_nearby_regions(regions), costs[key]
+                least_work = sum(_count_work(node, region) for region in merged)
+                limit = MAX_KERNEL_AMPLIFICATION if type(node) is Blockwise else MAX_READ_AMPLIFICATION
+                is_read_once = block_count == 1 and not is_streaming and type(node) is not Blockwise
+                if work * sum(map(_count_elements, merged)) > limit * least_work * size and not is_read_once:
+                    self.nodes[key] = node
+
+    def find_regions(self, box: Region) -> dict[Hashable, list[Region]]:
+        """Return the regions to store for a box of tiles, of the nodes that no other one of them contains."""
+        return {
+            key: _merge_nearby_regions(regions)
+            for key, (_, regions) in self._walk_candidates(box, self.nodes).items()
+            if key in self.nodes
+        }
+
+    def count_bytes(self, box: Region) -> int:
+        return sum(
+            self.nodes[key].dtype.itemsize * sum(map(_count_elements, regions))
+            for key, regions in self.find_regions(box).items()
+        )
+
+    def count_levels(self, node: Expression) -> int:
+        """Return the length of the longest chain of nodes, each inside the previous, that node contains."""
+        is_interior = id(node) in self._interior_ids
+        count = max(map(self.count_levels, node.get_children()), default=0) if is_interior else 0
+        return count + self.is_selected(node)
+
+    def is_selected(self, node: Expression) -> bool:
+        is_candidate = type(node) is Blockwise or id(node) not in self._interior_ids
+        return is_candidate and self.get_key(node) in self.nodes
+
+    def replace_nodes(self, node: Expression, replacements: dict[Hashable, Expression]) -> Expression:
+        """replacements has keys from find_regions."""
+        if self.is_selected(node):
+            return replacements.get(self.get_key(node), node)
+        if id(node) not in self._interior_ids:
+            return node
+        return node.replace_children(
+            tuple([self.replace_nodes(item, replacements) for item in node.get_children()])
+        )
+
+
+def get_loop_box(loop: Loop) -> Region:
+    return tuple([(0, count) for count in get_chunk_counts(loop.tiles)])
+
+
+def _count_work(node: Expression, region: Region) -> int:
+    """Return the elements that are computed or decoded for region."""
+    if type(node) is Blockwise:
+        box = node.call.find_tile_ranges(node.output_index, region)
+        return _count_elements(node.call.get_output_regions(box)[node.output_index])
+    return sum([count_decoded_elements(*read) for read in collect_source_reads(node, region)])
+
+
+def _merge_nearby_regions(regions: Sequence[Region]) -> list[Region]:
+    """Return at most MAX_BUFFER_REGIONS boxes, one of which contains each of regions."""
+    merged: list[Region] = []
+    for region in sorted(regions, key=_count_elements, reverse=True):
+        growths = [_count_elements(merge_regions(item, region)) - _count_elements(item) for item in merged]
+        if growths and (min(growths) <= 2 * _count_elements(region) or len(merged) == MAX_BUFFER_REGIONS):
+            index = growths.index(min(growths))
+            merged[index] = merge_regions(merged[index], region)
+        else:
+            merged.append(region)
+    return merged
