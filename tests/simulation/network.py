@@ -53,6 +53,11 @@ class SimulatedNetwork:
         """Stall every connection that was or will be dialled to name, until heal. Its own dials work."""
         self._firewalled_names.add(name)
 
+    def can_dial(self, source, destination):
+        """Return whether a new connection would carry bytes both ways."""
+        directions = {(source, destination), (destination, source)}
+        return destination not in self._firewalled_names and self._blocked_directions.isdisjoint(directions)
+
     def heal(self):
         self._firewalled_names.clear()
         self._blocked_directions.clear()

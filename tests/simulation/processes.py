@@ -18,6 +18,7 @@ from reorder.protocol.grid import get_chunk_counts, ravel_index
 from reorder.protocol.link import DriverIdentity, LinkMessage
 from reorder.protocol.messages import DataMessage, Message
 from tests.simulation.block_stores import POISON, SimulatedMapper, SimulatedStore, Violation
+from tests.simulation.bulk import SimulatedBulk
 from tests.simulation.kernels import TaskCapture, TaskState
 from tests.simulation.network import SimulatedProcess
 
@@ -113,7 +114,10 @@ class SimulatedNode(_Shell):
             self._post_callback,
             cluster.write_behind_probability,
         )
-        self.machine = NodeMachine(member, cluster.coordinators.addresses, self.process, self.store, self)
+        self.bulk = SimulatedBulk(cluster, self, self.store)
+        self.machine = NodeMachine(
+            member, cluster.coordinators.addresses, self.process, self.bulk, self.store, self
+        )
         self.executions = {}
         self._progress = StoppableProgress([0] * 4)
         mapper = SimulatedMapper(cluster.storage, self.store)
@@ -248,7 +252,7 @@ class SimulatedBackend(_Shell):
         super().__init__(cluster, name)
         identity = DriverIdentity(name, get_software_versions())
         self.core = self.machine = DriverCore(
-            identity, cluster.coordinators.addresses, self.process, settings
+            identity, cluster.coordinators.addresses, self.process, SimulatedBulk(cluster, self), settings
         )
         self.is_interrupt_pending = False
         self._is_running_events = False

@@ -73,14 +73,15 @@ def make_dispatch(sequence, source, output_id, serial=None, **options):
 class ScriptedNode:
     """Member 0 is the primary of the only shard, and member 1 its backup."""
 
-    def __init__(self, store, index=0, executor_count=1, memory_bytes=1 << 20):
+    def __init__(self, store, index=0, executor_count=1, memory_bytes=1 << 20, names="ab"):
         self.store, self.index = store, index
         self.members = tuple(
-            Member(name, 0, name, name, name, executor_count, memory_bytes, 0, ()) for name in ("a", "b")
+            Member(name, 0, name, name, name, executor_count, memory_bytes, 0, ()) for name in names
         )
         self.scheduler = Scheduler(self.members[index], store)
         self.now = 0.0
-        self.sent = []
+        self.sent, self.reads, self.cancelled_reads, self.suspects = [], [], [], []
+        self.access_key = b"key"
         self.requests = {}
         """By slot, as are the three sets below."""
         self.stopped, self.keyed, self.killed = set(), set(), set()
@@ -93,6 +94,12 @@ class ScriptedNode:
 
     def send(self, peer, message):
         self.sent.append(message)
+
+    def start_read(self, read):
+        self.reads.append(read)
+
+    def cancel_read(self, read):
+        self.cancelled_reads.append(read)
 
     def send_bulk(self, peer, messages, on_done):
         for message in messages:
@@ -107,7 +114,7 @@ class ScriptedNode:
             self._perform_actions(self.scheduler.end_epoch())
         epoch = self.context.epoch + 1 if self.context else 1
         view = View(epoch, self.members, (Shard(holders),), 2, driver, Catalog())
-        self.context = EpochContext(view, self.index, self, self.store, lambda: None)
+        self.context = EpochContext(view, self.index, self, self, self.store, self.suspects.append)
         self.tree = self.context.tree
         self.transfers = TransferEngine(self.context, set())
         self.scheduler.begin_epoch(self.context, self.transfers.resolver)

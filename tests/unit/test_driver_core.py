@@ -28,7 +28,7 @@ class Script:
     def __init__(self, **settings):
         self.sent, self.cuts, self.now, self.epoch, self.launch_count = [], [], 1.0, 0, 0
         self.catalog = Catalog()
-        self.core = DriverCore(DriverIdentity("driver", ()), ["c:1"], self, Settings(**settings))
+        self.core = DriverCore(DriverIdentity("driver", ()), ["c:1"], self, self, Settings(**settings))
         self.core.link.request_commit = lambda epoch, cut: self.cuts.append(cut)
         self.begin_epoch()
 

@@ -22,7 +22,7 @@ def network():
 @pytest.fixture
 def machine(tmp_path, network):
     with StoreHarness(tmp_path) as harness:
-        machine = NodeMachine(MEMBERS[0], ["coordinator"], network, harness.store, Mock())
+        machine = NodeMachine(MEMBERS[0], ["coordinator"], network, Mock(), harness.store, Mock())
         machine.link = Mock(**{"is_coordinator.return_value": False})
         machine.link.handle_message.return_value = View(1, MEMBERS, (Shard((0, 1)),), 2, "driver", Catalog())
         machine.handle_message("coordinator", object(), 0.0)

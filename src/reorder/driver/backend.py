@@ -9,6 +9,7 @@ from typing import Any, Protocol
 
 import uvloop
 
+from reorder.bulk.threads import ThreadWorkers
 from reorder.driver.core.machine import DriverCore
 from reorder.driver.settings import Settings
 from reorder.errors import ClusterError
@@ -58,7 +59,8 @@ class ThreadBackend:
             self._handle_link_failure,
             identity.name,
         )
-        self.core = DriverCore(identity, connection.coordinators, self._endpoint, settings)
+        self._bulk = ThreadWorkers(self._endpoint, self._schedule_advance).client
+        self.core = DriverCore(identity, connection.coordinators, self._endpoint, self._bulk, settings)
         self._handle_tick()
 
     def post_call(self, function: Callable[..., None], *arguments: Any) -> None:
@@ -97,6 +99,7 @@ class ThreadBackend:
     async def _detach(self) -> None:
         self.core.link.detach()
         await asyncio.sleep(0.002)
+        self._bulk.close()
         self._endpoint.close()
         await asyncio.sleep(0)
 
@@ -110,6 +113,7 @@ class ThreadBackend:
         if view is not None and self.core.view is not None and self.core.view is not view:
             for address in view.get_departed_peers(self.core.view):
                 self._endpoint.disconnect(address)
+                self._bulk.disconnect(address)
         self._schedule_advance()
 
     def _handle_link_failure(self, peer: str) -> None:
@@ -117,6 +121,7 @@ class ThreadBackend:
 
     def _handle_tick(self) -> None:
         self._loop.call_later(TICK_INTERVAL, self._handle_tick)
+        self._bulk.close_idle_connections()
         if self.core.fatal_error is None:
             self.core.handle_tick(time.monotonic())
         self._schedule_advance()

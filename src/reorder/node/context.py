@@ -5,6 +5,7 @@ from itertools import chain
 
 from msgspec import Struct
 
+from reorder.protocol.bulk import BulkNetwork
 from reorder.protocol.cluster import View
 from reorder.protocol.grid import is_empty_region
 from reorder.protocol.network import EpochNetwork, Network
@@ -35,7 +36,13 @@ class NodeNetwork(EpochNetwork):
 
 class EpochContext:
     def __init__(
-        self, view: View, index: int, network: Network, store: Store, request_epoch: Callable[[], None]
+        self,
+        view: View,
+        index: int,
+        network: Network,
+        bulk: BulkNetwork,
+        store: Store,
+        report_suspect: Callable[[str | None], None],
     ) -> None:
         self.view = view
         self.epoch = view.epoch
@@ -43,14 +50,19 @@ class EpochContext:
         self.member = view.members[index]
         self.network = NodeNetwork(network)
         self.store = store
-        self.request_epoch = request_epoch
-        """Ask the coordinators for a new epoch, which replays the uncommitted launches and repairs blocks."""
+        self.bulk = bulk
+        self.report_suspect = report_suspect
+        """Like request_epoch, and name the address of a member that this node cannot reach."""
         self.is_current = True
         """False once the epoch has ended. An I/O completion then only releases what it holds."""
         self.tree = RetireTree(self.network, view.epoch, [member.address for member in view.members], index)
         self.held_shards = [number for number, shard in enumerate(view.shards) if index in shard.holders]
         self.primary_shards = [shard for shard in self.held_shards if view.get_primary_index(shard) == index]
         self._blocks_by_placement: dict[Placement, tuple[list[int], list[int]]] = {}
+
+    def request_epoch(self) -> None:
+        """Ask the coordinators for a new epoch, which replays the uncommitted launches and repairs blocks."""
+        self.report_suspect(None)
 
     def get_blocks(self, placement: Placement) -> tuple[list[int], list[int]]:
         """Return, in order, the blocks whose primary this node is, and those whose backup it is."""

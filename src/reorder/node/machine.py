@@ -23,6 +23,7 @@ from reorder.node.scheduling.actions import (
 from reorder.node.scheduling.scheduler import Scheduler
 from reorder.node.traffic import TrafficCounter
 from reorder.node.transfer.engine import ShardsRepaired, TransferEngine
+from reorder.protocol.bulk import BulkNetwork
 from reorder.protocol.cluster import Member, Notice, Rejected, ShardsReleased, Shutdown, View
 from reorder.protocol.dispatch_level import DispatchLevel
 from reorder.protocol.link import CoordinatorLink, LinkMessage
@@ -81,13 +82,20 @@ class NodeMachine:
     """After any batch of handle_* calls and store callbacks, call advance."""
 
     def __init__(
-        self, member: Member, coordinators: list[str], network: Network, store: Store, executors: Executors
+        self,
+        member: Member,
+        coordinators: list[str],
+        network: Network,
+        bulk: BulkNetwork,
+        store: Store,
+        executors: Executors,
     ) -> None:
         self.member = member
         self.link = CoordinatorLink(coordinators, member, network)
         self.stop_notice: Rejected | Shutdown | None = None
         self.view: View | None = None
         self._network = network
+        self._bulk = bulk
         self._store = store
         self._executors = executors
         self._scheduler = Scheduler(member, store)
@@ -260,9 +268,9 @@ class NodeMachine:
             self.handle_message(peer, message, 0.0)
 
     def _begin_epoch(self, view: View, index: int) -> None:
-        request_epoch = partial(self.link.report_suspect, view.epoch, None)
-        self._store.set_loss_handler(request_epoch)
-        context = EpochContext(view, index, self._network, self._store, request_epoch)
+        report_suspect = partial(self.link.report_suspect, view.epoch)
+        context = EpochContext(view, index, self._network, self._bulk, self._store, report_suspect)
+        self._store.set_loss_handler(context.request_epoch)
         transfers = TransferEngine(context, self._restored_keys)
         self._epoch = _EpochState(context, transfers)
         self._scheduler.begin_epoch(context, transfers.resolver)

@@ -2,17 +2,13 @@
 
 import asyncio
 import contextlib
-import gc
 import logging
 import os
 import platform
 import signal
 import socket
-import stat
 import sys
 import time
-import traceback
-import warnings
 from collections.abc import Callable
 from typing import NamedTuple
 
@@ -34,6 +30,7 @@ from reorder.executor.output_files import OutputFiles, read_file_end, remove_run
 from reorder.executor.worker import run_executor
 from reorder.linux import create_memory_file
 from reorder.node.effect_fence import EffectFence
+from reorder.node.forking import MAX_STOPPED_CHECKS, fork_child, is_child_stopped
 from reorder.primitives.execution import (
     CURRENT_TILE,
     KEYS_REQUESTED,
@@ -43,7 +40,6 @@ from reorder.primitives.execution import (
 )
 from reorder.protocol.dispatch_level import DispatchLevel
 
-MAX_STOPPED_CHECKS = 16
 MIN_DESCRIBED_TILE_SECONDS = 0.25
 STACK_POLL_SECONDS = 0.001
 MAX_STACK_POLLS = 50
@@ -106,7 +102,7 @@ class ExecutorPool:
         self._unreaped: list[_Executor] = []
         self._busy: dict[int, _Executor] = {}
         self._crash_outputs: dict[int, str] = {}
-        self._fence = EffectFence(_fork_process)
+        self._fence = EffectFence(fork_child)
         self._epoch = 0
         self._dispatch_level = get_dispatch_level()
         self._environment: dict[str, str] | None = None
@@ -127,7 +123,7 @@ class ExecutorPool:
         )
         os.ftruncate(config.progress, PROGRESS_BYTES)
         executor = _Executor(slot, config, node_end)
-        executor.pid = _fork_process(lambda: self._enter_executor(config), config.descriptors)
+        executor.pid = fork_child(lambda: self._enter_executor(config), config.descriptors)
         executor_end.close()
         os.close(config.progress)
         node_end.setblocking(False)
@@ -247,8 +243,7 @@ class ExecutorPool:
         """Kill each busy executor that a signal has kept stopped for MAX_STOPPED_CHECKS calls."""
         self._sample_tiles()
         for executor in self._busy.values():
-            status = os.waitid(os.P_PID, executor.pid, os.WSTOPPED | os.WEXITED | os.WNOHANG | os.WNOWAIT)
-            executor.stopped_count = executor.stopped_count + 1 if status else 0
+            executor.stopped_count = executor.stopped_count + 1 if is_child_stopped(executor.pid) else 0
             if executor.stopped_count == MAX_STOPPED_CHECKS:
                 self._kill_executor(executor)
 
@@ -358,40 +353,3 @@ class ExecutorPool:
             self._kill_executor(executor)
         while self._unreaped:
             os.waitpid(self._unreaped.pop().pid, 0)
-
-
-def _fork_process(function: Callable[[], None], descriptors: set[int]) -> int:
-    """Run function in a child that keeps only descriptors and the standard streams. Return its process id."""
-    with warnings.catch_warnings(action="ignore", category=DeprecationWarning):
-        pid = os.fork()
-    if pid:
-        return pid
-    try:
-        # The node's objects own descriptors that are closed below, so none of them may be finalized here.
-        gc.freeze()
-        signal.set_wakeup_fd(-1)
-        signal.signal(signal.SIGTERM, signal.SIG_DFL)
-        signal.signal(signal.SIGCHLD, signal.SIG_DFL)
-        signal.signal(signal.SIGINT, signal.SIG_IGN)
-        asyncio._set_running_loop(None)
-        _close_descriptors({0, 1, 2, *descriptors})
-        function()
-        os._exit(0)
-    except BaseException:
-        traceback.print_exc()
-        os._exit(1)
-
-
-def _close_descriptors(kept: set[int]) -> None:
-    """Close all other descriptors, but keep the numbers of pipes in use.
-
-    The fork handler of libuv replaces the descriptors of its pipe by number, in every later fork too.
-    """
-    null = os.open(os.devnull, os.O_RDONLY)
-    for descriptor in set(map(int, os.listdir("/proc/self/fd"))) - kept - {null}:
-        with contextlib.suppress(OSError):  # The descriptor of the listing itself.
-            if stat.S_ISFIFO(os.fstat(descriptor).st_mode):
-                os.dup2(null, descriptor, inheritable=False)
-            else:
-                os.close(descriptor)
-    os.close(null)

@@ -16,6 +16,7 @@ from reorder.node.config import HEAP_DIVISOR, NodeConfig
 from reorder.node.machine import NodeMachine
 from reorder.node.pool import ExecutorPool
 from reorder.node.scheduling.actions import ExecutorExited, SchedulingMessage, TaskFinished
+from reorder.node.transfer_pool import TransferPool
 from reorder.protocol.cluster import Member, Rejected, get_software_versions
 from reorder.protocol.coordination import EncodedView, LeaderContact
 from reorder.protocol.link import LinkMessage
@@ -53,6 +54,13 @@ class NodeServer:
             self._handle_link_failure,
             on_bytes_sent=lambda peer, byte_count: self._machine.traffic.add_bytes(peer, byte_count),
         )
+        self._transfer_pool = TransferPool(
+            self._endpoint,
+            self._store.get_arena_descriptors(),
+            config.executor_count,
+            lambda peer, byte_count: self._machine.traffic.add_bytes(peer, byte_count),
+            self._schedule_advance,
+        )
 
     async def serve(self) -> None:
         config = self._config
@@ -72,7 +80,12 @@ class NodeServer:
             dispatch_level=get_dispatch_level(),
         )
         self._machine = NodeMachine(
-            member, config.connection.coordinators, self._endpoint, self._store, self._pool
+            member,
+            config.connection.coordinators,
+            self._endpoint,
+            self._transfer_pool.client,
+            self._store,
+            self._pool,
         )
         self._loop.add_signal_handler(signal.SIGTERM, self._request_drain)
         gc.freeze()
@@ -81,6 +94,7 @@ class NodeServer:
         await self._stopped.wait()
         self._endpoint.close()
         self._pool.close()
+        self._transfer_pool.close()
         if not config.is_directory_temporary:
             await self._save_blocks()
         self._store.close()
@@ -110,6 +124,7 @@ class NodeServer:
         if view is not None and self._machine.view is not None and self._machine.view is not view:
             for address in view.get_departed_peers(self._machine.view, self._endpoint.name):
                 self._endpoint.disconnect(address)
+                self._transfer_pool.client.disconnect(address)
             if not set(view.members).issubset(self._machine.view.members):
                 self._pool.forget_peers()
         self._schedule_advance()
@@ -142,6 +157,7 @@ class NodeServer:
         self._machine.handle_tick(now)
         self._store.handle_tick(now)
         self._pool.kill_stopped_executors()
+        self._transfer_pool.handle_tick()
         self._schedule_advance()
         self._loop.call_later(IDLE_TICK_INTERVAL, self._handle_tick)
 

@@ -235,17 +235,17 @@ class Pull(Message):
     itemsize: int
     region: Region
     """Relative to the block."""
-    accepts_lease: bool = False
+    shares_memory: bool = False
+    """The reader can map the owner's arenas."""
     is_repair: bool = False
     """Answer at once, with Missing if the block is absent."""
-    is_background: bool = False
-    """The sender serves it only while no other part waits for the same peer."""
 
 
-class Fragment(Message):
+class InlinePart(Message):
+    """The answer for a small part."""
+
     request_id: RequestId
-    offset: int
-    data: memoryview
+    data: bytes
 
 
 class Lease(Message):
@@ -253,6 +253,8 @@ class Lease(Message):
 
     request_id: RequestId
     location: Location
+    access_key: bytes = b""
+    """For a BulkRead. It is empty if the reader shares the owner's memory."""
 
 
 class Missing(Message):
@@ -288,7 +290,7 @@ DataMessage = (
     | KeepBlocks
     | Report
     | Pull
-    | Fragment
+    | InlinePart
     | Lease
     | Missing
     | Release

@@ -13,6 +13,7 @@ from reorder.driver.core.dispatch import Dispatcher
 from reorder.driver.core.kernels import KernelHistory
 from reorder.driver.core.limits import Limits, compute_limits
 from reorder.driver.core.observation import ObservationTracker
+from reorder.driver.core.reads import BlockReader
 from reorder.driver.core.recovery_policy import RecoveryPolicy
 from reorder.driver.core.replay_plan import UnrestrictableReplayError
 from reorder.driver.core.request_queue import RequestQueue
@@ -29,10 +30,11 @@ from reorder.errors import (
     LaunchCancelledError,
     NodeLostError,
 )
+from reorder.protocol.bulk import BulkNetwork
 from reorder.protocol.cluster import CutCommitted, Notice, Rejected, Shutdown, View
 from reorder.protocol.identifiers import LaunchPosition
 from reorder.protocol.link import CoordinatorLink, DriverIdentity, LinkMessage
-from reorder.protocol.messages import FaultKind, Fragment, Message, Missing, Report, TaskFault
+from reorder.protocol.messages import FaultKind, InlinePart, Lease, Message, Missing, Report, TaskFault
 from reorder.protocol.network import Network
 
 logger = logging.getLogger(__name__)
@@ -51,7 +53,12 @@ class DriverCore:
     _requests: RequestQueue
 
     def __init__(
-        self, identity: DriverIdentity, coordinators: list[str], network: Network, settings: Settings
+        self,
+        identity: DriverIdentity,
+        coordinators: list[str],
+        network: Network,
+        bulk: BulkNetwork,
+        settings: Settings,
     ) -> None:
         self.settings = settings
         self.coordinators = coordinators
@@ -72,6 +79,7 @@ class DriverCore:
         """While set, submitted entries and requests are dropped: they are younger than the failure."""
         self.fatal_error: ClusterError | None = None
         self._network = network
+        self._reader = BlockReader(network, bulk, lambda peer: self.handle_link_failure(peer, self._now))
         self._replay: RestrictedReplay | None = None
         self._cut_policy = CutPolicy(settings.commit_interval)
         self._last_position = self._last_launch_position = LaunchPosition(0)
@@ -156,7 +164,7 @@ class DriverCore:
         elif self.is_attached and message.epoch == self.window.dispatcher.view.epoch:
             if isinstance(message, Report):
                 self.window.dispatcher.tree.handle_report(peer, message)
-            elif isinstance(message, Fragment | Missing):
+            elif isinstance(message, InlinePart | Lease | Missing):
                 self._requests.reader.handle_answer(message)
 
     def handle_link_failure(self, peer: str, now: float) -> None:
@@ -191,7 +199,7 @@ class DriverCore:
             self.tables = RenameTables(view.catalog, self.versions)
             self.committer = Committer(self.tables, self.link, self._cut_policy, self.statistics)
             self._requests = RequestQueue(
-                self.window, self.committer, self.tables, self.observations, self._network
+                self.window, self.committer, self.tables, self.observations, self._reader
             )
         else:
             return

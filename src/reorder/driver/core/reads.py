@@ -1,5 +1,7 @@
 """Pulls blocks of the retired state into the driver."""
 
+from collections.abc import Callable
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -11,10 +13,11 @@ from reorder.driver.core.requests import SyncLevel, SyncRequest
 from reorder.primitives.execution import PartReader
 from reorder.primitives.expressions import Reads
 from reorder.primitives.stage import group_reads
-from reorder.protocol.fragments import FragmentAssembler
+from reorder.protocol.bulk import BulkNetwork, BulkRead, LeasedRegion, RetrySources
+from reorder.protocol.cluster import Member, View
 from reorder.protocol.grid import Region, get_region_shape
-from reorder.protocol.identifiers import Epoch, RequestId, VersionId
-from reorder.protocol.messages import Fragment, Missing, Release, make_pull
+from reorder.protocol.identifiers import RequestId, VersionId
+from reorder.protocol.messages import InlinePart, Lease, Missing, Pull, Release, make_pull
 from reorder.protocol.network import Network
 from reorder.protocol.version import BlockKey, Version
 
@@ -44,57 +47,116 @@ class ReadRequest(SyncRequest):
             for key, (version, region) in groups.items()
         }
         """By (serial, block). The I/O thread removes each part when it has arrived."""
-        self.reader: PartReader = _SerialPartReader(dict(self.missing_parts))
+        self._parts = dict(self.missing_parts)
+        self.reader: PartReader = _SerialPartReader(self._parts)
         """Valid once the request is done without an error."""
+
+    def replace_buffer(self, key: BlockKey) -> None:
+        """Leave the part's buffer to a cancelled read, which may still write to it."""
+        region, values = self._parts[key]
+        self._parts[key] = self.missing_parts[key] = (region, np.empty_like(values))
 
 
 class _PartTransfer:
-    def __init__(self, peer: str, key: BlockKey, values: NDArray[Any]) -> None:
-        self.peer = peer
+    pull: Pull
+
+    def __init__(self, request: ReadRequest, key: BlockKey, view: View) -> None:
+        self.request = request
         self.key = key
-        self.memory = values.reshape(-1).view(np.uint8).data
-        self.assembler = FragmentAssembler(values.nbytes)
+        self.view = view
+        self.version = request.versions[key[0]]
+        self.primary = self.owner = view.get_block_primary(self.version, key[1])
+        holders = view.get_block_shard(self.version, key[1]).holders
+        self.retries = RetrySources(self.primary, [view.members[index] for index in holders])
+        self.read: BulkRead | None = None
+
+    def get_memory(self) -> memoryview:
+        return self.request.missing_parts[self.key][1].reshape(-1).view(np.uint8).data
 
 
 class BlockReader:
-    """Pulls the missing parts of one ReadRequest at a time, within one epoch."""
+    """Pulls the missing parts of one ReadRequest at a time, within one epoch.
 
-    def __init__(self, network: Network) -> None:
+    on_unreachable(address) runs when every attempt to read a part from that member has failed.
+    """
+
+    def __init__(self, network: Network, bulk: BulkNetwork, on_unreachable: Callable[[str], None]) -> None:
         self._network = network
+        self._bulk = bulk
+        self._on_unreachable = on_unreachable
         self._transfers: dict[RequestId, _PartTransfer] = {}
         self._last_request_id = RequestId(0)
-        self._epoch = Epoch(0)
         self.request: ReadRequest | None = None
         self.lost_block: int | None = None
 
     def send_pulls(self, request: ReadRequest, dispatcher: Dispatcher) -> None:
         self.cancel_pulls()
-        self.request, self._epoch = request, dispatcher.view.epoch
-        for key, (region, values) in request.missing_parts.items():
-            version, block = request.versions[key[0]], key[1]
-            request_id = self._last_request_id = RequestId(self._last_request_id + 1)
-            peer = dispatcher.view.get_block_primary(version, block).address
-            self._transfers[request_id] = _PartTransfer(peer, key, values)
-            self._network.send(peer, make_pull(self._epoch, request_id, version, block, region))
+        self.request = request
+        for key in request.missing_parts:
+            transfer = _PartTransfer(request, key, dispatcher.view)
+            self._send_pull(transfer, transfer.primary)
 
-    def handle_answer(self, answer: Fragment | Missing) -> None:
-        transfer = self._transfers.get(answer.request_id)
-        if transfer is None or self.request is None:
+    def handle_answer(self, answer: InlinePart | Lease | Missing) -> None:
+        if (transfer := self._transfers.get(answer.request_id)) is None:
             return
-        if isinstance(answer, Missing):
+        if isinstance(answer, Lease):
+            source = LeasedRegion.from_pull(transfer.pull, answer.location)
+            on_end = partial(self._finish_read, answer.request_id)
+            peer = transfer.owner.address
+            transfer.read = BulkRead(peer, answer.access_key, source, transfer.get_memory(), on_end)
+            self._bulk.start_read(transfer.read)
+        elif isinstance(answer, InlinePart):
+            transfer.get_memory()[:] = answer.data
+            self._finish_part(self._transfers.pop(answer.request_id))
+        elif transfer.owner is transfer.primary:
             self.lost_block = transfer.key[1]
-        elif transfer.assembler.add_fragment(transfer.memory, answer.offset, answer.data):
-            del self._transfers[answer.request_id], self.request.missing_parts[transfer.key]
-            if not self._transfers:
-                self.request.finish()
-                self.forget_pulls()
+        else:
+            self._retry_transfer(self._transfers.pop(answer.request_id), None)
 
     def cancel_pulls(self) -> None:
-        for request_id, transfer in self._transfers.items():
-            self._network.send(transfer.peer, Release(self._epoch, request_id))
+        for transfer in self._transfers.values():
+            self._send_release(transfer)
         self.forget_pulls()
 
     def forget_pulls(self) -> None:
         """The nodes forget them too at the end of an epoch. The parts that have arrived stay valid."""
+        for transfer in self._transfers.values():
+            if transfer.read is not None:
+                self._bulk.cancel_read(transfer.read)
+                transfer.request.replace_buffer(transfer.key)
         self._transfers.clear()
         self.request = self.lost_block = None
+
+    def _send_pull(self, transfer: _PartTransfer, owner: Member) -> None:
+        request_id = self._last_request_id = RequestId(self._last_request_id + 1)
+        region = transfer.request.missing_parts[transfer.key][0]
+        transfer.owner = owner
+        transfer.pull = make_pull(transfer.view.epoch, request_id, transfer.version, transfer.key[1], region)
+        transfer.pull.is_repair = owner is not transfer.primary
+        self._transfers[request_id] = transfer
+        self._network.send(owner.address, transfer.pull)
+
+    def _send_release(self, transfer: _PartTransfer) -> None:
+        self._network.send(transfer.owner.address, Release(transfer.pull.epoch, transfer.pull.request_id))
+
+    def _finish_read(self, request_id: RequestId, error: OSError | None) -> None:
+        if (transfer := self._transfers.pop(request_id, None)) is None:
+            return
+        transfer.read = None
+        self._send_release(transfer)
+        if error is None:
+            self._finish_part(transfer)
+        else:
+            self._retry_transfer(transfer, error)
+
+    def _retry_transfer(self, transfer: _PartTransfer, error: OSError | None) -> None:
+        if (owner := transfer.retries.take_source(error)) is None:
+            self._on_unreachable(transfer.primary.address)
+        else:
+            self._send_pull(transfer, owner)
+
+    def _finish_part(self, transfer: _PartTransfer) -> None:
+        del transfer.request.missing_parts[transfer.key]
+        if not transfer.request.missing_parts:
+            transfer.request.finish()
+            self.forget_pulls()

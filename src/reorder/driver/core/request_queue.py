@@ -8,7 +8,6 @@ from reorder.driver.core.tables import RenameTables
 from reorder.driver.core.window import Window
 from reorder.driver.entry import Entry
 from reorder.errors import DiscardedArrayError
-from reorder.protocol.network import Network
 
 
 def _is_after(entry: Entry | None, request: SyncRequest) -> bool:
@@ -22,13 +21,13 @@ class RequestQueue:
         committer: Committer,
         tables: RenameTables,
         observations: ObservationTracker,
-        network: Network,
+        reader: BlockReader,
     ) -> None:
         self._window = window
         self._committer = committer
         self._tables = tables
         self._observations = observations
-        self.reader = BlockReader(network)
+        self.reader = reader
         self.requests: list[SyncRequest] = []
 
     def remove_request(self, request: SyncRequest) -> None:

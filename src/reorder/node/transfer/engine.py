@@ -16,8 +16,8 @@ from reorder.node.transfer.waiting import BlockWaiters
 from reorder.protocol.identifiers import VersionId
 from reorder.protocol.messages import (
     CancelReplication,
-    Fragment,
     Free,
+    InlinePart,
     Lease,
     Message,
     Missing,
@@ -50,7 +50,7 @@ class TransferEngine:
         match message:
             case Pull():
                 self._server.handle_pull(peer, message)
-            case Fragment() | Lease() | Missing():
+            case InlinePart() | Lease() | Missing():
                 self._fetcher.handle_answer(message)
             case Release():
                 self._server.handle_release(peer, message)

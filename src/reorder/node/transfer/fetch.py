@@ -1,12 +1,15 @@
 """The reader's side of a transfer: pulls parts of blocks from other nodes."""
 
+from functools import partial
+
 from reorder.node.context import EpochContext
 from reorder.node.transfer.events import BlockFailure, EventQueue, InputResolved
 from reorder.node.transfer.serving import MAX_INLINE_BYTES
-from reorder.protocol.fragments import FragmentAssembler
+from reorder.protocol.bulk import BulkRead, LeasedRegion, RetrySources
+from reorder.protocol.cluster import Member
 from reorder.protocol.grid import Region
 from reorder.protocol.identifiers import RequestId
-from reorder.protocol.messages import FaultKind, Fragment, Lease, Location, Missing, Release, make_pull
+from reorder.protocol.messages import FaultKind, InlinePart, Lease, Location, Missing, Release, make_pull
 from reorder.protocol.version import BlockKey, Version
 from reorder.storage.interface import Buffer, StorageFullError
 
@@ -19,29 +22,44 @@ class Transfer:
     """One part of a remote block. When it has arrived, exactly one of source and failure is set."""
 
     __slots__ = (
-        "assembler",
         "buffer",
         "consumers",
         "failure",
+        "first_owner",
+        "is_background",
+        "is_repair",
         "key",
         "nbytes",
-        "peer",
+        "owner",
+        "read",
         "region",
         "request_id",
+        "retries",
         "source",
         "version",
     )
 
     def __init__(
-        self, request_id: RequestId, peer: str, version: Version, block: int, region: Region
+        self,
+        owner: Member,
+        version: Version,
+        block: int,
+        region: Region,
+        is_repair: bool,
+        is_background: bool,
     ) -> None:
-        self.request_id = request_id
-        self.peer = peer
+        self.first_owner = self.owner = owner
+        self.request_id: RequestId | None = None
+        """Of the Pull that owner still has open."""
         self.version = version
         self.key = (version.id, block)
         self.region = region
+        self.is_repair = is_repair
+        self.is_background = is_background
         self.nbytes = version.get_region_nbytes(region)
-        self.assembler = FragmentAssembler(self.nbytes)
+        self.read: BulkRead | None = None
+        """While this is set, another process may write to buffer."""
+        self.retries: RetrySources | None = None
         self.buffer: Buffer | None = None
         self.source: Location | bytes | None = None
         self.failure: BlockFailure | None = None
@@ -72,6 +90,7 @@ class BlockFetcher:
         self._store = context.store
         self._events = events
         self._transfers: dict[int, Transfer] = {}
+        """By open request."""
         self._shared: dict[tuple[BlockKey, Region], Transfer] = {}
         self._last_request_id = 0
         self.reserved_bytes = 0
@@ -98,17 +117,11 @@ class BlockFetcher:
                 if repair_source is None
                 else view.members[repair_source]
             )
-            self._last_request_id += 1
-            transfer = Transfer(RequestId(self._last_request_id), owner.address, version, block, region)
-            self._transfers[transfer.request_id] = transfer
+            transfer = Transfer(owner, version, block, region, repair_source is not None, is_background)
             if repair_source is None and not is_background:
                 self._shared[transfer.key, region] = transfer
             self.reserved_bytes += transfer.reserved_bytes
-            pull = make_pull(context.epoch, transfer.request_id, version, block, region)
-            pull.accepts_lease = owner.memory_domain == context.member.memory_domain
-            pull.is_repair = repair_source is not None
-            pull.is_background = is_background
-            context.network.send(owner.address, pull)
+            self._send_pull(transfer)
         elif transfer.has_arrived:
             self._events.append(InputResolved(consumer, transfer.failure))
         transfer.consumers[consumer] = None
@@ -116,43 +129,114 @@ class BlockFetcher:
 
     def release_transfer(self, transfer: Transfer, consumer: object, is_corrupt: bool = False) -> None:
         del transfer.consumers[consumer]
-        context = self._context
-        is_held_by_peer = transfer.is_lease or transfer.source is None
-        if context.is_current and (is_corrupt or (is_held_by_peer and not transfer.consumers)):
-            context.network.send(transfer.peer, Release(context.epoch, transfer.request_id, is_corrupt))
+        if is_corrupt or not transfer.consumers:
+            self._end_request(transfer, is_corrupt)
         if transfer.consumers:
             return
-        del self._transfers[transfer.request_id]
         if self._shared.get((transfer.key, transfer.region)) is transfer:
             del self._shared[transfer.key, transfer.region]
         self.reserved_bytes -= transfer.reserved_bytes
+        if transfer.read is not None:
+            self._context.bulk.cancel_read(transfer.read)
+        else:
+            self._release_buffer(transfer)
+
+    def handle_answer(self, answer: InlinePart | Lease | Missing) -> None:
+        if (transfer := self._transfers.get(answer.request_id)) is None:
+            return
+        if not isinstance(answer, Lease):
+            del self._transfers[answer.request_id]
+            transfer.request_id = None
+        try:
+            if isinstance(answer, Missing):
+                self._handle_missing(transfer)
+            elif isinstance(answer, InlinePart):
+                self._store_part(transfer, answer.data)
+            elif answer.access_key:
+                self._start_read(transfer, answer)
+            else:
+                transfer.source = answer.location
+        except StorageFullError as error:
+            transfer.failure = BlockFailure(FaultKind.STORAGE_FULL, str(error))
+        self._announce_arrival(transfer)
+
+    def _send_pull(self, transfer: Transfer) -> None:
+        context, owner = self._context, transfer.owner
+        self._last_request_id += 1
+        request_id = transfer.request_id = RequestId(self._last_request_id)
+        self._transfers[request_id] = transfer
+        pull = make_pull(context.epoch, request_id, transfer.version, transfer.key[1], transfer.region)
+        pull.shares_memory = owner.memory_domain == context.member.memory_domain
+        pull.is_repair = transfer.is_repair or owner is not transfer.first_owner
+        context.network.send(owner.address, pull)
+
+    def _end_request(self, transfer: Transfer, is_corrupt: bool = False) -> None:
+        if (request_id := transfer.request_id) is not None:
+            del self._transfers[request_id]
+            transfer.request_id = None
+            if self._context.is_current:
+                release = Release(self._context.epoch, request_id, is_corrupt)
+                self._context.network.send(transfer.owner.address, release)
+
+    def _handle_missing(self, transfer: Transfer) -> None:
+        if transfer.owner is transfer.first_owner:
+            transfer.failure = BlockFailure.from_lost_key(transfer.key)
+        else:
+            self._retry_transfer(transfer, None)
+
+    def _store_part(self, transfer: Transfer, data: bytes) -> None:
+        if transfer.nbytes <= MAX_INLINE_BYTES:
+            transfer.source = data
+        else:
+            transfer.buffer = self._store.allocate(transfer.nbytes)
+            self._store.get_memory(transfer.buffer)[:] = data
+            transfer.source = transfer.buffer.location
+
+    def _start_read(self, transfer: Transfer, lease: Lease) -> None:
+        buffer = transfer.buffer = self._store.allocate(transfer.nbytes)
+        pull = make_pull(lease.epoch, lease.request_id, transfer.version, transfer.key[1], transfer.region)
+        transfer.read = BulkRead(
+            transfer.owner.address,
+            lease.access_key,
+            LeasedRegion.from_pull(pull, lease.location),
+            buffer.location,
+            partial(self._finish_read, transfer, buffer),
+            transfer.is_background,
+        )
+        self._context.bulk.start_read(transfer.read)
+
+    def _finish_read(self, transfer: Transfer, buffer: Buffer, error: OSError | None) -> None:
+        transfer.read = None
+        self._end_request(transfer)
+        if error is None and transfer.consumers:
+            transfer.source = buffer.location
+            self._announce_arrival(transfer)
+            return
+        self._release_buffer(transfer)
+        if transfer.consumers and self._context.is_current:
+            self._retry_transfer(transfer, error)
+
+    def _retry_transfer(self, transfer: Transfer, error: OSError | None) -> None:
+        """After the last attempt, the consumers wait for the end of the epoch."""
+        context, view = self._context, self._context.view
+        if transfer.retries is None:
+            holders = view.get_block_shard(transfer.version, transfer.key[1]).holders
+            others = [view.members[index] for index in holders if index != context.index]
+            transfer.retries = RetrySources(transfer.first_owner, others)
+        if (owner := transfer.retries.take_source(error)) is None:
+            context.report_suspect(transfer.first_owner.address)
+        else:
+            context.tree.statistics["transfers_retried"] += 1
+            transfer.owner = owner
+            self._send_pull(transfer)
+
+    def _release_buffer(self, transfer: Transfer) -> None:
         if transfer.buffer is not None:
             self._store.release(transfer.buffer)
+            transfer.buffer = None
 
-    def handle_answer(self, answer: Fragment | Lease | Missing) -> None:
-        transfer = self._transfers.get(answer.request_id)
-        if transfer is None or transfer.has_arrived:
-            return
-        if isinstance(answer, Lease):
-            transfer.source = answer.location
-        elif isinstance(answer, Missing):
-            transfer.failure = BlockFailure.from_lost_key(transfer.key)
-        elif transfer.nbytes <= MAX_INLINE_BYTES:
-            transfer.source = bytes(answer.data)
-        else:
-            self._store_fragment(transfer, answer)
+    def _announce_arrival(self, transfer: Transfer) -> None:
         if transfer.has_arrived:
             self._events.extend(
                 [InputResolved(consumer, transfer.failure) for consumer in transfer.consumers]
             )
-
-    def _store_fragment(self, transfer: Transfer, fragment: Fragment) -> None:
-        if transfer.buffer is None:
-            try:
-                transfer.buffer = self._store.allocate(transfer.nbytes)
-            except StorageFullError as error:
-                transfer.failure = BlockFailure(FaultKind.STORAGE_FULL, str(error))
-                return
-        memory = self._store.get_memory(transfer.buffer)
-        if transfer.assembler.add_fragment(memory, fragment.offset, fragment.data):
-            transfer.source = transfer.buffer.location

@@ -1,0 +1,77 @@
+"""A simulated protocol.bulk.BulkNetwork.
+
+A read copies its bytes some time after its start, whether or not it has been cancelled, and a failed read
+leaves poison. A target that is recycled before on_end, or a lease that ends early, thus yields wrong bytes.
+"""
+
+from reorder.protocol.fragments import select_bytes
+from reorder.protocol.messages import Location
+from tests.simulation.block_stores import POISON
+from tests.simulation.network import LINK_TIMEOUT, RETRANSMIT_INTERVAL
+
+FAILURE_PROBABILITIES = (0, 0, 0.01, 0.05)
+"""Per read, as if a transfer process had died."""
+PAUSE_PROBABILITY = 0.01
+"""A read of a faulty transfer process is delayed by up to MAX_PAUSE_SECONDS."""
+MAX_PAUSE_SECONDS = 0.5
+
+
+class SimulatedBulk:
+    def __init__(self, cluster, shell, store=None):
+        self.access_key = str(store and store.token).encode()
+        self.open_reads = {}
+        """Whether each has been cancelled."""
+        self._cluster = cluster
+        self._scheduler = cluster.scheduler
+        self._random = cluster.scheduler.random
+        self._shell = shell
+        self._store = store
+        self.failure_probability = self._random.choice(FAILURE_PROBABILITIES)
+
+    def start_read(self, read):
+        self.open_reads[read] = False
+        delay = 2 * self._cluster.network.draw_delay()
+        if self.failure_probability and self._random.random() < PAUSE_PROBABILITY:
+            delay += self._random.uniform(0, MAX_PAUSE_SECONDS)
+        self._scheduler.call_later(delay, self._run_read, read, self._scheduler.now + delay + LINK_TIMEOUT)
+
+    def cancel_read(self, read):
+        if read in self.open_reads:
+            self.open_reads[read] = True
+
+    def _run_read(self, read, deadline):
+        process, owner = self._shell.process, self._cluster.storage.stores[int(read.access_key)]
+        if not process.is_alive:
+            return
+        is_silent = owner.process.is_paused or owner.process.is_silent
+        data = error = None
+        members = self._shell.machine.view.members
+        if not any(member.address == read.peer for member in members):
+            error = ConnectionAbortedError()  # As BulkClient.disconnect does at a new view.
+        elif is_silent or not self._cluster.network.can_dial(process.name, read.peer):
+            if self._scheduler.now < deadline:
+                self._scheduler.call_later(RETRANSMIT_INTERVAL, self._run_read, read, deadline)
+                return
+            error = TimeoutError()
+        elif self._random.random() >= self.failure_probability:
+            data = self._read_source(owner, read.source)
+        target = read.target
+        if isinstance(target, Location):
+            target = memoryview(self._store.slots[target.offset])
+        target[:] = data or POISON * len(target)
+        if data is None or (self.open_reads[read] and self._random.random() < 0.5):
+            error = error or ConnectionError()
+        process.call_later(self._cluster.network.draw_delay(), self._end_read, read, error)
+
+    def _read_source(self, owner, source):
+        if not owner.process.is_alive:
+            return None
+        if source.location.is_segment:
+            memory = self._cluster.storage.read_segment(source.location.path)
+        else:
+            memory = owner.slots[source.location.offset] if owner.epoch == source.epoch else None
+        return memory and select_bytes(memory, source.block_shape, source.itemsize, source.region).tobytes()
+
+    def _end_read(self, read, error):
+        del self.open_reads[read]
+        self._shell.run_callback(read.on_end, error)
