@@ -37,6 +37,13 @@ def small_cluster(monkeypatch):
     monkeypatch.setattr(Session, "get_free_bytes", lambda _: VALUES.nbytes // 4)
 
 
+@pytest.fixture
+def small_blocks(monkeypatch, client):
+    """A block is a small part of the capacity, as on a real cluster."""
+    shape = client.session.cluster_shape._replace(max_block_elements=VALUES.size // 20)
+    monkeypatch.setattr(Session, "cluster_shape", shape)
+
+
 def corrupt_chunks(tmp_path, *indices):
     for index in indices:
         (tmp_path / f"a/c/{index}/0/0").write_bytes(b"corrupt")
@@ -164,7 +171,7 @@ def test_rechunk_is_stored_if_it_fits(client, archive):
 
 
 @pytest.mark.parametrize("tile_shape", [(2, 3), (5, 2)])
-def test_consumer_of_a_large_rechunk_runs_in_passes(client, archive, small_cluster, tile_shape):
+def test_consumer_of_a_large_rechunk_runs_in_passes(client, archive, small_cluster, small_blocks, tile_shape):
     def summarize_tile(tile, weights, block_info):
         if np.isnan(tile).any():
             raise KeyError("missing value")
@@ -195,7 +202,7 @@ def test_gather_of_more_than_fits_is_read_in_slabs(archive, small_cluster):
     assert_same(archive.rechunk((-1, 2, 3)) * 2, VALUES * 2)
 
 
-def test_large_rechunk_is_written_in_passes(client, archive, small_cluster, tmp_path):
+def test_large_rechunk_is_written_in_passes(client, archive, small_cluster, small_blocks, tmp_path):
     ro.to_zarr(archive.rechunk((-1, 2, 3)) - 1, tmp_path / "series")
     assert client.get_stats()["launches_dispatched"] == 1
     assert_buffers_are_slabs(client)

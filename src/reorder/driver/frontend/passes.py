@@ -52,9 +52,6 @@ from reorder.protocol.version import Placement, Version, encode_dtype
 INNER_BUFFER_WEIGHT = 1.5
 """The share of the budget for the buffers that fill a buffer, relative to its own. They include halos."""
 
-MIN_BLOCKS_PER_PASS = 2
-"""A smaller pass repeats as much work as tasks without a buffer do."""
-
 
 def find_shared_reads(stage: Stage) -> SharedReads:
     return SharedReads(stage.loop, stage.operands, stage.per_tile, stage.lazy_operands)
@@ -171,7 +168,7 @@ class PassPlanner:
             own_budget = int(budget / (1 + INNER_BUFFER_WEIGHT * inner_count))
             units = tuple([((1, count),) for _, count in whole]) if can_regroup else loop.blocks
             boxes = _find_slabs(shared, loop.tiles, units, own_budget)
-            is_useful = len(boxes) == 1 or MIN_BLOCKS_PER_PASS * len(boxes) <= loop.placement.block_count
+            is_useful = len(boxes) == 1 or len(boxes) < loop.placement.block_count
             if boxes and (is_useful or shared.remote_keys):
                 return boxes, budget - max(map(shared.count_bytes, boxes))
             if not (optional := [key for key in regions if key not in shared.remote_keys]):
