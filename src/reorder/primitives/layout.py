@@ -12,8 +12,10 @@ from reorder.primitives.expressions import (
     Elementwise,
     Expression,
     Gather,
+    Graph,
     Overlay,
     Reshape,
+    Scan,
     Source,
     Stored,
     Strided,
@@ -182,7 +184,7 @@ def count_leaf_elements(expression: Expression) -> int:
 
 
 def _count_region_elements(expression: Expression, region: Region) -> int:
-    if type(expression) in (Stored, Source, Blockwise):
+    if type(expression) in (Stored, Source, Blockwise, Scan, Graph):
         return prod(get_region_shape(region))
     counts = [_count_region_elements(*part) for part in expression.get_child_regions(region)]
     return max(counts) if isinstance(expression, Elementwise) else sum(counts)
@@ -196,10 +198,10 @@ def is_piecewise(expression: Expression) -> bool:
         return (
             type(expression) is Strided and type(inner) is Stored and _spans_blocks(expression, inner.version)
         )
-    has_overlap = type(inner) in (Reshape, Blockwise)
+    has_overlap = type(inner) in (Reshape, Blockwise, Scan)
     while stack and not has_overlap:
         node = stack.pop()
-        has_overlap = type(node) in (Reshape, Source, Blockwise)
+        has_overlap = type(node) in (Reshape, Source, Blockwise, Scan)
         stack.extend(node.get_children())
     return not has_overlap or 2 * count_leaf_elements(inner) <= prod(inner.shape)
 

@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 from reorder.array.core.array import Array
 from reorder.array.core.chunking import normalize_chunks
 from reorder.array.core.formulas import can_defer_functions, defer_functions
+from reorder.array.core.graphs import fold_expression, should_fold
 from reorder.array.core.reading import check_gather_size, evaluate_on_driver
 from reorder.array.core.redistribution import get_policy, plan_blocks, store_tiles
 from reorder.driver.call_site import raises_on_floating_point
@@ -146,8 +147,16 @@ def defer_expression(launch: Launch, expression: Expression) -> Expression | Non
     """Return the form of expression that later launches may evaluate, or None if this one has to."""
     if launch.fallible or not can_defer_functions(expression):
         return None
-    deferred = defer_functions(expression, launch.origin)
+    deferred = compact_expression(launch, expression)
     return None if get_policy(launch).is_oversized(deferred) else deferred
+
+
+def compact_expression(launch: Launch, expression: Expression) -> Expression:
+    """Return expression with formulas for its functions, and as a graph if it has grown large."""
+    deferred = defer_functions(expression, launch.origin)
+    if should_fold(deferred, get_policy(launch).can_keep(deferred)) and has_source(deferred):
+        return fold_expression(deferred)
+    return deferred
 
 
 def upload_array(session: Session, operation: str, values: NDArray[Any], tiles: Grid | None = None) -> Array:

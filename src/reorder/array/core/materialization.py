@@ -89,7 +89,9 @@ class MaterializationPolicy:
         return get_nbytes(expression) <= self.get_buffer_bytes()
 
     def is_oversized(self, expression: Expression) -> bool:
-        term_count, depth, source_count = measure_expression(expression)
+        term_count, depth, source_count, step_term_count = measure_expression(expression)
+        if step_term_count > MAX_LAUNCH_TERMS:
+            return True
         if not source_count:
             return depth > MAX_STORED_DEPTH or term_count > SOFT_TERM_LIMIT
         if term_count > HARD_TERM_LIMIT + 4 * TERMS_PER_SOURCE * source_count or depth > HARD_DEPTH_LIMIT:
@@ -110,7 +112,7 @@ class MaterializationPolicy:
         """Stored pieces are joined at once, so that they can be freed. Refuse what no launch can carry."""
         if not has_source(expression):
             return True
-        term_count, _, source_count = measure_expression(expression)
+        term_count, _, source_count, _ = measure_expression(expression)
         if term_count > MAX_LAUNCH_TERMS + 4 * TERMS_PER_SOURCE * source_count:
             raise ValueError(
                 f"the joined arrays have term_count={term_count} reads and operations on {source_count} "

@@ -11,10 +11,9 @@ from reorder.array.core.views import Shape, select_region_expression
 from reorder.driver.frontend.session import Session
 from reorder.primitives.execution import PartReader
 from reorder.primitives.expressions import (
-    Blockwise,
     Expression,
     Formula,
-    Source,
+    Graph,
     evaluate_region,
     has_source,
     iterate_nodes,
@@ -39,8 +38,8 @@ def gather_expression(session: Session, expression: Expression, tiles: Grid) -> 
     if expression.dtype.hasobject:
         session.sync()
         return np.array(evaluate_on_driver(expression))
-    if 0 in expression.shape or not any(
-        type(node) in (Source, Formula, Blockwise) for node in iterate_nodes(expression)
+    if 0 in expression.shape or not (
+        has_source(expression) or any(type(node) in (Formula, Graph) for node in iterate_nodes(expression))
     ):
         return session.read(expression)
     if has_source(expression):

@@ -7,6 +7,7 @@ from math import prod
 from typing import Any, NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.lib.stride_tricks import as_strided
 
 from reorder.array.core.chunking import check_shape_size
@@ -16,6 +17,7 @@ from reorder.primitives.expressions import (
     Formula,
     Gather,
     Map,
+    Overlay,
     Reshape,
     Strided,
     Take,
@@ -122,6 +124,8 @@ def apply_view(expression: Expression, view: ViewStep) -> Expression:
             expression = expression.base
         if is_identity(view, expression.shape):
             return expression
+        if type(expression) is Overlay and (pruned := _prune_patches(expression, view)) is not expression:
+            return apply_view(pruned, view)
         if type(expression) is Formula and _is_selection(view):
             return select_operands(expression, view.shape, partial(_select_broadcast, view))
         if type(expression) is Concatenate and 0 not in view.shape:
@@ -175,6 +179,28 @@ def _prune_operands(joined: Concatenate, view: StridedView) -> tuple[Expression,
     lengths = encode_chunks(operand.shape[axis] for operand in operands)
     offsets = (*view.offsets[:axis], view.offsets[axis] - bounds[first], *view.offsets[axis + 1 :])
     return Concatenate(shape, joined.dtype_code, operands, axis, lengths), view._replace(offsets=offsets)
+
+
+def _prune_patches(overlay: Overlay, view: StridedView) -> Expression:
+    """Drop the patches that view does not reach, so that x[i] += 1 does not copy all earlier patches."""
+    if 0 in view.shape:
+        return overlay
+    region = get_view_source(view.offsets, view.steps, make_full_region(view.shape))[0]
+    base, *patches = overlay.operands
+    starts, steps = (
+        np.reshape(item, (len(patches), len(region))) for item in (overlay.starts, overlay.steps)
+    )
+    lasts = starts + steps * (np.reshape([patch.shape for patch in patches], starts.shape) - 1)
+    lows, highs = np.reshape(region, (-1, 2)).T
+    kept = np.flatnonzero(((starts < highs) & (lasts >= lows)).all(axis=1))
+    if len(kept) in (0, len(patches)):
+        return overlay if len(kept) else base
+    return replace(
+        overlay,
+        operands=(base, *[patches[index] for index in kept]),
+        starts=tuple(starts[kept].ravel().tolist()),
+        steps=tuple(steps[kept].ravel().tolist()),
+    )
 
 
 def get_component_dtype(dtype: np.dtype[Any]) -> np.dtype[Any]:

@@ -9,9 +9,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from reorder.array.core.array import Array
-from reorder.array.core.formulas import defer_functions
 from reorder.array.core.lowering import (
     Input,
+    compact_expression,
     convert_input,
     defer_expression,
     find_session,
@@ -115,7 +115,7 @@ def write_patches(launch: Launch, target: Array, patches: Sequence[Patch]) -> No
 
 def write_deferred(launch: Launch, target: Array, value: Expression) -> None:
     """Make value, in which nothing can fail, the value of target. It is stored only if it is oversized."""
-    result = defer_functions(_assign_view(target, value, None)[0], launch.origin)
+    result = compact_expression(launch, _assign_view(target, value, None)[0])
     if get_policy(launch).is_oversized(result):
         _store_assignment(launch, target, result, None)
     else:

@@ -18,6 +18,7 @@ from reorder.array.core.lowering import (
     make_array,
     pack_cached,
 )
+from reorder.array.core.materialization import MaterializationPolicy, get_nbytes
 from reorder.array.core.redistribution import get_policy
 from reorder.array.core.views import (
     Shape,
@@ -38,6 +39,9 @@ from reorder.protocol.grid import Grid, encode_chunks, get_bounds, get_chunk_cou
 
 MAX_SMALL_ELEMENTS = 1 << 18
 MAX_SMALL_INDEX_ELEMENTS = 1 << 16
+
+MIN_EXPANDED_POINT_ELEMENTS = 256
+"""An index that repeats slices of this size, as grouped arithmetic does, is small beside its result."""
 
 HostIndices = Mapping[int, NDArray[np.int64]]
 
@@ -119,9 +123,19 @@ def gather_points(
 def _should_index_in_tasks(array: Array, indices: Mapping[int, Input]) -> bool:
     """The alternative plans transfers in the driver, and sends all the indices to every node."""
     index_size = max([index.size for index in indices.values()])
+    distributed = [index for index in indices.values() if isinstance(index, Array)]
+    point_count, point_size = (
+        prod(broadcast_index_shapes(indices)),
+        array.size // prod([array.shape[axis] for axis in indices]),
+    )
+    is_stored = MaterializationPolicy(array.session).should_store_result(
+        point_count * point_size * array.itemsize
+    )
+    is_expansion = point_size >= MIN_EXPANDED_POINT_ELEMENTS and point_count * point_size >= 2 * array.size
+    if not distributed and (is_expansion or not is_stored):
+        return False
     if index_size > MAX_SMALL_INDEX_ELEMENTS and array.size <= 8 * index_size:
         return True
-    distributed = [index for index in indices.values() if isinstance(index, Array)]
     if any(index.nbytes > array.session.max_gather_bytes for index in distributed):
         return True
     return (
@@ -238,10 +252,13 @@ def _gather_host_indices(array: Array, indices: HostIndices, point_shape: Shape,
             for axis, index in indices.items():
                 expression = take_expression(expression, axis, index)
         expression = transpose_expression(reshape_expression(expression, shape), order)
-        is_stored = get_policy(launch).should_store_selection(expression, array.get_expression())
-        return make_array(
-            launch, expression, tiles, is_stored or (spans is None and not has_source(expression))
+        policy = get_policy(launch)
+        is_stored = policy.should_store_selection(expression, array.get_expression()) or (
+            spans is None
+            and not has_source(expression)
+            and policy.should_store_result(get_nbytes(expression))
         )
+        return make_array(launch, expression, tiles, is_stored)
 
 
 def _is_scattered(array: Array, indices: HostIndices) -> bool:

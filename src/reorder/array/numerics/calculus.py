@@ -11,6 +11,7 @@ from reorder.array.core.array import Array
 from reorder.array.core.core_axes import apply_to_axes, check_task_size
 from reorder.array.core.creation import asarray
 from reorder.array.core.dispatch import implements
+from reorder.array.core.lazy_results import defer_kernel, make_unit_tiles
 from reorder.array.core.lowering import (
     call_on_driver,
     convert_input,
@@ -26,7 +27,7 @@ from reorder.array.manipulation.shapes import slice_axis
 from reorder.array.reductions.strips import iterate_series
 from reorder.driver.launch import OutputSpec
 from reorder.primitives.execution import RegionReader, TaskContext
-from reorder.primitives.expressions import has_source
+from reorder.primitives.expressions import BoxContext, has_source
 from reorder.primitives.stage import AxisMap, Operand, make_identity_axes
 from reorder.primitives.tiling import merge_runs
 from reorder.protocol.grid import encode_chunks, get_bounds, get_region_shape, get_relative_slices
@@ -78,6 +79,13 @@ def _differentiate_with_halo(
         spans = [range(*span)[part] for span, part in zip(region, strip, strict=True)]
         values = read(tuple([(span.start, span.stop) for span in spans]))
         output[strip] = _differentiate_whole(spacing, axis, edge_order, values)[interior]
+
+
+def _differentiate_box(
+    spacing: Any, axis: int, edge_order: Any, context: BoxContext, values: NDArray[Any]
+) -> Any:
+    interior = get_relative_slices(context.region, context.get_operand_region(0))
+    return _differentiate_whole(spacing, axis, edge_order, values)[interior]
 
 
 def _divide_difference(high: NDArray[Any], low: NDArray[Any], distance: Any) -> Any:
@@ -138,8 +146,12 @@ def _differentiate_axis(array: Array, spacing: Any, axis: int, edge_order: int) 
     halo_axes = (*axes[:axis], AxisMap(axis, None, halo, halo), *axes[axis + 1 :])
     with array.session.begin_launch("gradient", fallible=fallible) as launch:
         operands = [Operand(array.get_expression(), halo_axes)]
+        outputs, units = [OutputSpec(array.shape, dtype, axes)], make_unit_tiles(array.shape)
+        kernel = pack_kernel(_differentiate_box, spacing, axis, edge_order)
+        if deferred := defer_kernel(launch, kernel, units, operands, outputs, takes_context=True):
+            return create_array(launch, deferred[0], array.tiles)
         kernel = pack_kernel(_differentiate_with_halo, spacing, axis, edge_order)
-        loop, outputs = launch.plan_loop(array.tiles, operands), [OutputSpec(array.shape, dtype, axes)]
+        loop = launch.plan_loop(array.tiles, operands)
         (result,) = launch.add_stage(loop, kernel, operands, outputs, takes_context=True, lazy_operands=True)
         return create_array(launch, result, array.tiles)
 

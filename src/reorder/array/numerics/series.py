@@ -1,5 +1,8 @@
 """Operations along the series of an array: forward filling and linear interpolation."""
 
+from functools import partial
+from itertools import pairwise
+from math import prod
 from typing import Any
 
 import numpy as np
@@ -10,6 +13,8 @@ from reorder.array.core.blockwise import apply_blockwise
 from reorder.array.core.core_axes import apply_to_axes
 from reorder.array.core.lowering import pack_cached, pack_kernel
 from reorder.array.elementwise.functions import apply_elementwise
+from reorder.array.reductions.lazy_scans import defer_scan
+from reorder.array.reductions.scans import MIN_VECTOR_ELEMENTS
 from reorder.array.reductions.strips import iterate_series
 from reorder.primitives.execution import TaskContext
 from reorder.primitives.expressions import has_source
@@ -21,14 +26,41 @@ def fill_forward(array: Array, axis: int, limit: int | None) -> Array:
     """Replace each NaN or NaT by the last valid value along axis, if that is at most limit elements away."""
     if array.dtype.kind not in "fcmM":
         return array.copy()  # type: ignore[no-any-return]
-    kernel = pack_kernel(_fill_block, axis, array.shape[axis] if limit is None else limit)
+    continuation = partial(_continue_fill, axis, limit)
+    carry_dtypes = [array.dtype] if limit is None else [array.dtype, np.dtype(np.intp)]
+    if (deferred := defer_scan("ffill", continuation, array, axis, array.dtype, carry_dtypes)) is not None:
+        return deferred
+    kernel = pack_kernel(_fill_block, axis, limit)
     return apply_to_axes("ffill", kernel, array, [axis], array.shape, array.dtype, fallible=False)
 
 
-def _fill_block(axis: int, limit: int, values: NDArray[Any]) -> NDArray[Any]:
+def _fill_block(axis: int, limit: int | None, values: NDArray[Any]) -> NDArray[Any]:
+    return _continue_fill(axis, limit, values, 0, ())[0]
+
+
+def _continue_fill(
+    axis: int, limit: int | None, values: NDArray[Any], start: int, carry: tuple[NDArray[Any], ...]
+) -> tuple[NDArray[Any], tuple[NDArray[Any], ...]]:
+    """A ScanKernel whose carry is the last valid value and, with a limit, its index."""
+    filled = _propagate_valid(axis, np.concatenate([*carry[:1], values], axis))
+    filled = filled[(*[slice(None)] * axis, slice(len(carry[:1]), None))]
+    if limit is None:
+        return filled, (filled.take([-1], axis),)
+    positions = start + np.arange(values.shape[axis]).reshape(-1, *[1] * (values.ndim - 1 - axis))
+    last_valid = np.maximum.accumulate(np.where(np.isnan(values), carry[1] if carry else 0, positions), axis)
+    result = np.where(positions - last_valid <= limit, filled, values)
+    return result, (filled.take([-1], axis), last_valid.take([-1], axis))
+
+
+def _propagate_valid(axis: int, values: NDArray[Any]) -> NDArray[Any]:
+    """Return values filled without a limit. values may be overwritten."""
+    if prod(values.shape[axis + 1 :]) >= MIN_VECTOR_ELEMENTS:
+        for previous, row in pairwise(np.moveaxis(values, axis, 0)):
+            np.copyto(row, previous, where=np.isnan(row))
+        return values
     positions = np.arange(values.shape[axis]).reshape(-1, *[1] * (values.ndim - 1 - axis))
     last_valid = np.maximum.accumulate(np.where(np.isnan(values), 0, positions), axis)
-    return np.take_along_axis(values, np.where(positions - last_valid <= limit, last_valid, positions), axis)
+    return np.take_along_axis(values, last_valid, axis)
 
 
 def interpolate_linearly(array: Array, axis: int, known: NDArray[Any], targets: NDArray[Any]) -> Array:

@@ -39,14 +39,21 @@ def ignore_empty_groups() -> Iterator[None]:
         yield
 
 
-def _get_block_codes(codes: Values, span: tuple[int, int]) -> Values:
-    """Return the codes within span, counted from the first group of the block."""
-    selected = codes[slice(*span)]
-    return np.asarray(selected - selected[selected >= 0].min())
+def _select_groups(codes: Values, axis: int, context: TaskContext) -> tuple[Values, Sequence[Values]]:
+    """Return the codes of the box, counted from 0 without gaps, and outputs with one row for each of them.
+
+    To locate a fault, a task runs again on single tiles, which may hold parts of groups and have no output.
+    """
+    selected = codes[slice(*context.region[axis])]
+    groups = np.unique(selected[selected >= 0])
+    outputs = [np.moveaxis(values, axis, 0) for values in context.outputs]
+    if len(outputs[0]) != len(groups):
+        outputs = [np.empty((len(groups), *values.shape[1:]), values.dtype) for values in outputs]
+    return np.where(selected >= 0, groups.searchsorted(selected), -1), outputs
 
 
 class GroupKernel(NamedTuple):
-    """codes[i] is the index in the outputs of the group of element i, or -1. No group spans two tiles."""
+    """codes[i] is the index in the outputs of the group of element i, or -1. No group spans two blocks."""
 
     function: BatchFunction
     axis: int
@@ -54,9 +61,8 @@ class GroupKernel(NamedTuple):
 
     @ignore_empty_groups()
     def __call__(self, context: TaskContext, *operands: Values) -> None:
-        outputs = [np.moveaxis(values, self.axis, 0) for values in context.outputs]
         inputs = [np.moveaxis(values, self.axis, 0) for values in operands]
-        codes = _get_block_codes(self.codes, context.region[self.axis])
+        codes, outputs = _select_groups(self.codes, self.axis, context)
         for groups, strip, results in _reduce_batches(self.function, codes, inputs):
             for output, result in zip(outputs, results, strict=True):
                 output[(slice(None), *strip)][groups] = result
@@ -78,12 +84,14 @@ class StreamingGroupKernel(NamedTuple):
     @ignore_empty_groups()
     def __call__(self, context: TaskContext, operand: RegionReader) -> None:
         axis, region = self.axis, context.region
-        codes = _get_block_codes(self.codes, region[axis])
+        codes, outputs = _select_groups(self.codes, axis, context)
+        if not len(outputs[0]):
+            operand.evaluate_piece(region)  # A piece of the failed task may have included this tile.
+            return
         function = partial(reduce_batch, self.reducer, True, False)
         for lane, pieces in self.pieces.iterate_lanes(region):
             slices = get_relative_slices(lane, region)
-            key = (*slices[:axis], slice(None), *slices[axis + 1 :])
-            targets = [np.moveaxis(output[key], axis, 0) for output in context.outputs]
+            targets = [output[(slice(None), *slices[:axis], *slices[axis + 1 :])] for output in outputs]
             totals = allocate_totals(self.reducer, targets[0].shape, self.state_dtypes, len(pieces))
             if not self.is_last:
                 totals = [

@@ -11,9 +11,11 @@ from numpy.typing import NDArray
 
 from reorder.array.core.array import Array
 from reorder.array.core.core_axes import check_task_size
+from reorder.array.core.lazy_results import defer_kernel, make_unit_tiles
 from reorder.array.core.lowering import Tiled, create_array
 from reorder.array.core.passes import is_operand_amplified
 from reorder.array.core.redistribution import get_policy, store_file_chunks
+from reorder.array.core.safety import are_numeric
 from reorder.array.core.streaming import (
     choose_streaming_tiles,
     get_state_limit,
@@ -25,16 +27,17 @@ from reorder.array.core.streaming import (
 from reorder.array.core.views import take_expression
 from reorder.array.reductions import group_kernels as kernels
 from reorder.array.reductions.functions import choose_reducer
+from reorder.array.reductions.lazy_reductions import reduce_in_order
 from reorder.array.reductions.reducers import Reducer, narrow_state_dtypes
 from reorder.driver.launch import Launch, OutputSpec
 from reorder.primitives.decoded_cache import MAX_CAPACITY_BYTES
-from reorder.primitives.expressions import Expression, has_source
+from reorder.primitives.expressions import Expression, get_read_grid, has_source
 from reorder.primitives.layout import count_leaf_elements
-from reorder.primitives.payload import pack_object
+from reorder.primitives.payload import pack_importable, pack_object
 from reorder.primitives.planning import get_output_blocks, plan_tile_loop
 from reorder.primitives.stage import AxisMap, Loop, Operand, make_identity_axes
 from reorder.primitives.tiling import get_max_chunk, get_tile_elements, make_single_tile, subdivide_tiles
-from reorder.protocol.grid import Chunks, Grid, encode_chunks, get_bounds, make_regular_chunks
+from reorder.protocol.grid import Chunks, Grid, encode_chunks, get_bounds, group_chunks, make_regular_chunks
 
 Indices = NDArray[np.int64]
 
@@ -55,7 +58,7 @@ def reduce_groups(
 
     array is not empty, codes has every value from 0 to its maximum, and an element with code -1 is ignored.
     function is called on a probe to find its dtype. Unless it is a NumPy reduction that can be split, each
-    group is collected in one task.
+    group is collected in one task. It must not raise for numbers.
     """
     probe = np.ones((1, 3), array.dtype)
     with warnings.catch_warnings(action="ignore"):
@@ -63,13 +66,17 @@ def reduce_groups(
     reducer = choose_reducer(function, array.dtype, dtype, options, None)
     if reducer is None:
         check_task_size(array.session, "groupby", int(np.bincount(codes[codes >= 0]).max()) * array.itemsize)
-    is_safe = reducer is not None and array.dtype.kind in "biufc"
-    with array.session.begin_launch("groupby", fallible=not is_safe) as launch:
-        values, result = Tiled(array.get_expression(), array.tiles), None
-        if reducer is None:
-            batch_function = partial(kernels.apply_to_groups, partial(function, **options))
+    with array.session.begin_launch("groupby", fallible=not are_numeric([array.dtype])) as launch:
+        values = Tiled(array.get_expression(), array.tiles)
+        batch_function: kernels.BatchFunction = (
+            partial(kernels.apply_to_groups, partial(function, **options))
+            if reducer is None
+            else partial(reduce_in_order, reducer)
+        )
+        result = _defer_groups(launch, batch_function, axis, codes, values, dtype)
+        if result is None and reducer is None:
             (result,) = _add_group_stage(launch, batch_function, axis, codes, [values], [dtype])
-        elif has_source(values.expression):
+        elif result is None and reducer is not None and has_source(values.expression):
             result = _add_streaming_stages(launch, values, axis, codes, reducer, dtype)
         if result is None:
             assert reducer is not None
@@ -78,6 +85,40 @@ def reduce_groups(
         tile_length = get_max_chunk((result if is_split else array).tiles[axis])
         chunks = make_regular_chunks(result.shape[axis], tile_length)
         return create_array(launch, result.expression, _replace_axis(array.tiles, axis, chunks))
+
+
+def _defer_groups(
+    launch: Launch,
+    function: kernels.BatchFunction,
+    axis: int,
+    codes: Indices,
+    values: Tiled,
+    dtype: np.dtype[Any],
+) -> Tiled | None:
+    """Return the result as an expression whose tiles are single groups, or None if launch has to store it."""
+    shape = (*values.shape[:axis], int(codes.max()) + 1, *values.shape[axis + 1 :])
+    if get_policy(launch).should_store_result(prod(shape) * dtype.itemsize):
+        return None
+    values, codes = _order_elements_by_group(values, axis, codes)
+    axes = make_identity_axes(len(shape))
+    results = defer_kernel(
+        launch,
+        pack_importable(kernels.GroupKernel(function, axis, codes.astype(np.int32))),
+        _replace_axis(make_unit_tiles(shape), axis, values.tiles[axis]),
+        [Operand(values.expression, axes)],
+        [OutputSpec(shape, dtype, (*axes[:axis], AxisMap(axis, ((1, shape[axis]),)), *axes[axis + 1 :]))],
+        takes_context=True,
+    )
+    return Tiled(results[0], get_read_grid(results[0])) if results else None
+
+
+def _order_elements_by_group(values: Tiled, axis: int, codes: Indices) -> tuple[Tiled, Indices]:
+    """Return the elements that have a group, with one tile per group along axis, and their codes."""
+    expression, tiles = values
+    if codes[0] < 0 or (np.diff(codes) < 0).any():
+        order = np.argsort(codes, kind="stable")[np.count_nonzero(codes < 0) :]
+        expression, codes = take_expression(expression, axis, order), codes[order]
+    return Tiled(expression, _replace_axis(tiles, axis, encode_chunks(np.bincount(codes).tolist()))), codes
 
 
 def _get_state_dtypes(reducer: Reducer, dtype: np.dtype[Any], length: int) -> tuple[np.dtype[Any], ...]:
@@ -231,13 +272,19 @@ def _add_group_stage(
     preferred_bounds: Indices | None = None,
 ) -> list[Tiled]:
     """Add a stage whose tasks hold whole groups."""
+    if preferred_bounds is None and _should_order_elements(launch, inputs[0].expression, codes):
+        values, codes = _order_elements_by_group(inputs[0], axis, codes)
+        inputs = [values]
     expression, tiles = inputs[0]
     preferred = np.array(get_bounds(tiles[axis])) if preferred_bounds is None else preferred_bounds
     bounds, max_length = _find_bounds(codes, preferred)
     loop_tiles = _replace_axis(tiles, axis, encode_chunks(np.diff(bounds)))
     growth = max_length // int(np.diff(preferred).max())
-    if not has_source(expression):
-        growth = max(growth, get_tile_elements(loop_tiles) // launch.session.cluster_shape.max_block_elements)
+    cluster = launch.session.cluster_shape
+    max_elements = cluster.max_block_elements
+    if has_source(expression):  # Tasks that split a file chunk each decode it.
+        max_elements = max(get_tile_elements(get_read_grid(expression)), get_state_limit(cluster) // 8)
+    growth = max(growth, get_tile_elements(loop_tiles) // max_elements)
     if growth > 1:
         loop_tiles = split_other_axes(launch, loop_tiles, [axis], growth)
     operands = [Operand(item.expression, make_identity_axes(len(tiles))) for item in inputs]
@@ -246,6 +293,13 @@ def _add_group_stage(
         inputs = [Tiled(_buffer_files(launch, expression), tiles)]
     kernel = kernels.GroupKernel(function, axis, codes.astype(np.int32))
     return _append_stage(launch, loop, kernel, inputs, dtypes)
+
+
+def _should_order_elements(launch: Launch, expression: Expression, codes: Indices) -> bool:
+    """Return whether groups alternate along a file that does not fit. Each task would read all of it."""
+    if not has_source(expression) or get_policy(launch).can_buffer(expression):
+        return False
+    return bool(_find_bounds(codes, np.arange(len(codes) + 1))[1] > 2 * np.bincount(codes[codes >= 0]).max())
 
 
 def _buffer_files(launch: Launch, expression: Expression) -> Expression:
@@ -270,11 +324,17 @@ def _append_stage(
 ) -> list[Tiled]:
     """Add the stage of kernel. Each tile of loop writes the groups that lie in it."""
     axis, (expression, tiles) = kernel.axis, inputs[0]
-    group_bounds = np.maximum.accumulate(kernel.codes)[np.array(get_bounds(loop.tiles[axis])[1:]) - 1] + 1
-    group_chunks = encode_chunks(np.diff(group_bounds, prepend=0).tolist())
+    bounds = np.array(get_bounds(loop.tiles[axis]))
+    group_bounds = np.maximum.accumulate(kernel.codes)[bounds[1:] - 1] + 1
+    group_counts = result_counts = np.diff(group_bounds, prepend=0)
+    if has_source(expression):
+        loop = _refine_tiles(loop, choose_streaming_tiles(launch.session.cluster_shape, [expression], tiles))
+        fine_bounds = np.array(get_bounds(loop.tiles[axis]))
+        group_counts = np.zeros(len(fine_bounds) - 1, int)
+        group_counts[fine_bounds.searchsorted(bounds[:-1])] = result_counts
     axes = make_identity_axes(len(tiles))
     shape = (*expression.shape[:axis], int(group_bounds[-1]), *expression.shape[axis + 1 :])
-    output_axes = (*axes[:axis], AxisMap(axis, group_chunks), *axes[axis + 1 :])
+    output_axes = (*axes[:axis], AxisMap(axis, encode_chunks(group_counts.tolist())), *axes[axis + 1 :])
     results = launch.add_stage(
         loop,
         pack_object(kernel),
@@ -283,7 +343,19 @@ def _append_stage(
         takes_context=True,
         lazy_operands=isinstance(kernel, kernels.StreamingGroupKernel),
     )
-    return [Tiled(result, _replace_axis(tiles, axis, group_chunks)) for result in results]
+    result_tiles = _replace_axis(tiles, axis, encode_chunks(result_counts.tolist()))
+    return [Tiled(result, result_tiles) for result in results]
+
+
+def _refine_tiles(loop: Loop, tiles: Grid) -> Loop:
+    """Return loop with the same blocks and with its tiles cut at those of the input, which a fault names."""
+    fine_tiles, blocks = [], []
+    for coarse, groups, chunks in zip(loop.tiles, loop.blocks, tiles, strict=True):
+        bounds = np.union1d(get_bounds(coarse), get_bounds(chunks))
+        fine_tiles.append(encode_chunks(np.diff(bounds).tolist()))
+        block_bounds = bounds.searchsorted(get_bounds(group_chunks(coarse, groups)))
+        blocks.append(encode_chunks(np.diff(block_bounds).tolist()))
+    return Loop(tuple(fine_tiles), tuple(blocks), loop.placement)
 
 
 def split_other_axes(launch: Launch, tiles: Grid, axes: Sequence[int], growth: int) -> Grid:

@@ -9,8 +9,10 @@ import numpy as np
 
 from reorder.array.core.lowering import Tiled, pack_kernel
 from reorder.array.core.partial_sums import MAX_FAN_IN
+from reorder.array.core.redistribution import get_policy
 from reorder.array.core.streaming import choose_streaming_tiles, plan_pieces, plan_streaming_loop
 from reorder.array.reductions.kernels import StreamingKernel, reduce_block
+from reorder.array.reductions.lazy_reductions import defer_reduction
 from reorder.array.reductions.reducers import AxisTuple, Reducer, narrow_state_dtypes
 from reorder.driver.launch import Launch, OutputSpec
 from reorder.primitives.expressions import Expression, Stored, has_source
@@ -161,6 +163,11 @@ def add_reduction(
 ) -> list[Tiled]:
     """Add the stages that reduce expressions, which all have the shape of tiles, and return the results."""
     axes, cluster, shape = plan.axes, launch.session.cluster_shape, expressions[0].shape
+    result_bytes = plan.result_dtypes[0].itemsize * prod(shape) // prod([shape[axis] for axis in axes])
+    if len(plan.result_dtypes) == 1 and not get_policy(launch).should_store_result(result_bytes):
+        deferred = defer_reduction(launch, plan.reducer, axes, expressions, plan.result_dtypes[0], keepdims)
+        if deferred is not None:
+            return [Tiled(deferred, _get_result_tiles(tiles, axes, keepdims))]
     operands = [Operand(expression, make_identity_axes(len(tiles))) for expression in expressions]
     dtypes = narrow_state_dtypes(plan.reducer, plan.state_dtypes, prod([shape[axis] for axis in axes]))
     state_bytes = sum([dtype.itemsize for dtype in dtypes])

@@ -21,6 +21,7 @@ from reorder.array.core.lowering import create_array, pack_kernel
 from reorder.array.core.safety import are_numeric, is_safe_ufunc
 from reorder.array.elementwise.functions import store_output
 from reorder.array.reductions.functions import resolve_accumulator
+from reorder.array.reductions.lazy_scans import defer_scan
 from reorder.driver.launch import OutputSpec
 from reorder.primitives.execution import TaskContext
 from reorder.primitives.planning import make_per_block_chunks
@@ -41,17 +42,41 @@ def _accumulate_block(
 ) -> None:
     """Fill the first output with the running results, and the second, if any, with the last of them."""
     result, *totals = context.outputs
-    if skips_nan:
-        block = np.where(np.isnan(block), block.dtype.type(ufunc.identity), block)
-    if result.size and prod(block.shape[axis + 1 :]) >= MIN_VECTOR_ELEMENTS and block.dtype == result.dtype:
+    _accumulate_values(ufunc, axis, _replace_nan(ufunc, block) if skips_nan else block, result)
+    for total in totals:
+        total[...] = result.take([-1], axis)
+
+
+def _replace_nan(ufunc: np.ufunc, block: NDArray[Any]) -> NDArray[Any]:
+    return np.where(np.isnan(block), block.dtype.type(ufunc.identity), block)
+
+
+def _accumulate_values(ufunc: np.ufunc, axis: int, block: NDArray[Any], result: NDArray[Any]) -> None:
+    # The vectorized product of complex numbers rounds differently, depending on the length of a row.
+    is_exact = block.dtype == result.dtype and (ufunc is not np.multiply or block.dtype.kind != "c")
+    if result.size and prod(block.shape[axis + 1 :]) >= MIN_VECTOR_ELEMENTS and is_exact:
         rows, results = np.moveaxis(block, axis, 0), np.moveaxis(result, axis, 0)
         results[0] = rows[0]
         for previous, row, target in zip(results, rows[1:], results[1:], strict=False):
             ufunc(previous, row, out=target)
     else:
         ufunc.accumulate(block, axis, result.dtype.type, result)
-    for total in totals:
-        total[...] = result.take([-1], axis)
+
+
+def _continue_accumulation(
+    ufunc: np.ufunc,
+    axis: int,
+    skips_nan: bool,
+    dtype: np.dtype[Any],
+    block: NDArray[Any],
+    start: int,
+    carry: tuple[NDArray[Any], ...],
+) -> tuple[NDArray[Any], tuple[NDArray[Any], ...]]:
+    """A ScanKernel whose carry is the last result."""
+    block = _replace_nan(ufunc, block) if skips_nan else block
+    result = np.concatenate([*carry, block], axis, dtype=dtype, casting="unsafe")
+    _accumulate_values(ufunc, axis, result, result)
+    return result[(*[slice(None)] * axis, slice(len(carry), None))], (result.take([-1], axis),)
 
 
 def _apply_carry(
@@ -83,7 +108,14 @@ def _scan_axis(ufunc: np.ufunc, array: Array, axis: int, requested_dtype: Any, s
     axis, operation = normalize_axis_index(axis, array.ndim), f"{ufunc.__name__}.accumulate"
     dtype = ufunc.accumulate(np.empty(0, array.dtype), dtype=requested_dtype).dtype
     fallible = not is_safe_ufunc(ufunc, (array.dtype, dtype, dtype))
-    kernel = pack_kernel(_accumulate_block, ufunc, axis, skips_nan and array.dtype.kind in "fc")
+    skips_nan = skips_nan and array.dtype.kind in "fc"
+    continuation = partial(_continue_accumulation, ufunc, axis, skips_nan, dtype)
+    if (
+        not fallible
+        and (deferred := defer_scan(operation, continuation, array, axis, dtype, [dtype])) is not None
+    ):
+        return deferred
+    kernel = pack_kernel(_accumulate_block, ufunc, axis, skips_nan)
     # A product or a float16 sum of a later block alone can overflow where the running result does not.
     can_overflow = dtype == np.float16 or (ufunc is np.multiply and dtype.kind not in "biu")
     is_splittable = ufunc in _ASSOCIATIVE_UFUNCS and not can_overflow

@@ -12,13 +12,15 @@ from reorder.primitives.expressions.nodes import (
     Elementwise,
     Expression,
     Gather,
+    Graph,
     Overlay,
     Reshape,
+    Scan,
     Source,
     Strided,
     Take,
 )
-from reorder.primitives.expressions.traversal import has_source, iterate_leaf_regions
+from reorder.primitives.expressions.traversal import has_source
 from reorder.primitives.tiling import (
     get_max_chunk,
     get_strided_tiles,
@@ -34,6 +36,7 @@ from reorder.protocol.grid import (
     encode_chunks,
     get_bounds,
     get_region_shape,
+    is_empty_region,
     make_regular_chunks,
     merge_regions,
     replace_range,
@@ -53,8 +56,18 @@ UNSORTED_CELL_CHUNKS = 8
 
 
 def collect_source_reads(expression: Expression, region: Region) -> list[tuple[Source, Region]]:
-    """Return the regions of sources that evaluating region reads."""
-    return [(leaf, part) for leaf, part in iterate_leaf_regions(expression, region) if type(leaf) is Source]
+    """Return the regions of sources that evaluating region holds.
+
+    This omits what a scan reads in bounded steps if the task lacks the carry before region.
+    """
+    reads, stack = [], [] if is_empty_region(region) else [(expression, region)]
+    while stack:
+        node, part = stack.pop()
+        if type(node) is Source:
+            reads.append((node, part))
+        else:
+            stack += [(node.operands[0], part)] if type(node) is Scan else node.get_child_regions(part)
+    return reads
 
 
 def get_source_chunks(source: Source) -> Grid:
@@ -72,6 +85,10 @@ def get_read_grid(expression: Expression) -> Grid:
         return make_single_tile(shape)
     if type(expression) is Source:
         return get_source_chunks(expression)
+    if type(expression) is Scan:
+        return expression.rule.cells
+    if type(expression) is Graph:
+        return expression.cells
     if type(expression) is Blockwise:
         return tuple(map(merge_runs, expression.call.get_output_cells(expression.output_index)))
     children = [child for child in expression.get_children() if has_source(child)]
@@ -81,7 +98,14 @@ def get_read_grid(expression: Expression) -> Grid:
     if type(expression) is Concatenate:
         grids, axis = list(map(get_read_grid, expression.operands)), expression.axis
         grid = grids[expression.operands.index(max(children, key=lambda child: child.shape[axis]))]
-        chunks = merge_runs(chain.from_iterable(item[axis] for item in grids))
+        # Cells of length 1 in an operand without a file would make every piece of it that short.
+        parts = [
+            item[axis]
+            if has_source(operand)
+            else make_regular_chunks(operand.shape[axis], get_max_chunk(grid[axis]) or 1)
+            for operand, item in zip(expression.operands, grids, strict=True)
+        ]
+        chunks = merge_runs(chain.from_iterable(parts))
         if len(grids) <= MAX_EDGE_OPERANDS:
             chunks = _join_edge_cells(expression, chunks)
         return (*grid[:axis], chunks, *grid[axis + 1 :])

@@ -13,6 +13,7 @@ from numpy.lib.stride_tricks import as_strided
 from numpy.typing import NDArray
 
 from reorder.primitives.decoded_cache import decoded_cache
+from reorder.primitives.expressions.graph_evaluation import evaluate_steps, plan_demands
 from reorder.primitives.expressions.instructions import (
     STRIP_ELEMENTS,
     ErrorState,
@@ -20,6 +21,7 @@ from reorder.primitives.expressions.instructions import (
     run_instructions,
 )
 from reorder.primitives.expressions.kernel_calls import KernelCall, evaluate_call
+from reorder.primitives.expressions.scanning import ScanRule, evaluate_scan
 from reorder.primitives.payload import Payload
 from reorder.primitives.regions import (
     IndexRun,
@@ -515,6 +517,69 @@ class Blockwise(_Variadic):
         evaluate_call(self.call, self.operands, self.output_index, region, reader, out)
 
 
+class Scan(_Variadic):
+    """The running result of a kernel along an axis of operands[0]. The other operands are stored carries."""
+
+    rule: ScanRule
+
+    def get_payloads(self) -> list[bytes]:
+        return [self.rule.kernel.data]
+
+    def get_child_regions(self, region: Region) -> list[tuple["Expression", Region]]:
+        axis, (values, *carries) = self.rule.axis, self.operands
+        segment, start = self.rule.find_segment(region[axis][0])
+        # A task may evaluate any part of region first, so it needs the carry before each of its segments.
+        span = max(0, segment - 1), self.rule.find_segment(region[axis][1] - 1)[0]
+        parts = [(carry, replace_range(region, axis, *span)) for carry in carries if span[1]]
+        return [(values, replace_range(region, axis, start, region[axis][1])), *parts]
+
+    def evaluate(self, region: Region, reader: Reader) -> NDArray[Any]:
+        self.evaluate_into(region, reader, out := np.empty(get_region_shape(region), self.dtype))
+        return out
+
+    def evaluate_into(self, region: Region, reader: Reader, out: NDArray[Any]) -> None:
+        evaluate_scan(self.rule, self.operands, region, reader, out)
+
+
+class Reference(_Typed):
+    """Inside a step of a Graph: step reference_index, or operand ~reference_index if that is negative."""
+
+    reference_index: int
+
+    def evaluate(self, region: Region, reader: Any) -> NDArray[Any]:
+        return reader.read_reference(self.reference_index, region)  # type: ignore[no-any-return]
+
+
+class Graph(_Variadic):
+    """The value of the last of steps, which are expressions of literals, operands and earlier steps.
+
+    The steps are not children, so a traversal takes the same time however many there are.
+    """
+
+    steps: tuple["Expression", ...]
+    cells: Grid
+    """The file chunks of the largest operand, in the coordinates of the result."""
+    term_count: int
+    """Of the steps."""
+
+    def get_payloads(self) -> list[bytes]:
+        nodes = list(self.steps)
+        for node in nodes:
+            nodes += node.get_children()
+        return [data for node in nodes for data in node.get_payloads()]
+
+    def get_child_regions(self, region: Region) -> list[tuple["Expression", Region]]:
+        demands = plan_demands(self.steps, region)
+        return [
+            (operand, demand.region)
+            for index, operand in enumerate(self.operands)
+            for demand in demands.get(~index, ())
+        ]
+
+    def evaluate(self, region: Region, reader: Reader) -> NDArray[Any]:
+        return evaluate_steps(self.steps, self.operands, region, reader)
+
+
 Expression = (
     Stored
     | Literal
@@ -528,6 +593,9 @@ Expression = (
     | Formula
     | Overlay
     | Blockwise
+    | Scan
+    | Reference
+    | Graph
 )
 
 
@@ -535,7 +603,7 @@ def _has_temporaries(expression: Map) -> bool:
     """Return whether expression is a chain of elementwise functions that benefits from strips."""
     nodes = list(expression.operands)
     for node in nodes:
-        if type(node) is Source or type(node) is Blockwise:
+        if type(node) in (Source, Blockwise, Scan):
             return False
         nodes += node.get_children()
     return any(type(child) in (Map, Take) for child in expression.operands)

@@ -11,9 +11,11 @@ from reorder.primitives.expressions.nodes import (
     Expression,
     Formula,
     Gather,
+    Graph,
     Literal,
     Map,
     Overlay,
+    Scan,
     Source,
     Stored,
 )
@@ -46,7 +48,7 @@ def get_versions(expression: Expression) -> list[Version]:
 
 def has_source(expression: Expression) -> bool:
     """Return whether expression may exceed the cluster: it has a file or a kernel's unstored result."""
-    if type(expression) is Blockwise:
+    if type(expression) is Blockwise or type(expression) is Scan:
         return True
     for child in expression.get_children():
         if type(child) is not Stored and type(child) is not Literal and has_source(child):
@@ -57,27 +59,20 @@ def has_source(expression: Expression) -> bool:
 def is_derived(expression: Expression) -> bool:
     """Return whether expression computes or patches values of a file, and does not only select them."""
     return any(
-        type(node) in (Formula, Map, Overlay, Gather, Blockwise) and has_source(node)
+        type(node) in (Formula, Map, Overlay, Gather, Blockwise, Scan, Graph) and has_source(node)
         for node in iterate_nodes(expression)
     )
 
 
-def iterate_leaf_regions(expression: Expression, region: Region) -> Iterator[tuple[Expression, Region]]:
-    """Yield the regions of versions and sources that evaluating region reads."""
+def collect_reads(expression: Expression, region: Region, reads: Reads) -> None:
+    """Append the regions of versions that evaluate_region reads."""
     stack = [] if is_empty_region(region) else [(expression, region)]
     while stack:
         node, part = stack.pop()
-        if type(node) is Stored or type(node) is Source:
-            yield node, part
-        else:
+        if type(node) is Stored:
+            reads.append((node.version, part))
+        elif type(node) is not Graph or get_versions(node):  # The regions of a graph take long to find.
             stack.extend(node.get_child_regions(part))
-
-
-def collect_reads(expression: Expression, region: Region, reads: Reads) -> None:
-    """Append the regions of versions that evaluate_region reads."""
-    for leaf, part in iterate_leaf_regions(expression, region):
-        if type(leaf) is Stored:
-            reads.append((leaf.version, part))
 
 
 def replace_sources(expression: Expression, get_replacement: Callable[[Source], Expression]) -> Expression:
@@ -95,19 +90,22 @@ class ExpressionSize(NamedTuple):
     depth: int
     source_count: int
     """Distinct sources. At least 1 if has_source is true."""
+    step_term_count: int
+    """In the steps of graphs, which term_count omits."""
 
 
 def measure_expression(expression: Expression) -> ExpressionSize:
-    term_count, depth, sources = 0, -1, set()
+    term_count, step_term_count, depth, sources = 0, 0, -1, set()
     level = [expression]
     while level:
         term_count += len(level) + sum([len(node.instructions) for node in level if type(node) is Formula])
         term_count += sum(
             [len(node.value.data) // MAX_INLINE_BYTES for node in level if type(node) is Literal]
         )
+        step_term_count += sum([node.term_count for node in level if type(node) is Graph])
         sources.update([node.source.data for node in level if type(node) is Source])
         level, depth = [child for node in level for child in node.get_children()], depth + 1
-    return ExpressionSize(term_count, depth, len(sources) or has_source(expression))
+    return ExpressionSize(term_count, depth, len(sources) or has_source(expression), step_term_count)
 
 
 def get_structure_key(value: Any) -> Hashable:

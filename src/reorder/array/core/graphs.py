@@ -1,0 +1,136 @@
+"""Folds a long chain of operations on a file into a Graph, in which each intermediate result occurs once.
+
+As a tree, the expression of a line holds a copy of the previous line for each use of it, so a stencil grows
+exponentially, and each line traverses all lines before it. See journal/lazy-results.md.
+"""
+
+from collections.abc import Hashable
+from operator import is_not
+
+from msgspec.structs import replace
+
+from reorder.primitives.expressions import (
+    Concatenate,
+    Expression,
+    Formula,
+    Gather,
+    Graph,
+    Literal,
+    Overlay,
+    Reference,
+    Reshape,
+    Strided,
+    Take,
+    get_read_grid,
+    get_structure_key,
+    measure_expression,
+)
+from reorder.protocol.version import encode_dtype
+
+MAX_TREE_INSTRUCTIONS = 48
+MAX_TREE_DEPTH = 12
+
+MAX_INNER_JOIN_OPERANDS = 4
+"""A wider concatenation, such as that of the files of an archive, becomes one operand."""
+
+_STEP_TYPES = (Formula, Strided, Reshape, Take, Gather, Concatenate, Overlay)
+"""These read about as much as they return. A kernel with a whole axis does not, so it stays an operand."""
+
+
+def _belongs_to_step(node: Expression) -> bool:
+    return type(node) in _STEP_TYPES and not (
+        type(node) is Concatenate and len(node.operands) > MAX_INNER_JOIN_OPERANDS
+    )
+
+
+def should_fold(expression: Expression, can_store: bool) -> bool:
+    """Return whether expression repeats a Graph, or is large and cannot be stored instead."""
+    instruction_count = graph_count = depth = 0
+    level = [expression]
+    while level:
+        instruction_count += sum([len(node.instructions) for node in level if type(node) is Formula])
+        graph_count += sum([type(node) is Graph for node in level])
+        level = [child for node in level if _belongs_to_step(node) for child in node.get_children()]
+        depth += 1
+    return graph_count > 1 or (
+        not can_store and (instruction_count > MAX_TREE_INSTRUCTIONS or depth > MAX_TREE_DEPTH)
+    )
+
+
+def fold_expression(expression: Expression) -> Graph:
+    """Return a Graph with the steps of the graphs in expression, and the rest of expression as a new step."""
+    graphs, stack = [], [expression]
+    while stack:
+        if type(node := stack.pop()) is Graph:
+            graphs.append(node)
+        elif _belongs_to_step(node):
+            stack += node.get_children()
+    builder = _GraphBuilder(max(graphs, key=lambda graph: len(graph.steps), default=None))
+    builder.append_step(builder.convert_node(expression))
+    return Graph(
+        expression.shape,
+        encode_dtype(expression.dtype),
+        tuple(builder.operands),
+        tuple(builder.steps),
+        get_read_grid(expression),
+        builder.term_count,
+    )
+
+
+class _GraphBuilder:
+    """Extends a graph. Its steps and operands keep their indices, so they are shared and not copied."""
+
+    def __init__(self, base: Graph | None) -> None:
+        self.operands = list(base.operands) if base else []
+        self.steps = list(base.steps) if base else []
+        self.term_count = base.term_count if base else 0
+        self._operand_indices: dict[Hashable, int] = {}
+        self._graph_indices = {base: len(self.steps) - 1} if base else {}
+
+    def append_step(self, step: Expression) -> int:
+        self.steps.append(step)
+        self.term_count += measure_expression(step).term_count
+        return len(self.steps) - 1
+
+    def convert_node(self, node: Expression) -> Expression:
+        """Return node with a Reference for each graph and for each operand."""
+        if type(node) is Literal:
+            return node
+        if _belongs_to_step(node):
+            return node.replace_children(tuple(map(self.convert_node, node.get_children())))
+        index = self._add_graph(node) if type(node) is Graph else self._add_operand(node)
+        return Reference(node.shape, encode_dtype(node.dtype), index)
+
+    def _add_operand(self, operand: Expression) -> int:
+        if operand in self.operands:
+            return ~self.operands.index(operand)
+        index = self._operand_indices.setdefault(get_structure_key(operand), len(self.operands))
+        if index == len(self.operands):
+            self.operands.append(operand)
+        return ~index
+
+    def _add_graph(self, graph: Graph) -> int:
+        """Append the steps of graph that are new, and return the index of its last."""
+        if graph in self._graph_indices:
+            return self._graph_indices[graph]
+        indices = {~index: self._add_operand(operand) for index, operand in enumerate(graph.operands)}
+        # A step is the same object only in graphs that extend one graph, whose operands begin both lists.
+        differences = (index for index, flag in enumerate(map(is_not, graph.steps, self.steps)) if flag)
+        common_count = next(differences, min(len(graph.steps), len(self.steps)))
+        known = {
+            get_structure_key(self.steps[index]): index for index in range(common_count, len(self.steps))
+        }
+        for index in range(common_count, len(graph.steps)):
+            step = _renumber_references(graph.steps[index], indices)
+            key = get_structure_key(step)
+            indices[index] = known[key] if key in known else self.append_step(step)
+        last = len(graph.steps) - 1
+        return self._graph_indices.setdefault(graph, indices.get(last, last))
+
+
+def _renumber_references(node: Expression, indices: dict[int, int]) -> Expression:
+    if type(node) is Reference:
+        return replace(node, reference_index=indices.get(node.reference_index, node.reference_index))
+    return node.replace_children(
+        tuple([_renumber_references(child, indices) for child in node.get_children()])
+    )

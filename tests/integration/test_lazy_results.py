@@ -1,0 +1,255 @@
+"""Built-in operations give the same values whether their results are stored or stay expressions."""
+
+import warnings
+
+import numpy as np
+import pandas as pd
+import pytest
+import xarray as xr
+
+import reorder as ro
+from reorder.driver.frontend.session import Session
+from reorder.primitives.expressions import get_read_grid, get_versions, has_source, measure_expression
+from tests.support import get_next_lineno
+from tests.xarray_support import disable_flox  # noqa: F401
+
+pytestmark = pytest.mark.filterwarnings("ignore::RuntimeWarning")
+
+SHAPE = (240, 8, 10)
+ARCHIVE_BYTES = 4 * np.prod(SHAPE).item()
+CAPACITIES = (1 << 40, ARCHIVE_BYTES, ARCHIVE_BYTES // 4)
+LAYOUTS = {"steps": (1, 8, 10), "boxes": (25, 3, 4), "series": (240, 2, 3)}
+
+
+def make_field():
+    rng = np.random.default_rng(5)
+    values = rng.normal(2, 3, SHAPE).astype(np.float32)
+    values[rng.random(SHAPE) < 0.1] = values[:, 1, 2] = values[30:120, 4, 4] = values[:50, 0, 0] = np.nan
+    coordinates = {"time": pd.date_range("2001-01-01", periods=SHAPE[0], freq="12h"), "y": np.arange(8.0)}
+    return xr.DataArray(values, coordinates, ("time", "y", "x"), name="t")
+
+
+@pytest.fixture(scope="module")
+def archives(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("archives")
+    for layout, chunks in LAYOUTS.items():
+        make_field().to_zarr(directory / layout, encoding={"t": {"chunks": chunks}}, consolidated=False)
+    return directory
+
+
+@pytest.fixture
+def open_field(shared_cluster, archives, monkeypatch):
+    """A task holds a quarter of the archive, and the policy sees capacity_bytes of free storage."""
+
+    def open_field(layout, capacity_bytes=CAPACITIES[-1]):
+        monkeypatch.setattr(Session, "get_free_bytes", lambda _: capacity_bytes)
+        return xr.open_zarr(archives / layout, consolidated=False).t
+
+    with ro.connect(shared_cluster.address, min_block_elements=1, max_block_elements=ARCHIVE_BYTES // 256):
+        yield open_field
+
+
+def mark_long(cases):
+    return [pytest.param(case, marks=pytest.mark.long) for case in cases]
+
+
+def apply_to_data(function):
+    return lambda field: field.copy(data=function(field.data))
+
+
+def fill_forward(field, dimension, limit=None):
+    if field.chunks:
+        return field.ffill(dimension, limit)
+    rows = np.moveaxis(field.values, axis := field.get_axis_num(dimension), 0)
+    filled = pd.DataFrame(rows.reshape(len(rows), -1)).ffill(limit=limit).to_numpy()
+    return field.copy(data=np.moveaxis(filled.reshape(rows.shape), 0, axis))
+
+
+def reverse_time(field):
+    return field.isel(time=slice(None, None, -1))
+
+
+def count_run_lengths(field):
+    totals = (field < 2).cumsum("time")
+    return totals - fill_forward(totals.where(field >= 2), "time").fillna(0)
+
+
+def assign_rows(field):
+    field = field.copy()
+    for index in (3, 4, 3, 100):
+        field[index] += field[index + 1]
+    return field
+
+
+STEPS = {
+    "rolling_sum": lambda field: field.rolling(time=5, min_periods=2).sum(),
+    "rolling_max": lambda field: field.rolling(time=12, center=True, min_periods=1).max(),
+    "rolling_area": lambda field: field.rolling(y=3, x=4, center=True, min_periods=1).mean(),
+    "rolling_median": lambda field: field.rolling(time=3, min_periods=1).median(),
+    "cumsum": lambda field: field.cumsum("time"),
+    "cumsum_short": lambda field: field.cumsum("x"),
+    "running_max": apply_to_data(lambda values: np.fmax.accumulate(values, 0)),
+    "ffill": lambda field: fill_forward(field, "time"),
+    "ffill_limit": lambda field: fill_forward(field, "time", 40),
+    "bfill": lambda field: reverse_time(fill_forward(reverse_time(field), "time", 2)),
+    "run_lengths": count_run_lengths,
+    "sort": apply_to_data(lambda values: np.sort(values, 0)),
+    "digitize": apply_to_data(lambda values: np.digitize(values, [0, 1, 4]).astype(float)),
+    "stencil": lambda field: field.shift(time=1) + field + field.roll(x=2),
+    "patches": assign_rows,
+    "gradient": apply_to_data(lambda values: np.gradient(values, axis=0, edge_order=2)),
+}
+"""Each keeps the shape, and its arithmetic has one order."""
+
+ENDINGS = {
+    "spectrum": lambda field: xr.DataArray(abs(np.fft.rfft(field.fillna(0).data, axis=0))),
+    "daily_mean": lambda field: field.resample(time="D").mean(),
+    "daily_median": lambda field: field.resample(time="36h").median(),
+    "group_std": lambda field: field.groupby(field.time.copy(data=np.arange(240) % 100).rename("n")).std(),
+    "group_quantile": lambda field: field.groupby("time.day").quantile(0.8),
+    "anomaly": lambda field: field.groupby("time.month") - field.groupby("time.month").max(),
+    "coarsen": lambda field: field.coarsen(y=2).mean(),
+    "rolling_std": lambda field: field.rolling(time=9, min_periods=3).std(),
+    "interp": lambda field: field.interp(y=np.arange(0.25, 7, 0.5)),
+    "reindex": lambda field: field.reindex(y=np.arange(-1.0, 12)),
+}
+
+
+def assert_near(actual, expected, context=""):
+    assert (actual.dims, actual.dtype) == (expected.dims, expected.dtype), context
+    scale = np.abs(np.nan_to_num(expected.values)).max()
+    np.testing.assert_allclose(actual.values, expected.values, 0, 2e-5 * scale, err_msg=str(context))
+
+
+def count_pinned_bytes(field):
+    return sum(version.nbytes for version in set(get_versions(field.data.get_expression())))
+
+
+@pytest.mark.parametrize("layout", ["steps", *mark_long(["boxes", "series"])])
+@pytest.mark.parametrize("name", [*STEPS, *ENDINGS])
+def test_result_that_does_not_fit_is_not_stored(open_field, name, layout):
+    function = {**STEPS, **ENDINGS}[name]
+    result = function(open_field(layout))
+    assert count_pinned_bytes(result) <= ARCHIVE_BYTES // 8
+    assert_near(result, function(make_field()))
+    values, rng = result.values, np.random.default_rng(0)
+    points = tuple(rng.integers(length) for length in values.shape)
+    for key in (points, (slice(7, None, 3), points[1]), (..., slice(-1, None))):
+        np.testing.assert_array_equal(result.data[key].compute(), values[key], strict=True)
+
+
+@pytest.mark.parametrize("seed", [1, 2, *mark_long(range(3, 40))])
+def test_random_program_at_each_capacity(open_field, seed):
+    rng = np.random.default_rng(seed)
+    names, layout = rng.choice(list(STEPS), 3).tolist(), rng.choice(list(LAYOUTS))
+    ending = rng.choice(list(ENDINGS))
+
+    def run_program(field):
+        for name in names:
+            field = STEPS[name](field)
+        return field
+
+    stored = run_program(open_field(layout, CAPACITIES[0])).compute()
+    # A threshold after a sum would magnify the difference from NumPy's rounding.
+    if not {"digitize", "run_lengths"} & set(names[1:]):
+        assert_near(stored, run_program(make_field()), names)
+    for capacity_bytes in CAPACITIES[1:]:
+        field = run_program(open_field(layout, capacity_bytes))
+        np.testing.assert_array_equal(field.values, stored.values, str(names), strict=True)
+    assert_near(ENDINGS[ending](field).max(axis=0), ENDINGS[ending](stored).max(axis=0), (names, ending))
+
+
+@pytest.mark.parametrize("layout", ["steps", "series"])
+@pytest.mark.parametrize("capacity_bytes", [CAPACITIES[0], CAPACITIES[-1]])
+def test_warning_names_the_line_of_the_operation(open_field, layout, capacity_bytes):
+    values = open_field(layout, capacity_bytes).fillna(1).data * 0 + np.float32(1e37)
+    with warnings.catch_warnings(record=True, action="always") as caught:
+        lineno = get_next_lineno()
+        totals = values.cumsum(0)
+        with np.errstate(all="raise"):
+            assert np.isinf(totals.max().compute())
+    assert {(item.filename, item.lineno) for item in caught} == {(__file__, lineno)}
+    with np.errstate(over="ignore"):
+        totals = values.cumsum(0)
+    with warnings.catch_warnings(action="error"):
+        assert np.isinf(totals.max().compute())
+    with np.errstate(over="raise"), pytest.raises(FloatingPointError):
+        values.cumsum(0)
+
+
+def smooth_by_slices(values):
+    return (values[:-2] + values[1:-1] + values[2:]) / 3
+
+
+def smooth_in_place(values):
+    values[:, 1:-1] = (values[:, :-2] + values[:, 2:]) / 2
+    return values
+
+
+def smooth_periodically(values):
+    return (np.roll(values, 1, 0) + np.roll(values, -1, 2)) / 2
+
+
+@pytest.mark.parametrize("advance", [smooth_by_slices, smooth_in_place, smooth_periodically, np.negative])
+def test_description_grows_linearly_with_the_lines(open_field, advance):
+    actual, expected, sizes = open_field("boxes").fillna(1).data, make_field().fillna(1).values, []
+    for _ in range(3):
+        for _ in range(25):
+            actual, expected = advance(actual), advance(expected)
+        size = measure_expression(actual.get_expression())
+        sizes.append(size.term_count + size.step_term_count)
+    assert has_source(actual.get_expression())
+    assert sizes[2] < 4 * sizes[0] < 6000
+    np.testing.assert_array_equal(actual[:30].compute(), expected[:30])
+
+
+def test_coupled_arrays_share_their_steps(open_field):
+    def run_program(height):
+        speed = height * 0.5
+        for _ in range(40):
+            speed = speed + 0.1 * (np.roll(height, 1, 2) - height)
+            height, previous = height + 0.1 * speed, height
+        return height - previous * speed
+
+    actual = run_program(open_field("series").data)
+    assert measure_expression(actual.get_expression()).step_term_count < 4000
+    np.testing.assert_array_equal(actual.compute(), run_program(make_field().values))
+
+
+@pytest.mark.parametrize(
+    "reduce",
+    [
+        lambda field: field.groupby("time.month").mean(),
+        lambda field: field.groupby("time.hour").max(),
+        lambda field: field.resample(time="2MS").std(),
+        lambda field: field.resample(time="20D").median(),
+        lambda field: field.groupby_bins("time", field.time.values[[45, 150, 239]]).sum(),
+    ],
+)
+@pytest.mark.usefixtures("client")
+def test_grouped_reduction_names_each_corrupt_chunk(tmp_path, reduce):
+    make_field().to_zarr(tmp_path / "store", encoding={"t": {"chunks": (10, 8, 10)}}, consolidated=False)
+    for index in (5, 6, 7):
+        (tmp_path / f"store/t/c/{index}/0/0").write_bytes(b"corrupt")
+    field = xr.open_zarr(tmp_path / "store", consolidated=False).t
+    with pytest.raises(Exception, match=r"(?i)zstd|decod|decompress") as caught:
+        reduce(field).compute()
+    fault = ro.get_fault(caught.value)
+    spans = [item.indexers["time"] for item in (fault, *fault.find_failures())]
+    chunks = [(span.start // 10, (span.stop - 1) // 10) for span in spans]
+    assert chunks[0] == (5, 5)
+    assert set(chunks) == {(5, 5), (6, 6), (7, 7)}
+
+
+def test_join_with_stored_rows_is_read_in_long_pieces(open_field):
+    field = open_field("boxes", CAPACITIES[0])
+    joined = np.concatenate([field.data, ro.asarray(make_field().values)])
+    assert min(length for length, _ in get_read_grid(joined.get_expression())[0]) == SHAPE[0] % 25
+
+
+def test_repeated_rows_of_a_stored_array_are_not_stored(open_field):
+    rows = open_field("boxes")[:12].persist()
+    indices = np.arange(100_000) % 12
+    repeated = rows.drop_vars("time").isel(time=indices)
+    assert count_pinned_bytes(repeated) == rows.nbytes
+    np.testing.assert_array_equal(repeated[-20:].values, rows.values[indices[-20:]])
