@@ -4,12 +4,12 @@ import numpy as np
 import pytest
 
 import reorder as ro
-from reorder.array.core.strip_kernels import STRIP_ELEMENTS
+from reorder.primitives.strips import CALL_STRIP_ELEMENTS
 from tests.array_support import assert_same
 
 pytestmark = pytest.mark.usefixtures("client")
 
-VALUES = np.random.default_rng(0).random((3, STRIP_ELEMENTS // 1000 + 7, 1000), "f4")
+VALUES = np.random.default_rng(0).random((3, CALL_STRIP_ELEMENTS // 1000 + 7, 1000), "f4")
 CALLS = {
     "sort": lambda x: np.sort(x, axis=0),
     "fft": lambda x: np.fft.rfft(x, axis=2),
@@ -26,11 +26,11 @@ def test_result_equals_numpy(name):
 
 
 def test_error_of_the_last_strip_names_its_tile():
-    matrices = np.tile(np.eye(2, dtype="f4"), (STRIP_ELEMENTS, 1, 1))
+    matrices = np.tile(np.eye(2, dtype="f4"), (CALL_STRIP_ELEMENTS, 1, 1))
     matrices[-1] = 0
     with pytest.raises(np.linalg.LinAlgError) as caught:
-        np.linalg.inv(ro.asarray(matrices, chunks=(STRIP_ELEMENTS // 2, 2, 2)))
-    assert ro.get_fault(caught.value).tile_slices[0] == slice(STRIP_ELEMENTS // 2, STRIP_ELEMENTS)
+        np.linalg.inv(ro.asarray(matrices, chunks=(CALL_STRIP_ELEMENTS // 2, 2, 2)))
+    assert ro.get_fault(caught.value).tile_slices[0] == slice(CALL_STRIP_ELEMENTS // 2, CALL_STRIP_ELEMENTS)
 
 
 def test_reduction_with_many_results_per_block():

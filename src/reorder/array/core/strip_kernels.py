@@ -13,14 +13,8 @@ from reorder.primitives.execution import TaskContext
 from reorder.primitives.payload import Payload
 from reorder.primitives.regions import slice_array
 from reorder.primitives.stage import Axes
-from reorder.primitives.tiling import count_tiles, fit_tiles
-from reorder.protocol.grid import get_cell_region, get_region_shape, get_region_slices
-
-STRIP_ELEMENTS = 1 << 19
-"""Of the largest operand or result of one call."""
-
-MIN_STRIP_LENGTH = 64
-"""Elements of the loop. Fewer would make the inner loops of NumPy short."""
+from reorder.primitives.strips import CALL_STRIP_ELEMENTS, MIN_SERIES_COUNT, iterate_strips
+from reorder.protocol.grid import get_region_shape
 
 
 def wrap_in_strips(
@@ -30,7 +24,11 @@ def wrap_in_strips(
 
     kernel must treat the elements of the loop independently, and every output must span the loop.
     """
-    if any(stage_options.values()) or max(map(prod, shapes)) <= 2 * STRIP_ELEMENTS or kernel.get_manifest():
+    if (
+        any(stage_options.values())
+        or max(map(prod, shapes)) <= 2 * CALL_STRIP_ELEMENTS
+        or kernel.get_manifest()
+    ):
         return kernel, stage_options
     return pack_kernel(_call_in_strips, kernel.load()), {"takes_context": True}
 
@@ -41,12 +39,10 @@ def _call_in_strips(function: Callable[..., Any], context: TaskContext, *blocks:
     outputs = list(zip(context.outputs, context.output_axes, strict=True))
     largest_size = max(block.size for block, _ in (*inputs, *outputs))
     # Each call repeats the work on an operand that is not split, such as sorting a lookup table.
-    strip_size = max([STRIP_ELEMENTS, *[block.size for block, axes in inputs if not any(axes)]])
+    strip_size = max([CALL_STRIP_ELEMENTS, *[block.size for block, axes in inputs if not any(axes)]])
     if largest_size <= 2 * strip_size:
         return function(*blocks)
-    strips = fit_tiles(shape, max(MIN_STRIP_LENGTH, prod(shape) * strip_size // largest_size))
-    for index in range(count_tiles(strips)):
-        slices = get_region_slices(get_cell_region(strips, index))
+    for slices in iterate_strips(shape, max(MIN_SERIES_COUNT, prod(shape) * strip_size // largest_size)):
         results = function(*[_select_strip(*item, slices) for item in inputs])
         for item, values in zip(outputs, results if len(outputs) > 1 else [results], strict=True):
             copy_checked(_select_strip(*item, slices), np.asarray(values))

@@ -21,14 +21,13 @@ from reorder.array.core.lowering import (
     pack_kernel,
 )
 from reorder.array.core.safety import are_numeric
-from reorder.array.core.strip_kernels import STRIP_ELEMENTS
 from reorder.array.elementwise.functions import apply_elementwise
 from reorder.array.manipulation.shapes import slice_axis
-from reorder.array.reductions.strips import iterate_series
 from reorder.driver.launch import OutputSpec
 from reorder.primitives.execution import RegionReader, TaskContext
 from reorder.primitives.expressions import BoxContext, has_source
 from reorder.primitives.stage import AxisMap, Operand, make_identity_axes
+from reorder.primitives.strips import CALL_STRIP_ELEMENTS, iterate_series
 from reorder.primitives.tiling import merge_runs
 from reorder.protocol.grid import encode_chunks, get_bounds, get_region_shape, get_relative_slices
 
@@ -75,7 +74,7 @@ def _differentiate_with_halo(
     (output,), region = context.outputs, reader.region
     read = reader.read if has_source(context.stage.operands[0].expression) else reader.evaluate_piece
     interior = (*[slice(None)] * axis, get_relative_slices(context.region, region)[axis])
-    for strip in iterate_series(get_region_shape(region), [axis], STRIP_ELEMENTS):
+    for strip in iterate_series(get_region_shape(region), [axis], CALL_STRIP_ELEMENTS):
         spans = [range(*span)[part] for span, part in zip(region, strip, strict=True)]
         values = read(tuple([(span.start, span.stop) for span in spans]))
         output[strip] = _differentiate_whole(spacing, axis, edge_order, values)[interior]

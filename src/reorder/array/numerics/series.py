@@ -15,11 +15,9 @@ from reorder.array.core.lowering import pack_cached, pack_kernel
 from reorder.array.elementwise.functions import apply_elementwise
 from reorder.array.reductions.lazy_scans import defer_scan
 from reorder.array.reductions.scans import MIN_VECTOR_ELEMENTS
-from reorder.array.reductions.strips import iterate_series
 from reorder.primitives.execution import TaskContext
 from reorder.primitives.expressions import has_source
-
-STRIP_ELEMENTS = 1 << 16
+from reorder.primitives.strips import CACHE_STRIP_ELEMENTS, iterate_series
 
 
 def fill_forward(array: Array, axis: int, limit: int | None) -> Array:
@@ -101,6 +99,6 @@ def _blend_neighbors(
 def _interpolate_block(
     axis: int, lower: NDArray[Any], weights: NDArray[Any], context: TaskContext, values: NDArray[Any]
 ) -> None:
-    for key in iterate_series(values.shape, [axis], STRIP_ELEMENTS):
+    for key in iterate_series(values.shape, [axis], CACHE_STRIP_ELEMENTS):
         neighbors = np.take(values[key], lower, axis), np.take(values[key], lower + 1, axis)
         context.outputs[0][key] = _blend_neighbors(*neighbors, *weights)

@@ -19,8 +19,10 @@ from reorder.array.reductions.reducers import (
     can_add_layers,
     fold_state,
 )
-from reorder.array.reductions.strips import iterate_strips
 from reorder.primitives.execution import RegionReader, TaskContext
+from reorder.primitives.strips import (
+    iterate_strips,
+)
 from reorder.protocol.grid import get_relative_slices
 
 BATCH_ELEMENTS = 1 << 17

@@ -15,7 +15,7 @@ from reorder.array.core.creation import asarray
 from reorder.array.core.dispatch import implements
 from reorder.array.core.lowering import convert_input
 from reorder.array.core.partial_sums import sum_over_blocks
-from reorder.primitives.expressions import STRIP_ELEMENTS
+from reorder.primitives.strips import CACHE_STRIP_ELEMENTS
 
 
 def _sum_counts(
@@ -55,7 +55,7 @@ def bincount(x: Any, /, weights: Any = None, minlength: int = 0) -> Array:
 def _count_integers(length: int, values: NDArray[Any], weights: NDArray[Any] | None = None) -> NDArray[Any]:
     """np.bincount copies a read-only input and then reads it twice, so it is given cache-sized strips."""
     counts = np.zeros(length, np.intp if weights is None else float)
-    step = max(STRIP_ELEMENTS, 8 * length)
+    step = max(CACHE_STRIP_ELEMENTS, 8 * length)
     for start in range(0, len(values), step):
         strip = slice(start, start + step)
         counts += np.bincount(values[strip], None if weights is None else weights[strip], length)
@@ -101,7 +101,7 @@ def histogram(
 def _count_points(edges: Sequence[NDArray[Any]], *columns: NDArray[Any]) -> NDArray[Any]:
     """np.histogramdd allocates about 20 bytes per coordinate of each point, so it is given strips."""
     counts = np.zeros([len(axis_edges) - 1 for axis_edges in edges])
-    step = max(STRIP_ELEMENTS, counts.size)
+    step = max(CACHE_STRIP_ELEMENTS, counts.size)
     for start in range(0, max(1, len(columns[0])), step):
         parts = [column[start : start + step] for column in columns]
         weights = parts[-1] if len(parts) > len(edges) else None

@@ -11,7 +11,6 @@ from numpy.typing import NDArray
 from reorder.array.core.streaming import PieceGrid
 from reorder.array.reductions.reducers import (
     MIN_ROW_ELEMENTS,
-    STRIP_ELEMENTS,
     AxisTuple,
     MeanReducer,
     Reducer,
@@ -21,9 +20,12 @@ from reorder.array.reductions.reducers import (
     can_add_layers,
     fold_state,
 )
-from reorder.array.reductions.strips import iterate_strips
 from reorder.primitives.execution import RegionReader, TaskContext
 from reorder.primitives.regions import slice_array
+from reorder.primitives.strips import (
+    REDUCTION_STRIP_ELEMENTS,
+    iterate_strips,
+)
 from reorder.protocol.grid import Region, get_region_shape, get_relative_slices, replace_range
 
 MAX_STATE_ELEMENTS = 1 << 20
@@ -37,18 +39,18 @@ def _choose_strip_axis(shape: tuple[int, ...], axes: AxisTuple) -> tuple[int, in
     """Return (axis, strip length). Splitting an axis that is kept needs no merge, so those come first."""
     size = prod(shape)
     for axis, length in enumerate(shape):
-        step = max(1, STRIP_ELEMENTS * length // size, MIN_ROW_ELEMENTS // prod(shape[axis + 1 :]))
+        step = max(1, REDUCTION_STRIP_ELEMENTS * length // size, MIN_ROW_ELEMENTS // prod(shape[axis + 1 :]))
         if axis not in axes and step < length:
             return axis, step
     axis = next((axis for axis in axes if shape[axis] > 1), shape.index(max(shape)))
-    return axis, max(1, STRIP_ELEMENTS * shape[axis] // size)
+    return axis, max(1, REDUCTION_STRIP_ELEMENTS * shape[axis] // size)
 
 
 def _reduce_strips(
     reducer: Reducer, axes: AxisTuple, region: Region, readers: Sequence[Callable[[Region], NDArray[Any]]]
 ) -> State:
     shape = get_region_shape(region)
-    if prod(shape) <= STRIP_ELEMENTS:
+    if prod(shape) <= REDUCTION_STRIP_ELEMENTS:
         return reducer.reduce(axes, region, *[read(region) for read in readers])
     axis, step = _choose_strip_axis(shape, axes)
     start, stop = region[axis]
@@ -166,7 +168,7 @@ def store_totals(
     finisher: Reducer | None, totals: Sequence[NDArray[Any]], targets: Sequence[NDArray[Any]]
 ) -> None:
     """Write totals to targets: as they are, or as the result into which finisher turns them."""
-    for key in iterate_strips(totals[0].shape, STRIP_ELEMENTS):
+    for key in iterate_strips(totals[0].shape, REDUCTION_STRIP_ELEMENTS):
         state = tuple(total[key] for total in totals)
         for target, values in zip(
             targets, _finish_state(finisher, state) if finisher else state, strict=False
@@ -180,7 +182,7 @@ def _read_strip(values: NDArray[Any], piece: Region, strip: Region) -> NDArray[A
 
 def _split_kept_axes(region: Region, axes: AxisTuple) -> list[Region]:
     shape = get_region_shape(region)
-    if prod(shape) <= STRIP_ELEMENTS:
+    if prod(shape) <= REDUCTION_STRIP_ELEMENTS:
         return [region]
     axis, step = _choose_strip_axis(shape, axes)
     if axis in axes:

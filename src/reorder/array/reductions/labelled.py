@@ -24,7 +24,6 @@ from reorder.array.reductions.functions import choose_reducer
 from reorder.array.reductions.group_kernels import ignore_empty_groups
 from reorder.array.reductions.kernels import LAYER_STRIP_ELEMENTS
 from reorder.array.reductions.reducers import (
-    STRIP_ELEMENTS,
     AxisTuple,
     MeanReducer,
     Reducer,
@@ -35,11 +34,14 @@ from reorder.array.reductions.reducers import (
     fold_state,
 )
 from reorder.array.reductions.reduction_tree import add_merge_stages, add_state_stage, plan_reduction
-from reorder.array.reductions.strips import iterate_strips
 from reorder.primitives.execution import RegionReader, TaskContext
 from reorder.primitives.expressions import has_source
 from reorder.primitives.payload import pack_importable
 from reorder.primitives.stage import Loop, Operand, make_identity_axes
+from reorder.primitives.strips import (
+    REDUCTION_STRIP_ELEMENTS,
+    iterate_strips,
+)
 from reorder.protocol.grid import get_relative_slices
 
 LABELLED_FUNCTIONS = frozenset(
@@ -142,9 +144,9 @@ class _CodeKernel(NamedTuple):
         state_size = kept_size * self.group_count
         # A strip should be larger than its state, unless that makes the state large.
         limit = (
-            max(STRIP_ELEMENTS // 4, 4 * self.group_count)
+            max(REDUCTION_STRIP_ELEMENTS // 4, 4 * self.group_count)
             if state_size <= values.size
-            else max(1, STRIP_ELEMENTS // self.group_count)
+            else max(1, REDUCTION_STRIP_ELEMENTS // self.group_count)
         )
         for key in iterate_strips(values.shape, limit):
             parts = [total[_keep_axes(key, axes)] for total in totals]

@@ -9,11 +9,14 @@ from numpy.typing import NDArray
 
 from reorder.array.core.lazy_results import defer_kernel, make_unit_tiles
 from reorder.array.core.lowering import pack_kernel
-from reorder.array.reductions.reducers import STRIP_ELEMENTS, AxisTuple, Reducer
-from reorder.array.reductions.strips import iterate_series
+from reorder.array.reductions.reducers import AxisTuple, Reducer
 from reorder.driver.launch import Launch, OutputSpec
 from reorder.primitives.expressions import BoxContext, Expression
 from reorder.primitives.stage import AxisMap, Operand
+from reorder.primitives.strips import (
+    REDUCTION_STRIP_ELEMENTS,
+    iterate_series,
+)
 
 
 def defer_reduction(
@@ -49,7 +52,7 @@ def _reduce_lanes(reducer: Reducer, axes: AxisTuple, context: BoxContext, *opera
     shape = operands[0].shape
     state_shape = [1 if axis in axes else length for axis, length in enumerate(shape)]
     output, length = context.outputs[0].reshape(state_shape, copy=False), prod(shape[axis] for axis in axes)
-    for key in iterate_series(shape, axes, STRIP_ELEMENTS):
+    for key in iterate_series(shape, axes, REDUCTION_STRIP_ELEMENTS):
         lanes = [
             np.moveaxis(values[key], axes, range(len(axes))).reshape(1, length, -1) for values in operands
         ]

@@ -12,11 +12,9 @@ from reorder.array.core.blockwise import apply_blockwise
 from reorder.array.core.lowering import create_array, load_input, pack_kernel
 from reorder.array.core.partial_sums import add_block_sum
 from reorder.array.core.streaming import choose_streaming_tiles
-from reorder.array.reductions.strips import iterate_strips
 from reorder.primitives.expressions import has_source
 from reorder.primitives.stage import AxisMap, Operand, make_identity_axes
-
-STRIP_ELEMENTS = 1 << 16
+from reorder.primitives.strips import CACHE_STRIP_ELEMENTS, iterate_strips
 
 
 def fit_coefficients(design: NDArray[Any], array: Array, rcond: float | None, skip_nan: bool) -> Array:
@@ -43,7 +41,7 @@ def fit_coefficients(design: NDArray[Any], array: Array, rcond: float | None, sk
 def _project_block(values: NDArray[Any], inverse: NDArray[Any]) -> NDArray[Any]:
     """Return inverse @ values followed by the count of NaN, along a new last axis."""
     sums = np.empty((len(inverse) + 1, *values.shape[1:]), np.result_type(values, inverse))
-    for strip in iterate_strips(values.shape[1:], max(16, STRIP_ELEMENTS // len(values))):
+    for strip in iterate_strips(values.shape[1:], max(16, CACHE_STRIP_ELEMENTS // len(values))):
         series, target = values[(slice(None), *strip)], sums[(slice(None), *strip)]
         with np.errstate(invalid="ignore"):
             target[:-1] = np.tensordot(inverse, series.astype(sums.dtype), 1)
@@ -76,7 +74,7 @@ def _fit_block(
     inverse, has_residual = _invert_design(design, rcond)
     coefficients = np.empty((design.shape[1], *values.shape[1:]), np.result_type(design, values))
     residuals = np.empty(values.shape[1:])
-    for strip in iterate_strips(values.shape[1:], max(16, STRIP_ELEMENTS // len(values))):
+    for strip in iterate_strips(values.shape[1:], max(16, CACHE_STRIP_ELEMENTS // len(values))):
         key: Any = (..., *strip)
         series = values[key].astype(coefficients.dtype, order="C").reshape(len(values), -1)
         solution, residual = _solve_series(design, inverse, has_residual, series)

@@ -13,13 +13,14 @@ from typing import Any, ClassVar, Protocol
 import numpy as np
 from numpy.typing import NDArray
 
+from reorder.primitives.strips import (
+    REDUCTION_STRIP_ELEMENTS,
+)
 from reorder.protocol.grid import Region
 
 State = tuple[NDArray[Any], ...]
 AxisTuple = tuple[int, ...]
 
-STRIP_ELEMENTS = 1 << 18
-"""A block is reduced in strips of at most this size, so that temporaries stay small and in the cache."""
 
 MIN_ROW_ELEMENTS = 2048
 """Shorter contiguous rows make NumPy's per-row overhead noticeable."""
@@ -385,7 +386,7 @@ def allocate_totals(
 ) -> list[NDArray[Any]]:
     """Return the arrays into which piece_count states are folded. Long sums get double precision."""
     is_sum = not isinstance(reducer, ArgReducer) and getattr(reducer, "ufunc", np.add) is np.add
-    is_wide = is_sum and (piece_count > MAX_SEQUENTIAL_TERMS // 4 or prod(shape) <= STRIP_ELEMENTS)
+    is_wide = is_sum and (piece_count > MAX_SEQUENTIAL_TERMS // 4 or prod(shape) <= REDUCTION_STRIP_ELEMENTS)
     return [
         np.empty(shape, np.promote_types(dtype, float) if is_wide and dtype.kind in "fc" else dtype)
         for dtype in dtypes

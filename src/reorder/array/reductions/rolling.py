@@ -11,15 +11,13 @@ from reorder.array.core.array import Array
 from reorder.array.core.lazy_results import defer_kernel, make_unit_tiles
 from reorder.array.core.lowering import create_array
 from reorder.array.reductions.grouped import split_other_axes
-from reorder.array.reductions.strips import iterate_series
 from reorder.driver.launch import OutputSpec
 from reorder.primitives.execution import TaskContext
 from reorder.primitives.payload import pack_importable
 from reorder.primitives.stage import AxisMap, Operand, make_identity_axes
+from reorder.primitives.strips import CACHE_STRIP_ELEMENTS, iterate_series
 from reorder.primitives.tiling import get_max_chunk
 from reorder.protocol.grid import get_bounds, make_regular_chunks
-
-STRIP_ELEMENTS = 1 << 16
 
 Halos = Mapping[int, tuple[int, int]]
 """For each axis with a window, how many elements before and after an element belong to its window."""
@@ -75,7 +73,7 @@ class WindowKernel(NamedTuple):
         for axis, (before, _) in self.halos.items():
             start = before - (region[axis][0] - held[axis][0])
             interior[axis] = slice(start, start + values.shape[axis])
-        for key in iterate_series(values.shape, self.halos, STRIP_ELEMENTS):
+        for key in iterate_series(values.shape, self.halos, CACHE_STRIP_ELEMENTS):
             self._reduce_strip(values[key], tuple(interior), output[key])
 
     def _reduce_strip(self, values: NDArray[Any], interior: tuple[slice, ...], output: NDArray[Any]) -> None:

@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 
 from reorder.array.core.array import Array
 from reorder.array.core.partial_sums import sum_over_blocks
-from reorder.primitives.expressions import STRIP_ELEMENTS
+from reorder.primitives.strips import CACHE_STRIP_ELEMENTS
 
 DIGIT_BITS = 11
 MAX_SELECTED_QUANTILES = 16
@@ -26,8 +26,8 @@ def _count_digits(
     """For each value of the bits above prefix_shift, count the values of the bits down to shift. Skip NaN."""
     counts = np.zeros((len(prefixes), 1 << prefix_shift - shift), np.intp)
     bits = block.reshape(-1).view(f"u{block.itemsize}")
-    for start in range(0, len(bits), STRIP_ELEMENTS):
-        strip = bits[start : start + STRIP_ELEMENTS]
+    for start in range(0, len(bits), CACHE_STRIP_ELEMENTS):
+        strip = bits[start : start + CACHE_STRIP_ELEMENTS]
         leading = strip >> prefix_shift if prefix_shift < 8 * block.itemsize else None
         for row, prefix in zip(counts, prefixes, strict=True):
             selected = strip if leading is None else strip[leading == prefix]

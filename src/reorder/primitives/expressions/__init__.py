@@ -11,7 +11,6 @@ from reorder.primitives.expressions.file_reads import (
     split_file_region,
 )
 from reorder.primitives.expressions.instructions import (
-    STRIP_ELEMENTS,
     ErrorState,
     Instruction,
 )
@@ -54,7 +53,6 @@ from reorder.primitives.expressions.warning_sites import CONDITION_NAMES, OTHER_
 __all__ = [
     "CONDITION_NAMES",
     "OTHER_WARNINGS_BIT",
-    "STRIP_ELEMENTS",
     "Blockwise",
     "BoxContext",
     "Concatenate",

@@ -5,8 +5,7 @@ give the same bits each time. NumPy selects among loops of different rounding by
 function that is not exactly rounded always receives contiguous arrays of at least two elements.
 """
 
-from collections.abc import Iterator, Sequence
-from itertools import product
+from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
@@ -15,13 +14,11 @@ from numpy.typing import NDArray
 
 from reorder.primitives.expressions.warning_sites import ConditionLog, WarningSite
 from reorder.primitives.payload import Payload
+from reorder.primitives.strips import CACHE_STRIP_ELEMENTS, iterate_strips
 from reorder.protocol.version import decode_dtype
 
 ErrorState = tuple[Any, Any, Any, Any]
 """NumPy's modes for divide, over, under and invalid."""
-
-STRIP_ELEMENTS = 1 << 16
-"""Temporaries of this size stay in the L2 cache."""
 
 
 class Instruction(Struct, frozen=True, array_like=True, gc=False):
@@ -47,8 +44,8 @@ def run_instructions(instructions: Sequence[Instruction], operands: Sequence[Any
     operands = [np.broadcast_to(value, out.shape) if np.ndim(value) else value for value in operands]
     log = ConditionLog()
     with np.errstate(all="log", call=log):
-        for key in _iterate_strips(out.shape):
-            target = out[key]
+        for strip in iterate_strips(out.shape, CACHE_STRIP_ELEMENTS):
+            target = out[key := strip or ...]
             values = {~index: value[key] if np.ndim(value) else value for index, value in enumerate(operands)}
             for index, (instruction, function) in enumerate(zip(instructions, functions, strict=True)):
                 log.site = sites[index]
@@ -76,17 +73,3 @@ def _call_contiguous(function: Any, arguments: list[Any]) -> Any:
     if max(shape) > 1:
         return function(*vectors).reshape(shape)
     return function(*[value.repeat(2) if np.ndim(value) else value for value in vectors])[:1].reshape(shape)
-
-
-def _iterate_strips(shape: tuple[int, ...]) -> Iterator[tuple[Any, ...]]:
-    """Yield the keys of C-contiguous strips of at most STRIP_ELEMENTS."""
-    axis, row_size = len(shape), 1
-    while axis and row_size * shape[axis - 1] <= STRIP_ELEMENTS:
-        axis -= 1
-        row_size *= shape[axis]
-    if not axis:
-        yield (...,)
-        return
-    step = STRIP_ELEMENTS // row_size
-    for *prefix, start in product(*map(range, shape[: axis - 1]), range(0, shape[axis - 1], step)):
-        yield (*prefix, slice(start, start + step))

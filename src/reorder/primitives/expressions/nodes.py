@@ -3,6 +3,7 @@
 from bisect import bisect_left, bisect_right
 from collections.abc import Callable
 from functools import lru_cache
+from itertools import starmap
 from math import prod
 from typing import Any, Self
 
@@ -15,7 +16,6 @@ from numpy.typing import NDArray
 from reorder.primitives.decoded_cache import decoded_cache
 from reorder.primitives.expressions.graph_evaluation import evaluate_steps, plan_demands
 from reorder.primitives.expressions.instructions import (
-    STRIP_ELEMENTS,
     ErrorState,
     Instruction,
     run_instructions,
@@ -39,6 +39,7 @@ from reorder.primitives.regions import (
     split_reshape_region,
     split_view_region,
 )
+from reorder.primitives.strips import CACHE_STRIP_ELEMENTS, iterate_strips
 from reorder.protocol.grid import (
     Chunks,
     Grid,
@@ -421,7 +422,7 @@ class Map(Elementwise):
             return self._apply_function(region, reader, out)
 
     def evaluate_into(self, region: Region, reader: Reader, out: NDArray[Any]) -> None:
-        has_strips = out.size > 2 * STRIP_ELEMENTS and _has_temporaries(self)
+        has_strips = out.size > 2 * CACHE_STRIP_ELEMENTS and _has_temporaries(self)
         for strip, slices in _split_strips(region) if has_strips else [(region, ())]:
             target = slice_array(out, slices)
             result = self.evaluate(strip, reader, target)
@@ -611,15 +612,16 @@ def _has_temporaries(expression: Map) -> bool:
 
 @lru_cache(maxsize=256)
 def _split_strips(region: Region) -> list[tuple[Region, tuple[slice, ...]]]:
-    """Split region along its first axis of length above 1 into strips of about STRIP_ELEMENTS."""
-    shape = get_region_shape(region)
-    axis = next(axis for axis, length in enumerate(shape) if length > 1)
-    step = max(1, STRIP_ELEMENTS // prod(shape[axis + 1 :]))
-    start, stop = region[axis]
+    """Return the region and the slices of each strip."""
     return [
         (
-            replace_range(region, axis, low, min(low + step, stop)),
-            (*[slice(None)] * axis, slice(low - start, low - start + step)),
+            tuple(
+                [
+                    (span[part].start, span[part].stop)
+                    for span, part in zip(starmap(range, region), strip, strict=True)
+                ]
+            ),
+            strip,
         )
-        for low in range(start, stop, step)
+        for strip in iterate_strips(get_region_shape(region), CACHE_STRIP_ELEMENTS)
     ]
