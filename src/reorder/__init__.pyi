@@ -47,8 +47,10 @@ from .errors import DiscardedArrayError as DiscardedArrayError
 from .errors import ExecutorCrashError as ExecutorCrashError
 from .errors import LaunchCancelledError as LaunchCancelledError
 from .errors import NodeLostError as NodeLostError
+from .errors import RecomputationError as RecomputationError
 from .errors import RemoteTaskError as RemoteTaskError
 from .errors import SourceChangedError as SourceChangedError
+from .errors import UnrepeatableResultError as UnrepeatableResultError
 from .files.zarr_arrays import from_zarr as from_zarr
 from .files.zarr_arrays import to_zarr as to_zarr
-from .user_code.code_pickling import declare_irreproducible as declare_irreproducible
+from .user_code.classification import declare_irreproducible as declare_irreproducible

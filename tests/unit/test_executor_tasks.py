@@ -24,7 +24,7 @@ from reorder.primitives.exceptions import decode_exception, decode_task_output
 from reorder.primitives.payload import pack_importable, pack_object
 from reorder.protocol.dispatch_level import DispatchLevel, intersect_levels
 from reorder.protocol.messages import TaskProperties
-from reorder.user_code.code_pickling import declare_irreproducible
+from reorder.user_code.classification import declare_irreproducible
 from reorder.user_code.file_times import wait_until_files_are_old
 from tests.executor_support import ExecutorProcess, open_socket
 
@@ -212,7 +212,7 @@ def test_an_executor_is_replaced_only_if_a_library_may_hold_changes_of_a_discard
     def count_calls(tile):
         import installed_cache
 
-        installed_cache.retained[len(installed_cache.retained)] = None
+        installed_cache.retained[len(installed_cache.retained)] = object()
         return tile * 0
 
     def get_count(tile):

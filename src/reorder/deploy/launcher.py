@@ -19,6 +19,7 @@ from reorder.deploy.temporary import create_temporary_directory, set_temporary_m
 from reorder.errors import ClusterError
 from reorder.node.config import NodeConfig
 from reorder.transport.process_log import read_log_tail
+from reorder.user_code.client_settings import record_changed_variables
 
 MAX_PACKET_BYTES = 1 << 18
 STOP_GRACE_SECONDS = 600.0
@@ -63,6 +64,7 @@ class Launcher:
         self._request_ids = count()
         self._directories: dict[str, Path] = {}
         self._is_closed = False
+        record_changed_variables()
         environment = os.environ | dict.fromkeys(_THREAD_COUNT_VARIABLES, "1")
         environment.setdefault("PYTHONHASHSEED", "0")  # A task must iterate over a set alike on every node.
         environment["PYTHONPATH"] = os.pathsep.join(map(os.path.abspath, sys.path))

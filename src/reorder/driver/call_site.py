@@ -13,8 +13,11 @@ from typing import Any
 import numpy as np
 
 from reorder.confinement.interpreter import get_ipython_shell
+from reorder.primitives.execution import get_user_manifest
 from reorder.primitives.payload import pack_object
-from reorder.primitives.stage import Environment
+from reorder.primitives.stage import Environment, Stage
+from reorder.user_code.client_settings import capture_settings
+from reorder.user_code.installed_code import list_required_packages
 
 LIBRARY_MODULES = ("reorder", "numpy", "xarray", "pandas", "contextlib", "functools", "copy")
 _library_files: set[str] = set()
@@ -145,10 +148,13 @@ class CallerState:
         """For a built-in operation, whose warnings count as issued by the calling line."""
         self._function_filters = _pickle_filters(handled + filters)
 
-    def make_environment(self, is_user_function: bool, directory: bytes) -> Environment:
+    def make_environment(self, stage: Stage, directory: bytes) -> Environment:
         """The warnings of a user's function have their own module and line."""
-        filters = self._function_filters if is_user_function else self.environment.warning_filters
-        return Environment(self.environment.error_state, filters, directory)
+        filters = self._function_filters if stage.per_tile else self.environment.warning_filters
+        if (manifest := get_user_manifest(stage)) is None or manifest.is_stateless:
+            return Environment(self.environment.error_state, filters, directory)
+        settings, packages = capture_settings(manifest), list_required_packages(manifest)
+        return Environment(self.environment.error_state, filters, directory, settings, packages)
 
     def call_error_handler(self, texts: Iterable[str]) -> set[str]:
         """Pass the handled conditions among the texts of RuntimeWarnings to np.geterrcall(). Return those."""

@@ -25,7 +25,7 @@ def run_call_again(
             run_in_process(call, run)
             return
         request = replace(request, environment=call.environment, return_time=0.0)
-        if monitor.is_executor_stale(request, manifest):
+        if monitor.is_executor_stale(request, call.stage, manifest):
             raise RestartRequired
         monitor.run_function(request, call.stage, manifest, run, None)
 

@@ -6,12 +6,14 @@ See journal/reproducible-tasks.md.
 import decimal
 import gc
 import inspect
+import math
+import os
 import pickle
 import time
-from collections.abc import Sequence
-from contextlib import suppress
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager, suppress
 from contextvars import copy_context
-from functools import partial
+from functools import lru_cache, partial
 from types import FrameType
 from typing import Any
 from weakref import ref
@@ -21,17 +23,20 @@ from reorder.executor.capture import OutputCapture
 from reorder.executor.digests import compute_digest
 from reorder.executor.library_state import LibraryState
 from reorder.executor.messages import TaskRequest
-from reorder.primitives.execution import BlockRun, FailureHandler
+from reorder.primitives.execution import BlockRun, FailureHandler, get_user_manifest
 from reorder.primitives.payload import pack_object
 from reorder.primitives.source_io import open_file_cache
 from reorder.primitives.stage import Stage
 from reorder.protocol.messages import TaskProperties
 from reorder.user_code.cached_files import CachedFiles
+from reorder.user_code.classification import CodeManifest
+from reorder.user_code.client_settings import ClientSettings, decode_settings
 from reorder.user_code.code_loading import isolate_modules
-from reorder.user_code.code_pickling import CodeManifest
 from reorder.user_code.file_reads import FileAccesses, FileReadDetector
+from reorder.user_code.installed_code import compute_existence_digest
 from reorder.user_code.library_settings import LibrarySettings
 from reorder.user_code.process_state import ProcessState
+from reorder.user_code.random_streams import load_function
 
 RERUN_SECONDS = 0.02
 RERUN_FRACTION = 0.02
@@ -54,6 +59,18 @@ _RELEASE_STEPS = (partial(gc.collect, 0), partial(gc.collect, 1), gc.collect, _c
 """In order of cost."""
 
 
+@lru_cache(maxsize=64)
+def _load_stateless_function(data: bytes) -> Any:
+    """Return one object for all tasks, which cannot change it."""
+    with isolate_modules({}):
+        return pickle.loads(data)
+
+
+def _has_object_operand(stage: Stage) -> bool:
+    """Arithmetic on Python objects calls their methods, which the classification has not seen."""
+    return any(operand.expression.dtype.hasobject for operand in stage.operands)
+
+
 class UserTaskMonitor:
     """There must be only one per process."""
 
@@ -61,29 +78,61 @@ class UserTaskMonitor:
         self.is_confined = is_confined
         self._capture = capture
         self._library_settings = LibrarySettings()
-        self._file_reads = FileReadDetector(self._library_settings.accept_changes)
-        self._process_state = ProcessState(lambda: self._file_reads.pause_depth > 0)
         self._library_state = LibraryState()
+        self._file_reads = FileReadDetector(self._accept_import)
+        self._process_state = ProcessState(lambda: self._file_reads.pause_depth > 0)
         self._cached_files = CachedFiles()
         self._can_verify = is_confined and self._file_reads.counters.is_available
         self._is_stateful: dict[int, bool] = {}
         self._is_random: dict[int, bool] = {}
         """Both by code digest, for the functions that have been checked."""
         self._has_retained_tile = False
+        self._start_time = 0.0
+        """Of the last user task."""
         self.properties = TaskProperties.NONE
         """Of the last task, also if it raised."""
 
-    def is_executor_stale(self, request: TaskRequest, manifest: CodeManifest | None) -> bool:
+    @contextmanager
+    def _accept_import(self) -> Iterator[None]:
+        try:
+            with self._library_settings.accept_changes(), self._library_state.variables.accept_changes():
+                yield
+        finally:
+            self._library_state.installed_code.record_imports()
+
+    def is_executor_stale(self, request: TaskRequest, stage: Stage, manifest: CodeManifest | None) -> bool:
         """Return whether an earlier task may have left something that would give this one a wrong value.
 
         Call this for every request. manifest is None for a built-in task.
         """
         self._library_state.record_squashes(request)
-        return manifest is not None and (
+        if manifest is None or stage.kernel is None:
+            return False
+        self._start_time = time.time()
+        return (
             self._has_retained_tile
-            or self._library_state.is_stale(request, manifest)
-            or self._cached_files.has_changed()
+            or self._library_state.is_stale(request, manifest, stage.kernel.data)
+            or (not manifest.is_stateless and self._cached_files.has_changed())
         )
+
+    def compute_dependency_digest(self, request: TaskRequest, stage: Stage) -> bytes:
+        """Return what the keys of a task or probe must cover besides its function, settings and operands.
+
+        If that has changed during the task, the result equals no other.
+        """
+        if (manifest := get_user_manifest(stage)) is None or not manifest.packages:
+            return b""
+        installed_code = self._library_state.installed_code
+        code_digest = installed_code.compute_digest(
+            request.environment.packages, (request.epoch, request.sequence)
+        )
+        # A task with effects may create the files itself, and is never adopted by a retry.
+        named_paths = () if request.side_effects else manifest.named_paths
+        paths = [os.path.join(request.environment.working_directory, path) for path in named_paths]
+        existence_digest = compute_existence_digest(paths, math.inf if request.is_probe else self._start_time)
+        if existence_digest is None or (not request.is_probe and installed_code.has_changed()):
+            return os.urandom(16)
+        return code_digest + existence_digest
 
     def run_function(
         self,
@@ -96,14 +145,17 @@ class UserTaskMonitor:
         """Like run.run_kernel, but raise SourceChangedError for a read of a file that has changed."""
         assert stage.kernel is not None
         self.properties = TaskProperties.NONE
-        self._library_state.record_task(request, manifest)
+        if manifest.is_stateless and self.is_confined and not _has_object_operand(stage):
+            return run.run_kernel(_load_stateless_function(stage.kernel.data), on_failure)
+        self._library_state.record_task(request, manifest, stage.kernel.data)
+        settings = decode_settings(request.environment.settings)
         open_file_cache.close_file()
         with isolate_modules(manifest.sources):
             self._file_reads.start_watching(manifest.named_paths, manifest.sources, request.side_effects)
             try:
                 # NumPy's print options and the precision of decimal are context variables.
                 return copy_context().run(
-                    self._run_and_classify, stage, stage.kernel.data, manifest, run, on_failure
+                    self._run_and_classify, stage, stage.kernel.data, settings, manifest, run, on_failure
                 )
             finally:
                 self._library_settings.restore_settings()
@@ -113,6 +165,7 @@ class UserTaskMonitor:
         self,
         stage: Stage,
         data: bytes,
+        settings: ClientSettings,
         manifest: CodeManifest,
         run: BlockRun,
         on_failure: FailureHandler | None,
@@ -122,14 +175,16 @@ class UserTaskMonitor:
         if len(self._is_stateful) > MAX_KNOWN_FUNCTIONS:
             self._is_stateful.clear()
             self._is_random.clear()
-        kernel = pickle.loads(data)
         is_suspect = manifest.is_irreproducible or not self._can_verify
         checks_state = not is_suspect and digest not in self._is_stateful
-        initial_state = (
-            self._capture_state(kernel) if checks_state and len(data) < MAX_COMPARED_KERNEL_BYTES else None
-        )
-        self._process_state.begin_task(manifest.assignable_modules)
+        kernel = initial_state = None
         try:
+            self._process_state.set_variables(settings.variables)
+            self._library_settings.apply_settings(settings.options)
+            kernel = load_function(data, run.get_current_tile)
+            if checks_state and len(data) < MAX_COMPARED_KERNEL_BYTES:
+                initial_state = self._capture_state(kernel)
+            self._process_state.begin_task(manifest.assignable_modules)
             start = time.perf_counter()
             is_complete = run.run_kernel(kernel, on_failure)
             tile_seconds = (time.perf_counter() - start) / run.tile_count
@@ -142,7 +197,7 @@ class UserTaskMonitor:
             return is_complete
         finally:
             is_suspect |= self._process_state.finish_task()
-            if checks_state:
+            if checks_state and kernel is not None:
                 self._is_stateful[digest] = (
                     initial_state is not None and initial_state != self._capture_state(kernel)
                 )
@@ -160,7 +215,7 @@ class UserTaskMonitor:
     def _check_file_reads(self, accesses: FileAccesses, manifest: CodeManifest, return_time: float) -> None:
         for path in self._cached_files.find_reachable_paths(manifest):
             accesses.read_paths.setdefault(path, False)
-        if not (accesses.has_read or accesses.read_paths):
+        if not (accesses.has_read or accesses.read_paths or self._cached_files.can_reach_cache(manifest)):
             return
         self.properties |= TaskProperties.READS_FILES
         self._cached_files.add_paths(

@@ -30,6 +30,7 @@ from reorder.executor.messages import (
     TaskResult,
     TaskStatus,
 )
+from reorder.executor.recomputation import check_repeatable, run_call_again
 from reorder.executor.user_tasks import UserTaskMonitor
 from reorder.linux import request_kill_on_parent_exit
 from reorder.primitives.decoded_cache import decoded_cache, get_cache_capacity
@@ -48,6 +49,7 @@ from reorder.primitives.execution import (
 from reorder.primitives.expressions import Reader
 from reorder.primitives.input_keys import compute_input_keys
 from reorder.primitives.network_access import NetworkRequired, network_access
+from reorder.primitives.recomputation import RestartRequired, call_runner
 from reorder.primitives.source_io import open_file_cache, read_counter
 from reorder.primitives.stage import Stage, make_decoder
 from reorder.protocol.grid import Region, get_region_shape
@@ -56,7 +58,7 @@ from reorder.protocol.messages import Location, TaskProperties, TaskSummary
 from reorder.protocol.version import BlockKey, decode_dtype
 from reorder.storage.interface import ArenaUnavailableError, CorruptSegmentError
 from reorder.storage.mapper import LocationMapper
-from reorder.user_code.code_pickling import CodeManifest
+from reorder.user_code.classification import CodeManifest
 
 _FALLBACK_DIRECTORY = "/proc"
 """Replaces a working directory that this host lacks. A relative path can name no file of the user in it."""
@@ -102,8 +104,9 @@ class TaskRunner:
         if monitor is None:
             return self._run_on_blocks(request, stage, None, [])
         manifest = None if request.is_probe else get_user_manifest(stage)
-        if monitor.is_executor_stale(request, manifest):
+        if monitor.is_executor_stale(request, stage, manifest):
             return TaskResult(TaskStatus.STALE_EXECUTOR, 0, b"", [])
+        call_runner.run_call = partial(run_call_again, monitor, self._capture, request)
         decoded_cache.can_read = get_user_manifest(stage) is None
         decoded_cache.can_add = decoded_cache.can_read and stage.lazy_operands
         network_access.can_move_task = monitor.is_confined and manifest is None
@@ -118,7 +121,8 @@ class TaskRunner:
                 result.summary.digest, result.summary.properties | TaskProperties.READS_FILES
             )
         if manifest is not None:
-            monitor.check_tiles_released(blocks)
+            if not manifest.is_stateless:
+                monitor.check_tiles_released(blocks)
             if request.is_predicted and monitor.properties & TaskProperties.READS_FILES:
                 return TaskResult(TaskStatus.PREMATURE_READ, 0, b"", [])
             result.summary = TaskSummary(
@@ -158,7 +162,8 @@ class TaskRunner:
             result = self._compute_outputs(request, stage, manifest, reader, outputs)
         has_valid_tiles = result.status != TaskStatus.EXCEPTION or result.failures
         if has_valid_tiles and (request.is_probe or self._progress[KEYS_REQUESTED]):
-            result.input_keys = compute_input_keys(stage, request.block, reader)
+            digest = self._monitor.compute_dependency_digest(request, stage) if self._monitor else b""
+            result.input_keys = compute_input_keys(stage, request.block, reader, digest)
         return result
 
     def _compute_outputs(
@@ -180,11 +185,16 @@ class TaskRunner:
         hasher = OutputHasher(outputs, request.block)
         self._capture.begin(request.environment)
         try:
+            check_repeatable(stage, request.side_effects, False)
             run = BlockRun(stage, request.block, reader, outputs, self._progress, hasher.get_consumer())
             if manifest is not None and self._monitor is not None:
                 is_complete = self._monitor.run_function(request, stage, manifest, run, on_failure)
+                check_repeatable(stage, False, TaskProperties.IRREPRODUCIBLE in self._monitor.properties)
             else:
-                is_complete = run.run_kernel(load_kernel(stage), on_failure)
+                is_complete = run.run_kernel(load_kernel(stage, run.get_current_tile), on_failure)
+        except RestartRequired:
+            self._capture.finish()
+            return TaskResult(TaskStatus.STALE_EXECUTOR, 0, b"", [])
         except NetworkRequired:
             self._capture.finish()
             return TaskResult(TaskStatus.NETWORK_REQUIRED, 0, b"", [])

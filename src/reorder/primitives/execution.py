@@ -1,7 +1,6 @@
 """Runs one block of a stage on NumPy arrays, and finds the least tile that fails."""
 
 import mmap
-import pickle
 import re
 import traceback
 from collections.abc import Callable, Iterator, Sequence
@@ -50,7 +49,8 @@ from reorder.protocol.grid import (
 )
 from reorder.protocol.messages import RESULT_CHANNEL
 from reorder.protocol.version import BlockKey, Version
-from reorder.user_code.code_pickling import CodeManifest
+from reorder.user_code.classification import CodeManifest
+from reorder.user_code.random_streams import load_function
 from reorder.user_code.user_modules import is_third_party_path
 
 CURRENT_TILE, STOP_REQUESTED, KEYS_REQUESTED, LOGGED_TILE = range(4)
@@ -280,6 +280,9 @@ class BlockRun:
         except Exception as error:
             self._read_error = error
 
+    def get_current_tile(self) -> int:
+        return self._progress[CURRENT_TILE]
+
     def run_kernel(self, kernel: Any, on_failure: FailureHandler | None = None) -> bool:
         """Fill the outputs, or raise the exception of the least failing tile.
 
@@ -419,7 +422,8 @@ def run_block(
     stage: Stage, block: int, reader: Reader, outputs: Sequence[NDArray[Any]], progress: memoryview
 ) -> None:
     """Fill outputs in this process, or raise the exception of the least failing tile."""
-    BlockRun(stage, block, reader, outputs, progress).run_kernel(load_kernel(stage))
+    run = BlockRun(stage, block, reader, outputs, progress)
+    run.run_kernel(load_kernel(stage, run.get_current_tile))
 
 
 def run_tile(stage: Stage, tile: int, reader: Reader) -> list[NDArray[Any]]:
@@ -430,7 +434,9 @@ def run_tile(stage: Stage, tile: int, reader: Reader) -> list[NDArray[Any]]:
     outputs = allocate_scratch_outputs(stage, tile_range)
     inputs = _get_tile_inputs(stage, tile_range, reader)
     try:
-        _KernelCaller(stage, reader, load_kernel(stage)).compute_box(tile_range, inputs, outputs)
+        _KernelCaller(stage, reader, load_kernel(stage, lambda: tile)).compute_box(
+            tile_range, inputs, outputs
+        )
     finally:
         sent_results.clear()
     return outputs
@@ -441,11 +447,16 @@ def send_result(data: str | bytes) -> None:
     sent_results.append((RESULT_CHANNEL, data))
 
 
-def load_kernel(stage: Stage) -> Any:
-    """Return the kernel. User code is unpickled again each time, so that it keeps no state between tasks."""
+def load_kernel(stage: Stage, get_tile_index: Callable[[], int] = lambda: 0) -> Any:
+    """Return the kernel. User code is unpickled again each time, so that it keeps no state between tasks.
+
+    get_tile_index selects the streams of the random generators that it captures.
+    """
     if stage.kernel is None:
         return None
-    return pickle.loads(stage.kernel.data) if get_user_manifest(stage) else stage.kernel.load()
+    return (
+        load_function(stage.kernel.data, get_tile_index) if get_user_manifest(stage) else stage.kernel.load()
+    )
 
 
 def get_user_manifest(stage: Stage) -> CodeManifest | None:

@@ -47,8 +47,11 @@ def _describe_geometry(stage: Stage, operand: Operand) -> object:
     return axes, operand.expression.shape
 
 
-def compute_input_keys(stage: Stage, block: int, reader: Reader) -> bytes:
-    """Return the keys of a block, each of KEY_BYTES, in C order of its tiles."""
+def compute_input_keys(stage: Stage, block: int, reader: Reader, dependency_digest: bytes = b"") -> bytes:
+    """Return the keys of a block, each of KEY_BYTES, in C order of its tiles.
+
+    dependency_digest identifies what the function uses on this host, such as installed packages.
+    """
     boxes = [stage.loop.get_tile_ranges(block)]
     if has_tile_keys(stage, prod(get_region_shape(boxes[0]))):
         boxes = list(product(*[[(index, index + 1) for index in range(*span)] for span in boxes[0]]))
@@ -56,6 +59,7 @@ def compute_input_keys(stage: Stage, block: int, reader: Reader) -> bytes:
     return b"".join(
         _compute_digest(
             [hasher.hash_region(item.expression, item.get_region(stage.loop, box)) for item in stage.operands]
+            + [dependency_digest]
         )
         for box in boxes
     )

@@ -10,7 +10,8 @@ from typing import Any
 from msgspec import msgpack
 
 from reorder.primitives.stored_names import register_stored_names
-from reorder.user_code.code_pickling import CodeManifest, pickle_with_modules
+from reorder.user_code.classification import CodeManifest
+from reorder.user_code.code_pickling import pickle_with_modules
 from reorder.user_code.function_keys import make_function_key
 
 MAX_INLINE_BYTES = 4096
@@ -20,7 +21,7 @@ REFERENCE_PREFIX = b"#"
 _TRAILER = struct.Struct("<Ic")
 """A manifest follows the pickle, where pickle.loads ignores it, and ends with its length and the marker."""
 _MANIFEST_MARKER = b"M"
-_decode_manifest = msgpack.Decoder(CodeManifest).decode
+_decode_manifest = lru_cache(maxsize=64)(msgpack.Decoder(CodeManifest).decode)
 
 
 class Payload:

@@ -153,6 +153,10 @@ class Environment(Struct, frozen=True, array_like=True, gc=False):
     warning_filters: bytes = b""
     """Pickled warnings.filters, if any of them has the action "error"."""
     working_directory: bytes = b""
+    settings: bytes = b""
+    """Encoded user_code.client_settings.ClientSettings. They may hold credentials, and must not be stored."""
+    packages: tuple[str, ...] = ()
+    """The installed packages that a user's function may run."""
 
 
 class Descriptor(Struct, array_like=True, gc=False):

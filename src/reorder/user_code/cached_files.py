@@ -3,10 +3,12 @@
 import os
 from collections.abc import Iterable
 
-from reorder.user_code.code_pickling import CodeManifest
-from reorder.user_code.file_times import find_change_time
+from reorder.user_code.classification import CodeManifest
+from reorder.user_code.file_times import find_change_time, read_file_signature
 
 MAX_CACHED_FILES = 4096
+_READER_PACKAGES = frozenset(["h5netcdf", "h5py", "netCDF4", "pandas", "scipy", "xarray", "zarr"])
+"""They return the contents of a file only to a caller that names it."""
 
 
 class CachedFiles:
@@ -14,12 +16,15 @@ class CachedFiles:
         self._signatures: dict[str, tuple[int, int] | None] = {}
         self._paths_by_code: dict[int, set[str]] = {}
         self._is_unverifiable = False
+        self._has_implicit_cache = False
+        """A package outside _READER_PACKAGES may hold the contents of a file."""
 
     def add_paths(self, paths: Iterable[str], manifest: CodeManifest, read_time: float) -> None:
         for path in paths:
             self._paths_by_code.setdefault(manifest.code_digest, set()).add(path)
+            self._has_implicit_cache |= not manifest.packages <= _READER_PACKAGES
             if path not in self._signatures:
-                self._signatures[path] = _read_signature(path)
+                self._signatures[path] = read_file_signature(path)
                 # A second change could get the same timestamp, or the first one followed the read.
                 self._is_unverifiable |= os.path.isfile(path) and find_change_time(path) > read_time
 
@@ -27,7 +32,11 @@ class CachedFiles:
         """Return whether a cache could differ from its file."""
         if self._is_unverifiable or len(self._signatures) > MAX_CACHED_FILES:
             return True
-        return any(_read_signature(path) != known for path, known in self._signatures.items())
+        return any(read_file_signature(path) != known for path, known in self._signatures.items())
+
+    def can_reach_cache(self, manifest: CodeManifest) -> bool:
+        """Return whether a function may get the contents of a file without naming or reading it."""
+        return self._has_implicit_cache and not manifest.packages <= _READER_PACKAGES
 
     def find_reachable_paths(self, manifest: CodeManifest) -> set[str]:
         """Return the files that a function may get from a cache: it has read them before, or names them."""
@@ -36,11 +45,3 @@ class CachedFiles:
         prefixes = tuple(os.path.abspath(os.fsdecode(path)) for path in manifest.named_paths)
         named_paths = {path for path in self._signatures if path.startswith(prefixes)}
         return named_paths | self._paths_by_code.get(manifest.code_digest, set())
-
-
-def _read_signature(path: str) -> tuple[int, int] | None:
-    try:
-        status = os.stat(path)
-    except OSError:
-        return None
-    return status.st_ino, status.st_ctime_ns

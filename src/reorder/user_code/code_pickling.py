@@ -8,19 +8,16 @@ is unpicklable or very large, the modules travel as source text instead. See jou
 import io
 import os
 import pickle
-import random
 import re
 import sys
 import threading
-from collections.abc import Callable
-from functools import lru_cache, wraps
+from functools import lru_cache
 from importlib import import_module
 from pathlib import PurePath
 from types import BuiltinFunctionType, FunctionType, ModuleType
-from typing import Any, ParamSpec, TypeVar
+from typing import Any, TypeVar
 
 import cloudpickle
-import numpy as np
 from cloudpickle.cloudpickle import (
     _class_reduce,
     _class_setstate,
@@ -29,15 +26,13 @@ from cloudpickle.cloudpickle import (
     _make_typevar,
     _should_pickle_by_reference,
 )
-from msgspec import Struct
-from xxhash import xxh3_64
 
 from reorder.user_code import code_loading
+from reorder.user_code.classification import Classifier, CodeManifest
 from reorder.user_code.code_facts import CodeFacts, analyze_code, get_function_state
 from reorder.user_code.module_state import MAX_MODULE_STATE_BYTES, capture_modules, restore_modules
+from reorder.user_code.random_streams import GENERATOR_TYPES, reduce_generator
 from reorder.user_code.user_modules import (
-    PACKAGE_DIRECTORY,
-    STANDARD_LIBRARY_DIRECTORY,
     ModuleSource,
     collect_sources,
     find_imported_names,
@@ -48,65 +43,14 @@ from reorder.user_code.user_modules import (
     read_source,
 )
 
-MAX_NAMED_PATHS = 256
-
-_Parameters = ParamSpec("_Parameters")
-_Result = TypeVar("_Result")
-
-_IRREPRODUCIBLE_ATTRIBUTE = "__reorder_irreproducible__"
-
-_PROCESS_IDENTITY_NAMES = frozenset(["getpid", "getppid", "gethostname", "getfqdn", "uname", "get_ident"])
 _REFLECTION_NAMES = frozenset(["getattr", "hasattr", "attrgetter", "methodcaller", "dir", "vars", "__dict__"])
 _GLOBAL_REFLECTION_NAMES = frozenset(
     ["globals", "eval", "exec", "modules", "import_module", "__import__", "__subclasses__"]
 )
-_MUTATION_NAMES = frozenset(["setattr", "vars", "__dict__", "modules"])
-_STATELESS_PACKAGES = frozenset(
-    re.findall(
-        r"\w+",
-        """__main__ _operator abc builtins cloudpickle cmath collections contextlib copy copyreg dataclasses
-        datetime enum functools genericpath itertools math numpy operator os pandas pathlib posix posixpath
-        random re reorder sys time types typing warnings xarray""",
-    )
-)
-"""They have no settings, or an executor restores their settings after each task."""
-_GENERATOR_TYPES = (np.random.Generator, np.random.RandomState, np.random.BitGenerator, random.Random)
 _LOCK_CONSTRUCTORS = {type(threading.Lock()): threading.Lock, type(threading.RLock()): threading.RLock}
 _CACHED_FUNCTION_TYPE = type(lru_cache(print))
 _MODULE_ATTRIBUTES = ("__name__", "__package__", "__file__")
-_POSSIBLE_PATH = re.compile(r"[^\0\n\ud800-\udc7f\udd00-\udfff]{1,4095}")
 _REGISTERING_DECORATOR = re.compile(r"^@[\w.]*register", re.MULTILINE)
-
-
-class CodeManifest(Struct, frozen=True, array_like=True, gc=False):
-    """What the driver learned about a function while pickling it."""
-
-    code_digest: int
-    """Identifies the code, regardless of arguments and captured values."""
-    has_user_code: bool
-    is_irreproducible: bool
-    """It is declared so, captures a random generator, or asks for the identity of its process."""
-    named_paths: tuple[bytes, ...]
-    """Its strings that could name a file."""
-    assignable_modules: tuple[str, ...]
-    """Installed modules whose attributes it might assign."""
-    sources: dict[str, ModuleSource]
-    can_change_libraries: bool = False
-    """Code that the user wrote refers to an installed package that is not in _STATELESS_PACKAGES."""
-
-
-def declare_irreproducible(function: Callable[_Parameters, _Result]) -> Callable[_Parameters, _Result]:
-    """Return function, marked as one that may give another result if it runs again on the same inputs.
-
-    A launch that calls it commits before its results can be observed, and its tasks are never reused.
-    """
-
-    @wraps(function)
-    def call_function(*arguments: _Parameters.args, **keywords: _Parameters.kwargs) -> _Result:
-        return function(*arguments, **keywords)
-
-    setattr(call_function, _IRREPRODUCIBLE_ATTRIBUTE, True)
-    return call_function
 
 
 @lru_cache(maxsize=256)
@@ -156,45 +100,19 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         self._saved_attributes: set[tuple[ModuleType, str]] = set()
         self._module_references: dict[ModuleType, _Call] = {}
         self._namespaces: dict[int, dict[str, Any]] = {}
-        self._installed_module_names: dict[str, None] = {}
-        self._names: set[str] = set()
-        self._strings: dict[str, None] = {}
-        self._internal_strings: set[str] = set()
-        self._hasher = xxh3_64()
-        self._has_user_code = self._has_attribute_store = self._is_irreproducible = False
-        self._has_uninstalled_code = False
-        self._referenced_module_names: set[str] = set()
-        """Of the functions and classes that are pickled by name."""
+        self._classifier = Classifier()
 
     def pickle_value(self, value: object) -> tuple[bytes, CodeManifest]:
         self.dump(_Call(code_loading.select_value, value, _PendingAttributes()))
         sources = {} if self._captures_modules else collect_sources(self.user_module_names)
-        paths = [
-            text
-            for text in self._strings
-            if text not in self._internal_strings and text not in sys.modules and text.strip("./")
-        ]
-        can_assign = self._has_attribute_store or not self._names.isdisjoint(_MUTATION_NAMES)
-        return self._buffer.getvalue(), CodeManifest(
-            self._hasher.intdigest(),
-            self._has_user_code or bool(self.user_module_names),
-            self._is_irreproducible or not self._names.isdisjoint(_PROCESS_IDENTITY_NAMES),
-            tuple(map(os.fsencode, paths[:MAX_NAMED_PATHS])),
-            tuple(self._installed_module_names) if can_assign else (),
-            sources,
-            self._can_change_libraries(),
+        return self._buffer.getvalue(), self._classifier.make_manifest(
+            value, bool(self.user_module_names), sources
         )
-
-    def _can_change_libraries(self) -> bool:
-        names = self._referenced_module_names.union(self._installed_module_names)
-        packages = {name.partition(".")[0] for name in names}
-        is_unanalyzed = not self._captures_modules
-        return is_unanalyzed or (self._has_uninstalled_code and not packages <= _STATELESS_PACKAGES)
 
     def persistent_id(self, value: object) -> None:
         """The only hook that sees strings."""
-        if type(value) is str and ("/" in value or "." in value) and _POSSIBLE_PATH.fullmatch(value):
-            self._strings[value] = None
+        if type(value) is str:
+            self._classifier.record_string(value)
 
     def reducer_override(self, value: Any) -> Any:
         value_type = type(value)
@@ -217,8 +135,12 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         if issubclass(value_type, PurePath):
             return value_type, (os.fspath(value),)
         if value_type is BuiltinFunctionType and isinstance(value.__self__, ModuleType):
-            self._referenced_module_names.add(value.__self__.__name__)
-        self._is_irreproducible |= issubclass(value_type, _GENERATOR_TYPES)
+            self._classifier.record_definition(value.__self__.__name__)
+        elif value_type is _CACHED_FUNCTION_TYPE:
+            self._classifier.record_definition(value.__module__, value.__qualname__)
+        elif issubclass(value_type, GENERATOR_TYPES):
+            self._classifier.record_generator(value)
+            return reduce_generator(value)
         return NotImplemented
 
     def _is_captured(self, definition: Any) -> bool:
@@ -240,13 +162,13 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
     def _reduce_function(self, function: FunctionType) -> Any:
         if function.__globals__ is vars(code_loading):
             return NotImplemented
-        self._is_irreproducible |= getattr(function, _IRREPRODUCIBLE_ATTRIBUTE, False)
+        self._classifier.record_declarations(function)
         if not self._is_captured(function) and _should_pickle_by_reference(function):
-            self._hasher.update(f"{function.__module__}:{function.__qualname__}".encode())
-            self._referenced_module_names.add(function.__module__)
+            self._classifier.record_definition(function.__module__, function.__qualname__)
             return NotImplemented
         facts = analyze_code(function.__code__, function.__code__.co_filename)
-        self._record_code(function, facts)
+        if self._classifier.record_code(function.__code__):
+            self._record_imports(function)
         arguments = (facts.data, self._get_namespace(function, facts))
         state = get_function_state(function, facts)
         return code_loading.create_function, arguments, state, None, None, code_loading.set_function_state
@@ -255,15 +177,14 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         """Numba pickles by value even what an installed module defines, and the copy is compiled again."""
         module, name = sys.modules.get(function.__module__), getattr(function, "__name__", "")
         if module and vars(module).get(name) is function and is_installed_path(get_filename(module)):
-            self._hasher.update(f"{function.__module__}:{name}".encode())
+            self._classifier.record_definition(function.__module__, name)
             return getattr, (module, name)
         pickler = _CodePickler(self._captures_modules, is_nested=True)
         try:
             data, manifest = pickler.pickle_value(function)
         finally:
             self.user_module_names.update(pickler.user_module_names)
-        self._hasher.update(manifest.code_digest.to_bytes(8))
-        self._has_user_code |= manifest.has_user_code
+        self._classifier.record_nested_function(manifest)
         return code_loading.load_compiled_function, (data,)
 
     def _get_namespace(self, function: FunctionType, facts: CodeFacts) -> object:
@@ -282,34 +203,24 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         attributes = {name: namespace[name] for name in _MODULE_ATTRIBUTES if name in namespace}
         if "__path__" in namespace:
             attributes["__path__"] = list(namespace["__path__"])
-        self._internal_strings.update([str(attributes.get("__file__")), *attributes.get("__path__", ())])
+        self._classifier.internal_strings.update(
+            [str(attributes.get("__file__")), *attributes.get("__path__", ())]
+        )
         return attributes
 
-    def _record_code(self, function: FunctionType, facts: CodeFacts) -> None:
-        self._hasher.update(facts.data)
-        self._internal_strings.update((function.__qualname__, function.__doc__ or ""))
-        if function.__code__.co_filename.startswith((PACKAGE_DIRECTORY, STANDARD_LIBRARY_DIRECTORY)):
-            return
-        self._has_user_code = True
-        self._has_uninstalled_code |= not is_installed_path(function.__code__.co_filename)
-        self._names |= facts.names
-        self._has_attribute_store |= facts.has_attribute_store
-        for text in facts.strings:
-            self.persistent_id(text)
+    def _record_imports(self, function: FunctionType) -> None:
         imported_names = find_imported_names(function.__code__, function.__globals__.get("__package__"))
         for module in import_user_modules(imported_names):
             self.user_module_names[module.__name__] = None
             self._exposed_modules[module] = None
-        self._installed_module_names.update(
-            (name, None) for name in imported_names if name not in self.user_module_names
-        )
+        self._classifier.record_modules(name for name in imported_names if name not in self.user_module_names)
 
     def _reduce_class(self, class_object: type) -> Any:
         reduction = (_dynamic_class_reduce if self._is_captured(class_object) else _class_reduce)(
             class_object
         )
         if reduction is NotImplemented:
-            self._referenced_module_names.add(class_object.__module__)
+            self._classifier.record_definition(class_object.__module__)
         if reduction is NotImplemented or reduction[-1] is not _class_setstate:
             return reduction
         code_loading.protect_class(class_object)
@@ -317,7 +228,7 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
 
     def _reduce_module(self, module: ModuleType) -> Any:
         if sys.modules.get(module.__name__) is not module or not is_user_module(module.__name__):
-            self._installed_module_names[module.__name__] = None
+            self._classifier.record_modules([module.__name__])
             return NotImplemented
         self.user_module_names[module.__name__] = None
         if not self._captures_modules:
@@ -331,7 +242,7 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
             namespace = vars(module)
             attributes = self._get_module_attributes(namespace)
             installed_imports = _list_installed_imports(module.__name__, id(module.__spec__), len(namespace))
-            self._internal_strings.add(installed_imports)
+            self._classifier.internal_strings.add(installed_imports)
             self._module_references[module] = _Call(code_loading.create_module, attributes, installed_imports)
             # Pickling a function by name, as multiprocessing does, imports its top-level package.
             if is_user_module(package_name := module.__name__.partition(".")[0]):
@@ -344,13 +255,13 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
             return self._reduce_module_states()
         if any("__getattr__" in vars(module) and module.__spec__ for module in self._exposed_modules):
             raise pickle.PicklingError("a module computes its attributes")
-        is_reflective = not self._names.isdisjoint(_REFLECTION_NAMES)
+        is_reflective = not self._classifier.names.isdisjoint(_REFLECTION_NAMES)
         reachable = self._definitions + [
             (module, name)
             for module in self._exposed_modules
             for name in [
                 "__name__",
-                *sorted(vars(module) if is_reflective else self._names & vars(module).keys()),
+                *sorted(vars(module) if is_reflective else self._classifier.names & vars(module).keys()),
             ]
             if name == "__name__" or not name.startswith("__")
         ]

@@ -18,7 +18,12 @@ from typing import Any, NamedTuple
 
 from reorder.user_code.file_times import find_change_time, list_named_files
 from reorder.user_code.polling import is_polling_for_file
-from reorder.user_code.user_modules import is_installed_path, is_third_party_path, is_user_module
+from reorder.user_code.user_modules import (
+    get_package_name,
+    is_installed_module,
+    is_installed_path,
+    is_user_module,
+)
 
 _LISTING_EVENTS = frozenset(["os.listdir", "os.scandir"])
 _WRITE_EVENTS = frozenset(["os.mkdir", "os.remove", "os.rename", "os.rmdir", "os.link", "os.symlink"])
@@ -33,7 +38,8 @@ _SYSTEM_PREFIXES = (
     "/dev/null/",
     f"{sys.prefix}/share/",
 )
-
+_TASK_MODULES = ("reorder.primitives.execution", "reorder.executor.user_tasks")
+"""The frames above theirs belong to the executor."""
 
 _access = os.access
 
@@ -111,6 +117,7 @@ class FileReadDetector:
         self._start_counters = IoCounters()
         self._can_write = False
         self._user_module_names: Collection[str] = ()
+        self._is_importing = False
         self.pause_depth = 0
         """Positive during an import of an installed module, and during the runtime's own work."""
         for name in _STATUS_FUNCTIONS:
@@ -166,7 +173,7 @@ class FileReadDetector:
                 if is_polling_for_file():
                     self._accesses.polled_paths.add(_make_absolute_path(path))
                 else:
-                    _record_read(self._accesses, path, is_listed=False)
+                    self._record_read(self._accesses, path, is_listed=False)
             return function(path, *arguments, **keywords)
 
         for module in (os, posix):
@@ -175,12 +182,23 @@ class FileReadDetector:
             if function in functions:
                 functions.add(record_and_call)
 
+    def _record_read(self, accesses: FileAccesses, argument: object, is_listed: bool) -> bool:
+        self.pause_depth += 1  # Classifying the caller's module examines files too.
+        try:
+            return _record_read(accesses, argument, is_listed)
+        finally:
+            self.pause_depth -= 1
+
     def _wrap_import(self, find_and_load: Callable[..., Any]) -> Callable[..., Any]:
         def import_unwatched(name: str, *arguments: Any) -> Any:
             if self.pause_depth or name in sys.modules or name in self._user_module_names:
                 return find_and_load(name, *arguments)
             with self.pause_watching(), self._enter_import():
-                module = find_and_load(name, *arguments)
+                self._is_importing = True
+                try:
+                    module = find_and_load(name, *arguments)
+                finally:
+                    self._is_importing = False
             if self._accesses is not None and is_user_module(name):
                 self._accesses.read_paths[getattr(module, "__file__", None) or os.curdir] = False
             return module
@@ -188,7 +206,11 @@ class FileReadDetector:
         return import_unwatched
 
     def _handle_audit_event(self, event: str, arguments: tuple[Any, ...]) -> None:
-        if event not in _WATCHED_EVENTS or (accesses := self._accesses) is None or self.pause_depth:
+        if event not in _WATCHED_EVENTS or (accesses := self._accesses) is None:
+            return
+        if self.pause_depth:
+            if self._is_importing and event == "open" and not arguments[2] & os.O_ACCMODE:
+                _record_import_read(accesses, arguments[0])
             return
         if event in _WRITE_EVENTS or (event == "open" and arguments[2] & (os.O_ACCMODE | os.O_CREAT)):
             accesses.written_paths.update(filter(None, map(_make_absolute_path, arguments[:2])))
@@ -196,12 +218,12 @@ class FileReadDetector:
             directory = os.curdir if arguments[0] is None else arguments[0]
             # DirEntry.stat cannot be wrapped.
             may_stat_entries = event == "os.scandir" and "stat" in sys._getframe(1).f_code.co_names
-            if _record_read(accesses, directory, is_listed=True) and may_stat_entries:
+            if self._record_read(accesses, directory, is_listed=True) and may_stat_entries:
                 with self.pause_watching():
                     for path in list_named_files([directory], includes_entries=True):
                         accesses.read_paths.setdefault(path, False)
         else:
-            accesses.has_opened |= _record_read(accesses, arguments[0], is_listed=False)
+            accesses.has_opened |= self._record_read(accesses, arguments[0], is_listed=False)
 
 
 def _record_read(accesses: FileAccesses, argument: object, is_listed: bool) -> bool:
@@ -220,6 +242,15 @@ def _record_read(accesses: FileAccesses, argument: object, is_listed: bool) -> b
     return True
 
 
+def _record_import_read(accesses: FileAccesses, argument: object) -> None:
+    """A module keeps what it reads on import. Hidden directories hold the libraries' own caches."""
+    path = _make_absolute_path(argument)
+    is_data = path and not (_is_system_path(path) or "/." in path or path.endswith((".py", ".pyc")))
+    if path and is_data and not path.startswith(("/dev/", sys.prefix + os.sep)) and os.path.isfile(path):
+        accesses.read_paths.setdefault(path, False)
+        accesses.library_paths.add(path)
+
+
 def _make_absolute_path(argument: object) -> str | None:
     return os.path.abspath(os.fsdecode(argument)) if isinstance(argument, str | bytes | os.PathLike) else None
 
@@ -231,11 +262,10 @@ def _is_system_path(path: str) -> bool:
 def _is_called_by_library() -> bool:
     """NumPy and most of the standard library cache no file, and the user's modules end with the task."""
     frame: FrameType | None = sys._getframe()
-    while frame is not None and frame.f_globals.get("__name__") != "reorder.primitives.execution":
-        package_name = str(frame.f_globals.get("__name__")).partition(".")[0]
-        is_third_party = package_name not in ("numpy", "reorder") and is_third_party_path(
-            frame.f_code.co_filename
-        )
+    while frame is not None and frame.f_globals.get("__name__") not in _TASK_MODULES:
+        package_name = get_package_name(module_name := str(frame.f_globals.get("__name__")))
+        is_standard = package_name in sys.stdlib_module_names or package_name in ("numpy", "reorder")
+        is_third_party = not is_standard and is_installed_module(module_name)
         if is_third_party or package_name in ("inspect", "linecache"):
             return True
         frame = frame.f_back

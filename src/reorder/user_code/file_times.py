@@ -11,7 +11,7 @@ from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from itertools import islice
 
-from reorder.user_code.code_pickling import CodeManifest
+from reorder.user_code.classification import CodeManifest
 
 TIMESTAMP_TOLERANCE = 0.02
 """Seconds by which a timestamp may precede the change: two kernel ticks, or the skew between hosts."""
@@ -26,6 +26,15 @@ def get_latest_change_time(status: os.stat_result) -> float:
     """Return an upper bound on the time of the file's last change, by the driver's clock."""
     is_whole_second = status.st_ctime_ns % 1_000_000_000 == 0
     return status.st_ctime + (WHOLE_SECOND_TOLERANCE if is_whole_second else TIMESTAMP_TOLERANCE)
+
+
+def read_file_signature(path: str) -> tuple[int, int] | None:
+    """Return a value that changes with the file at path, or None if there is no such file."""
+    try:
+        status = _stat(path)
+    except OSError:
+        return None
+    return status.st_ino, status.st_ctime_ns
 
 
 def find_change_time(path: str, is_listed: bool = False) -> float:

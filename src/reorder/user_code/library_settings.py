@@ -1,65 +1,193 @@
-"""Restores the global options of libraries, such as those of xarray.set_options, after a task."""
+"""Reads and writes the global options of libraries, such as those of xarray.set_options.
 
+The client sends the options that differ from their defaults. An executor applies them for one task, and
+afterwards undoes them together with the task's own changes.
+"""
+
+import pickle
 import sys
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
-from typing import Any
+from contextvars import Context
+from enum import Enum
+from functools import reduce
+from typing import Any, NamedTuple
 
-_CONTAINERS = {
-    "sys": "path",
-    "xarray.core.options": "OPTIONS",
-    "pandas._config.config": "_global_config",
-    "dask.config": "config",
+Options = dict[str, Any]
+"""A value that is a dictionary is a group of options."""
+Changes = dict[tuple[str, ...], Any]
+"""By path of keys."""
+
+_DECIMAL_OPTIONS = ("prec", "rounding", "Emin", "Emax", "capitals", "clamp")
+
+
+class _Marker(Enum):
+    ABSENT = 0
+
+
+class Library(NamedTuple):
+    """Each function takes the module."""
+
+    read_options: Callable[[Any], Options]
+    read_defaults: Callable[[Any], Options]
+    write_options: Callable[[Any, Options], object] | None = None
+    """None if read_options returns the library's own dictionary."""
+    is_sent: Callable[[str], bool] = lambda key: True
+    """False for the top-level keys that configure the client's process rather than results."""
+    is_context_local: bool = False
+    """The options are context variables, which end with the task's context."""
+
+
+def _read_xarray_defaults(module: Any) -> Options:
+    namespace: dict[str, Any] = {"__name__": module.__name__, "__package__": module.__package__}
+    exec(module.__spec__.loader.get_code(module.__name__), namespace)
+    return dict(namespace["OPTIONS"])
+
+
+def _read_pandas_defaults(module: Any) -> Options:
+    defaults: Options = {}
+    registered = module._registered_options
+    _write_changes(defaults, {tuple(key.split(".")): item.defval for key, item in registered.items()})
+    return defaults
+
+
+def _read_decimal_options(context: Any) -> Options:
+    traps = frozenset(signal for signal, is_trapped in context.traps.items() if is_trapped)
+    return {"traps": traps, **{name: getattr(context, name) for name in _DECIMAL_OPTIONS}}
+
+
+LIBRARIES = {
+    "numpy": Library(
+        lambda module: module.get_printoptions(),
+        lambda module: Context().run(module.get_printoptions),
+        lambda module, options: module.set_printoptions(**options),
+        is_context_local=True,
+    ),
+    "decimal": Library(
+        lambda module: _read_decimal_options(module.getcontext()),
+        lambda module: _read_decimal_options(module.Context()),
+        lambda module, options: module.setcontext(module.Context(**options | {"traps": [*options["traps"]]})),
+        is_context_local=True,
+    ),
+    "xarray.core.options": Library(
+        lambda module: module.OPTIONS, _read_xarray_defaults, is_sent=lambda key: key != "chunk_manager"
+    ),
+    "pandas._config.config": Library(lambda module: module._global_config, _read_pandas_defaults),
+    "dask.config": Library(
+        lambda module: module.config, lambda module: module.merge(*module.defaults), is_sent="array".__eq__
+    ),
+    "matplotlib": Library(
+        lambda module: dict(dict.items(module.rcParams)),
+        lambda module: dict(dict.items(module.rcParamsDefault)),
+        lambda module, options: dict.update(module.rcParams, options),
+        lambda key: key not in ("backend", "backend_fallback", "interactive"),
+    ),
+    "sklearn": Library(
+        lambda module: module.get_config(),
+        lambda module: module._config._global_config,
+        lambda module, options: module.set_config(**options),
+    ),
 }
-"""By module, the name of the dictionary or list that holds its options."""
+"""By the name of the module that holds the options."""
 
 
-class LibrarySettings:
-    def __init__(self) -> None:
-        self._snapshots: dict[str, tuple[Any, Any]] = {}
-        """By module, the container and a copy of it."""
-        self._recursion_limit = sys.getrecursionlimit()
-        self._take_snapshots(set())
-
-    @contextmanager
-    def accept_changes(self) -> Iterator[None]:
-        """Surround an import with this: the options that it defines or sets must stay."""
-        changed_names = self._find_changed_names()
-        try:
-            yield
-        finally:
-            self._take_snapshots(changed_names)
-
-    def restore_settings(self) -> None:
-        sys.setrecursionlimit(self._recursion_limit)
-        for name in self._find_changed_names():
-            container, snapshot = self._snapshots[name]
-            container.clear()
-            (container.update if isinstance(container, dict) else container.extend)(_copy_nested(snapshot))
-
-    def _find_changed_names(self) -> set[str]:
-        return {
-            name
-            for name, (container, snapshot) in self._snapshots.items()
-            if not _is_equal(container, snapshot)
-        }
-
-    def _take_snapshots(self, excluded_names: set[str]) -> None:
-        unchanged_names = self._snapshots.keys() - self._find_changed_names()
-        for name in _CONTAINERS.keys() - excluded_names - unchanged_names:
-            container = getattr(sys.modules.get(name), _CONTAINERS[name], None)
-            if isinstance(container, dict | list):
-                self._snapshots[name] = (container, _copy_nested(container))
+def read_library_options() -> dict[str, Options]:
+    """Return the present options of the imported libraries. The caller must not change them."""
+    return {
+        name: item.read_options(sys.modules[name]) for name, item in LIBRARIES.items() if name in sys.modules
+    }
 
 
-def _is_equal(container: Any, snapshot: Any) -> bool:
+def find_changes(old: Options, new: Options, path: tuple[str, ...] = ()) -> Changes:
+    """Return the changes that turn old into new."""
+    changes: Changes = {(*path, key): _Marker.ABSENT for key in old if key not in new}
+    for key, value in new.items():
+        if type(value) is dict and type(old.get(key)) is dict:
+            changes |= find_changes(old[key], value, (*path, key))
+        elif key not in old or not is_equal(old[key], value):
+            changes[*path, key] = copy_nested(value)
+    return changes
+
+
+def is_equal(first: Any, second: Any) -> bool:
     try:
-        return bool(container == snapshot)
+        return first is second or bool(first == second)
     except ValueError:  # An option has been set to an array.
         return False
 
 
-def _copy_nested(value: Any) -> Any:
-    if isinstance(value, dict):
-        return {key: _copy_nested(item) for key, item in value.items()}
-    return list(value) if isinstance(value, list) else value
+def copy_nested(value: Any) -> Any:
+    if type(value) is dict:
+        return {key: copy_nested(item) for key, item in value.items()}
+    return list(value) if type(value) is list else value
+
+
+def _write_changes(options: Options, changes: Changes) -> None:
+    for (*group_path, key), value in changes.items():
+        group = reduce(lambda parent, name: parent.setdefault(name, {}), group_path, options)
+        if value is _Marker.ABSENT:
+            group.pop(key, None)
+        else:
+            group[key] = copy_nested(value)
+
+
+def _apply_changes(name: str, changes: Changes) -> None:
+    library, module = LIBRARIES[name], sys.modules[name]
+    _write_changes(options := library.read_options(module), changes)
+    if library.write_options is not None:
+        library.write_options(module, options)
+
+
+class LibrarySettings:
+    """The options of an executor."""
+
+    def __init__(self) -> None:
+        self._snapshots: dict[str, Options] = {}
+        """The options between tasks, of the imported libraries that are not context-local."""
+        self._pending_changes: dict[str, bytes] = {}
+        """The client's changes for libraries that the running task has not imported so far."""
+        self._search_path = list(sys.path)
+        self._recursion_limit = sys.getrecursionlimit()
+        self._take_snapshots({})
+
+    def apply_settings(self, changes: dict[str, bytes]) -> None:
+        """Call this in the task's context, with the pickled Changes of each library."""
+        self._pending_changes = dict(changes)
+        self._apply_pending_changes()
+
+    @contextmanager
+    def accept_changes(self) -> Iterator[None]:
+        """Surround an import with this: the options that it defines or sets must stay."""
+        undoing_changes, has_original_path = self._find_undoing_changes(), sys.path == self._search_path
+        try:
+            yield
+        finally:
+            self._take_snapshots(undoing_changes)
+            self._search_path = list(sys.path) if has_original_path else self._search_path
+            self._apply_pending_changes()
+
+    def restore_settings(self) -> None:
+        self._pending_changes = {}
+        sys.setrecursionlimit(self._recursion_limit)
+        sys.path[:] = self._search_path
+        for name, changes in self._find_undoing_changes().items():
+            _apply_changes(name, changes)
+
+    def _apply_pending_changes(self) -> None:
+        for name in [name for name in self._pending_changes if name in sys.modules]:
+            if (data := self._pending_changes.pop(name, None)) is not None:
+                _apply_changes(name, pickle.loads(data))
+
+    def _find_undoing_changes(self) -> dict[str, Changes]:
+        return {
+            name: find_changes(options, snapshot)
+            for name, snapshot in self._snapshots.items()
+            if name in sys.modules
+            and not is_equal(options := LIBRARIES[name].read_options(sys.modules[name]), snapshot)
+        }
+
+    def _take_snapshots(self, undoing_changes: dict[str, Changes]) -> None:
+        for name, options in read_library_options().items():
+            if not LIBRARIES[name].is_context_local:
+                self._snapshots[name] = copy_nested(options)
+                _write_changes(self._snapshots[name], undoing_changes.get(name, {}))

@@ -5,6 +5,7 @@ pickles the same items, and replaces those that differ. Equal items keep their i
 """
 
 import pickle
+import re
 import sys
 import threading
 from collections.abc import Iterable, Iterator
@@ -13,16 +14,18 @@ from importlib import import_module
 from types import FunctionType, ModuleType
 from typing import Any, NamedTuple
 
-import cloudpickle
 from xxhash import xxh3_128_intdigest
 
 from reorder.user_code.code_loading import is_task_running
+from reorder.user_code.random_streams import pickle_with_streams
 from reorder.user_code.user_modules import INSTALLED_ATTRIBUTE, is_user_module
 
 MAX_MODULE_STATE_BYTES = 32 << 20
 MAX_DESCRIBED_DEPTH = 3
 _FUNCTION_PARTS = ("__code__", "__defaults__", "__kwdefaults__")
 _ABSENT = object()
+_RESERVED_ATTRIBUTE = re.compile(r"__\w+__|_[^_]\w*_|_abc_impl|_is_protocol|_is_runtime_protocol")
+"""The attributes that the interpreter, enum, abc and typing give a class."""
 
 
 class ItemState(NamedTuple):
@@ -73,7 +76,7 @@ def _assign_item(owner: Any, name: str, value: Any) -> None:
 
 def _capture_item(value: object, depth: int = 0) -> ItemState:
     try:
-        data = cloudpickle.dumps(value)
+        data = pickle_with_streams(value)
     except Exception:
         parts = _list_contents(value) if depth < MAX_DESCRIBED_DEPTH else []
         fingerprints = [_capture_item(part, depth + 1).fingerprint for part in parts]
@@ -107,8 +110,8 @@ def _list_items(module: ModuleType) -> Iterator[tuple[tuple[str, ...], Any]]:
         yield (name,), value
         yield from _list_function_parts((name,), value, module)
         if isinstance(value, type | FunctionType) and value.__module__ == module.__name__:
-            for attribute, member in vars(value).items():
-                if not attribute.startswith("_"):
+            for attribute, member in list(vars(value).items()):
+                if not _RESERVED_ATTRIBUTE.fullmatch(attribute):
                     yield (name, attribute), member
                 yield from _list_function_parts((name, attribute), member, module)
 

@@ -22,7 +22,8 @@ class ProcessState:
         self._is_importing = is_importing
         self._has_used_entropy = False
         self._module_snapshots: list[tuple[dict[str, Any], dict[str, Any]]] = []
-        self._environment: dict[str, str] | None = None
+        self._original_variables: dict[bytes, bytes | None] = {}
+        """Of the environment variables that the client's settings or the task have changed."""
         # numpy.random.default_rng, secrets and uuid4 all end in one of these.
         urandom = self._wrap_entropy_source(os.urandom)
         os.urandom = posix.urandom = random._urandom = urandom  # type: ignore[attr-defined]
@@ -35,9 +36,19 @@ class ProcessState:
             setattr(os, name, self._wrap_environment_change(getattr(os, name)))
         self._reseed_generators()
 
+    def set_variables(self, variables: dict[bytes, bytes | None]) -> None:
+        """Set environment variables until finish_task. None removes one."""
+        for name, value in variables.items():
+            if value is None:
+                os.environb.pop(name, None)
+            elif os.environb.get(name) != value:
+                os.environb[name] = value
+        if b"TZ" in variables:
+            time.tzset()
+
     def begin_task(self, assignable_modules: Iterable[str]) -> None:
         """Call this after unpickling the function, which imports the modules that it refers to."""
-        self._has_used_entropy, self._environment = False, None
+        self._has_used_entropy = False
         namespaces = [vars(sys.modules[name]) for name in assignable_modules if name in sys.modules]
         self._module_snapshots = [(namespace, dict(namespace)) for namespace in namespaces]
 
@@ -50,11 +61,8 @@ class ProcessState:
         is_irreproducible = self._restore_modules() or has_drawn or self._has_used_entropy
         if has_drawn:
             self._reseed_generators()
-        if (environment := self._environment) is not None:
-            for name in os.environ.keys() - environment.keys():
-                del os.environ[name]
-            os.environ.update(environment)
-            time.tzset()
+        self.set_variables(dict(self._original_variables))
+        self._original_variables.clear()
         return is_irreproducible
 
     def _restore_modules(self) -> bool:
@@ -92,10 +100,10 @@ class ProcessState:
 
     def _wrap_environment_change(self, function: Callable[..., Any]) -> Callable[..., Any]:
         @wraps(function)
-        def save_and_call(*arguments: Any) -> Any:
-            if self._environment is None and not self._is_importing():
-                self._environment = dict(os.environ)
-            return function(*arguments)
+        def save_and_call(name: Any, *arguments: Any) -> Any:
+            if not self._is_importing():
+                self._original_variables.setdefault(os.fsencode(name), os.environb.get(os.fsencode(name)))
+            return function(name, *arguments)
 
         return save_and_call
 

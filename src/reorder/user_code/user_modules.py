@@ -52,6 +52,15 @@ def is_user_module(name: object) -> bool:
     return isinstance(location, str) and _is_user_location(name, location)
 
 
+def is_installed_module(name: object) -> bool:
+    """Return whether name is an imported module of which each node imports its own copy."""
+    return name in sys.modules and name not in ("__main__", "__mp_main__") and not is_user_module(name)
+
+
+def get_package_name(module_name: str) -> str:
+    return module_name.partition(".")[0]
+
+
 @lru_cache(maxsize=4096)
 def _is_user_location(name: str, location: str) -> bool:
     """A package is installed if it has compiled parts, or if an installer's metadata beside it lists it.

@@ -79,7 +79,7 @@ def make_log_record(launch: Launch, caller: CallerState | None) -> LogRecord:
         if properties.is_fallible:
             directory = get_working_directory()
             for record in records:
-                record.environment = caller.make_environment(record.stage.per_tile, directory)
+                record.environment = caller.make_environment(record.stage, directory)
     record_load, uploads = Load(1, task_count, count_peak_bytes(launch.stages)), launch.uploads or None
     log_record = LogRecord(origin, tuple(records), tuple(writes), uploads, record_load, properties)
     if payloads and max(map(len, payloads)) > MAX_INLINE_BYTES:

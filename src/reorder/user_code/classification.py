@@ -1,0 +1,205 @@
+"""Classifies a function from the code and the values that its pickle contains.
+
+The resulting CodeManifest is all that the driver and the executors know about a function before it runs.
+"""
+
+import os
+import re
+import sys
+from collections.abc import Callable, Iterable
+from functools import wraps
+from types import CodeType, FunctionType, ModuleType
+from typing import ParamSpec, TypeVar
+
+from msgspec import Struct
+from xxhash import xxh3_64
+
+from reorder.user_code.code_facts import analyze_code
+from reorder.user_code.purity import is_stateless
+from reorder.user_code.random_streams import is_global_generator
+from reorder.user_code.user_modules import (
+    PACKAGE_DIRECTORY,
+    STANDARD_LIBRARY_DIRECTORY,
+    ModuleSource,
+    compile_source,
+    find_imported_names,
+    get_package_name,
+    is_installed_module,
+    is_installed_path,
+    is_user_module,
+)
+
+MAX_NAMED_PATHS = 256
+MAX_NAMED_VARIABLES = 64
+STATELESS_PACKAGES = frozenset(
+    re.findall(
+        r"\w+",
+        """__main__ _operator abc builtins cloudpickle cmath collections contextlib copy copyreg dataclasses
+        datetime enum functools genericpath itertools math numpy operator os pandas pathlib posix posixpath
+        random re reorder sys time types typing warnings xarray""",
+    )
+)
+"""They have no settings, or an executor restores their settings after each task."""
+
+_Parameters = ParamSpec("_Parameters")
+_Result = TypeVar("_Result")
+
+_IRREPRODUCIBLE_ATTRIBUTE = "__reorder_irreproducible__"
+_PROCESS_IDENTITY_NAMES = frozenset(["getpid", "getppid", "gethostname", "getfqdn", "uname", "get_ident"])
+_MUTATION_NAMES = frozenset(["setattr", "vars", "__dict__", "modules"])
+_ENVIRONMENT_NAMES = frozenset(["environ", "getenv"])
+_POSSIBLE_PATH = re.compile(r"[^\0\n\ud800-\udc7f\udd00-\udfff]{1,4095}")
+
+
+class CodeManifest(Struct, frozen=True, array_like=True, gc=False):
+    """Stored descriptions contain manifests, so a new field goes last and has a default."""
+
+    code_digest: int
+    """Identifies the code, regardless of arguments and captured values."""
+    has_user_code: bool
+    is_irreproducible: bool
+    """It is declared so, captures a random generator, or asks for the identity of its process."""
+    named_paths: tuple[bytes, ...]
+    """Its strings that could name a file."""
+    assignable_modules: tuple[str, ...]
+    """Installed modules whose attributes it might assign."""
+    sources: dict[str, ModuleSource]
+    can_change_libraries: bool = False
+    """Code that the user wrote refers to an installed package that is not in STATELESS_PACKAGES."""
+    is_stateless: bool = False
+    """As in purity.is_stateless. Its tasks need no checks and no settings of the client."""
+    library_modules: tuple[str, ...] = ()
+    """The installed modules that it names, and those that define what it uses of them, except NumPy's."""
+    named_variables: tuple[str, ...] = ()
+    """Its strings that could name an environment variable, if it reads any."""
+
+    @property
+    def packages(self) -> set[str]:
+        """The third-party packages of library_modules."""
+        return set(map(get_package_name, self.library_modules)) - sys.stdlib_module_names
+
+
+def declare_irreproducible(function: Callable[_Parameters, _Result]) -> Callable[_Parameters, _Result]:
+    """Return function, marked as one that may give another result if it runs again on the same inputs.
+
+    A launch that calls it commits before its results can be observed, and its tasks are never reused.
+    """
+
+    @wraps(function)
+    def call_function(*arguments: _Parameters.args, **keywords: _Parameters.kwargs) -> _Result:
+        return function(*arguments, **keywords)
+
+    setattr(call_function, _IRREPRODUCIBLE_ATTRIBUTE, True)
+    return call_function
+
+
+class Classifier:
+    """Receives everything that a pickler encounters in one function."""
+
+    def __init__(self) -> None:
+        self.names: set[str] = set()
+        """The globals, attributes and imported names of all code that is not part of the runtime."""
+        self.internal_strings: set[str] = set()
+        """Strings of the pickle that the code does not use."""
+        self._hasher = xxh3_64()
+        self._paths: dict[str, None] = {}
+        self._identifiers: dict[str, None] = {}
+        self._module_names: dict[str, None] = {}
+        """The installed modules that the code holds as objects."""
+        self._defining_module_names: set[str] = set()
+        """Of the functions and classes that are pickled by name."""
+        self._has_user_code = self._has_uninstalled_code = False
+        self._has_attribute_store = self._is_irreproducible = False
+
+    def record_string(self, text: str) -> None:
+        if "/" in text or "." in text:
+            if _POSSIBLE_PATH.fullmatch(text):
+                self._paths[text] = None
+        elif text.isidentifier() and text.isascii():
+            self._identifiers[text] = None
+
+    def record_generator(self, generator: object) -> None:
+        """Every distribution of SciPy holds a global generator, whose real use an executor detects."""
+        self._is_irreproducible |= not is_global_generator(generator)
+
+    def record_modules(self, names: Iterable[str]) -> None:
+        self._module_names.update(dict.fromkeys(names))
+
+    def record_definition(self, module_name: object, qualified_name: str = "") -> None:
+        """Record a function or class that is pickled by name."""
+        self._defining_module_names.add(str(module_name))
+        if qualified_name:
+            self._hasher.update(f"{module_name}:{qualified_name}".encode())
+
+    def record_declarations(self, function: FunctionType) -> None:
+        self._is_irreproducible |= getattr(function, _IRREPRODUCIBLE_ATTRIBUTE, False)
+        self.internal_strings.update((function.__qualname__, function.__doc__ or ""))
+
+    def record_code(self, code: CodeType) -> bool:
+        """Return whether code is neither part of the runtime nor of the standard library."""
+        facts = analyze_code(code, code.co_filename)
+        self._hasher.update(facts.data)
+        is_standard = code.co_filename.startswith(STANDARD_LIBRARY_DIRECTORY)
+        if is_standard or code.co_filename.startswith(PACKAGE_DIRECTORY):
+            return False
+        self._has_user_code = True
+        self._has_uninstalled_code |= not is_installed_path(code.co_filename)
+        self.names |= facts.names
+        self._has_attribute_store |= facts.has_attribute_store
+        for text in facts.strings:
+            self.record_string(text)
+        return True
+
+    def record_nested_function(self, manifest: CodeManifest) -> None:
+        self._hasher.update(manifest.code_digest.to_bytes(8))
+        self._has_user_code |= manifest.has_user_code
+
+    def make_manifest(
+        self, function: object, has_user_modules: bool, sources: dict[str, ModuleSource]
+    ) -> CodeManifest:
+        for name, source in sources.items():
+            self.record_code(code := compile_source(source))
+            imported_names = find_imported_names(code, sys.modules[name].__package__)
+            self.record_modules(item for item in imported_names if not is_user_module(item))
+        paths = [
+            text
+            for text in self._paths
+            if text not in self.internal_strings and text not in sys.modules and text.strip("./")
+        ]
+        can_assign = self._has_attribute_store or not self.names.isdisjoint(_MUTATION_NAMES)
+        packages = set(map(get_package_name, self._defining_module_names.union(self._module_names)))
+        return CodeManifest(
+            self._hasher.intdigest(),
+            self._has_user_code or has_user_modules,
+            self._is_irreproducible or not self.names.isdisjoint(_PROCESS_IDENTITY_NAMES),
+            tuple(map(os.fsencode, paths[:MAX_NAMED_PATHS])),
+            tuple(self._module_names) if can_assign else (),
+            sources,
+            bool(sources) or (self._has_uninstalled_code and not packages <= STATELESS_PACKAGES),
+            not sources and is_stateless(function),
+            self._list_library_modules(),
+            self._list_named_variables(),
+        )
+
+    def _list_named_variables(self) -> tuple[str, ...]:
+        if self.names.isdisjoint(_ENVIRONMENT_NAMES):
+            return ()
+        names = [name for name in self._identifiers if name.isupper() or name in os.environ]
+        return tuple(names[:MAX_NAMED_VARIABLES])
+
+    def _list_library_modules(self) -> tuple[str, ...]:
+        """A module that the function imports itself is listed even if this process has not imported it."""
+        pending = [*self._module_names, *self._defining_module_names]
+        found: set[str] = set()
+        while pending:
+            name = pending.pop()
+            package_name = get_package_name(name)
+            is_ignored = package_name in STATELESS_PACKAGES and package_name not in ("pandas", "xarray")
+            if name in found or is_ignored or (name in sys.modules and not is_installed_module(name)):
+                continue
+            found.add(name)
+            namespace = getattr(sys.modules.get(name), "__dict__", {})
+            for value in map(namespace.get, self.names & namespace.keys()):
+                if isinstance(value, ModuleType | FunctionType | type):
+                    pending.append(value.__name__ if isinstance(value, ModuleType) else str(value.__module__))
+        return tuple(sorted(found))

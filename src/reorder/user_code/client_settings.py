@@ -1,0 +1,105 @@
+"""The environment variables and library options that a function would see in the client.
+
+They can contain credentials. They travel with each launch, and are part of no stored description.
+"""
+
+import os
+import re
+import sys
+from functools import cache, lru_cache
+
+import psutil
+from msgspec import Struct, msgpack
+
+from reorder.user_code.classification import CodeManifest
+from reorder.user_code.code_pickling import pickle_with_modules
+from reorder.user_code.library_settings import (
+    LIBRARIES,
+    Options,
+    copy_nested,
+    find_changes,
+    is_equal,
+    read_library_options,
+)
+from reorder.user_code.user_modules import is_third_party_path
+
+_EXECUTOR_VARIABLES = re.compile(
+    rb"\w+_(NUM|MAX|MAXIMUM)_THREADS|KMP_\w+|NPY_\w+_CPU_FEATURES|OPENBLAS_CORETYPE|MPLBACKEND|PYTHON\w+"
+)
+"""They configure the executor's process, so the client's values never apply."""
+_HOST_VARIABLES = re.compile(
+    rb"HOME|HOST(NAME)?|USER|LOGNAME|PWD|TMP(DIR)?|TEMP|(LD_LIBRARY_)?PATH|\w+_VISIBLE_DEVICES"
+    rb"|(SLURMD?|PBS|LSB|OMPI|PMIX?|XDG)_\w+"
+)
+"""They describe a host or a job, so the client's values apply only if the program has changed them."""
+
+
+class ClientSettings(Struct, frozen=True, array_like=True, gc=False):
+    variables: dict[bytes, bytes | None] = {}
+    """None stands for a variable that the client has removed."""
+    options: dict[str, bytes] = {}
+    """The pickled library_settings.Changes, by key of LIBRARIES."""
+
+
+_NO_SETTINGS = ClientSettings()
+_changed_names: set[bytes] = set()
+_pickled_options: dict[str, tuple[Options, bytes]] = {}
+"""By library, its options at the last launch and the pickle of their changes."""
+
+
+def record_changed_variables() -> dict[bytes, bytes]:
+    """Return the present variables. Call this also before starting nodes, which inherit those values."""
+    variables, initial_variables = os.environb.copy(), _read_initial_variables()
+    _changed_names.update(name for name, _ in variables.items() ^ initial_variables.items())
+    return variables
+
+
+@cache
+def _read_initial_variables() -> dict[bytes, bytes]:
+    """Return the variables with which this process started, before the program could change any."""
+    return {os.fsencode(name): os.fsencode(value) for name, value in psutil.Process().environ().items()}
+
+
+def capture_settings(manifest: CodeManifest) -> bytes:
+    """Return the encoded ClientSettings for a function at this moment. Equal settings give equal bytes."""
+    variables = record_changed_variables()
+    named = {name for name in map(os.fsencode, manifest.named_variables) if name in variables}
+    names = _changed_names.union(name for name in named if not _HOST_VARIABLES.fullmatch(name))
+    settings = ClientSettings(
+        {name: variables.get(name) for name in sorted(names) if _is_sent(name, variables.get(name, b""))},
+        {
+            name: data
+            for name, options in read_library_options().items()
+            if (data := _pickle_changes(name, options))
+        },
+    )
+    return b"" if settings == _NO_SETTINGS else msgpack.encode(settings)
+
+
+@lru_cache(maxsize=1024)
+def _is_sent(name: bytes, value: bytes) -> bool:
+    """A library may export the path of its own data on import, which each node's copy does for itself."""
+    return not (_EXECUTOR_VARIABLES.fullmatch(name) or is_third_party_path(os.fsdecode(value)))
+
+
+def _pickle_changes(name: str, options: Options) -> bytes:
+    if name not in _pickled_options or not is_equal(_pickled_options[name][0], options):
+        differences = find_changes(_read_defaults(name), options)
+        changes = {path: value for path, value in differences.items() if LIBRARIES[name].is_sent(path[0])}
+        try:
+            data = pickle_with_modules(changes)[0] if changes else b""
+        except Exception as error:
+            error.add_note(f"Tasks receive the options {list(map('.'.join, changes))} of {name}.")
+            raise
+        _pickled_options[name] = (copy_nested(options), data)
+    return _pickled_options[name][1]
+
+
+@cache
+def _read_defaults(name: str) -> Options:
+    return LIBRARIES[name].read_defaults(sys.modules[name])
+
+
+@lru_cache(maxsize=16)
+def decode_settings(data: bytes) -> ClientSettings:
+    return msgpack.decode(data, type=ClientSettings) if data else _NO_SETTINGS

@@ -1,0 +1,123 @@
+"""Identifies the installed code that a task runs, and the files whose absence it may have seen.
+
+An executor is replaced when a file that it has imported changes, so it runs what is on its disk. The digest
+of that state is part of the keys under which results are kept for a retry.
+"""
+
+import os
+import sys
+from collections.abc import Iterable, Iterator
+from contextlib import suppress
+from functools import lru_cache
+from itertools import islice
+from types import FunctionType, ModuleType
+
+from xxhash import xxh3_128
+
+from reorder.user_code.classification import STATELESS_PACKAGES, CodeManifest
+from reorder.user_code.file_times import MAX_LISTED_FILES, find_change_time, read_file_signature
+from reorder.user_code.user_modules import get_filename, get_package_name, is_installed_module
+
+_METADATA_SUFFIXES = (".dist-info", ".egg-info")
+
+
+def list_required_packages(manifest: CodeManifest) -> tuple[str, ...]:
+    """In the client: return the packages that a function names, and those that they have imported."""
+    pending, found = manifest.packages - STATELESS_PACKAGES, set[str]()
+    while pending:
+        found.add(name := pending.pop())
+        spec_id = id(getattr(sys.modules.get(name), "__spec__", None))
+        pending |= _find_imported_packages(name, spec_id) - found
+    return tuple(sorted(found))
+
+
+@lru_cache(maxsize=1024)
+def _find_imported_packages(package_name: str, _spec_id: int) -> frozenset[str]:
+    """A reload changes _spec_id."""
+    names = {
+        str(value.__name__ if issubclass(type(value), ModuleType) else value.__module__)
+        for name, module in list(sys.modules.items())
+        if get_package_name(name) == package_name
+        for value in list(getattr(module, "__dict__", {}).values())
+        if type(value) is ModuleType or issubclass(type(value), FunctionType | type)
+    }
+    packages = map(get_package_name, filter(is_installed_module, names))
+    return frozenset(packages) - STATELESS_PACKAGES - sys.stdlib_module_names
+
+
+class InstalledCode:
+    """The modules that an executor has imported since it started."""
+
+    def __init__(self) -> None:
+        self._known_names = set(sys.modules)
+        self._signatures: dict[str, object] = {}
+        """By file."""
+        self._digest_key: object = None
+        self._digest = b""
+
+    def record_imports(self) -> None:
+        """Call this after each import."""
+        for name in sys.modules.keys() - self._known_names:
+            package_name = get_package_name(name)
+            # Only an installer changes these packages, and it replaces their top-level file too.
+            is_covered = package_name in STATELESS_PACKAGES and name != package_name
+            if is_covered or package_name in sys.stdlib_module_names:
+                self._known_names.add(name)
+            elif is_installed_module(name):
+                self._known_names.add(name)
+                if type(module := sys.modules[name]) is ModuleType and (path := get_filename(module)):
+                    self._signatures[path] = read_file_signature(path)
+
+    def has_changed(self) -> bool:
+        return any(read_file_signature(path) != known for path, known in self._signatures.items())
+
+    def compute_digest(self, packages: tuple[str, ...], launch: object) -> bytes:
+        """Return a digest of the versions of all distributions, and of the files of packages.
+
+        The disk is examined once for each value of launch.
+        """
+        if self._digest_key != (packages, launch):
+            files = [sorted(_iterate_package_files(name)) for name in packages]
+            self._digest_key = (packages, launch)
+            self._digest = xxh3_128(ascii((sorted(_iterate_distributions()), files)).encode()).digest()
+        return self._digest
+
+
+def _iterate_distributions() -> Iterator[str]:
+    """Yield the names of the installers' metadata directories, which include the versions."""
+    for directory in sys.path:
+        with suppress(OSError):
+            yield from (name for name in os.listdir(directory) if name.endswith(_METADATA_SUFFIXES))
+
+
+def _iterate_package_files(package_name: str) -> Iterator[tuple[str, int, int]]:
+    """Yield the name, size and modification time of each file, without importing the package."""
+    # importlib.util.find_spec would answer from sys.modules, which differs between executors.
+    specs = (finder.find_spec(package_name, None) for finder in sys.meta_path)
+    if (spec := next(filter(None, specs), None)) is None:
+        return
+    paths = [spec.origin] if spec.origin and not spec.submodule_search_locations else []
+    for location in spec.submodule_search_locations or ():
+        for directory, subdirectories, names in os.walk(location):
+            subdirectories[:] = [item for item in subdirectories if item not in ("__pycache__", "tests")]
+            paths += [os.path.join(directory, name) for name in names]
+    for path in paths:
+        with suppress(OSError):
+            status = os.stat(path)
+            yield os.path.basename(path), status.st_size, status.st_mtime_ns
+
+
+def compute_existence_digest(named_paths: Iterable[bytes], start_time: float) -> bytes | None:
+    """Return a digest of which paths exist, and of the names in those that are directories.
+
+    Return None if that may have changed since start_time. Compiled code can try to open a file without
+    leaving any trace, so the paths that its function names stand in for the attempts.
+    """
+    states: list[tuple[bytes, list[bytes]]] = []
+    for path in filter(os.path.exists, named_paths):
+        if find_change_time(os.fsdecode(path), is_listed=True) > start_time:
+            return None
+        states.append((path, []))
+        with suppress(OSError), os.scandir(path) as entries:
+            states[-1][1].extend(sorted(entry.name for entry in islice(entries, MAX_LISTED_FILES)))
+    return xxh3_128(ascii(states).encode()).digest()

@@ -1,0 +1,122 @@
+"""Proves that a function's result depends only on its arguments, and that a call changes nothing else.
+
+The proof is an allow-list of instructions, attribute names and values. Whatever is missing from it is checked
+in every task instead. The code is examined once, and the captured values at each launch.
+"""
+
+import builtins
+import dis
+import math
+import time
+from dataclasses import fields
+from functools import lru_cache, partial
+from types import CodeType, EllipsisType, FunctionType, NoneType
+from typing import Any
+
+import numpy as np
+
+from reorder.user_code.code_facts import analyze_code, get_function_state
+from reorder.user_code.user_modules import is_installed_module, iterate_code
+
+MAX_EXAMINED_OBJECTS = 512
+ADAPTER_ATTRIBUTE = "is_stateless_adapter"
+"""Marks a dataclass of the runtime that only passes its fields, or the items of its lists, to a function."""
+
+_ARRAY_NAMES = """
+    T abs all allclose amax amin any append arange argmax argmin argsort around array array_equal asarray
+    ascontiguousarray astype atleast_1d atleast_2d average bincount bool bool_ broadcast_to clip complex128
+    complex64 concatenate convolve copy corrcoef count_nonzero cov cross cumprod cumsum diag diff digitize dot
+    dtype e einsum expand_dims eye fill flat flatten flip float16 float32 float64 full full_like gradient
+    hstack imag inf int16 int32 int64 int8 interp isclose isin item itemsize linspace max mean median min
+    moveaxis nan nan_to_num nanargmax nanargmin nancumsum nanmax nanmean nanmedian nanmin nanpercentile
+    nanquantile nanstd nansum nanvar nbytes ndim newaxis nonzero ones ones_like outer percentile pi polyfit
+    polyval prod ptp quantile ravel real repeat reshape roll round searchsorted shape size sort squeeze stack
+    std sum swapaxes take take_along_axis tensordot tile tolist trace transpose uint16 uint32 uint64 uint8
+    unique var vstack where zeros zeros_like
+"""
+_SUBMODULE_NAMES = "fft det eigh fftfreq ifft inv irfft linalg lstsq norm rfft rfftfreq solve svd"
+_BUILTIN_NAMES = """
+    ArithmeticError AssertionError Exception FloatingPointError IndexError KeyError OverflowError RuntimeError
+    TypeError ValueError ZeroDivisionError abs all any bool complex divmod enumerate float int isinstance len
+    list map max min pow range reversed round slice sorted sum tuple zip
+"""
+_NUMPY_NAMES = {*_ARRAY_NAMES.split(), *(name for name, item in vars(np).items() if type(item) is np.ufunc)}
+_MATH_NAMES = {name for name in vars(math) if not name.startswith("_")}
+_PURE_ATTRIBUTES = frozenset([*_NUMPY_NAMES, *_MATH_NAMES, *_SUBMODULE_NAMES.split(), "sleep"])
+_PURE_BUILTINS = frozenset(_BUILTIN_NAMES.split())
+_PURE_OBJECTS = {
+    id(value): value
+    for value in [
+        np,
+        math,
+        time,
+        time.sleep,
+        *(vars(np)[name] for name in _NUMPY_NAMES & vars(np).keys()),
+        *(vars(math)[name] for name in _MATH_NAMES),
+        *(vars(builtins)[name] for name in _PURE_BUILTINS),
+    ]
+}
+_SCALAR_TYPES = frozenset([NoneType, EllipsisType, bool, int, float, complex, str, bytes, range])
+_ATTRIBUTE_LOADS = ("LOAD_ATTR", "LOAD_METHOD")
+
+
+def is_stateless(function: object) -> bool:
+    """Return whether function and all values that it can reach are provably free of state and effects."""
+    pending, visited = [function], dict[int, object]()
+    while pending:
+        if id(value := pending.pop()) in visited:
+            continue
+        visited[id(value)] = value
+        if len(visited) + len(pending) > MAX_EXAMINED_OBJECTS or (parts := _list_parts(value)) is None:
+            return False
+        pending += parts
+    return True
+
+
+def _list_parts(value: Any) -> list[Any] | None:
+    """Return the values that value gives access to, or None unless value itself is immutable and pure."""
+    value_type = type(value)
+    if value_type in _SCALAR_TYPES or id(value) in _PURE_OBJECTS:
+        return []
+    if value_type.__module__ in ("numpy", "numpy.dtypes") and isinstance(
+        value, np.number | np.bool_ | np.dtype
+    ):
+        return []
+    is_runtime_type = str(value_type.__module__).startswith("reorder.")
+    if value_type is tuple or (is_runtime_type and isinstance(value, tuple)):
+        return list(value)
+    if value_type is partial:
+        # A ufunc leaves the elements uninitialized that the keyword "where" excludes.
+        return None if "where" in value.keywords else [value.func, *value.args, *value.keywords.values()]
+    if value_type is FunctionType:
+        return _list_function_parts(value)
+    if is_runtime_type and getattr(value_type, ADAPTER_ATTRIBUTE, False):
+        members = [getattr(value, item.name) for item in fields(value)]
+        return [part for member in members for part in (member if type(member) is list else [member])]
+    return None
+
+
+def _list_function_parts(function: FunctionType) -> list[Any] | None:
+    """An installed function is pickled by name, so a node may run other code than this process has."""
+    code = function.__code__
+    if vars(function) or is_installed_module(function.__module__) or not _is_code_pure(code):
+        return None
+    facts = analyze_code(code, code.co_filename)
+    _, global_values, cell_values, _ = get_function_state(function, facts)
+    if "where" in facts.strings or not _PURE_BUILTINS.issuperset(facts.global_names - global_values.keys()):
+        return None
+    defaults = [*(function.__defaults__ or ()), *(function.__kwdefaults__ or {}).values()]
+    return [*global_values.values(), *cell_values.values(), *defaults]
+
+
+@lru_cache(maxsize=4096)
+def _is_code_pure(code: CodeType) -> bool:
+    """Return whether code stores only into its own variables, and loads only globals and pure attributes."""
+    for part in iterate_code(code):
+        for item in dis.get_instructions(part):
+            if item.opcode in dis.hasname and item.opname != "LOAD_GLOBAL":
+                if item.opname not in _ATTRIBUTE_LOADS or item.argval not in _PURE_ATTRIBUTES:
+                    return False
+            elif item.opname in ("STORE_DEREF", "DELETE_DEREF") and item.argval in code.co_freevars:
+                return False
+    return True

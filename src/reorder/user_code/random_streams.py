@@ -1,0 +1,99 @@
+"""Gives each random generator that a function captures an independent stream for each launch and tile.
+
+Pickling a generator draws a seed from it, so a seeded program gets the same values in every run, and two
+launches get different ones. An executor combines that seed with the index of each tile.
+"""
+
+import io
+import pickle
+import random
+from collections.abc import Callable
+from contextvars import ContextVar
+from functools import partial
+from operator import attrgetter
+from typing import Any
+
+import cloudpickle
+import numpy as np
+
+GENERATOR_TYPES = (np.random.RandomState, np.random.BitGenerator, random.Random)
+"""The state of an np.random.Generator is that of its BitGenerator."""
+
+_PYTHON_GENERATOR, _NUMPY_GENERATOR = map(attrgetter("random.__self__"), (random, np.random))
+_loaded_generators: ContextVar[list[tuple[Any, int]]] = ContextVar("loaded_generators")
+
+
+def is_global_generator(generator: object) -> bool:
+    return generator is _PYTHON_GENERATOR or generator is _NUMPY_GENERATOR
+
+
+def reduce_generator(generator: Any) -> Any:
+    """Return the pickle reduction of an instance of GENERATOR_TYPES, and advance the generator."""
+    if isinstance(generator, random.SystemRandom):
+        return type(generator), ()
+    if is_global_generator(generator):
+        return load_global_generator, (isinstance(generator, random.Random),)
+    constructor, arguments, state = generator.__reduce__()
+    return constructor, arguments, (state, _draw_seed(generator)), None, None, set_generator_state
+
+
+def _draw_seed(generator: Any) -> int:
+    if isinstance(generator, np.random.RandomState):
+        return 0  # Its BitGenerator is an argument of its constructor, and has a seed of its own.
+    if isinstance(generator, random.Random):
+        return generator.getrandbits(128)
+    return int.from_bytes(generator.random_raw(4).tobytes())
+
+
+def load_global_generator(is_standard_library: bool) -> Any:
+    """Return the generator behind the functions of random or np.random, which each executor seeds itself."""
+    return _PYTHON_GENERATOR if is_standard_library else _NUMPY_GENERATOR
+
+
+def set_generator_state(generator: Any, state_and_seed: tuple[Any, int]) -> None:
+    state, seed = state_and_seed
+    generator.__setstate__(state)
+    _loaded_generators.get([]).append((generator, seed))
+
+
+class _StreamPickler(cloudpickle.Pickler):  # type: ignore[misc]
+    def reducer_override(self, value: Any) -> Any:
+        if issubclass(type(value), GENERATOR_TYPES):
+            return reduce_generator(value)
+        return super().reducer_override(value)
+
+
+def pickle_with_streams(value: object) -> bytes:
+    """Like cloudpickle.dumps, but with reduce_generator."""
+    _StreamPickler(buffer := io.BytesIO()).dump(value)
+    return buffer.getvalue()
+
+
+def load_function(data: bytes, get_tile_index: Callable[[], int]) -> Any:
+    """Unpickle a function. If it captures generators, each call first seeds them for the current tile."""
+    generators: list[tuple[Any, int]] = []
+    token = _loaded_generators.set(generators)
+    try:
+        function = pickle.loads(data)
+    finally:
+        _loaded_generators.reset(token)
+    if not generators:
+        return function
+    seeded_function = partial(_seed_and_call, function, generators, get_tile_index)
+    vars(seeded_function).update(getattr(function, "__dict__", {}))
+    return seeded_function
+
+
+def _seed_and_call(
+    function: Any, generators: list[tuple[Any, int]], get_tile_index: Callable[[], int], *arguments: Any
+) -> Any:
+    tile_index = get_tile_index()
+    for generator, seed in generators:
+        if isinstance(generator, np.random.RandomState):
+            generator.set_state({**generator.get_state(legacy=False), "has_gauss": 0})
+        elif isinstance(generator, random.Random):
+            generator.seed(seed << 64 | tile_index)
+        else:
+            # Unlike an assignment to state, this also gives Generator.spawn other children.
+            generator.__init__(np.random.SeedSequence(seed, spawn_key=(tile_index,)))
+    return function(*arguments)
