@@ -4,6 +4,7 @@ import asyncio
 import multiprocessing
 import socket
 import sys
+import time
 
 import numpy as np
 import uvloop
@@ -28,6 +29,7 @@ from reorder.storage.mapper import LocationMapper
 from reorder.storage.store import BlockStore
 
 TILE_COUNT = 4
+LEASE_SECONDS = 300
 INSTALLED_MODULE_SOURCE = """
 import functools
 
@@ -109,6 +111,7 @@ async def _serve_tasks(connection, directory):
             pool.report_squash(options.pop("squashed_sequence"))
         values[...] = start + np.arange(TILE_COUNT)
         options = {"side_effects": False, "is_predicted": False, "payloads": {}, **options}
+        pool.set_lease(0, time.monotonic() + LEASE_SECONDS)
         pool.start_task(0, TaskRequest(0, stage, Environment(), 0, [part], locations[1:], **options))
         if is_interrupted:
             while (running_tile := pool.describe_longest_tile()) is None or running_tile.tile == 0:
