@@ -28,6 +28,7 @@ from reorder.driver.frontend.views import decode_views
 from reorder.driver.launch import Register
 from reorder.driver.runahead.controller import RunaheadController
 from reorder.driver.settings import Mode, Settings
+from reorder.files.selections import prepare_publication, store_selections
 from reorder.notebook.cleanup import install_cell_cleanup
 from reorder.notebook.progress import ProgressBar
 from reorder.notebook.summaries import render_session
@@ -152,6 +153,8 @@ class Client:
 
         With durable=True, also wait until every live array is on the disks of its holders.
         """
+        if durable:
+            store_selections(self.session)
         self.session.sync(durable)
 
     def cancel(self) -> Fault | None:
@@ -192,10 +195,12 @@ class Client:
         if not isinstance(name, str):
             raise TypeError(f"name must be a str, not {type(name).__name__}")
         if isinstance(array, Array):
+            array = prepare_publication(array)
             self.session.publish(name, [(array.get_expression(), array.tiles)])
             return
         pickled, arrays = importlib.import_module("reorder.xarray.publishing").split_object(array)
         header = make_literal(np.frombuffer(pickled, np.uint8))
+        arrays = list(map(prepare_publication, arrays))
         values = [(item.get_expression(), item.tiles) for item in arrays]
         self.session.publish(name, [(header, make_single_tile(header.shape)), *values], is_object=True)
 

@@ -87,3 +87,36 @@ def test_retry_reuses_no_tile_of_an_earlier_opening(client, open_binary, tmp_pat
         load_values()
     np.arange(6.0).tofile(path)
     assert load_values().tolist() == list(range(6))
+
+
+def test_publish_stores_a_variable_whose_reader_is_not_stored(client, open_binary, tmp_path):
+    np.ones(6).tofile(path := tmp_path / "v.bin")
+    client.publish("binary", open_binary(path, chunks={"x": 2}))
+    os.remove(path)
+    assert client.get_published("binary").values.tolist() == [1] * 6
+    client.unpublish("binary")
+
+
+@pytest.mark.parametrize("engine", ["zarr", "netcdf4", "scipy"])
+def test_saved_selection_outlasts_its_file_and_a_whole_variable_does_not(client, tmp_path, engine):
+    path, values = tmp_path / "a", np.arange(40.0).reshape(10, 4)
+    dataset = xr.Dataset({"t": (("time", "x"), values), "start": ("time", xr.date_range("2000", periods=10))})
+    dataset.to_zarr(path, zarr_format=2) if engine == "zarr" else dataset.to_netcdf(path, engine=engine)
+    opened = xr.open_dataset(path, engine=engine, chunks={"time": 3})
+    bytes_stored = client.get_stats()["bytes_stored"]
+    client.publish("whole", opened)
+    assert client.get_stats()["bytes_stored"] == bytes_stored
+    client.publish("part", opened.isel(time=slice(2)))
+    view, indexed = opened.t.data.T[1:, 4:6], opened.t.isel(time=[9, 7])
+    for _ in range(2):
+        client.sync(durable=True)
+    os.rename(path, tmp_path / "b")
+    np.testing.assert_array_equal(client.get_published("part").t, values[:2])
+    np.testing.assert_array_equal(view.compute(), values.T[1:, 4:6])
+    np.testing.assert_array_equal(indexed, values[[9, 7]])
+    with pytest.raises(SourceChangedError):
+        client.get_published("whole").load()
+    for name in ("whole", "part"):
+        client.unpublish(name)
+    del opened, view, indexed
+    client.sync(durable=True)

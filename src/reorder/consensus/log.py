@@ -11,6 +11,7 @@ from collections.abc import Callable
 from typing import Protocol
 
 from msgspec import Struct, msgpack
+from msgspec.structs import replace
 
 logger = logging.getLogger(__name__)
 
@@ -25,6 +26,10 @@ _RECORD_HEADER = struct.Struct("<II")
 
 Configuration = tuple[tuple[str, ...], ...]
 """One set of replica addresses, or the old and the new set during a replacement. Each needs a quorum."""
+
+
+Migration = Callable[[bytes, bool], bytes]
+"""Rewrites a command, or a state if its second argument is True, when a log is opened."""
 
 
 class Disk(Protocol):
@@ -100,7 +105,7 @@ def _decode_records(data: bytes) -> tuple[list[_Record], bool]:
 class Log:
     """Changes take effect in memory at once. durable_index and call_when_durable follow the disk."""
 
-    def __init__(self, disk: Disk, on_progress: Callable[[], None]) -> None:
+    def __init__(self, disk: Disk, on_progress: Callable[[], None], migrate: Migration | None = None) -> None:
         self._disk = disk
         self._on_progress = on_progress
         self.term = 0
@@ -122,6 +127,9 @@ class Log:
                 self.term, self.voted_for = record.term, record.incarnation
             else:
                 self._entries[record.first_index - self.snapshot.index - 1 :] = record.entries
+        if migrate is not None:
+            self.snapshot = replace(self.snapshot, state=migrate(self.snapshot.state, True))
+            self._entries = [replace(entry, command=migrate(entry.command, False)) for entry in self._entries]
         self.commit_index = self.snapshot.index
         """The entries up to it are committed and applied."""
         self.is_current = is_current and is_intact and not self.is_empty

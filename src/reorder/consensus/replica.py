@@ -18,7 +18,7 @@ from math import inf
 from random import Random
 from typing import Protocol
 
-from reorder.consensus.log import Disk, Log, LogEntry, LogSnapshot
+from reorder.consensus.log import Disk, Log, LogEntry, LogSnapshot, Migration
 from reorder.consensus.messages import (
     AppendReply,
     AppendRequest,
@@ -57,14 +57,20 @@ class Application(Protocol):
 
 class Replica:
     def __init__(
-        self, address: str, application: Application, network: Network, disk: Disk, random: Random
+        self,
+        address: str,
+        application: Application,
+        network: Network,
+        disk: Disk,
+        random: Random,
+        migrate: Migration | None = None,
     ) -> None:
         self.address = address
         self._application = application
         self._network = network
         self._random = random
         self._incarnation = random.randrange(1, 1 << 63)
-        self.log = Log(disk, self._handle_durable_progress)
+        self.log = Log(disk, self._handle_durable_progress, migrate)
         self._disk = disk
         self.is_voting = False
         self.election_timeout = ELECTION_TIMEOUT

@@ -10,6 +10,7 @@ from reorder.consensus.log import Disk
 from reorder.consensus.messages import ConsensusMessage
 from reorder.consensus.replica import ELECTION_TIMEOUT, Replica
 from reorder.coordinator.config import ClusterSettings
+from reorder.coordinator.credential_removal import clean_log_value
 from reorder.coordinator.leader import Leader
 from reorder.coordinator.record import Record, RecordCommand
 from reorder.protocol.cluster import Shutdown
@@ -66,7 +67,7 @@ class Coordinator:
         self._searching_clients: dict[str, float] = {}
         self.record = Record()
         self.leader: Leader | None = None
-        self.replica = Replica(address, self, network, disk, random)
+        self.replica = Replica(address, self, network, disk, random, clean_log_value)
         if bootstrap_addresses:
             self.replica.bootstrap(bootstrap_addresses)
 

@@ -8,6 +8,8 @@ from typing import Any
 from zarr.abc.store import Store
 from zarr.storage import FsspecStore, LocalStore, MemoryStore, StorePath
 
+from reorder.primitives.public_pickles import remove_credentials
+
 Location = str | Store
 """The resolved path of a directory, or any other store."""
 
@@ -27,10 +29,6 @@ def resolve_path(path: str | os.PathLike[str]) -> str:
 
 def is_remote_url(path: Any) -> bool:
     return isinstance(path, str) and "://" in _FILE_URL_PATTERN.sub("", path)
-
-
-def remove_credentials(url: str) -> str:
-    return re.sub(r"(?<=://)[^/]*:[^/]*@|\?[^/]*", "", url)
 
 
 def complete_storage_options(url: str, storage_options: Mapping[str, Any] | None) -> dict[str, Any]:

@@ -1,4 +1,4 @@
-"""Sources that tasks read over the network, and whose credentials must not be stored."""
+"""Sources whose credentials must not be stored, and those that tasks read over the network."""
 
 import pickle
 from typing import Any, NamedTuple
@@ -6,16 +6,23 @@ from typing import Any, NamedTuple
 from reorder.primitives.expressions import Expression, Source, iterate_leaves
 from reorder.primitives.network_access import network_access
 from reorder.primitives.payload import Payload
+from reorder.primitives.public_pickles import MISSING_SOURCE_PICKLE
 
 
-class RemotePayload(Payload):
-    """The payload of such a source in the driver. public_payload is the same without the credentials."""
+class PrivatePayload(Payload):
+    """The payload of a source in the driver. public_payload is what a coordinator may store of it."""
 
     __slots__ = ("public_payload",)
 
     def __init__(self, data: bytes, public_data: bytes) -> None:
         super().__init__(data)
         self.public_payload = Payload(public_data)
+
+
+class RemotePayload(PrivatePayload):
+    """Of a source that needs the network."""
+
+    __slots__ = ()
 
 
 class RemoteSourcePickle(NamedTuple):
@@ -30,6 +37,16 @@ class RemoteSourcePickle(NamedTuple):
 def load_remote_source(data: bytes) -> Any:
     network_access.require_network()
     return pickle.loads(data)
+
+
+def has_missing_source(expression: Expression) -> bool:
+    """Return whether a later client could not read expression from its stored description."""
+    return any(
+        type(leaf) is Source
+        and isinstance(leaf.source, PrivatePayload)
+        and leaf.source.public_payload.data == MISSING_SOURCE_PICKLE
+        for leaf in iterate_leaves(expression)
+    )
 
 
 def reads_remote_source(expression: Expression) -> bool:

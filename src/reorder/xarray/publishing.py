@@ -9,6 +9,8 @@ import cloudpickle
 import xarray as xr
 
 from reorder.array.core.array import Array
+from reorder.files.object_store.credentials import is_store_or_file_system
+from reorder.primitives.public_pickles import remove_credentials
 from reorder.xarray.objects import get_variables, is_distributed
 
 
@@ -16,6 +18,11 @@ class _ArrayPickler(cloudpickle.Pickler):  # type: ignore[misc]
     arrays: list[Array]
 
     def persistent_id(self, value: object) -> int | None:
+        if is_store_or_file_system(value):
+            raise TypeError(
+                f"the object refers to a {type(value).__name__}, which could hold credentials, so it is not "
+                "published; remove it from attrs and encoding"
+            )
         if not isinstance(value, Array):
             return None
         self.arrays.append(value)
@@ -34,8 +41,12 @@ def split_object(data: object) -> tuple[bytes, list[Array]]:
     if not isinstance(data, xr.DataArray | xr.Dataset | xr.DataTree):
         raise TypeError(f"publish takes an Array, DataArray, Dataset or DataTree, not {type(data).__name__}")
     data = data.copy(deep=False)
-    for item in [node.dataset for node in data.subtree] if isinstance(data, xr.DataTree) else [data]:
-        for variable in get_variables(item).values():
+    for item in data.subtree if isinstance(data, xr.DataTree) else [data]:
+        # The function that closes the file refers to its store, and so to the credentials.
+        item.set_close(None)
+        _clean_encoding(item.encoding)
+        for variable in get_variables(item.dataset if isinstance(item, xr.DataTree) else item).values():
+            _clean_encoding(variable.encoding)
             if not is_distributed(variable):
                 variable.load()
     buffer = io.BytesIO()
@@ -43,6 +54,11 @@ def split_object(data: object) -> tuple[bytes, list[Array]]:
     pickler.arrays = []
     pickler.dump(data)
     return buffer.getvalue(), pickler.arrays
+
+
+def _clean_encoding(encoding: dict[Any, Any]) -> None:
+    if isinstance(source := encoding.get("source"), str):
+        encoding["source"] = remove_credentials(source)
 
 
 def join_object(pickled: bytes, arrays: Sequence[Array]) -> Any:

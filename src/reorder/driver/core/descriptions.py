@@ -18,7 +18,7 @@ from reorder.driver.launch import Origin, Value
 from reorder.errors import ClusterError
 from reorder.primitives.expressions import Expression, Stored, iterate_leaves
 from reorder.primitives.payload import REFERENCE_PREFIX, Payload
-from reorder.primitives.remote import RemotePayload
+from reorder.primitives.remote import PrivatePayload, RemotePayload
 from reorder.protocol.cluster import Binding, Catalog
 from reorder.protocol.grid import Grid
 
@@ -113,15 +113,20 @@ def _unwrap_body(data: bytes) -> bytes:
     return zlib.decompress(envelope.body) if envelope.is_compressed else envelope.body
 
 
+def _get_public_payload(payload: Payload) -> Payload:
+    return payload.public_payload if isinstance(payload, PrivatePayload) else payload
+
+
 def _get_stored_data(payload: Payload) -> bytes:
-    return _REMOTE_PREFIX + payload.public_payload.data if type(payload) is RemotePayload else payload.data
+    data = _get_public_payload(payload).data
+    return _REMOTE_PREFIX + data if type(payload) is RemotePayload else data
 
 
 def _encode_payload(payloads: dict[str, Payload], payload: Payload) -> bytes:
-    if len(payload.data) <= MAX_EMBEDDED_PAYLOAD_BYTES:
+    if len(_get_public_payload(payload).data) <= MAX_EMBEDDED_PAYLOAD_BYTES:
         return _get_stored_data(payload)
     # The digest of a pickle with a password in it would allow guessing the password.
-    digest = (payload.public_payload if type(payload) is RemotePayload else payload).get_digest()
+    digest = _get_public_payload(payload).get_digest()
     payloads[_get_payload_key(digest)] = payload
     return digest
 

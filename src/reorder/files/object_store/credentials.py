@@ -1,87 +1,49 @@
-"""Captures a source twice: whole for the tasks, and without credentials for the coordinators' disks."""
+"""Captures a source twice: whole for the tasks, and in its public form for the coordinators' disks."""
 
 import io
 import pickle
-from collections.abc import Mapping
 from typing import Any, NoReturn
 
 import cloudpickle
 from zarr.abc.store import Store
-from zarr.storage import FsspecStore
 
-from reorder.files.locations import remove_credentials
 from reorder.primitives.payload import Payload
-from reorder.primitives.remote import RemotePayload, RemoteSourcePickle
+from reorder.primitives.public_pickles import MISSING_SOURCE_PICKLE, make_public_pickle, raise_missing_source
+from reorder.primitives.remote import PrivatePayload, RemotePayload, RemoteSourcePickle
 
-_PUBLIC_OPTIONS = frozenset(
-    [
-        "account_name",
-        "anon",
-        "asynchronous",
-        "client_kwargs",
-        "endpoint_url",
-        "profile",
-        "project",
-        "region_name",
-        "requester_pays",
-        "use_ssl",
-        "version_aware",
-    ]
-)
+
+def is_store_or_file_system(value: object) -> bool:
+    return isinstance(value, Store) or (
+        hasattr(type(value), "_strip_protocol") and hasattr(value, "storage_options")
+    )
 
 
 class _SourcePickler(cloudpickle.Pickler):  # type: ignore[misc]
-    def __init__(self, file: io.BytesIO, keeps_credentials: bool) -> None:
-        super().__init__(file)
-        self.is_remote = False
-        self._keeps_credentials = keeps_credentials
+    is_remote = False
 
     def reducer_override(self, value: Any) -> Any:
-        is_file_system = hasattr(type(value), "_strip_protocol") and hasattr(value, "storage_options")
-        if not is_file_system and not isinstance(value, Store):
-            return super().reducer_override(value)
-        self.is_remote = True
-        if self._keeps_credentials or (isinstance(value, FsspecStore) and _is_public(value.path)):
-            return NotImplemented
-        if is_file_system and not value.storage_args and not hasattr(value, "sync_fs"):
-            return _create_file_system, (type(value), _get_public_options(value.storage_options))
-        return _raise_missing_credentials, (type(value).__name__,)
-
-
-def _is_public(value: Any) -> bool:
-    return not isinstance(value, str) or remove_credentials(value) == value
-
-
-def _get_public_options(options: Mapping[str, Any]) -> dict[str, Any]:
-    return {
-        name: _get_public_options(value)
-        if isinstance(value, Mapping)
-        else remove_credentials(value)
-        if isinstance(value, str)
-        else value
-        for name, value in options.items()
-        if name in _PUBLIC_OPTIONS
-    }
+        self.is_remote |= is_store_or_file_system(value)
+        return super().reducer_override(value)
 
 
 def _create_file_system(file_system_type: Any, options: dict[str, Any]) -> Any:
+    """Descriptions that release 0.2 stored name this function and the next."""
     return file_system_type(**options)
 
 
 def _raise_missing_credentials(type_name: str) -> NoReturn:
-    raise PermissionError(
-        f"an earlier client opened this array from a {type_name}, whose credentials were not stored; "
-        "open it again"
-    )
+    raise_missing_source()
 
 
 def pack_source(source: object) -> Payload:
     """Return the payload of a Source expression."""
-    pickler = _SourcePickler(buffer := io.BytesIO(), keeps_credentials=True)
-    pickler.dump(source)
+    (pickler := _SourcePickler(buffer := io.BytesIO())).dump(source)
+    public_data = make_public_pickle(data := buffer.getvalue())
     if not pickler.is_remote:
-        return Payload(buffer.getvalue())
-    _SourcePickler(public_buffer := io.BytesIO(), keeps_credentials=False).dump(source)
-    return RemotePayload(
-        *[pickle.dumps(RemoteSourcePickle(item.getvalue())) for item in (buffer, public_buffer)]
-    )
+        return (
+            Payload(data)
+            if public_data == data
+            else PrivatePayload(data, public_data or MISSING_SOURCE_PICKLE)
+        )
+    public_data = pickle.dumps(RemoteSourcePickle(public_data)) if public_data else MISSING_SOURCE_PICKLE
+    return RemotePayload(pickle.dumps(RemoteSourcePickle(data)), public_data)

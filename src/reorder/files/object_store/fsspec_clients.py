@@ -9,9 +9,10 @@ from typing import Any
 from zarr.abc.store import ByteRequest, OffsetByteRequest, RangeByteRequest, SuffixByteRequest
 from zarr.storage import FsspecStore
 
-from reorder.files.locations import get_protocols, join_key, remove_credentials
+from reorder.files.locations import get_protocols, join_key
 from reorder.files.object_store.event_loop import MAX_CONCURRENT_COPIES, run_concurrently
 from reorder.files.object_store.store_client import ObjectInfo, StoreClient, make_object_info
+from reorder.primitives.public_pickles import remove_credentials
 
 _MAX_S3_DELETE_COUNT = 1000
 

@@ -11,9 +11,10 @@ from zarr.core.buffer import default_buffer_prototype
 from zarr.core.buffer.cpu import Buffer
 from zarr.storage import MemoryStore
 
-from reorder.files.locations import join_key, remove_credentials
+from reorder.files.locations import join_key
 from reorder.files.object_store.event_loop import run_concurrently
 from reorder.files.zarr_keys import is_foreign_entry
+from reorder.primitives.public_pickles import remove_credentials
 
 _VERSION_FIELDS = ("ETag", "etag", "e_tag", "generation", "mtime", "last_modified")
 

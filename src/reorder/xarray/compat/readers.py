@@ -28,7 +28,6 @@ from reorder.errors import SourceChangedError
 from reorder.files.backend_source import BackendSource, identify_reader
 from reorder.files.decoding import DecodedSource, Decoder, mask_values, unpack_values
 from reorder.files.hdf5_chunks import has_known_filters
-from reorder.files.locations import remove_credentials
 from reorder.files.netcdf_source import NetcdfSource, check_file_read, get_netcdf_chunks
 from reorder.files.object_store.credentials import pack_source
 from reorder.files.object_store.event_loop import MAX_CONCURRENT_REQUESTS
@@ -37,6 +36,7 @@ from reorder.files.posix.fingerprints import FileFingerprint, make_change_error,
 from reorder.files.zarr_metadata import get_chunk_grid
 from reorder.files.zarr_opening import is_readable_by_tasks, make_source
 from reorder.files.zarr_source import ZarrSource
+from reorder.primitives.public_pickles import remove_credentials
 from reorder.primitives.source_io import read_counter
 from reorder.protocol.grid import Grid
 
