@@ -31,7 +31,7 @@ from reorder.demo.archive import write_archive
 from reorder.demo.generator import GeneratedArchive
 from reorder.demo.inputs import JobInputs
 from reorder.demo.runner import time_job
-from reorder.driver.core import reduced_versions, restricted_replay
+from reorder.driver.core import reduced_versions, replay
 
 COUNTERS = (
     "bytes_transferred",
@@ -214,7 +214,7 @@ def main(
     print_line(f"{target}: shape {inputs.shape}, {inputs.tile_count:,} tiles of {inputs.tile_shape}")
     with ExitStack() as stack:
         if full_replay:
-            stack.enter_context(patch.object(restricted_replay, "MIN_REPLAY_SECONDS", inf))
+            stack.enter_context(patch.object(replay, "MIN_REPLAY_SECONDS", inf))
         if not (archive_path or no_files):
             archive_path = Path(stack.enter_context(tempfile.TemporaryDirectory(dir="/dev/shm"))) / "archive"
             write_archive(archive, archive_path)

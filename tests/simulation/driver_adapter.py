@@ -2,7 +2,7 @@
 
 from math import inf
 
-from reorder.driver.core import commit, cut_policy, dispatch, reduced_versions, restricted_replay
+from reorder.driver.core import commit, cut_policy, dispatch, reduced_versions, replay
 from reorder.driver.entry import Load
 
 
@@ -16,8 +16,8 @@ def draw_constants(random):
         (cut_policy, "NETWORK_BYTES_PER_SECOND", random.choice([100, 100e6])),
         (cut_policy, "MIN_LARGE_CUT_BYTES", large_cut_bytes),
         (commit, "MIN_LARGE_CUT_BYTES", large_cut_bytes),
-        (restricted_replay, "MIN_REPLAY_SECONDS", random.choice([0, 0, 0, 0.05, inf])),
-        (restricted_replay, "PLANNED_BLOCKS_PER_SECOND", random.choice([5000, 1e12, 1e12])),
+        (replay, "MIN_REPLAY_SECONDS", random.choice([0, 0, 0, 0.05, inf])),
+        (replay, "PLANNED_BLOCKS_PER_SECOND", random.choice([5000, 1e12, 1e12])),
         (reduced_versions, "MIN_REDUCTION_FACTOR", random.choice([1, 3, 16])),
         (reduced_versions, "MIN_TASK_SECONDS", 0),
     ]

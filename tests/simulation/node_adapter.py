@@ -1,6 +1,6 @@
 """The simulator's only access to the internals of a node, apart from its I/O shell."""
 
-from reorder.node.scheduling import costs, scheduler
+from reorder.node.scheduling import costs, finished, scheduler
 from reorder.node.transfer import fetch, repair, replication, serving
 from reorder.protocol import fragments, tree
 from reorder.storage.interface import CACHE_VERSION_ID
@@ -29,6 +29,7 @@ def draw_constants(random):
         (fetch, "MAX_INLINE_BYTES", inline_bytes),
         (serving, "MAX_REMOTE_INLINE_BYTES", control_bytes),
         (fragments, "FRAGMENT_BYTES", fragment_bytes),
+        (finished, "MIN_RECORDED_SECONDS", random.choice([0, 0, finished.MIN_RECORDED_SECONDS])),
         (scheduler, "ADMITTED_TASKS_PER_EXECUTOR", random.choice([1, 3, 64, 64])),
         (repair, "MAX_REPAIR_TRANSFERS", random.choice([1, 64])),
         (replication, "MAX_BACKGROUND_BYTES", random.choice([1, 1 << 23])),

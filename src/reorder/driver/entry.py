@@ -97,6 +97,8 @@ class Entry(Struct, eq=False):
     """Records of TASK_DIGEST_DTYPE, for the same tasks."""
     expected_digests: dict[int, dict[int, int]] = field(default_factory=dict)
     """For a step of a restricted replay. See Dispatch."""
+    kept_outputs: dict[int, list[Version]] = field(default_factory=dict)
+    """While it is queued, by stage: its outputs in an earlier epoch, whose finished blocks are kept."""
     lost_tile_count: int = 0
     """The most tasks that had finished when a dispatch was undone."""
     departed_tile_count: int = 0
@@ -138,6 +140,9 @@ class Entry(Struct, eq=False):
 
     def get_output_versions(self) -> list[Version]:
         return [output.version for record in self.records for output in record.stage.outputs]
+
+    def get_kept_versions(self) -> list[Version]:
+        return [version for versions in self.kept_outputs.values() for version in versions]
 
     def encode_uploads(self) -> dict[int, bytes]:
         return {version.serial: values.tobytes() for version, values in self.uploads.items()}

@@ -151,6 +151,8 @@ class Dispatch(Command):
     """If false, the nodes discard the results that they have kept for these stages."""
     expected_digests: dict[int, dict[int, int]] = field(default_factory=dict)
     """By stage and block. The outputs have had their keys before, and get them only with this digest."""
+    resumed_ids: dict[int, list[VersionId]] = field(default_factory=dict)
+    """By stage: the outputs of a dispatch in an earlier epoch. Their finished blocks move to the new ids."""
 
 
 class DefinePayloads(Command):

@@ -84,6 +84,10 @@ class Dispatcher:
         targets = self._find_targets(
             (r.stage.loop.placement, r.stage.base is not None) for r in entry.records
         )
+        resumed_ids = {}
+        if entry.kept_outputs:
+            resumed_ids = {index: [item.id for item in items] for index, items in entry.kept_outputs.items()}
+            targets, entry.kept_outputs = None, {}
         self.tree.forward_command(
             Dispatch(
                 self.view.epoch,
@@ -98,6 +102,7 @@ class Dispatcher:
                 entry.runs_to_end,
                 can_reuse=entry.can_reuse,
                 expected_digests=entry.expected_digests,
+                resumed_ids=resumed_ids,
             )
         )
         self.tree.launches.finish_command(entry.sequence)

@@ -3,7 +3,6 @@
 Only the driver's I/O thread calls it. The user's thread reaches it through driver.channel.
 """
 
-import logging
 from collections import Counter, deque
 from collections.abc import Callable
 
@@ -15,10 +14,9 @@ from reorder.driver.core.limits import Limits, compute_limits
 from reorder.driver.core.observation import ObservationTracker
 from reorder.driver.core.reads import BlockReader
 from reorder.driver.core.recovery_policy import RecoveryPolicy
-from reorder.driver.core.replay_plan import UnrestrictableReplayError
+from reorder.driver.core.replay import ReplayController
 from reorder.driver.core.request_queue import RequestQueue
 from reorder.driver.core.requests import SyncLevel, SyncRequest
-from reorder.driver.core.restricted_replay import RestrictedReplay, can_restrict_replay
 from reorder.driver.core.tables import RenameTables
 from reorder.driver.core.versions import VersionTable
 from reorder.driver.core.window import Window
@@ -37,9 +35,6 @@ from reorder.protocol.link import CoordinatorLink, DriverIdentity, LinkMessage
 from reorder.protocol.messages import FaultKind, InlinePart, Lease, Message, Missing, Report, TaskFault
 from reorder.protocol.network import Network
 
-logger = logging.getLogger(__name__)
-
-NO_LOAD = Load()
 MAX_DELAYED_FREE_BYTES = 1 << 20
 """In a predicted loop, less is freed with the next dispatch, which saves each launch a packet."""
 
@@ -51,6 +46,7 @@ class DriverCore:
     tables: RenameTables
     committer: Committer
     _requests: RequestQueue
+    _replay: ReplayController
 
     def __init__(
         self,
@@ -80,7 +76,6 @@ class DriverCore:
         self.fatal_error: ClusterError | None = None
         self._network = network
         self._reader = BlockReader(network, bulk, lambda peer: self.handle_link_failure(peer, self._now))
-        self._replay: RestrictedReplay | None = None
         self._cut_policy = CutPolicy(settings.commit_interval)
         self._last_position = self._last_launch_position = LaunchPosition(0)
         self._now = 0.0
@@ -201,6 +196,9 @@ class DriverCore:
             self._requests = RequestQueue(
                 self.window, self.committer, self.tables, self.observations, self._reader
             )
+            self._replay = ReplayController(
+                self.window, self.committer, self.tables, self.versions, self.observations, self.statistics
+            )
         else:
             return
         self.versions.begin_epoch(view.epoch)
@@ -210,7 +208,7 @@ class DriverCore:
         if view.members:
             self.limits = compute_limits(view, self.settings)
         if self.is_attached:
-            self._begin_replay()
+            self._replay.begin_epoch(self.recovery.forces_cuts)
         self.is_attached = True
         if self.recovery.has_too_many_restarts:
             self._abandon_work()
@@ -227,51 +225,8 @@ class DriverCore:
         members, old_members = set(view.members), self.window.dispatcher.view.members
         self.window.count_departed_tiles([i for i, member in enumerate(old_members) if member not in members])
         self.committer.handle_epoch(self.window.dispatcher)
-        self.window.reset_entries()
-        for entry in self.window.queued:
-            entry.is_replay = True
+        self._replay.end_epoch(self._now)
         self.statistics["recoveries"] += 1
-
-    def _begin_replay(self) -> None:
-        """Restore what the retired entries have lost."""
-        entries = [*self.committer.backlog.entries]
-        # Only a full replay commits on its way, and so advances between failures that keep coming.
-        is_starved = self._replay is not None and self.recovery.forces_cuts
-        self._replay = None
-        if can_restrict_replay(entries) and not is_starved:
-            dispatcher = self.window.dispatcher
-            self._replay = RestrictedReplay(entries, self.tables, self.versions, dispatcher, self.statistics)
-        else:
-            self._replay_in_full()
-
-    def _advance_replay(self, replay: RestrictedReplay) -> None:
-        try:
-            replay.advance(self.limits.window)
-        except UnrestrictableReplayError as error:
-            logger.info("Replaying every uncommitted launch, because %s", error)
-            self._replay_in_full()
-        else:
-            if replay.is_finished:
-                self._replay = None
-
-    def _replay_in_full(self) -> None:
-        """Discard every uncommitted block, and queue the retired entries again."""
-        replay, self._replay, entries = self._replay, None, self._discard_uncommitted()
-        if replay is not None and replay.has_dispatched:
-            self.window.requeue_entries(entries)
-            replay.abandon()
-        else:
-            # A Squash or a Free would also discard the results of slow tasks, which the replay reuses.
-            self.window.reset_entries(entries)
-            self.versions.take_freed()
-        self.window.dispatcher.keep_blocks([])
-        for entry in entries:
-            entry.is_replay = True
-        self.statistics["replays_full"] += any(entry.records for entry in entries)
-
-    def _discard_uncommitted(self) -> list[Entry]:
-        self.observations.discard_uncommitted()
-        return self.committer.discard_uncommitted()
 
     def handle_tick(self, now: float) -> None:
         self.link.handle_tick(now)
@@ -309,20 +264,19 @@ class DriverCore:
 
     def _advance_pipeline(self) -> None:
         window, now = self.window, self._now
-        if self._replay is not None and window.dispatcher.can_dispatch:
-            self._advance_replay(self._replay)
+        replay = self._replay
+        replay.advance(self.limits.window)
         window.collect_reports(now)
-        if (replay := self._replay) is None:
+        if not replay.is_restoring:
             self._retire_and_commit()
             self._resolve_oldest_entry()
             self._requests.serve_requests()
-        if window.dispatcher.can_dispatch and (replay is None or replay.is_dispatched):
+        if window.dispatcher.can_dispatch and replay.admits_dispatch:
             if self.versions.freed_bytes > MAX_DELAYED_FREE_BYTES or not window.awaits_predictions:
                 window.dispatcher.send_frees(self.versions.take_freed())
             prediction_limit = self.limits.get_prediction_limit(self.tables.stored_bytes)
-            replay_load = NO_LOAD if replay is None else replay.load
             window.dispatch_entries(
-                self._admit_effects, self.limits.window, prediction_limit, replay_load, now
+                self._admit_effects, self.limits.window, prediction_limit, replay.load, now
             )
             if window.running and not window.running[0].records:
                 self._advance_pipeline()
@@ -425,7 +379,7 @@ class DriverCore:
         return self.observations.can_observe(entry.position)
 
     def _admit_effects(self, entry: Entry) -> bool:
-        if self._replay is not None:
+        if self._replay.is_restoring:
             return False
         if not (self._can_run_effects(entry) and self.link.have_former_leases_expired):
             return False
@@ -496,7 +450,7 @@ class DriverCore:
         self._fail(Failure(entry, cause, dict(self.tables.retired)), [])
 
     def _roll_back_to_commit(self, error: ClusterError) -> None:
-        entries = self._discard_uncommitted()
+        entries = self._replay.discard_uncommitted()
         oldest = next((entry for entry in (*entries, *self.window.get_entries()) if entry.origin), None)
         previous = self.failure.entry if self.failure else None
         self._fail(Failure(oldest or previous, error, dict(self.tables.committed)), entries)
@@ -516,8 +470,8 @@ class DriverCore:
             f"({view.reason})"
         )
         self.recovery.handle_rollback()
-        if self._replay is not None:
-            self._replay_in_full()
+        if self._replay.is_restoring:
+            self._replay.replay_in_full()
         if not self.window.is_empty or self._is_commit_stalled():
             self._roll_back_to_commit(NodeLostError(reason))
         else:

@@ -347,7 +347,25 @@ class Window:
         while entries:
             entry = entries.popleft()
             self._on_squash(entry)
+            self._free_kept_outputs(entry)
             self._reset_entry(entry)
+
+    def _free_kept_outputs(self, entry: Entry) -> None:
+        for version in entry.get_kept_versions():
+            self._versions.free_version(version)
+        entry.kept_outputs = {}
+
+    def discard_kept_outputs(self) -> None:
+        """The inputs of the queued entries will be computed again, and may then have other bytes."""
+        for entry in self.queued:
+            self._free_kept_outputs(entry)
+
+    def measure_running_seconds(self, now: float) -> float:
+        """Return for how long the oldest launch has been on the nodes."""
+        oldest = next(
+            (entry for entry in (*self.complete, *self.running, *self.queued) if entry.records), None
+        )
+        return now - oldest.dispatch_time if oldest and (oldest.sequence or oldest.kept_outputs) else 0.0
 
     def requeue_entries(self, retired_entries: Iterable[Entry] = ()) -> None:
         """Undo every dispatch. retired_entries, which are older than the window, join it again."""

@@ -23,6 +23,7 @@ from reorder.node.scheduling.actions import (
     Tick,
 )
 from reorder.node.scheduling.adoption import ResultAdopter
+from reorder.node.scheduling.finished import FinishedTasks
 from reorder.node.scheduling.issue import IssueQueue
 from reorder.node.scheduling.launch import NodeLaunch
 from reorder.node.scheduling.migration import ResultReceiver, ResultSender
@@ -102,7 +103,8 @@ class Scheduler:
         self.issue = IssueQueue(member.executor_count, ScratchBudget(member.memory_bytes, store))
         self.finished_count = 0
         self._cache = ResultCache(store)
-        self._table = TaskTable(self.issue, self._cache)
+        self._finished = FinishedTasks(store)
+        self._table = TaskTable(self.issue, self._cache, self._finished)
         self._adopter = ResultAdopter(store, self.issue, self._cache, self._table)
         self._uploads = UploadReceiver(store)
         self._max_admitted = ADMITTED_TASKS_PER_EXECUTOR * member.executor_count
@@ -115,6 +117,7 @@ class Scheduler:
         """Call this before the uncommitted blocks of earlier epochs are discarded."""
         self._context, self._resolver, self._squash_count = context, resolver, 0
         self._cache.begin_epoch(context.view)
+        self._finished.begin_epoch()
         self._table.begin_epoch(context)
         self._owner = WorkOwner(context, self.issue, self._table)
         self._thief = WorkThief(context, resolver, self.issue, self._table)
@@ -137,12 +140,14 @@ class Scheduler:
                 self._handle_input(cast(Task, event.consumer), event)
             case Dispatch():
                 launch = NodeLaunch(event, self._payloads, self._context, self._resolver)
+                self._finished.resume_launch(launch)
                 self._table.backlog.add_launch(launch)
                 self._adopter.link_detached_tasks(launch)
                 if not event.can_reuse:
                     self._cache.discard_stale_results(launch)
             case Free():
                 self._cache.forget_versions(event.version_ids)
+                self._finished.forget_versions(event.version_ids)
             case Squash():
                 self._squash_count += 1
                 self._table.squash_tasks(event.key)
@@ -222,6 +227,8 @@ class Scheduler:
 
     def _admit_task(self, task: Task) -> None:
         self._table.open_task(task)
+        if task.launch.command.resumed_ids and self._resume_task(task):
+            return
         if isinstance(task, AliasTask):
             self._resolver.request_local_block(task, cast(Version, task.stage.base), task.block)
         elif not isinstance(task, UploadTask):
@@ -229,6 +236,14 @@ class Scheduler:
                 self._resolver.request_part(task, version, key[1], region)
         if not task.pending_count:
             self._table.resolved.append(task)
+
+    def _resume_task(self, task: Task) -> bool:
+        """Return whether task had finished in an earlier epoch, and has therefore ended."""
+        if not isinstance(task, BlockTask) or (finished := self._finished.find_task(task)) is None:
+            return False
+        task.reused_count = task.tile_count
+        self._table.finish_task(task, *finished)
+        return True
 
     def _handle_input(self, task: Task, event: InputResolved) -> None:
         if task.is_cancelled:

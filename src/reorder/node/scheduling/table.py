@@ -7,6 +7,7 @@ from reorder.executor.messages import TaskResult, TaskStatus
 from reorder.node.context import EpochContext
 from reorder.node.scheduling.actions import Action, RequestKeys, StopTask
 from reorder.node.scheduling.backlog import LaunchBacklog
+from reorder.node.scheduling.finished import FinishedTasks
 from reorder.node.scheduling.issue import IssueQueue
 from reorder.node.scheduling.outcomes import has_finished_tiles
 from reorder.node.scheduling.results import BlockResult
@@ -37,7 +38,8 @@ from reorder.storage.interface import StorageFullError
 class TaskTable:
     backlog: LaunchBacklog
 
-    def __init__(self, issue: IssueQueue, cache: ResultCache) -> None:
+    def __init__(self, issue: IssueQueue, cache: ResultCache, finished: FinishedTasks) -> None:
+        self._finished = finished
         self._issue = issue
         self._cache = cache
         self.tasks: dict[Task, None] = {}
@@ -170,6 +172,8 @@ class TaskTable:
         self.name_outputs(task)
         if result.input_keys and not result.failures:
             self._cache.add_result(task, _convert_result(task, result))
+        elif not result.failures:
+            self._finished.add_task(task, result)
         self.finish_task(task, result.summary, result.outputs)
 
     def complete_result(self, task: BlockTask, result: BlockResult) -> None:

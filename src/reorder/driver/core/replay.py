@@ -1,0 +1,133 @@
+"""Decides how a new epoch regains the uncommitted work: by a restricted replay, or by a full one."""
+
+import logging
+from collections import Counter
+
+from reorder.driver.core.commit import Committer
+from reorder.driver.core.observation import ObservationTracker
+from reorder.driver.core.replay_plan import UnrestrictableReplayError
+from reorder.driver.core.restricted_replay import RestrictedReplay
+from reorder.driver.core.resumption import keep_finished_blocks
+from reorder.driver.core.tables import RenameTables
+from reorder.driver.core.versions import VersionTable
+from reorder.driver.core.window import Window
+from reorder.driver.entry import Entry, Load
+
+logger = logging.getLogger(__name__)
+
+MIN_REPLAY_SECONDS = 0.05
+"""Launches that ran for no longer are replayed in full, which needs no listing and no plan."""
+MAX_UNRETIRED_SECONDS = 1.0
+"""An unretired launch counts for no more, because it may only have waited for a silent node."""
+PLANNED_BLOCKS_PER_SECOND = 5000
+"""Per second that the launches ran. Planning then takes at most about a quarter of that time."""
+MAX_PLANNED_BLOCKS = 50_000
+"""The I/O thread sends no heartbeat while it plans."""
+
+_NO_LOAD = Load()
+
+
+def _measure_running_seconds(entries: list[Entry]) -> float:
+    """Return the time during which at least one of the consecutive, complete entries was running."""
+    seconds = end_time = 0.0
+    for entry in entries:
+        if entry.records:
+            seconds += max(0.0, entry.complete_time - max(entry.dispatch_time, end_time))
+            end_time = entry.complete_time
+    return seconds
+
+
+class ReplayController:
+    """While is_restoring, nothing may retire, commit, fail or be read."""
+
+    def __init__(
+        self,
+        window: Window,
+        committer: Committer,
+        tables: RenameTables,
+        versions: VersionTable,
+        observations: ObservationTracker,
+        statistics: Counter[str],
+    ) -> None:
+        self._window = window
+        self._committer = committer
+        self._tables = tables
+        self._versions = versions
+        self._observations = observations
+        self._statistics = statistics
+        self._restricted: RestrictedReplay | None = None
+        self._seconds = 0.0
+        """What a full replay would repeat, as of the end of the last epoch."""
+
+    @property
+    def is_restoring(self) -> bool:
+        return self._restricted is not None
+
+    @property
+    def admits_dispatch(self) -> bool:
+        """Whether the window may dispatch. Its tasks wait for a missing block as for any other."""
+        return self._restricted is None or self._restricted.is_dispatched
+
+    @property
+    def load(self) -> Load:
+        return _NO_LOAD if self._restricted is None else self._restricted.load
+
+    def end_epoch(self, now: float) -> None:
+        """Queue the unretired entries again. No cut may be in progress."""
+        window = self._window
+        self._seconds = _measure_running_seconds(self._committer.backlog.entries)
+        self._seconds += min(window.measure_running_seconds(now), MAX_UNRETIRED_SECONDS)
+        if self._seconds > MIN_REPLAY_SECONDS:
+            keep_finished_blocks(window.get_entries())
+        window.reset_entries()
+        for entry in window.queued:
+            entry.is_replay = True
+
+    def begin_epoch(self, forces_cuts: bool) -> None:
+        # Only a full replay commits on its way, and so advances between failures that keep coming.
+        is_starved, self._restricted = self.is_restoring and forces_cuts, None
+        if is_starved or self._seconds <= MIN_REPLAY_SECONDS:
+            self.replay_in_full()
+            return
+        self._restricted = RestrictedReplay(
+            [*self._committer.backlog.entries],
+            [version for entry in self._window.queued for version in entry.get_kept_versions()],
+            min(MAX_PLANNED_BLOCKS, PLANNED_BLOCKS_PER_SECOND * self._seconds),
+            self._window.dispatcher,
+        )
+
+    def advance(self, limit: Load) -> None:
+        """Call this before the window collects its reports, which may hold a fault of the replay."""
+        if (replay := self._restricted) is None or not self._window.dispatcher.can_dispatch:
+            return
+        try:
+            replay.advance(self._tables, self._versions, limit)
+        except UnrestrictableReplayError as error:
+            logger.info("Replaying every uncommitted launch, because %s", error)
+            self.replay_in_full()
+            return
+        if replay.is_finished:
+            self._restricted = None
+            self._statistics.update(replays_restricted=1, tasks_recomputed=replay.tile_count)
+
+    def discard_uncommitted(self) -> list[Entry]:
+        """Return to the committed state, and return the entries that had retired since."""
+        self._observations.discard_uncommitted()
+        return self._committer.discard_uncommitted()
+
+    def replay_in_full(self) -> None:
+        """Discard every uncommitted block, and queue the retired entries again."""
+        window, entries = self._window, self.discard_uncommitted()
+        replay, self._restricted = self._restricted, None
+        window.discard_kept_outputs()
+        if replay is not None and replay.has_dispatched:
+            window.requeue_entries(entries)
+            replay.free_temporaries()
+        else:
+            # A Squash or a Free would also discard the results of slow tasks, which the replay reuses.
+            window.reset_entries(entries)
+            self._versions.take_freed()
+        window.dispatcher.keep_blocks([])
+        for entry in entries:
+            entry.is_replay = True
+        self._statistics["replays_full"] += any(entry.records for entry in entries)
