@@ -185,15 +185,3 @@ import flox.xarray, dask.array
 assert dask.array.stack.__code__ is flox.xarray.groupby_reduce.__code__
 """
     subprocess.run([sys.executable, "-W", "error::RuntimeWarning", "-c", program], check=True)
-
-
-@pytest.mark.parametrize("zarr_format", [2, 3])
-def test_vectors_of_a_local_store_are_read_as_by_zarr(tmp_path, zarr_format):
-    vectors = {name: ("x", np.arange(5.0)) for name in ("whole", "padded", "split")}
-    dataset = xr.Dataset({**vectors, "absent": ("x", np.full(5, np.nan))}, {"x": np.arange(5, dtype="i2")})
-    encoding = {"padded": {"chunks": (8,)}, "split": {"chunks": (2,)}}
-    dataset.to_zarr(tmp_path, encoding=encoding, zarr_format=zarr_format, consolidated=False)
-    with install_features([feature for feature in FEATURES if feature.module_name.endswith("coordinates")]):
-        for key in (slice(None), slice(None, None, -2), 3, [4, 0, 0], xr.Variable(("a", "b"), [[1], [3]])):
-            opened = xr.open_zarr(tmp_path, chunks=None, consolidated=False)
-            xr.testing.assert_identical(opened.isel(x=key).load(), dataset.isel(x=key))

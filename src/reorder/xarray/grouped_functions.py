@@ -36,9 +36,11 @@ def apply_reduction(reduce: GroupReduction, array: Array, name: str, options: Ma
         )
         return reduce(array, partial(_select_first_result, estimate))
     result = reduce(array, function, **{"ddof": options["ddof"]} if "ddof" in options else {})
-    if options.get("min_count") and function in (np.nansum, np.nanprod):
+    # xarray ignores min_count unless it skips NaN, which for integers takes skipna=True.
+    if options.get("min_count") and (skipna or function in (np.nansum, np.nanprod)):
         is_valid = apply_reduction(reduce, array, "count", {}) >= options["min_count"]
-        return np.where(is_valid, result, result.dtype.type(np.nan))  # type: ignore[return-value]
+        missing = result.dtype.type(np.nan) if result.dtype.kind in "fc" else np.nan
+        return np.where(is_valid, result, missing)  # type: ignore[return-value]
     return result
 
 

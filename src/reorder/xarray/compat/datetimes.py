@@ -33,13 +33,15 @@ def is_mappable(original: Original, values: Any, /) -> bool:
 
 
 def get_date_field(original: Original, values: Any, name: str, dtype: Any) -> Any:
-    """Let the data choose the dtype: an integer field is floating-point if there is a NaT."""
+    """An integer field is floating-point if there is a NaT."""
+    if type(values) is Array and name == "season":
+        return values.map_blocks(_access_through_series, name, dtype="U3")
     if type(values) is not Array or np.dtype(dtype).kind != "i":
         return original(values, name, dtype)
-    if name == "isocalendar":
-        return values.map_blocks(_access_through_series, name, new_axis=0, chunks=((3,), *values.chunks))
-    field = values.map_blocks(_access_through_series, name)
-    return field.astype(dtype) if field.dtype.kind == "i" else field
+    if np.isnat(values).any():
+        dtype = _access_through_series(np.array(["NaT"], values.dtype), name).dtype  # type: ignore[no-untyped-call]
+    layout = {"new_axis": 0, "chunks": ((3,), *values.chunks)} if name == "isocalendar" else {}
+    return values.map_blocks(_access_through_series, name, dtype=dtype, **layout)
 
 
 PATCHES = [

@@ -11,7 +11,6 @@ FEATURES = (
     Feature("reorder.xarray.interop.flox_reductions", "flox's own functions", patched_module="flox"),
     Feature(f"{_PACKAGE}.apply_ufunc", "apply_ufunc with split core dimensions"),
     Feature(f"{_PACKAGE}.arguments", "fault.indexers of groupby, rolling, coarsen and weighted"),
-    Feature(f"{_PACKAGE}.coordinates", "reading coordinates"),
     Feature(f"{_PACKAGE}.datasets", "reductions of datasets"),
     Feature(f"{_PACKAGE}.datetimes", "dates and the dt accessor"),
     Feature(f"{_PACKAGE}.groupby", "groupby and resample"),
@@ -20,7 +19,6 @@ FEATURES = (
     Feature(f"{_PACKAGE}.rolling", "rolling"),
     Feature(f"{_PACKAGE}.series", "interp, ffill, bfill, polyfit and quantile"),
     Feature(f"{_PACKAGE}.statistics", "weighted means, cov and corr"),
-    Feature(f"{_PACKAGE}.wrapping", "small reductions"),
     Feature(
         f"{_PACKAGE}.aliasing",
         "copying opened variables",

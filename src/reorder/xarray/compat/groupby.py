@@ -297,8 +297,8 @@ def _reduce_by_codes(grouped: Any, name: str, dim: Any, options: Mapping[str, An
         return None
     if labels.chunks is None:
         grouped = _drop_absent_groups(grouped)
-        if grouped._stacked_dim in grouped.encoded.unique_coord.dims and dim is None:
-            return None  # The groupers are the dimensions, and xarray may keep the coordinates along those.
+        if isinstance(data, xr.DataArray) and grouped._group_dim in grouped.encoded.unique_coord.dims:
+            return None  # The groupers are dimensions, along which xarray may keep other coordinates.
         codes = _encode_groups([indices for indices in grouped.encoded.group_indices if indices], labels.size)
         if codes is None:
             return None
@@ -360,6 +360,12 @@ def _reduce_variable_by_codes(
     ).transpose(*group_sizes, ...)
 
 
+def combine_groups(original: Original, grouped: Any, other: Any, *args: Any, **options: Any) -> Any:
+    """Replace GroupBy._binary_op, which rejects a Dataset whose variables have different chunks."""
+    other = other.unify_chunks() if isinstance(other, xr.Dataset) and is_distributed(other) else other
+    return call_with_gathered_labels(original, grouped, other, *args, **options)
+
+
 def is_flox_compatible(original: Original, obj: Any) -> bool:
     manager = guess_chunkmanager("reorder")  # Unlike is_distributed, it looks inside quantities with units.
     return not any(manager.is_chunked_array(item._data) for item in get_variables(obj).values()) and bool(
@@ -372,10 +378,10 @@ PATCHES = [
     Patch(groupby.DataArrayGroupByBase, "reduce", reduce_grouped),
     Patch(groupby.DatasetGroupByBase, "reduce", reduce_grouped),
     Patch(groupby.GroupBy, "quantile", estimate_quantiles),
+    Patch(groupby.GroupBy, "_binary_op", combine_groups),
     *[
         Patch(groupby.GroupBy, name, call_with_gathered_labels)
         for name in (
-            "_binary_op",
             "_first_or_last",
             "_flox_reduce",
             "_flox_scan",

@@ -3,6 +3,7 @@
 from typing import Any
 
 import numpy as np
+import xarray as xr
 from xarray.core import indexing
 from xarray.core.nputils import NumpyVIndexAdapter
 
@@ -24,7 +25,15 @@ def index_points(original: Original, adapter: Any, indexer: Any) -> Any:
     return NumpyVIndexAdapter(asarray(values))[indexer.tuple]  # type: ignore[no-untyped-call]
 
 
+def convert_scalar_indexers(original: Original, variable: Any, key: Any) -> Any:
+    """xarray recognizes a chunked indexer without dimensions only if it is Dask's."""
+    return original(
+        variable, tuple(int(item) if type(item) is Array and not item.ndim else item for item in key)
+    )
+
+
 PATCHES = [
+    Patch(xr.Variable, "_broadcast_indexes_outer", convert_scalar_indexers),
     Patch(indexing.NumpyIndexingAdapter, "_vindex_get", index_points),
     Patch(indexing.PandasIndexingAdapter, "_vindex_get", index_points),
 ]

@@ -18,26 +18,28 @@ from reorder.xarray.objects import is_distributed
 _needs_residuals = ContextVar("needs_residuals", default=True)
 
 
-def push_values(original: Original, array: Any, n: int | None, axis: int, **options: Any) -> Any:
+def push_values(original: Original, array: Any, n: int | None, axis: int, method: str = "blelloch") -> Any:
+    """method chooses Dask's algorithm."""
     if type(array) is not Array:
-        return original(array, n, axis, **options)
+        return original(array, n, axis, method)
     return fill_forward(array, axis % array.ndim, n)
 
 
 def interpolate(original: Original, var: Any, indexes_coords: Any, method: str, **options: Any) -> Any:
     """Interpolate linearly onto a rectilinear grid without SciPy, which needs each dimension whole."""
+    if type(var._data) is not Array:
+        return original(var, indexes_coords, method, **options)
+    # Releases of xarray that keep the dtype import astype. Earlier ones return float64 for NumPy data.
+    if method == "linear" and var.dtype.char == "f" and indexes_coords and not hasattr(missing, "astype"):
+        var = var.astype(float)
     if (
-        type(var._data) is not Array
-        or not (
-            method == "linear" and var.dtype.char in "fd" and var.size and var.ndim > 1 and indexes_coords
-        )
+        not (method == "linear" and var.dtype.char in "fd" and var.size and var.ndim > 1 and indexes_coords)
         or not set(options) <= {"bounds_error"}
         or any(options.values())
         or not all(_is_rectilinear(name, *pair) for name, pair in indexes_coords.items())
     ):
         return original(var, indexes_coords, method, **options)
-    # Releases of xarray that keep the dtype import astype. Earlier ones return float64.
-    array = var.data if hasattr(missing, "astype") else var.data.astype(float, copy=False)
+    array = var.data
     for name, (known, targets) in indexes_coords.items():
         (known,), (targets,) = _floatize_x([known], [targets])
         array = interpolate_linearly(array, var.get_axis_num(name), known.values, targets.values)

@@ -58,7 +58,8 @@ def compute_covariance(
     result = _reduce_together(reduce, operands[::order], dim) if is_single_pass else None
     # With an infinite input, xarray's covariance depends on the sign of each deviation.
     if result is not None and (method != "cov" or not np.isinf(result.data).any()):
-        return result.transpose(*template.dims).rename(template.name).assign_attrs(template.attrs)
+        result = result.transpose(*template.dims, transpose_coords=False)
+        return result.rename(template.name).assign_attrs(template.attrs)
     # In single precision, the rounding of the means would enter the covariance but not the variances.
     widened = [
         item.astype(np.promote_types(item.dtype, float)) if item.dtype.char in "efF" else item

@@ -7,6 +7,7 @@ from typing import Any
 
 import dask
 import dask.base
+import xarray as xr
 
 from reorder.array.core.array import Array
 from reorder.xarray.compat.patching import Original, Patch
@@ -20,6 +21,8 @@ def evaluate_collections(method_name: str, original: Original, *args: Any, **opt
 
 
 def _map_distributed(function: Callable[[Any], Any], value: Any, traverses: bool) -> Any:
+    if isinstance(value, xr.Variable) and is_distributed(value):
+        return value.copy(deep=False, data=function(value.data))
     if type(value) is Array or is_distributed(value):
         return function(value)
     if traverses and type(value) in (list, tuple):
