@@ -28,6 +28,7 @@ from reorder.primitives.payload import pack_object
 from reorder.primitives.source_io import open_file_cache
 from reorder.primitives.stage import Stage
 from reorder.protocol.messages import TaskProperties
+from reorder.user_code.assigned_globals import AssignedGlobals
 from reorder.user_code.cached_files import CachedFiles
 from reorder.user_code.classification import CodeManifest
 from reorder.user_code.client_settings import ClientSettings, decode_settings
@@ -36,12 +37,13 @@ from reorder.user_code.file_reads import FileAccesses, FileReadDetector
 from reorder.user_code.installed_code import compute_existence_digest
 from reorder.user_code.library_settings import LibrarySettings
 from reorder.user_code.process_state import ProcessState
-from reorder.user_code.random_streams import load_function
+from reorder.user_code.random_streams import bind_generators, collect_generators
 
 RERUN_SECONDS = 0.02
 RERUN_FRACTION = 0.02
 """A tile runs twice only if it takes less than RERUN_SECONDS, or less than this fraction of its task."""
 MAX_COMPARED_KERNEL_BYTES = 1 << 20
+MAX_CACHED_KERNEL_BYTES = 1 << 16
 MAX_KNOWN_FUNCTIONS = 4096
 _RESUMABLE_FLAGS = inspect.CO_GENERATOR | inspect.CO_COROUTINE | inspect.CO_ASYNC_GENERATOR
 
@@ -82,6 +84,7 @@ class UserTaskMonitor:
         self._file_reads = FileReadDetector(self._accept_import)
         self._process_state = ProcessState(lambda: self._file_reads.pause_depth > 0)
         self._cached_files = CachedFiles()
+        self._assigned_globals = AssignedGlobals()
         self._can_verify = is_confined and self._file_reads.counters.is_available
         self._is_stateful: dict[int, bool] = {}
         self._is_random: dict[int, bool] = {}
@@ -130,7 +133,11 @@ class UserTaskMonitor:
         named_paths = () if request.side_effects else manifest.named_paths
         paths = [os.path.join(request.environment.working_directory, path) for path in named_paths]
         existence_digest = compute_existence_digest(paths, math.inf if request.is_probe else self._start_time)
-        if existence_digest is None or (not request.is_probe and installed_code.has_changed()):
+        if (
+            code_digest is None
+            or existence_digest is None
+            or (not request.is_probe and installed_code.has_changed())
+        ):
             return os.urandom(16)
         return code_digest + existence_digest
 
@@ -146,7 +153,9 @@ class UserTaskMonitor:
         assert stage.kernel is not None
         self.properties = TaskProperties.NONE
         if manifest.is_stateless and self.is_confined and not _has_object_operand(stage):
-            return run.run_kernel(_load_stateless_function(stage.kernel.data), on_failure)
+            is_small = len(stage.kernel.data) <= MAX_CACHED_KERNEL_BYTES
+            load = _load_stateless_function if is_small else _load_stateless_function.__wrapped__
+            return run.run_kernel(load(stage.kernel.data), on_failure)
         self._library_state.record_task(request, manifest, stage.kernel.data)
         settings = decode_settings(request.environment.settings)
         open_file_cache.close_file()
@@ -181,7 +190,11 @@ class UserTaskMonitor:
         try:
             self._process_state.set_variables(settings.variables)
             self._library_settings.apply_settings(settings.options)
-            kernel = load_function(data, run.get_current_tile)
+            with collect_generators() as generators:
+                self._assigned_globals.assign_globals(settings.assigned_globals)
+                kernel = bind_generators(pickle.loads(data), generators, run.get_current_tile)
+            is_suspect |= bool(generators)
+            checks_state &= not is_suspect
             if checks_state and len(data) < MAX_COMPARED_KERNEL_BYTES:
                 initial_state = self._capture_state(kernel)
             self._process_state.begin_task(manifest.assignable_modules)
@@ -197,6 +210,7 @@ class UserTaskMonitor:
             return is_complete
         finally:
             is_suspect |= self._process_state.finish_task()
+            self._assigned_globals.restore_globals()
             if checks_state and kernel is not None:
                 self._is_stateful[digest] = (
                     initial_state is not None and initial_state != self._capture_state(kernel)

@@ -45,7 +45,9 @@ _Parameters = ParamSpec("_Parameters")
 _Result = TypeVar("_Result")
 
 _IRREPRODUCIBLE_ATTRIBUTE = "__reorder_irreproducible__"
-_PROCESS_IDENTITY_NAMES = frozenset(["getpid", "getppid", "gethostname", "getfqdn", "uname", "get_ident"])
+_IRREPRODUCIBLE_NAMES = frozenset(
+    ["getpid", "getppid", "gethostname", "getfqdn", "uname", "get_ident", "now", "today", "utcnow"]
+)
 _MUTATION_NAMES = frozenset(["setattr", "vars", "__dict__", "modules"])
 _ENVIRONMENT_NAMES = frozenset(["environ", "getenv"])
 _POSSIBLE_PATH = re.compile(r"[^\0\n\ud800-\udc7f\udd00-\udfff]{1,4095}")
@@ -58,7 +60,7 @@ class CodeManifest(Struct, frozen=True, array_like=True, gc=False):
     """Identifies the code, regardless of arguments and captured values."""
     has_user_code: bool
     is_irreproducible: bool
-    """It is declared so, captures a random generator, or asks for the identity of its process."""
+    """It is declared so, captures a random generator, or asks for the date or the identity of its process."""
     named_paths: tuple[bytes, ...]
     """Its strings that could name a file."""
     assignable_modules: tuple[str, ...]
@@ -171,7 +173,7 @@ class Classifier:
         return CodeManifest(
             self._hasher.intdigest(),
             self._has_user_code or has_user_modules,
-            self._is_irreproducible or not self.names.isdisjoint(_PROCESS_IDENTITY_NAMES),
+            self._is_irreproducible or not self.names.isdisjoint(_IRREPRODUCIBLE_NAMES),
             tuple(map(os.fsencode, paths[:MAX_NAMED_PATHS])),
             tuple(self._module_names) if can_assign else (),
             sources,

@@ -11,6 +11,7 @@ from functools import cache, lru_cache
 import psutil
 from msgspec import Struct, msgpack
 
+from reorder.user_code.assigned_globals import pickle_assigned_globals
 from reorder.user_code.classification import CodeManifest
 from reorder.user_code.code_pickling import pickle_with_modules
 from reorder.user_code.library_settings import (
@@ -39,6 +40,8 @@ class ClientSettings(Struct, frozen=True, array_like=True, gc=False):
     """None stands for a variable that the client has removed."""
     options: dict[str, bytes] = {}
     """The pickled library_settings.Changes, by key of LIBRARIES."""
+    assigned_globals: bytes = b""
+    """The result of pickle_assigned_globals."""
 
 
 _NO_SETTINGS = ClientSettings()
@@ -72,6 +75,7 @@ def capture_settings(manifest: CodeManifest) -> bytes:
             for name, options in read_library_options().items()
             if (data := _pickle_changes(name, options))
         },
+        pickle_assigned_globals(manifest.library_modules),
     )
     return b"" if settings == _NO_SETTINGS else msgpack.encode(settings)
 

@@ -53,7 +53,7 @@ class InstalledCode:
         self._signatures: dict[str, object] = {}
         """By file."""
         self._digest_key: object = None
-        self._digest = b""
+        self._digest: bytes | None = None
 
     def record_imports(self) -> None:
         """Call this after each import."""
@@ -71,15 +71,18 @@ class InstalledCode:
     def has_changed(self) -> bool:
         return any(read_file_signature(path) != known for path, known in self._signatures.items())
 
-    def compute_digest(self, packages: tuple[str, ...], launch: object) -> bytes:
+    def compute_digest(self, packages: tuple[str, ...], launch: object) -> bytes | None:
         """Return a digest of the versions of all distributions, and of the files of packages.
 
-        The disk is examined once for each value of launch.
+        The disk is examined once for each value of launch. Return None if a package was imported from a
+        directory that only a task had added to sys.path.
         """
         if self._digest_key != (packages, launch):
             files = [sorted(_iterate_package_files(name)) for name in packages]
             self._digest_key = (packages, launch)
             self._digest = xxh3_128(ascii((sorted(_iterate_distributions()), files)).encode()).digest()
+            if any(name in sys.modules and not item for name, item in zip(packages, files, strict=True)):
+                self._digest = None
         return self._digest
 
 

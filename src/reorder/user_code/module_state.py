@@ -8,12 +8,13 @@ import pickle
 import re
 import sys
 import threading
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextvars import ContextVar
 from importlib import import_module
 from types import FunctionType, ModuleType
 from typing import Any, NamedTuple
 
+import cloudpickle
 from xxhash import xxh3_128_intdigest
 
 from reorder.user_code.code_loading import is_task_running
@@ -41,7 +42,10 @@ ModuleState = dict[tuple[str, ...], ItemState]
 
 def capture_modules(names: Iterable[str]) -> dict[str, ModuleState]:
     return {
-        name: {path: _capture_item(value) for path, value in _list_items(sys.modules[name])} for name in names
+        name: {
+            path: _capture_item(value, pickle_with_streams) for path, value in _list_items(sys.modules[name])
+        }
+        for name in names
     }
 
 
@@ -54,7 +58,11 @@ def restore_modules(states: dict[str, ModuleState]) -> None:
                 continue
             name = path[-1]
             value = getattr(owner, name, None) if name in _FUNCTION_PARTS else vars(owner).get(name, _ABSENT)
-            if value is not _ABSENT and _capture_item(value).fingerprint == expected.fingerprint:
+            # An item with a random generator pickles differently here, so it is always replaced.
+            if (
+                value is not _ABSENT
+                and _capture_item(value, cloudpickle.dumps).fingerprint == expected.fingerprint
+            ):
                 continue
             if expected.data is None:
                 raise RuntimeError(
@@ -74,12 +82,12 @@ def _assign_item(owner: Any, name: str, value: Any) -> None:
         setattr(owner, name, value)
 
 
-def _capture_item(value: object, depth: int = 0) -> ItemState:
+def _capture_item(value: object, dump: Callable[[object], bytes], depth: int = 0) -> ItemState:
     try:
-        data = pickle_with_streams(value)
+        data = dump(value)
     except Exception:
         parts = _list_contents(value) if depth < MAX_DESCRIBED_DEPTH else []
-        fingerprints = [_capture_item(part, depth + 1).fingerprint for part in parts]
+        fingerprints = [_capture_item(part, dump, depth + 1).fingerprint for part in parts]
         return ItemState(f"{type(value).__qualname__}{fingerprints}", None)
     return ItemState(xxh3_128_intdigest(data), data if len(data) <= MAX_MODULE_STATE_BYTES else None)
 

@@ -103,7 +103,7 @@ def _list_function_parts(function: FunctionType) -> list[Any] | None:
         return None
     facts = analyze_code(code, code.co_filename)
     _, global_values, cell_values, _ = get_function_state(function, facts)
-    if "where" in facts.strings or not _PURE_BUILTINS.issuperset(facts.global_names - global_values.keys()):
+    if not _PURE_BUILTINS.issuperset(facts.global_names - global_values.keys()):
         return None
     defaults = [*(function.__defaults__ or ()), *(function.__kwdefaults__ or {}).values()]
     return [*global_values.values(), *cell_values.values(), *defaults]
@@ -113,6 +113,8 @@ def _list_function_parts(function: FunctionType) -> list[Any] | None:
 def _is_code_pure(code: CodeType) -> bool:
     """Return whether code stores only into its own variables, and loads only globals and pure attributes."""
     for part in iterate_code(code):
+        if any(item == "where" or (type(item) is tuple and "where" in item) for item in part.co_consts):
+            return False
         for item in dis.get_instructions(part):
             if item.opcode in dis.hasname and item.opname != "LOAD_GLOBAL":
                 if item.opname not in _ATTRIBUTE_LOADS or item.argval not in _PURE_ATTRIBUTES:

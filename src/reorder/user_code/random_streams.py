@@ -7,7 +7,8 @@ launches get different ones. An executor combines that seed with the index of ea
 import io
 import pickle
 import random
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from contextvars import ContextVar
 from functools import partial
 from operator import attrgetter
@@ -18,9 +19,11 @@ import numpy as np
 
 GENERATOR_TYPES = (np.random.RandomState, np.random.BitGenerator, random.Random)
 """The state of an np.random.Generator is that of its BitGenerator."""
+Generators = list[tuple[Any, int]]
+"""Each with the seed that its pickle holds."""
 
 _PYTHON_GENERATOR, _NUMPY_GENERATOR = map(attrgetter("random.__self__"), (random, np.random))
-_loaded_generators: ContextVar[list[tuple[Any, int]]] = ContextVar("loaded_generators")
+_loaded_generators: ContextVar[Generators] = ContextVar("loaded_generators")
 
 
 def is_global_generator(generator: object) -> bool:
@@ -69,14 +72,25 @@ def pickle_with_streams(value: object) -> bytes:
     return buffer.getvalue()
 
 
-def load_function(data: bytes, get_tile_index: Callable[[], int]) -> Any:
-    """Unpickle a function. If it captures generators, each call first seeds them for the current tile."""
-    generators: list[tuple[Any, int]] = []
+@contextmanager
+def collect_generators() -> Iterator[Generators]:
+    """Yield a list that receives the generators that are unpickled meanwhile."""
+    generators: Generators = []
     token = _loaded_generators.set(generators)
     try:
-        function = pickle.loads(data)
+        yield generators
     finally:
         _loaded_generators.reset(token)
+
+
+def load_function(data: bytes, get_tile_index: Callable[[], int]) -> Any:
+    with collect_generators() as generators:
+        function = pickle.loads(data)
+    return bind_generators(function, generators, get_tile_index)
+
+
+def bind_generators(function: Any, generators: Generators, get_tile_index: Callable[[], int]) -> Any:
+    """Return a function of which each call first seeds generators for the current tile."""
     if not generators:
         return function
     seeded_function = partial(_seed_and_call, function, generators, get_tile_index)
@@ -85,7 +99,7 @@ def load_function(data: bytes, get_tile_index: Callable[[], int]) -> Any:
 
 
 def _seed_and_call(
-    function: Any, generators: list[tuple[Any, int]], get_tile_index: Callable[[], int], *arguments: Any
+    function: Any, generators: Generators, get_tile_index: Callable[[], int], *arguments: Any
 ) -> Any:
     tile_index = get_tile_index()
     for generator, seed in generators:

@@ -1,0 +1,94 @@
+"""A function sees the environment variables and library options of its launching line, and of no other."""
+
+import decimal
+import os
+import subprocess
+import sys
+import time
+
+import matplotlib
+import numpy as np
+import pandas as pd
+import pytest
+import xarray as xr
+
+import reorder as ro
+from tests.integration.test_user_modules import get_values
+from tests.integration.test_user_modules import write_module as write_module
+
+OPTIONS = {
+    "numpy": (lambda: np.printoptions(precision=2), lambda: len(str(np.array([1 / 3])))),
+    "decimal": (lambda: decimal.localcontext(prec=3), lambda: float(decimal.Decimal(1) / 3)),
+    "xarray": (
+        lambda: xr.set_options(arithmetic_join="outer"),
+        lambda: (xr.DataArray([1, 1], {"x": [0, 1]}) + xr.DataArray([1, 1], {"x": [1, 2]})).size,
+    ),
+    "pandas": (lambda: pd.option_context("display.precision", 2), lambda: len(str(pd.Series([1 / 3])))),
+    "matplotlib": (
+        lambda: matplotlib.rc_context({"hist.bins": 3}),
+        lambda: matplotlib.rcParams["hist.bins"],
+    ),
+}
+
+
+@pytest.mark.parametrize("library", OPTIONS)
+def test_an_option_applies_to_the_launches_within_its_scope(any_mode_client, library):
+    set_option, read_effect = OPTIONS[library]
+
+    def add_effect(tile):
+        return tile + read_effect()
+
+    with set_option():
+        expected = read_effect()
+        result = ro.map_blocks(add_effect, ro.zeros(12, chunks=1), dtype=float)
+    assert expected != read_effect()
+    assert get_values(add_effect) == {read_effect()}
+    assert set(result.compute()) == {expected}
+
+
+def test_a_variable_is_set_changed_and_removed(client, monkeypatch):
+    def add_offset(tile):
+        return tile + float(os.environ.get("REORDER_TEST_OFFSET", -1))
+
+    for value in (1, 2):
+        monkeypatch.setenv("REORDER_TEST_OFFSET", str(value))
+        assert get_values(add_offset) == {value}
+    monkeypatch.delenv("REORDER_TEST_OFFSET")
+    assert get_values(add_offset) == {-1}
+
+
+def test_the_time_zone_applies(client, monkeypatch):
+    monkeypatch.setenv("TZ", "XXX-5")
+    assert get_values(lambda tile: tile + time.localtime(0).tm_hour) == {5}
+
+
+def test_thread_counts_stay_those_of_the_executor(client, monkeypatch):
+    monkeypatch.setenv("OMP_NUM_THREADS", "64")
+    assert get_values(lambda tile: tile + int(os.environ["OMP_NUM_THREADS"])) == {1}
+
+
+def test_an_inherited_variable_applies_if_the_function_names_it(shared_cluster):
+    program = f"""
+import os, reorder as ro
+with ro.connect({shared_cluster.address!r}):
+    print(*ro.map(lambda _: (os.getenv("RUN_LABEL"), os.getenv("run_other".upper())), [0]))
+"""
+    environment = os.environ | {"RUN_LABEL": "first", "RUN_OTHER": "second"}
+    output = subprocess.check_output([sys.executable, "-c", program], env=environment, text=True)
+    assert output == "('first', None)\n"
+
+
+def test_a_private_class_attribute_reaches_a_module_that_travels_as_source(client, write_module):
+    source = """
+        import abc, enum
+        class Mode(enum.Enum):
+            FAST = 1
+        class Settings(abc.ABC):
+            _scale = 1
+            __offset = 0
+        def evaluate(tile):
+            return tile + eval("Settings._scale + Settings._Settings__offset + Mode.FAST.value")
+    """
+    module = write_module("own_formulas", source)
+    module.Settings._scale, module.Settings._Settings__offset = 20, 300
+    assert get_values(module.evaluate) == {321}

@@ -1,0 +1,215 @@
+"""No launch uses what another launch left in an installed package, or tiles from its previous version."""
+
+import importlib
+import os
+import sys
+import textwrap
+import time
+
+import netCDF4
+import numpy as np
+import pytest
+
+import reorder as ro
+from tests.integration.test_user_modules import get_values
+
+TILE_COUNT = 4
+SLOW_TILE_SECONDS = 0.15
+
+
+@pytest.fixture(scope="module")
+def root(tmp_path_factory):
+    return tmp_path_factory.mktemp("installation")
+
+
+@pytest.fixture(scope="module")
+def cluster(root):
+    (root / "site-packages").mkdir()
+    with pytest.MonkeyPatch.context() as patch:
+        patch.syspath_prepend(root)
+        patch.syspath_prepend(root / "site-packages")
+        patch.setattr(sys, "dont_write_bytecode", True)
+        options = {"nodes": 2, "executors_per_node": 1, "memory_limit": "128MiB"}
+        with ro.LocalCluster(**options, data_directory=get_data_directory(root)) as cluster:
+            yield cluster
+
+
+def get_data_directory(root):
+    return root.parent / f"{root.name}-data"
+
+
+@pytest.fixture
+def client(cluster):
+    with ro.connect(cluster.address, min_block_elements=1) as client:
+        yield client
+
+
+@pytest.fixture
+def install_module(root, client):
+    def write_and_import(name, source, directory="site-packages"):
+        (root / directory / f"{name}.py").write_text(textwrap.dedent(source))
+        importlib.invalidate_caches()
+        return importlib.reload(sys.modules[name]) if name in sys.modules else importlib.import_module(name)
+
+    return write_and_import
+
+
+def retry_after_repair(get_factor, repair):
+    """Return the factor that each tile had in the retry. Only the last tile rejects the first factor, 10."""
+
+    def scale_tile(tile):
+        time.sleep(SLOW_TILE_SECONDS)
+        if tile[0] == TILE_COUNT and get_factor() == 10 and not tile[1]:
+            raise ValueError("rejected")
+        return tile * 0 + get_factor()
+
+    values = np.stack([np.arange(1.0, TILE_COUNT + 1), np.zeros(TILE_COUNT)], axis=1).ravel()
+    array = ro.asarray(values, chunks=2)
+    with pytest.raises(ValueError, match="rejected"):
+        ro.map_blocks(scale_tile, array, dtype=float)
+    repair(array)
+    return set(ro.map_blocks(scale_tile, array, dtype=float).compute())
+
+
+def test_a_retry_adopts_tiles_of_an_unchanged_package(client, install_module):
+    module = install_module("unchanged", "def get_factor(): return 10")
+    assert retry_after_repair(module.get_factor, lambda array: array.__setitem__(-1, 1)) == {10}
+    assert client.get_stats()["tasks_reused"] > 0
+
+
+def test_a_retry_adopts_no_tile_after_an_indirect_dependency_changed(client, install_module):
+    install_module("inner", "def get_factor(): return 10")
+    outer = install_module("outer", "import inner\ndef get_factor(): return inner.get_factor()")
+    factors = retry_after_repair(
+        outer.get_factor, lambda _: install_module("inner", "get_factor = lambda: 2")
+    )
+    assert factors == {2} and client.get_stats()["tasks_reused"] == 0
+
+
+CACHING_SOURCES = {
+    "cache": "import functools\n@functools.cache\ndef get_factor(): return float(open({path!r}).read())",
+    "import": "FACTOR = float(open({path!r}).read())\ndef get_factor(): return FACTOR",
+}
+
+
+@pytest.mark.parametrize("directory", ["site-packages", "."])
+@pytest.mark.parametrize("kind", CACHING_SOURCES)
+def test_a_retry_adopts_no_tile_after_a_cached_file_changed(
+    client, install_module, tmp_path, kind, directory
+):
+    (path := tmp_path / "factor.txt").write_text("10")
+    time.sleep(0.05)  # Otherwise the file is too new to be verified, and each task gets a new executor.
+    source = "__reorder_installed__ = True\n" + CACHING_SOURCES[kind].format(path=str(path))
+    module = install_module(f"{kind}_{len(directory)}", source, directory)
+    assert get_values(lambda tile: tile + module.get_factor()) == {10}
+    assert retry_after_repair(module.get_factor, lambda _: path.write_text("2")) == {2}
+    assert client.get_stats()["tasks_reused"] == 0
+
+
+@pytest.mark.parametrize("is_file_named", [True, False])
+def test_a_retry_adopts_no_tile_after_an_absent_file_appeared(client, tmp_path, is_file_named):
+    path = tmp_path / "factor.nc"
+    parts = [str(path)] if is_file_named else [str(tmp_path), "factor", "nc"]
+
+    def read_factor():
+        try:
+            with netCDF4.Dataset(os.path.join(parts[0], os.extsep.join(parts[1:])).rstrip(os.sep)) as file:
+                return file.factor
+        except FileNotFoundError:
+            return 10
+
+    def create_file(_):
+        with netCDF4.Dataset(path, "w") as file:
+            file.factor = 2
+
+    assert retry_after_repair(read_factor, create_file) == {2}
+    assert client.get_stats()["tasks_reused"] == 0
+
+
+SETTINGS_SOURCE = """
+    class Config:
+        level = 0
+    config, OPTIONS = Config(), {}
+    SCALE = 0
+    _scale = 0
+    def set_scale(scale):
+        global _scale
+        _scale = scale
+    def get_total():
+        return _scale + config.level + len(OPTIONS) + SCALE
+"""
+CHANGES = {
+    "setter": lambda module: module.set_scale(1),
+    "dictionary": lambda module: module.OPTIONS.update(units="K"),
+    "object": lambda module: setattr(module.config, "level", 1),
+    "class": lambda module: setattr(module.Config, "level", 1),
+}
+
+
+@pytest.mark.parametrize("name", CHANGES)
+def test_the_change_of_a_successful_launch_reaches_no_later_one(install_module, name):
+    module, change = install_module(f"settings_{name}", SETTINGS_SOURCE), CHANGES[name]
+    assert get_values(lambda tile: (change(module), tile + module.get_total())[1]) == {1}
+    assert get_values(lambda tile: tile + module.get_total()) == {0}
+
+
+def test_an_assignment_of_the_client_applies_while_it_lasts(install_module):
+    module = install_module("assigned", SETTINGS_SOURCE)
+    module.SCALE = 20
+    module.set_scale(1)
+    assert get_values(lambda tile: tile + module.get_total()) == {21}
+    module.SCALE = 0
+    assert get_values(lambda tile: tile + module.get_total()) == {1}
+
+
+def test_the_private_state_of_the_client_stays_there(install_module):
+    source = """
+        table = None
+        is_ready = False
+        def get_entry():
+            global is_ready, table
+            if not is_ready:
+                table, is_ready = range(7), True
+            return len(table)
+    """
+    module = install_module("tables", source)
+    assert module.get_entry() == 7
+    assert get_values(lambda tile: tile + module.get_entry()) == {7}
+
+
+def test_a_seeded_generator_of_a_package_gives_distinct_draws(install_module):
+    source = """
+        import numpy
+        generator = numpy.random.default_rng(0)
+        def draw(tile):
+            return tile + generator.random()
+    """
+    module = install_module("sampling", source)
+    draws = [ro.map_blocks(module.draw, ro.zeros(12, chunks=1), dtype=float).compute() for _ in range(2)]
+    assert len(np.unique(draws)) == 24
+
+
+def test_a_cached_object_outlasts_launches(install_module):
+    source = """
+        import numpy, time
+        _model = None
+        def get_load_time():
+            global _model
+            _model = _model or numpy.array(time.time())
+            return _model
+    """
+    module = install_module("models", source)
+    load_times = get_values(lambda tile: tile + module.get_load_time())
+    assert get_values(lambda tile: module.get_load_time() - tile) == load_times
+
+
+def test_no_variable_is_stored_on_a_coordinator(client, root, monkeypatch):
+    monkeypatch.setenv("REORDER_TEST_TOKEN", token := os.urandom(8).hex())
+    lengths = ro.map_blocks(
+        lambda tile: tile + len(os.environ["REORDER_TEST_TOKEN"]), ro.zeros(4), dtype=float
+    )
+    client.publish("lengths", lengths)
+    client.sync(durable=True)
+    assert lengths.max() == len(token)
+    logs = [path.read_bytes() for path in get_data_directory(root).glob("coordinator-*/*") if path.is_file()]
+    assert any(b"lengths" in data for data in logs) and not any(token.encode() in data for data in logs)

@@ -1,0 +1,88 @@
+"""A generator that a function captures gives each tile and each launch a stream of its own."""
+
+import random
+from functools import partial
+
+import numpy as np
+import pytest
+import scipy.stats
+
+import reorder as ro
+from tests.integration.test_user_modules import write_module as write_module
+
+TILE_COUNT = 12
+
+
+def draw_values(function, *arguments):
+    return ro.map_blocks(function, ro.zeros(TILE_COUNT, chunks=1), *arguments, dtype=float).compute()
+
+
+def count_distinct_draws(function, *arguments):
+    return len(np.unique([draw_values(function, *arguments) for _ in range(2)]))
+
+
+def make_normal_sampler(seed):
+    generator = np.random.RandomState(seed)
+    generator.normal()  # It now holds a second value for the next call.
+    return generator.normal
+
+
+SAMPLERS = {
+    "Generator": lambda seed: np.random.default_rng(seed).uniform,
+    "Philox": lambda seed: np.random.Generator(np.random.Philox(seed)).uniform,
+    "spawn": lambda seed: partial(lambda parent: parent.spawn(1)[0].uniform(), np.random.default_rng(seed)),
+    "RandomState": make_normal_sampler,
+    "Random": lambda seed: random.Random(seed).random,
+    "SciPy": lambda seed: partial(scipy.stats.norm.rvs, random_state=np.random.default_rng(seed)),
+}
+
+
+@pytest.mark.parametrize("name", SAMPLERS)
+def test_a_seeded_generator_gives_distinct_draws_that_its_seed_determines(client, name):
+    def draw_twice(seed):
+        draw = SAMPLERS[name](seed)
+        return np.array([draw_values(lambda tile: tile + draw()) for _ in range(2)])
+
+    values = draw_twice(1)
+    assert len(np.unique([values, draw_twice(2)])) == 4 * TILE_COUNT
+    np.testing.assert_array_equal(draw_twice(1), values)
+
+
+@pytest.mark.parametrize("draw", [np.random.uniform, random.random, scipy.stats.norm().rvs])
+def test_a_method_of_a_global_generator_gives_distinct_draws(client, draw):
+    assert count_distinct_draws(lambda tile: tile + draw()) == 2 * TILE_COUNT
+
+
+def test_a_generator_argument_gives_distinct_draws(client):
+    generator = np.random.default_rng(0)
+    assert count_distinct_draws(lambda tile, source: tile + source.uniform(), generator) == 2 * TILE_COUNT
+
+
+def test_a_module_that_travels_as_source_gives_distinct_draws(client, write_module):
+    source = """
+        import numpy as np
+        generator = np.random.default_rng(0)
+        def draw(tile):
+            return tile + eval("generator.uniform()")
+    """
+    assert count_distinct_draws(write_module("own_bootstrap", source).draw) == 2 * TILE_COUNT
+
+
+def test_a_generator_that_is_an_item_keeps_its_stream(client):
+    actual = ro.map(lambda generator: generator.uniform(), [np.random.default_rng(seed) for seed in range(3)])
+    assert list(actual) == [np.random.default_rng(seed).uniform() for seed in range(3)]
+
+
+def test_rerun_task_repeats_the_draws_of_the_tile(client):
+    generator = np.random.default_rng()
+
+    def reject_draw(tile):
+        if tile[0] == 5:
+            raise ValueError(generator.uniform())
+        return tile + generator.uniform()
+
+    with pytest.raises(ValueError) as first:
+        ro.map_blocks(reject_draw, ro.arange(8.0, chunks=1), dtype=float)
+    with pytest.raises(ValueError) as second:
+        ro.get_fault(first.value).rerun_task()
+    assert second.value.args == first.value.args
