@@ -10,7 +10,13 @@ from hypothesis import strategies as st
 from reorder.array.core.formulas import defer_functions
 from reorder.array.core.views import select_region_expression, take_expression
 from reorder.driver.launch import Origin
-from reorder.primitives.expressions import Map, Source, evaluate_region, file_reads, get_read_amplification
+from reorder.primitives.expressions import (
+    Source,
+    evaluate_region,
+    file_reads,
+    get_read_amplification,
+    make_map,
+)
 from reorder.primitives.payload import pack_importable
 from reorder.protocol.grid import (
     decode_chunks,
@@ -48,7 +54,7 @@ def evaluate(expression):
 
 
 def apply_function(function, *operands):
-    node = Map(operands[0].shape, "<f8", operands, pack_importable(function))
+    node = make_map(operands[0].shape, "<f8", operands, pack_importable(function))
     return defer_functions(node, Origin(1, "test", __file__, 1))
 
 

@@ -10,7 +10,11 @@ from numpy.typing import NDArray
 from reorder.array.core.array import Array
 from reorder.array.core.lowering import create_array
 from reorder.array.core.redistribution import choose_read_tiles, iterate_slabs, store_tiles
-from reorder.primitives.expressions import Map, has_source, iterate_nodes
+from reorder.primitives.expressions import (
+    has_source,
+    is_map,
+    iterate_nodes,
+)
 from reorder.primitives.tiling import fit_tiles, get_box_region
 from reorder.protocol.grid import Region, get_cell_region, get_chunk_counts, get_region_slices
 
@@ -53,7 +57,7 @@ def _iterate_regions(array: Array) -> Iterator[Region]:
 def _gather_slab(slab: Array) -> NDArray[Any]:
     """Evaluate a function, such as an encoding that may raise, in a fallible launch."""
     expression = slab.get_expression()
-    is_function = any(type(node) is Map for node in iterate_nodes(expression))
+    is_function = any(is_map(node) for node in iterate_nodes(expression))
     if is_function and not has_source(expression) and not slab.dtype.hasobject:
         with slab.session.begin_launch("encode", fallible=True) as launch:
             slab = create_array(launch, store_tiles(launch, expression, slab.tiles), slab.tiles)

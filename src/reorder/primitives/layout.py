@@ -63,7 +63,7 @@ def find_layout(expression: Expression, min_elements: int = 0) -> Layout | None:
         return Layout(expression.version.blocks, expression.version.placement)
     if type(expression) is Overlay:
         return find_layout(expression.operands[0], min_elements)
-    if isinstance(expression, Elementwise):
+    if type(expression) is Elementwise:
         best = None
         for child in expression.operands:
             layout = find_layout(child, min_elements) if child.shape == expression.shape else None
@@ -187,7 +187,7 @@ def _count_region_elements(expression: Expression, region: Region) -> int:
     if type(expression) in (Stored, Source, Blockwise, Scan, Graph):
         return prod(get_region_shape(region))
     counts = [_count_region_elements(*part) for part in expression.get_child_regions(region)]
-    return max(counts) if isinstance(expression, Elementwise) else sum(counts)
+    return max(counts) if type(expression) is Elementwise else sum(counts)
 
 
 def is_piecewise(expression: Expression) -> bool:
@@ -221,7 +221,7 @@ def is_sparse(expression: Expression) -> bool:
         return _has_long_step(expression.steps)
     if type(expression) is Gather:
         return True
-    return isinstance(expression, Elementwise) and any(map(is_sparse, expression.operands))
+    return type(expression) is Elementwise and any(map(is_sparse, expression.operands))
 
 
 @lru_cache(maxsize=1024)

@@ -13,13 +13,14 @@ from reorder.driver.launch import Origin
 from reorder.primitives.expressions import (
     CONDITION_NAMES,
     OTHER_WARNINGS_BIT,
+    Elementwise,
     Expression,
-    Formula,
     Instruction,
-    Map,
     WarningSite,
     get_structure_key,
     has_source,
+    is_formula,
+    is_map,
     iterate_nodes,
 )
 
@@ -30,22 +31,22 @@ MAX_FILE_OPERANDS = 8
 def can_defer_functions(expression: Expression) -> bool:
     """Return whether no function of expression that is still to be deferred could raise at this line."""
     return not raises_on_floating_point() or all(
-        is_silent(_load_function(node)) for node in iterate_nodes(expression) if type(node) is Map
+        is_silent(_load_function(node)) for node in iterate_nodes(expression) if is_map(node)
     )
 
 
 def defer_functions(expression: Expression, origin: Origin) -> Expression:
-    """Replace each Map by a Formula that keeps the caller's line, error state and warning filters."""
-    if type(expression) is Formula or not (old := expression.get_children()):
+    """Replace each map by a formula that keeps the caller's line, error state and warning filters."""
+    if is_formula(expression) or not (old := expression.get_children()):
         return expression
     new = tuple([defer_functions(child, origin) for child in old])
-    if type(expression) is Map and expression.error_state is None:
+    if is_map(expression) and expression.error_state is None:
         return _make_formula(expression, new, origin)
     return expression if new == old else expression.replace_children(new)
 
 
-def _load_function(node: Map) -> Any:
-    function = node.function.load()
+def _load_function(node: Elementwise) -> Any:
+    function = node.instructions[0].function.load()
     return function.func if isinstance(function, partial) else function
 
 
@@ -64,25 +65,31 @@ def make_warning_site(origin: Origin) -> WarningSite:
     return WarningSite(mask, origin.filename, origin.lineno)
 
 
-def _make_formula(node: Map, children: tuple[Expression, ...], origin: Origin) -> Formula:
+def _make_formula(node: Elementwise, children: tuple[Expression, ...], origin: Origin) -> Elementwise:
     function = _load_function(node)
     is_exact = is_exactly_rounded(function, [node.dtype, *(child.dtype for child in children)])
     mask = 0 if is_silent(function) else _get_warning_mask(function)
-    last = Instruction(node.function, (), node.dtype_code, is_exact, mask, origin.filename, origin.lineno)
-    inlined = [child for child in children if type(child) is Formula and child.shape == node.shape]
+    last = replace(
+        node.instructions[0],
+        is_exact=is_exact,
+        warning_mask=mask,
+        filename=origin.filename,
+        lineno=origin.lineno,
+    )
+    inlined = [child for child in children if is_formula(child) and child.shape == node.shape]
     formula = _assemble_formula(node, children, inlined, last)
     if _count_file_operands(formula) > max([MAX_FILE_OPERANDS, *map(_count_file_operands, inlined)]):
         return _assemble_formula(node, children, [], last)
     return formula
 
 
-def _count_file_operands(formula: Formula) -> int:
+def _count_file_operands(formula: Elementwise) -> int:
     return sum(map(has_source, formula.operands))
 
 
 def _assemble_formula(
-    node: Map, children: tuple[Expression, ...], inlined: list[Formula], last: Instruction
-) -> Formula:
+    node: Elementwise, children: tuple[Expression, ...], inlined: list[Elementwise], last: Instruction
+) -> Elementwise:
     """Return last applied to children, with equal operands and equal instructions merged."""
     operands: dict[Hashable, tuple[int, Expression]] = {}
     instructions: dict[Hashable, tuple[int, Instruction]] = {}
@@ -95,7 +102,7 @@ def _assemble_formula(
         return instructions.setdefault(get_structure_key(instruction), (len(instructions), instruction))[0]
 
     def add_child(child: Expression) -> int:
-        if type(child) is not Formula or child not in inlined:
+        if not is_formula(child) or child not in inlined:
             return add_operand(child)
         indices = {~index: add_operand(operand) for index, operand in enumerate(child.operands)}
         for index, instruction in enumerate(child.instructions):
@@ -104,7 +111,7 @@ def _assemble_formula(
 
     # The last instruction cannot equal an earlier one, because it reads the last result of each child.
     add_instruction(last, list(map(add_child, children)))
-    return Formula(
+    return Elementwise(
         node.shape,
         node.dtype_code,
         tuple([operand for _, operand in operands.values()]),

@@ -12,7 +12,6 @@ from msgspec.structs import replace
 from reorder.primitives.expressions import (
     Concatenate,
     Expression,
-    Formula,
     Gather,
     Graph,
     Literal,
@@ -23,6 +22,7 @@ from reorder.primitives.expressions import (
     Take,
     get_read_grid,
     get_structure_key,
+    is_formula,
     measure_expression,
 )
 from reorder.protocol.version import encode_dtype
@@ -33,14 +33,14 @@ MAX_TREE_DEPTH = 12
 MAX_INNER_JOIN_OPERANDS = 4
 """A wider concatenation, such as that of the files of an archive, becomes one operand."""
 
-_STEP_TYPES = (Formula, Strided, Reshape, Take, Gather, Concatenate, Overlay)
+_STEP_TYPES = (Strided, Reshape, Take, Gather, Overlay)
 """These read about as much as they return. A kernel with a whole axis does not, so it stays an operand."""
 
 
 def _belongs_to_step(node: Expression) -> bool:
-    return type(node) in _STEP_TYPES and not (
-        type(node) is Concatenate and len(node.operands) > MAX_INNER_JOIN_OPERANDS
-    )
+    if type(node) is Concatenate:
+        return len(node.operands) <= MAX_INNER_JOIN_OPERANDS
+    return type(node) in _STEP_TYPES or is_formula(node)
 
 
 def should_fold(expression: Expression, can_store: bool) -> bool:
@@ -48,7 +48,8 @@ def should_fold(expression: Expression, can_store: bool) -> bool:
     instruction_count = graph_count = depth = 0
     level = [expression]
     while level:
-        instruction_count += sum([len(node.instructions) for node in level if type(node) is Formula])
+        instruction_count += sum([len(node.instructions) for node in level if is_formula(node)])
+        instruction_count += sum([len(node.operands) for node in level if type(node) is Overlay])
         graph_count += sum([type(node) is Graph for node in level])
         level = [child for node in level if _belongs_to_step(node) for child in node.get_children()]
         depth += 1

@@ -11,20 +11,19 @@ from math import prod
 
 from reorder.driver.frontend.session import Session
 from reorder.primitives.expressions import (
+    Elementwise,
     Expression,
-    Formula,
-    Map,
     Stored,
     get_read_amplification,
     get_versions,
     has_source,
+    is_formula,
+    is_map,
     measure_expression,
 )
 from reorder.primitives.layout import count_leaf_elements
+from reorder.primitives.shared_reads import MAX_READ_AMPLIFICATION
 from reorder.protocol.grid import Grid
-
-MAX_READ_AMPLIFICATION = 2.0
-"""Tasks read a file directly if they decode each chunk at most this often on average."""
 
 MAX_STORED_DEPTH = 8
 """Of an expression without a file."""
@@ -54,9 +53,6 @@ RESULT_FRACTION = 0.5
 MAX_SMALL_RESULT_BYTES = 1 << 12
 """A result of this size is no larger than the description of an expression."""
 
-BUFFER_FRACTION = 0.6
-"""Of the free storage. The rest is for the transfer buffers of the shuffle, and for blocks of uneven size."""
-
 
 def get_nbytes(expression: Expression) -> int:
     return prod(expression.shape) * expression.dtype.itemsize
@@ -80,10 +76,8 @@ class MaterializationPolicy:
         """Return whether to store the outputs of a kernel, if its consumers could also compute them again."""
         return nbytes <= MAX_SMALL_RESULT_BYTES or nbytes <= RESULT_FRACTION * self._session.get_free_bytes()
 
-    def get_buffer_bytes(self, result_bytes: int = 0) -> int:
-        """Return how large the temporaries of a launch may be, beside results of result_bytes."""
-        replica_count = self._session.queue.channel.limits.replica_count  # A temporary has no backup.
-        return int(BUFFER_FRACTION * replica_count * (self._session.get_free_bytes() - result_bytes))
+    def get_buffer_bytes(self) -> int:
+        return self._session.get_buffer_bytes()
 
     def can_buffer(self, expression: Expression) -> bool:
         return get_nbytes(expression) <= self.get_buffer_bytes()
@@ -129,15 +123,17 @@ class MaterializationPolicy:
         return not is_cheap or expression.dtype.hasobject or self.should_store_copy(expression)
 
     def should_store_patch(self, patch: Expression) -> bool:
-        """A patch that reads a file usually reads its own target, whose expression it would double."""
+        """A patch that reads a file usually reads its own target, whose expression it may double."""
         if not has_source(patch):
             return self.should_store_copy(patch)
+        if measure_expression(patch).term_count <= TERMS_PER_SOURCE:
+            return False
         cluster = self._session.cluster_shape
         return prod(patch.shape) <= cluster.executor_count * cluster.max_block_elements and self.can_keep(
             patch
         )
 
-    def can_defer_function(self, function: Map) -> bool:
+    def can_defer_function(self, function: Elementwise) -> bool:
         """Return whether function mainly reads a file, or is much larger than the data that it reads."""
         files = [child for child in function.operands if has_source(child)]
         if not files:
@@ -150,7 +146,7 @@ class MaterializationPolicy:
         ]
         return max([prod(child.shape) for child in files]) >= max(stored_sizes, default=0)
 
-    def _is_expansion(self, function: Map) -> bool:
+    def _is_expansion(self, function: Elementwise) -> bool:
         """Return whether function maps a sliding window or a broadcast, or is a large outer product."""
         size = prod(function.shape)
         is_unfit_mask = function.dtype == bool and not self.can_keep(function)
@@ -170,7 +166,7 @@ class MaterializationPolicy:
         """Return whether value may stay an expression when it replaces the whole of current."""
         if has_source(current) or (has_source(value) and not get_versions(current)):
             return True
-        return type(current) is Formula and type(value) is Map and self.can_defer_function(value)
+        return is_formula(current) and is_map(value) and self.can_defer_function(value)
 
     def is_amplified(self, expression: Expression, blocks: Grid) -> bool:
         """Return whether tasks that read blocks of expression would decode the same chunks too often."""

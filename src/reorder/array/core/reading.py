@@ -12,10 +12,9 @@ from reorder.driver.frontend.session import Session
 from reorder.primitives.execution import PartReader
 from reorder.primitives.expressions import (
     Expression,
-    Formula,
-    Graph,
     evaluate_region,
     has_source,
+    is_formula,
     iterate_nodes,
 )
 from reorder.primitives.tiling import get_box_region, slice_grid
@@ -39,7 +38,7 @@ def gather_expression(session: Session, expression: Expression, tiles: Grid) -> 
         session.sync()
         return np.array(evaluate_on_driver(expression))
     if 0 in expression.shape or not (
-        has_source(expression) or any(type(node) in (Formula, Graph) for node in iterate_nodes(expression))
+        has_source(expression) or any(is_formula(node) for node in iterate_nodes(expression))
     ):
         return session.read(expression)
     if has_source(expression):

@@ -13,16 +13,17 @@ from numpy.lib.stride_tricks import as_strided
 from reorder.array.core.chunking import check_shape_size
 from reorder.primitives.expressions import (
     Concatenate,
+    Elementwise,
     Expression,
-    Formula,
     Gather,
-    Map,
     Overlay,
     Reshape,
     Strided,
     Take,
     get_read_grid,
     has_source,
+    is_formula,
+    make_map,
 )
 from reorder.primitives.payload import pack_importable
 from reorder.primitives.regions import get_view_source
@@ -126,14 +127,14 @@ def apply_view(expression: Expression, view: ViewStep) -> Expression:
             return expression
         if type(expression) is Overlay and (pruned := _prune_patches(expression, view)) is not expression:
             return apply_view(pruned, view)
-        if type(expression) is Formula and _is_selection(view):
+        if is_formula(expression) and _is_selection(view):
             return select_operands(expression, view.shape, partial(_select_broadcast, view))
         if type(expression) is Concatenate and 0 not in view.shape:
             expression, view = _prune_operands(expression, view)
         return expression if is_identity(view, expression.shape) else Strided(expression, *view)
     if type(view) is ComponentView:
         dtype_code = encode_dtype(get_component_dtype(expression.dtype))
-        return Map(view.shape, dtype_code, (expression,), _COMPONENT_FUNCTIONS[view.is_imaginary])
+        return make_map(view.shape, dtype_code, (expression,), _COMPONENT_FUNCTIONS[view.is_imaginary])
     if type(expression) is Reshape:
         expression = expression.base
     return expression if expression.shape == view.shape else Reshape(expression, view.shape)
@@ -148,13 +149,15 @@ def _is_selection(view: StridedView) -> bool:
     return bool(view.shape) and 0 not in view.shape and is_injective
 
 
-def select_operands(formula: Formula, shape: Shape, select: Callable[[Expression], Expression]) -> Formula:
+def select_operands(
+    formula: Elementwise, shape: Shape, select: Callable[[Expression], Expression]
+) -> Elementwise:
     """Push a selection down to the operands, so that only the selected elements are computed."""
     operands = [
         select(broadcast_expression(operand, formula.shape)) if operand.shape else operand
         for operand in formula.operands
     ]
-    return Formula(shape, formula.dtype_code, tuple(operands), formula.instructions)
+    return Elementwise(shape, formula.dtype_code, tuple(operands), formula.instructions)
 
 
 def _select_broadcast(view: StridedView, operand: Expression) -> Expression:
@@ -270,7 +273,7 @@ def take_expression(expression: Expression, axis: int, indices: np.ndarray[Any, 
         return Strided(expression.base, shape, expression.offsets, expression.steps)
     if 0 in shape or not has_source(expression):
         return Take(expression, shape, axis, indices.tobytes())
-    if type(expression) is Formula and indices.size < expression.shape[axis]:
+    if is_formula(expression) and indices.size < expression.shape[axis]:
         return select_operands(expression, shape, partial(take_expression, axis=axis, indices=indices))
     start, stop = int(indices.min()), int(indices.max()) + 1
     expression = apply_view(expression, make_slice_view(expression.shape, axis, start, stop - start))
@@ -285,7 +288,7 @@ def gather_expression_points(
     shape = (*kept[: axes[0]], points.shape[1], *kept[axes[0] :])
     cells = make_single_tile([expression.shape[axis] for axis in axes])
     if 0 not in shape and has_source(expression):
-        if type(expression) is Formula and prod(shape) < prod(expression.shape):
+        if is_formula(expression) and prod(shape) < prod(expression.shape):
             return select_operands(
                 expression, shape, partial(gather_expression_points, axes=axes, points=points)
             )

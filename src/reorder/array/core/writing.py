@@ -31,7 +31,13 @@ from reorder.array.core.views import (
     reshape_expression,
 )
 from reorder.driver.launch import Launch
-from reorder.primitives.expressions import Expression, Map, Overlay, Stored, has_source
+from reorder.primitives.expressions import (
+    Expression,
+    Overlay,
+    Stored,
+    has_source,
+    make_map,
+)
 from reorder.protocol.grid import Grid, Region
 from reorder.protocol.version import encode_dtype
 
@@ -59,7 +65,7 @@ def check_writeable(target: Any) -> None:
 def cast_expression(expression: Expression, dtype: np.dtype[Any]) -> Expression:
     if expression.dtype == dtype:
         return expression
-    return Map(expression.shape, encode_dtype(dtype), (expression,), pack_cached(np.asarray))
+    return make_map(expression.shape, encode_dtype(dtype), (expression,), pack_cached(np.asarray))
 
 
 def convert_value(value: Any, dtype: np.dtype[Any]) -> Input:
@@ -174,7 +180,7 @@ def _invert_view(view: ViewStep, base: Expression, value: Expression) -> tuple[E
     """Return base with the elements of view replaced by value, and a region that contains them if known."""
     if type(view) is ComponentView:
         function = pack_cached(_replace_component, view.is_imaginary)
-        return Map(base.shape, encode_dtype(base.dtype), (base, value), function), None
+        return make_map(base.shape, encode_dtype(base.dtype), (base, value), function), None
     if type(view) is not StridedView:
         return reshape_expression(value, base.shape), None
     # In a writeable view, each axis longer than 1 advances exactly one axis of base, and no two the same.

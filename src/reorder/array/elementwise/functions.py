@@ -27,7 +27,14 @@ from reorder.array.core.safety import are_numeric, is_safe_cast
 from reorder.array.core.views import ComponentView, Shape, broadcast_shapes
 from reorder.array.core.writing import cast_expression, check_writeable, write_expression
 from reorder.driver.launch import Launch
-from reorder.primitives.expressions import Expression, Literal, Map, Stored, get_read_grid, has_source
+from reorder.primitives.expressions import (
+    Expression,
+    Literal,
+    Stored,
+    get_read_grid,
+    has_source,
+    make_map,
+)
 from reorder.primitives.payload import Payload, pack_importable
 from reorder.primitives.tiling import count_tiles, make_single_tile
 from reorder.protocol.grid import Grid
@@ -124,7 +131,7 @@ def apply_elementwise(
     with session.begin_launch(operation, fallible=fallible) as launch:
         shape, tiles = (shape, choose_tiles(values, shape)) if out is None else (out.shape, out.tiles)
         children = tuple([load_operand(launch, value, shape, tiles) for value in values])
-        expression = Map(
+        expression = make_map(
             shape, encode_dtype(dtype), _buffer_misaligned(launch, children, shape, tiles), function
         )
         if out is not None:

@@ -11,7 +11,7 @@ from reorder.array.core.lowering import Input, create_array, find_session, load_
 from reorder.array.core.views import Shape, reshape_expression, transpose_expression
 from reorder.array.core.writing import begin_write, load_value, write_expression
 from reorder.driver.launch import Launch, OutputSpec
-from reorder.primitives.expressions import Map
+from reorder.primitives.expressions import make_map
 from reorder.primitives.regions import Key
 from reorder.primitives.stage import Axes, AxisMap, Operand, make_identity_axes
 from reorder.primitives.tiling import merge_runs, reshape_tiles
@@ -97,7 +97,9 @@ def assign_masked(target: Array, axis: int, mask: Input, value: Input) -> None:
                 target.get_expression(),
             )
             write_expression(
-                launch, target, Map(target.shape, encode_dtype(target.dtype), choices, pack_cached(np.where))
+                launch,
+                target,
+                make_map(target.shape, encode_dtype(target.dtype), choices, pack_cached(np.where)),
             )
         return
     tiles, _, shape, axes = count_selected(target, axis, mask)

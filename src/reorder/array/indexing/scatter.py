@@ -36,7 +36,12 @@ from reorder.array.indexing.gather import (
 )
 from reorder.driver.launch import Launch, OutputSpec
 from reorder.primitives.execution import TaskContext
-from reorder.primitives.expressions import Concatenate, Expression, Map, has_source
+from reorder.primitives.expressions import (
+    Concatenate,
+    Expression,
+    has_source,
+    make_map,
+)
 from reorder.primitives.stage import AxisMap, Operand, make_identity_axes
 from reorder.primitives.tiling import fit_tiles, get_tile_elements
 from reorder.protocol.grid import encode_chunks, get_grid_shape, make_full_region, replace_range
@@ -182,12 +187,12 @@ def _blend_outer(
         nearest = np.maximum.accumulate(np.where(is_selected, np.arange(length), index.min()))
         source = take_expression(source, axis, positions[nearest])
         flags = load_input(launch, is_selected.reshape(-1, *[1] * (target.ndim - 1 - axis))).expression
-        mask = Map(
+        mask = make_map(
             broadcast_shapes(mask.shape, flags.shape), "|b1", (mask, flags), pack_cached(np.logical_and)
         )
     operands = (mask, source, target.get_expression())
     write_deferred(
-        launch, target, Map(target.shape, encode_dtype(target.dtype), operands, pack_cached(np.where))
+        launch, target, make_map(target.shape, encode_dtype(target.dtype), operands, pack_cached(np.where))
     )
 
 

@@ -17,12 +17,13 @@ from reorder.array.core.views import (
 )
 from reorder.primitives.expressions import (
     Concatenate,
+    Elementwise,
     Expression,
-    Formula,
     Literal,
     Strided,
     get_structure_key,
     has_source,
+    is_formula,
 )
 
 MIN_SELECTION_COUNT = 4
@@ -40,13 +41,13 @@ def _merge_parts(parts: Sequence[Expression], axis: int) -> Expression | None:
     first = parts[0]
     if any((type(part), part.shape, part.dtype) != (type(first), first.shape, first.dtype) for part in parts):
         return None
-    if formulas := [part for part in parts if type(part) is Formula]:
+    if formulas := [part for part in parts if is_formula(part)]:
         return _merge_formulas(formulas, axis)
     views = [part for part in parts if type(part) is Strided]
     return _merge_views(views, axis) if views else None
 
 
-def _merge_formulas(formulas: Sequence[Formula], axis: int) -> Formula | None:
+def _merge_formulas(formulas: Sequence[Elementwise], axis: int) -> Elementwise | None:
     first = formulas[0]
     if len({(get_structure_key(item.instructions), len(item.operands)) for item in formulas}) > 1:
         return None
@@ -59,7 +60,7 @@ def _merge_formulas(formulas: Sequence[Formula], axis: int) -> Formula | None:
             return None
         operands.append(operand)
     shape = (*first.shape[:axis], len(formulas), *first.shape[axis + 1 :])
-    return Formula(shape, first.dtype_code, tuple(operands), first.instructions)
+    return Elementwise(shape, first.dtype_code, tuple(operands), first.instructions)
 
 
 def _merge_views(views: Sequence[Strided], axis: int) -> Expression | None:

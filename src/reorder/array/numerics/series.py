@@ -54,7 +54,11 @@ def _propagate_valid(axis: int, values: NDArray[Any]) -> NDArray[Any]:
     """Return values filled without a limit. values may be overwritten."""
     if prod(values.shape[axis + 1 :]) >= MIN_VECTOR_ELEMENTS:
         for previous, row in pairwise(np.moveaxis(values, axis, 0)):
-            np.copyto(row, previous, where=np.isnan(row))
+            if row.itemsize in (4, 8):  # Unlike a masked copy, arithmetic on the bits has no branch.
+                bits, previous_bits = row.view(f"u{row.itemsize}"), previous.view(f"u{row.itemsize}")
+                bits ^= (bits ^ previous_bits) * np.isnan(row)
+            else:
+                np.copyto(row, previous, where=np.isnan(row))
         return values
     positions = np.arange(values.shape[axis]).reshape(-1, *[1] * (values.ndim - 1 - axis))
     last_valid = np.maximum.accumulate(np.where(np.isnan(values), 0, positions), axis)

@@ -13,8 +13,7 @@ from reorder.array.core.array import Array
 from reorder.array.core.core_axes import check_task_size
 from reorder.array.core.lazy_results import defer_kernel, make_unit_tiles
 from reorder.array.core.lowering import Tiled, create_array
-from reorder.array.core.passes import is_operand_amplified
-from reorder.array.core.redistribution import get_policy, store_file_chunks
+from reorder.array.core.redistribution import get_policy
 from reorder.array.core.safety import are_numeric
 from reorder.array.core.streaming import (
     choose_streaming_tiles,
@@ -32,11 +31,10 @@ from reorder.array.reductions.reducers import Reducer, narrow_state_dtypes
 from reorder.driver.launch import Launch, OutputSpec
 from reorder.primitives.decoded_cache import MAX_CAPACITY_BYTES
 from reorder.primitives.expressions import Expression, get_read_grid, has_source
-from reorder.primitives.layout import count_leaf_elements
 from reorder.primitives.payload import pack_importable, pack_object
 from reorder.primitives.planning import get_output_blocks, plan_tile_loop
 from reorder.primitives.stage import AxisMap, Loop, Operand, make_identity_axes
-from reorder.primitives.tiling import get_max_chunk, get_tile_elements, make_single_tile, subdivide_tiles
+from reorder.primitives.tiling import get_max_chunk, get_tile_elements, subdivide_tiles
 from reorder.protocol.grid import Chunks, Grid, encode_chunks, get_bounds, group_chunks, make_regular_chunks
 
 Indices = NDArray[np.int64]
@@ -289,8 +287,6 @@ def _add_group_stage(
         loop_tiles = split_other_axes(launch, loop_tiles, [axis], growth)
     operands = [Operand(item.expression, make_identity_axes(len(tiles))) for item in inputs]
     loop = launch.plan_loop(loop_tiles, operands)
-    if is_operand_amplified(get_policy(launch), loop, operands[0]):
-        inputs = [Tiled(_buffer_files(launch, expression), tiles)]
     kernel = kernels.GroupKernel(function, axis, codes.astype(np.int32))
     return _append_stage(launch, loop, kernel, inputs, dtypes)
 
@@ -300,19 +296,6 @@ def _should_order_elements(launch: Launch, expression: Expression, codes: Indice
     if not has_source(expression) or get_policy(launch).can_buffer(expression):
         return False
     return bool(_find_bounds(codes, np.arange(len(codes) + 1))[1] > 2 * np.bincount(codes[codes >= 0]).max())
-
-
-def _buffer_files(launch: Launch, expression: Expression) -> Expression:
-    """Store what expression reads from files, if that fits. Expanding views, such as windows, stay."""
-    if not has_source(expression):
-        return expression
-    if 2 * count_leaf_elements(expression) <= prod(expression.shape):
-        return expression.replace_children(
-            tuple(_buffer_files(launch, child) for child in expression.get_children())
-        )
-    if not get_policy(launch).can_buffer(expression):
-        return expression
-    return store_file_chunks(launch, expression, make_single_tile(expression.shape))
 
 
 def _append_stage(

@@ -19,6 +19,7 @@ from reorder.array.core.formulas import make_warning_site
 from reorder.array.core.lazy_results import should_defer_result
 from reorder.array.core.lowering import create_array, pack_kernel
 from reorder.array.core.materialization import MaterializationPolicy, get_nbytes
+from reorder.array.core.redistribution import get_policy, store_file_chunks
 from reorder.array.core.streaming import get_state_limit
 from reorder.array.core.views import apply_view, make_slice_view
 from reorder.driver.launch import Launch, OutputSpec
@@ -92,7 +93,7 @@ def _store_carries(
     if count_tiles(lanes) < executor_count:
         lanes = subdivide_tiles(lanes, -(-executor_count // count_tiles(lanes)))
         segment_bytes = get_nbytes(array.get_expression()) // array.shape[axis] * get_max_chunk(rule.segments)
-        step = max(1, MaterializationPolicy(session).get_buffer_bytes() // 2 // segment_bytes)
+        step = max(1, session.get_buffer_bytes() // 2 // segment_bytes)
     slabs: list[list[Array]] = []
     for first in range(0, len(bounds) - 1, step):
         slab_bounds = bounds[first : first + step + 1]
@@ -130,9 +131,14 @@ def _plan_carry_stage(
 ) -> StagePlan:
     axes = tuple([None if index == axis else AxisMap(index) for index in range(len(lanes))])
     shape = (*expressions[0].shape[:axis], carry_count, *expressions[0].shape[axis + 1 :])
+    values, policy = expressions[0], get_policy(launch)
+    if policy.is_amplified(
+        values, _replace_axis(lanes, axis, ((values.shape[axis], 1),))
+    ) and policy.can_buffer(values):
+        values = store_file_chunks(launch, values, lanes)
     return (
         lanes,
-        [Operand(expression, axes) for expression in expressions],
+        [Operand(expression, axes) for expression in (values, *expressions[1:])],
         [OutputSpec(shape, dtype, axes) for dtype in dtypes],
         [_replace_axis(lanes, axis, ((carry_count, 1),))] * len(dtypes),
     )

@@ -16,7 +16,7 @@ from msgspec.structs import replace
 from reorder.driver.call_site import get_source_name
 from reorder.driver.launch import Origin, Value
 from reorder.errors import ClusterError
-from reorder.primitives.expressions import Expression, Stored, iterate_leaves
+from reorder.primitives.expressions import Expression, Stored, iterate_leaves, migrate_expressions
 from reorder.primitives.payload import REFERENCE_PREFIX, Payload
 from reorder.primitives.remote import PrivatePayload, RemotePayload
 from reorder.protocol.cluster import Binding, Catalog
@@ -188,11 +188,11 @@ def _decode_value(binding: Binding, resolve_payload: partial[Payload], catalog: 
     description_format = msgpack.decode(binding.value, type=_Header).format
     if description_format == 1:
         _, expression, tiles, fields = msgpack.decode(
-            binding.value, type=_Version1, dec_hook=_migrate_payload
+            migrate_expressions(binding.value), type=_Version1, dec_hook=_migrate_payload
         )
         origin, views = Origin(*fields), b""
     elif description_format == DESCRIPTION_FORMAT:
-        body = _unwrap_body(binding.value)
+        body = migrate_expressions(_unwrap_body(binding.value))
         expression, tiles, (index, operation, filename, lineno), views = msgpack.decode(
             body, type=_Body, dec_hook=resolve_payload
         )

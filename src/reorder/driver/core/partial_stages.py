@@ -35,10 +35,9 @@ from reorder.protocol.version import Version
 _DIVISIBLE_EXPRESSION_TYPES = frozenset(
     {
         expressions.Concatenate,
-        expressions.Formula,
+        expressions.Elementwise,
         expressions.Gather,
         expressions.Literal,
-        expressions.Map,
         expressions.Overlay,
         expressions.Reshape,
         expressions.Source,

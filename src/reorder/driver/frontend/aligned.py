@@ -13,7 +13,13 @@ from reorder.driver.entry import Load, StageRecord
 from reorder.driver.frontend.batch import LogRecord
 from reorder.driver.frontend.front_end import FrontEnd
 from reorder.driver.launch import Register, Value, create_register
-from reorder.primitives.expressions import Expression, Literal, Map, Stored
+from reorder.primitives.expressions import (
+    Elementwise,
+    Expression,
+    Literal,
+    Stored,
+    make_map,
+)
 from reorder.primitives.payload import Payload
 from reorder.primitives.planning import ClusterShape, get_output_blocks, plan_loop
 from reorder.primitives.stage import Axes, Loop, Operand, Output, Stage, make_identity_axes
@@ -74,11 +80,11 @@ def launch_aligned_map(
         if (plan := _plans.get(key)) is None:
             if len(_plans) >= MAX_CACHED_PLANS:
                 _plans.clear()
-            expression = Map(get_grid_shape(tiles), dtype_code, tuple(children), function)
+            expression = make_map(get_grid_shape(tiles), dtype_code, tuple(children), function)
             plan = _plans[key] = _make_plan(expression, tiles, cluster, keeps_blocks)
         shape, axes, loop, blocks, load = plan
         version = Version(session.allocate_serial(), dtype_code, blocks, loop.placement)
-        operand_tuple = (Operand(Map(shape, dtype_code, tuple(children), function), axes),)
+        operand_tuple = (Operand(make_map(shape, dtype_code, tuple(children), function), axes),)
         stage = Stage(loop, operand_tuple, (Output(version, axes),))
         if target is None:
             target, value = create_register(session), Value(Stored(version), tiles, origin)
@@ -92,7 +98,7 @@ def launch_aligned_map(
         return target
 
 
-def _make_plan(expression: Map, tiles: Grid, cluster: ClusterShape, keeps_blocks: bool) -> _Plan:
+def _make_plan(expression: Elementwise, tiles: Grid, cluster: ClusterShape, keeps_blocks: bool) -> _Plan:
     axes = make_identity_axes(len(tiles))
     # The seed places only a loop that has no stored operand.
     loop = plan_loop(tiles, (Operand(expression, axes),), False, cluster, seed=0, is_elementwise=keeps_blocks)

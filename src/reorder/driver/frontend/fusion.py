@@ -10,7 +10,14 @@ from math import prod
 from msgspec.structs import replace
 
 from reorder.driver.entry import StageRecord
-from reorder.primitives.expressions import Concatenate, Expression, Map, Overlay, Stored, Strided
+from reorder.primitives.expressions import (
+    Concatenate,
+    Expression,
+    Overlay,
+    Stored,
+    Strided,
+    is_map,
+)
 from reorder.primitives.stage import Axes, Operand
 from reorder.protocol.grid import Grid, get_chunk_counts
 from reorder.protocol.version import Version
@@ -76,7 +83,7 @@ def _is_read_once(blocks: Grid, axes: Axes) -> bool:
 
 
 def _pin_error_state(expression: Expression, error_state: tuple[str, str, str, str]) -> Expression:
-    if type(expression) is Map:
+    if is_map(expression):
         return expression if expression.error_state else replace(expression, error_state=error_state)
     return expression.replace_children(
         tuple(_pin_error_state(child, error_state) for child in expression.get_children())
@@ -87,9 +94,9 @@ def _substitute(expression: Expression, version: Version, value: Expression) -> 
     """Replace version by value, provided that each of its elements is then computed only once."""
     if type(expression) is Stored:
         return value if expression.version is version else None
-    if type(expression) not in (Map, Strided, Concatenate, Overlay):
+    can_expand = is_map(expression) or type(expression) is Strided
+    if not can_expand and type(expression) not in (Concatenate, Overlay):
         return None
-    can_expand = type(expression) in (Map, Strided)
     children = expression.get_children()
     for index, child in enumerate(children):
         if can_expand and prod(child.shape) != prod(expression.shape):

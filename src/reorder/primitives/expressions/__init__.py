@@ -15,16 +15,15 @@ from reorder.primitives.expressions.instructions import (
     Instruction,
 )
 from reorder.primitives.expressions.kernel_calls import BoxContext, KernelCall, KernelOutput
+from reorder.primitives.expressions.migration import migrate_expressions
 from reorder.primitives.expressions.nodes import (
     Blockwise,
     Concatenate,
     Elementwise,
     Expression,
-    Formula,
     Gather,
     Graph,
     Literal,
-    Map,
     Overlay,
     Reader,
     Reference,
@@ -34,6 +33,9 @@ from reorder.primitives.expressions.nodes import (
     Stored,
     Strided,
     Take,
+    is_formula,
+    is_map,
+    make_map,
 )
 from reorder.primitives.expressions.scanning import ScanKernel, ScanRule
 from reorder.primitives.expressions.traversal import (
@@ -59,14 +61,12 @@ __all__ = [
     "Elementwise",
     "ErrorState",
     "Expression",
-    "Formula",
     "Gather",
     "Graph",
     "Instruction",
     "KernelCall",
     "KernelOutput",
     "Literal",
-    "Map",
     "Overlay",
     "Reader",
     "Reads",
@@ -91,9 +91,13 @@ __all__ = [
     "get_versions",
     "has_source",
     "is_derived",
+    "is_formula",
+    "is_map",
     "iterate_leaves",
     "iterate_nodes",
+    "make_map",
     "measure_expression",
+    "migrate_expressions",
     "replace_sources",
     "split_file_region",
 ]

@@ -58,7 +58,7 @@ UNSORTED_CELL_CHUNKS = 8
 def collect_source_reads(expression: Expression, region: Region) -> list[tuple[Source, Region]]:
     """Return the regions of sources that evaluating region holds.
 
-    This omits what a scan reads in bounded steps if the task lacks the carry before region.
+    This omits what a task usually keeps from its previous piece: a window's halo and the start of a scan.
     """
     reads, stack = [], [] if is_empty_region(region) else [(expression, region)]
     while stack:
@@ -66,7 +66,7 @@ def collect_source_reads(expression: Expression, region: Region) -> list[tuple[S
         if type(node) is Source:
             reads.append((node, part))
         else:
-            stack += [(node.operands[0], part)] if type(node) is Scan else node.get_child_regions(part)
+            stack += node.get_continued_regions(part)
     return reads
 
 
@@ -109,9 +109,10 @@ def get_read_grid(expression: Expression) -> Grid:
         if len(grids) <= MAX_EDGE_OPERANDS:
             chunks = _join_edge_cells(expression, chunks)
         return (*grid[:axis], chunks, *grid[axis + 1 :])
-    child = max(children, key=lambda child: prod(child.shape))
+    # The cells of a kernel are as long as its halo needs.
+    child = max(children, key=lambda child: (prod(child.shape), type(child) is Blockwise))
     grid = get_read_grid(child)
-    if isinstance(expression, Elementwise):
+    if type(expression) is Elementwise:
         extra = len(shape) - len(child.shape)
         return units[:extra] + tuple(
             [

@@ -1,4 +1,4 @@
-"""Runs the straight-line program of a Formula in cache-sized strips.
+"""Runs the straight-line program of a formula in cache-sized strips.
 
 A formula is evaluated again by every consumer, on regions of any shape and operands of any strides, and must
 give the same bits each time. NumPy selects among loops of different rounding by stride and by length, so a

@@ -193,15 +193,30 @@ def _compute_box(context: BoxContext, operands: Sequence[Evaluable], reader: Any
                 output[...] = values
 
 
+def _find_overlap(axes: Axes, region: Region) -> tuple[int, int]:
+    """Return the first axis with a halo, and the length that region shares with the box before it, or 0."""
+    for index, (axis, (start, stop)) in enumerate(zip(axes, region, strict=True)):
+        if axis is not None and (overlap := axis.before + axis.after):
+            return index, overlap if stop - start > overlap else 0
+    return 0, 0
+
+
+def remove_overlap(axes: Axes, region: Region) -> Region:
+    """Return the part of an operand's region that the box before it has not read."""
+    axis, overlap = _find_overlap(axes, region)
+    if not overlap or not region[axis][0]:
+        return region
+    return replace_range(region, axis, region[axis][0] + overlap, region[axis][1])
+
+
 def _read_operand(
     call: KernelCall, operand: Evaluable, axes: Axes, region: Region, reader: Any
 ) -> NDArray[Any]:
     """Take the overlap with the previous box from the task's memo, so that its chunks are decoded once."""
     if is_empty_region(region):
         return np.empty(get_region_shape(region), operand.dtype)
-    halos = [(index, axis.before + axis.after) for index, axis in enumerate(axes) if axis is not None]
-    axis, overlap = next((item for item in halos if item[1]), (0, 0))
-    if not overlap or region[axis][1] - region[axis][0] <= overlap:
+    axis, overlap = _find_overlap(axes, region)
+    if not overlap:
         return operand.evaluate(region, reader)
     (start, stop), memo, prefix = region[axis], get_task_memo(reader), (slice(None),) * axis
 

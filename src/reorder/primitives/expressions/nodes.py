@@ -5,7 +5,7 @@ from collections.abc import Callable
 from functools import lru_cache
 from itertools import starmap
 from math import prod
-from typing import Any, Self
+from typing import Any, Self, TypeGuard
 
 import numpy as np
 from msgspec import Struct
@@ -20,7 +20,7 @@ from reorder.primitives.expressions.instructions import (
     Instruction,
     run_instructions,
 )
-from reorder.primitives.expressions.kernel_calls import KernelCall, evaluate_call
+from reorder.primitives.expressions.kernel_calls import KernelCall, evaluate_call, remove_overlap
 from reorder.primitives.expressions.scanning import ScanRule, evaluate_scan
 from reorder.primitives.payload import Payload
 from reorder.primitives.regions import (
@@ -72,6 +72,10 @@ class _Node(Struct, tag=True, array_like=True, eq=False, gc=False):
     def get_child_regions(self, region: Region) -> list[tuple["Expression", Region]]:
         """Return the regions of the children that evaluating region reads."""
         return []
+
+    def get_continued_regions(self, region: Region) -> list[tuple["Expression", Region]]:
+        """Like get_child_regions, for a task that has just evaluated the region before this one."""
+        return self.get_child_regions(region)
 
     def evaluate(self, region: Region, reader: Reader) -> NDArray[Any]:
         """Return the values of region. They may alias a block and must not be written."""
@@ -391,46 +395,51 @@ class Concatenate(_Variadic):
                 target[...] = child.evaluate(part, reader)
 
 
-class Elementwise(_Variadic):
-    """A function of operands, which broadcast against shape. The result is cast to dtype."""
+class Elementwise(_Variadic, tag="Formula"):
+    """A program of elementwise functions of operands, which broadcast against shape.
+
+    Its value is that of the last instruction. It holds each operand and each common subexpression once.
+    """
+
+    instructions: tuple[Instruction, ...]
+    is_deferred: bool = True
+    """Nothing in it can fail, and each instruction warns for its own line: it is a formula. Otherwise it is a
+    map: one instruction, whose errors and warnings belong to the launch that evaluates it."""
+    error_state: ErrorState | None = None
+    """Of a map that is fused into a stage with another error state."""
+
+    def get_payloads(self) -> list[bytes]:
+        return [instruction.function.data for instruction in self.instructions]
 
     def get_child_regions(self, region: Region) -> list[tuple["Expression", Region]]:
         return [(child, get_broadcast_region(child.shape, self.shape, region)) for child in self.operands]
 
-    def _evaluate_operands(self, region: Region, reader: Reader) -> list[Any]:
-        return [
-            child.value.load() if type(child) is Literal and not child.shape else child.evaluate(part, reader)
-            for child, part in self.get_child_regions(region)
-        ]
-
-
-class Map(Elementwise):
-    """One elementwise function, whose errors and warnings belong to the launch that evaluates it."""
-
-    function: Payload
-    error_state: ErrorState | None = None
-    """Set when the expression is fused into a stage that has another error state."""
-
-    def get_payloads(self) -> list[bytes]:
-        return [self.function.data]
-
     def evaluate(self, region: Region, reader: Reader, out: NDArray[Any] | None = None) -> NDArray[Any]:
+        """The result may be out."""
         if self.error_state is None:
-            return self._apply_function(region, reader, out)
+            return self._compute_values(region, reader, out)
         divide, over, under, invalid = self.error_state
         with np.errstate(divide=divide, over=over, under=under, invalid=invalid):
-            return self._apply_function(region, reader, out)
+            return self._compute_values(region, reader, out)
 
     def evaluate_into(self, region: Region, reader: Reader, out: NDArray[Any]) -> None:
-        has_strips = out.size > 2 * CACHE_STRIP_ELEMENTS and _has_temporaries(self)
+        has_strips = out.size > 2 * CACHE_STRIP_ELEMENTS and not self.is_deferred and _has_temporaries(self)
         for strip, slices in _split_strips(region) if has_strips else [(region, ())]:
             target = slice_array(out, slices)
             result = self.evaluate(strip, reader, target)
             if result is not target:
                 target[...] = result
 
-    def _apply_function(self, region: Region, reader: Reader, out: NDArray[Any] | None) -> NDArray[Any]:
-        function, arguments = self.function.load(), self._evaluate_operands(region, reader)
+    def _compute_values(self, region: Region, reader: Reader, out: NDArray[Any] | None) -> NDArray[Any]:
+        arguments = [
+            child.value.load() if type(child) is Literal and not child.shape else child.evaluate(part, reader)
+            for child, part in self.get_child_regions(region)
+        ]
+        if self.is_deferred:
+            out = np.empty(get_region_shape(region), self.dtype) if out is None else out
+            run_instructions(self.instructions, arguments, out)
+            return out
+        function = self.instructions[0].function.load()
         if out is not None and isinstance(function, np.ufunc):
             function(*arguments, out=out, casting="unsafe")
             return out
@@ -439,24 +448,20 @@ class Map(Elementwise):
         return result if result.shape == shape else np.broadcast_to(result, shape)
 
 
-class Formula(Elementwise):
-    """A program of elementwise functions that stays unevaluated. Its value is that of the last instruction.
+def make_map(
+    shape: tuple[int, ...], dtype_code: str, operands: tuple["Expression", ...], function: Payload
+) -> Elementwise:
+    """Return function(*operands), cast to the dtype, for the launch that will evaluate it."""
+    instruction = Instruction(function, tuple(range(-1, ~len(operands), -1)), dtype_code, True, 0, "", 0)
+    return Elementwise(shape, dtype_code, operands, (instruction,), False)
 
-    Unlike nested Maps, it holds each operand and each common subexpression once.
-    """
 
-    instructions: tuple[Instruction, ...]
+def is_map(node: "Expression") -> TypeGuard[Elementwise]:
+    return type(node) is Elementwise and not node.is_deferred
 
-    def get_payloads(self) -> list[bytes]:
-        return [instruction.function.data for instruction in self.instructions]
 
-    def evaluate(self, region: Region, reader: Reader) -> NDArray[Any]:
-        operands = self._evaluate_operands(region, reader)
-        run_instructions(self.instructions, operands, out := np.empty(get_region_shape(region), self.dtype))
-        return out
-
-    def evaluate_into(self, region: Region, reader: Reader, out: NDArray[Any]) -> None:
-        run_instructions(self.instructions, self._evaluate_operands(region, reader), out)
+def is_formula(node: "Expression") -> TypeGuard[Elementwise]:
+    return type(node) is Elementwise and node.is_deferred
 
 
 class Overlay(_Variadic):
@@ -510,6 +515,13 @@ class Blockwise(_Variadic):
         pairs = zip(self.operands, self.call.get_operand_regions(self.operands, tile_ranges), strict=True)
         return [(child, part) for child, part in pairs if not is_empty_region(part)]
 
+    def get_continued_regions(self, region: Region) -> list[tuple["Expression", Region]]:
+        tile_ranges = self.call.find_tile_ranges(self.output_index, region)
+        parts = map(
+            remove_overlap, self.call.operand_axes, self.call.get_operand_regions(self.operands, tile_ranges)
+        )
+        return [pair for pair in zip(self.operands, parts, strict=True) if not is_empty_region(pair[1])]
+
     def evaluate(self, region: Region, reader: Reader) -> NDArray[Any]:
         self.evaluate_into(region, reader, out := np.empty(get_region_shape(region), self.dtype))
         return out
@@ -533,6 +545,9 @@ class Scan(_Variadic):
         span = max(0, segment - 1), self.rule.find_segment(region[axis][1] - 1)[0]
         parts = [(carry, replace_range(region, axis, *span)) for carry in carries if span[1]]
         return [(values, replace_range(region, axis, start, region[axis][1])), *parts]
+
+    def get_continued_regions(self, region: Region) -> list[tuple["Expression", Region]]:
+        return [(self.operands[0], region)]
 
     def evaluate(self, region: Region, reader: Reader) -> NDArray[Any]:
         self.evaluate_into(region, reader, out := np.empty(get_region_shape(region), self.dtype))
@@ -590,8 +605,7 @@ Expression = (
     | Take
     | Gather
     | Concatenate
-    | Map
-    | Formula
+    | Elementwise
     | Overlay
     | Blockwise
     | Scan
@@ -600,14 +614,14 @@ Expression = (
 )
 
 
-def _has_temporaries(expression: Map) -> bool:
+def _has_temporaries(expression: Elementwise) -> bool:
     """Return whether expression is a chain of elementwise functions that benefits from strips."""
     nodes = list(expression.operands)
     for node in nodes:
         if type(node) in (Source, Blockwise, Scan):
             return False
         nodes += node.get_children()
-    return any(type(child) in (Map, Take) for child in expression.operands)
+    return any(is_map(child) or type(child) is Take for child in expression.operands)
 
 
 @lru_cache(maxsize=256)

@@ -8,16 +8,16 @@ from msgspec.structs import astuple
 
 from reorder.primitives.expressions.nodes import (
     Blockwise,
+    Elementwise,
     Expression,
-    Formula,
     Gather,
     Graph,
     Literal,
-    Map,
     Overlay,
     Scan,
     Source,
     Stored,
+    is_formula,
 )
 from reorder.primitives.payload import MAX_INLINE_BYTES, Payload
 from reorder.protocol.grid import Region, is_empty_region
@@ -48,7 +48,7 @@ def get_versions(expression: Expression) -> list[Version]:
 
 def has_source(expression: Expression) -> bool:
     """Return whether expression may exceed the cluster: it has a file or a kernel's unstored result."""
-    if type(expression) is Blockwise or type(expression) is Scan:
+    if type(expression) in (Blockwise, Scan, Graph):
         return True
     for child in expression.get_children():
         if type(child) is not Stored and type(child) is not Literal and has_source(child):
@@ -59,7 +59,7 @@ def has_source(expression: Expression) -> bool:
 def is_derived(expression: Expression) -> bool:
     """Return whether expression computes or patches values of a file, and does not only select them."""
     return any(
-        type(node) in (Formula, Map, Overlay, Gather, Blockwise, Scan, Graph) and has_source(node)
+        type(node) in (Elementwise, Overlay, Gather, Blockwise, Scan, Graph) and has_source(node)
         for node in iterate_nodes(expression)
     )
 
@@ -98,7 +98,7 @@ def measure_expression(expression: Expression) -> ExpressionSize:
     term_count, step_term_count, depth, sources = 0, 0, -1, set()
     level = [expression]
     while level:
-        term_count += len(level) + sum([len(node.instructions) for node in level if type(node) is Formula])
+        term_count += len(level) + sum([len(node.instructions) for node in level if is_formula(node)])
         term_count += sum(
             [len(node.value.data) // MAX_INLINE_BYTES for node in level if type(node) is Literal]
         )
@@ -110,6 +110,8 @@ def measure_expression(expression: Expression) -> ExpressionSize:
 
 def get_structure_key(value: Any) -> Hashable:
     """Return a key that is equal for expressions, or instructions, that were built in the same way."""
+    if type(value) is Graph:
+        return value  # Its steps can be many, and lines share it without copying it.
     if type(value) is Payload:
         return value.data
     if isinstance(value, Struct) and type(value) is not Version:

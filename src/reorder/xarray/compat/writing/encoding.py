@@ -20,7 +20,7 @@ from xarray.namedarray.parallelcompat import get_chunked_array_type
 
 from reorder.array.core.array import Array
 from reorder.array.core.lowering import create_array, evaluate_array
-from reorder.primitives.expressions import Map, has_source
+from reorder.primitives.expressions import has_source, make_map
 from reorder.primitives.payload import pack_object
 from reorder.protocol.version import encode_dtype
 
@@ -58,7 +58,7 @@ def encode_variable(variable: xr.Variable, name: Hashable, coders: Any = None) -
     encoder, template = _make_encoder(variable, name, coders)
     array = variable.data
     if isinstance(array, Array):
-        expression = Map(
+        expression = make_map(
             array.shape, encode_dtype(encoder.dtype), (array.get_expression(),), pack_object(encoder)
         )
         # For NetCDF 3, xarray computes with these results, in launches that only a file makes fallible.
