@@ -35,11 +35,15 @@ class NetworkNamespace:
                 process.kill()
 
 
-@pytest.fixture
-def namespace_pair():
+def require_namespaces():
     probe = ["unshare", "--net", "ip", "link", "add", "type", "veth"]
     if not all(map(shutil.which, ["unshare", "nsenter", "ip"])) or subprocess.run(probe).returncode:
         pytest.skip("creating network namespaces is not permitted")
+
+
+@pytest.fixture
+def namespace_pair():
+    require_namespaces()
     pair = NetworkNamespace(), NetworkNamespace()
     try:
         pair[0].run_ip(f"link add name veth type veth peer name veth netns {pair[1].pid}")

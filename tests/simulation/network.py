@@ -168,8 +168,8 @@ class SimulatedProcess:
                 self._network.transmit(self, peer, None)
         self.is_alive, self.is_silent = False, is_silent
 
-    def expect_peers(self, peer_count):
-        """Simulated links have the same timeouts in a cluster of any size."""
+    def set_peers(self, members, coordinators):
+        """Simulated links have the same timeouts in a cluster of any size, and no relays."""
 
     def disconnect(self, peer):
         """Close the link without a failure at this end."""

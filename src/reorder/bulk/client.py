@@ -18,9 +18,11 @@ from msgspec.structs import replace
 from reorder.bulk.reading import ChunkEnded, ReadEvent
 from reorder.bulk.records import KEY_BYTES
 from reorder.bulk.requests import divide_region
+from reorder.bulk.routes import RouteWatch
 from reorder.protocol.bulk import BulkRead, LeasedRegion
 from reorder.protocol.messages import Location
 from reorder.transport.endpoint import Endpoint
+from reorder.transport.route_search import Route
 
 logger = logging.getLogger(__name__)
 
@@ -68,17 +70,19 @@ class _Peer:
         """The reads that have waiting bytes, indexed by is_background."""
         self.waiting_bytes = 0
         self.connections: list[_Connection] = []
-        self.dials: set[asyncio.Task[socket.socket]] = set()
+        self.dials: set[asyncio.Task[Route]] = set()
 
 
 class _Connection:
-    def __init__(self, connection_id: int, peer: _Peer) -> None:
+    def __init__(self, connection_id: int, peer: _Peer, route: RouteWatch) -> None:
         self.id = connection_id
+        self.route = route
         self.peer = peer
         self.chunks: deque[tuple[_OpenRead, int]] = deque()
         """(read, size in bytes), in the order of their requests."""
         self.outstanding_bytes = 0
         self.last_use_time = 0.0
+        """When a chunk last ended, or was requested on the idle connection."""
 
 
 class BulkClient:
@@ -132,13 +136,25 @@ class BulkClient:
     def close(self) -> None:
         for peer in list(self._peers.values()):
             self.disconnect(peer.address)
+        for connection in self._connections.values():
+            connection.route.close()
 
-    def close_idle_connections(self) -> None:
-        deadline = self._loop.time() - IDLE_SECONDS
-        for connection in [each for each in self._connections.values() if each.last_use_time < deadline]:
-            if not connection.chunks and connection in connection.peer.connections:
-                connection.peer.connections.remove(connection)
+    def check_connections(self) -> None:
+        """Close those that have been idle or whose route has been replaced. Call this periodically."""
+        now = self._loop.time()
+        for connection in list(self._connections.values()):
+            peer, waited_seconds = connection.peer, now - connection.last_use_time
+            if connection not in peer.connections:
+                continue
+            if connection.chunks:
+                if connection.route.is_broken(waited_seconds):
+                    self._reset_peer(peer, ConnectionResetError(f"the route to {peer.address} has changed"))
+            elif waited_seconds > IDLE_SECONDS or connection.route.is_outdated:
+                peer.connections.remove(connection)
                 self._workers.close_connection(connection.id)
+                self._schedule_chunks(peer)
+            else:
+                connection.route.cancel_probe()
 
     def handle_event(self, event: ReadEvent) -> None:
         connection = self._connections[event.connection_id]
@@ -149,6 +165,7 @@ class BulkClient:
             self._schedule_chunks(peer)
             return
         del self._connections[connection.id]
+        connection.route.close()
         error = (TimeoutError if event.is_stalled else ConnectionError)(event.reason)
         if connection in peer.connections:
             peer.connections.remove(connection)
@@ -219,28 +236,30 @@ class BulkClient:
         share = -(-self._stream_count // len(self._waiting_peers))
         load_bytes = peer.waiting_bytes + sum(each.outstanding_bytes for each in peer.connections)
         for _ in range(min(share, 1 + load_bytes // CHUNK_BYTES) - len(peer.connections) - len(peer.dials)):
-            dial = self._loop.create_task(self._endpoint.router.open_socket(peer.address, SERVICE_NAME))
+            dial = self._loop.create_task(self._endpoint.router.open_route(peer.address, SERVICE_NAME))
             dial.add_done_callback(lambda task: self._finish_dial(peer, task))
             peer.dials.add(dial)
 
-    def _finish_dial(self, peer: _Peer, dial: asyncio.Task[socket.socket]) -> None:
+    def _finish_dial(self, peer: _Peer, dial: asyncio.Task[Route]) -> None:
         if dial not in peer.dials:
             if not dial.cancelled() and dial.exception() is None:
-                dial.result().close()
+                dial.result().socket.close()
             return
         peer.dials.remove(dial)
         try:
-            connected_socket = dial.result()
+            route = dial.result()
         except OSError as error:
             logger.info("A data connection to %s could not be opened: %r", peer.address, error)
             self._reset_peer(peer, error)
             return
-        connection = _Connection(next(self._connection_ids), peer)
+        connection = _Connection(
+            next(self._connection_ids), peer, RouteWatch(self._endpoint.router, peer.address, route)
+        )
         connection.last_use_time = self._loop.time()
         self._connections[connection.id] = connection
         peer.connections.append(connection)
         timeout = self._endpoint.timeouts.silence_seconds
-        self._workers.open_connection(connection.id, connected_socket, peer.access_key, timeout)
+        self._workers.open_connection(connection.id, route.socket, peer.access_key, timeout)
         self._schedule_chunks(peer)
 
     def _assign_chunks(self, peer: _Peer) -> None:
@@ -252,6 +271,8 @@ class BulkClient:
             source = replace(state.read.source, region=next(state.regions))
             byte_count = source.nbytes
             self._workers.read_chunk(connection.id, source, state.read.target, state.next_offset)
+            if not connection.chunks:
+                connection.last_use_time = self._loop.time()
             connection.chunks.append((state, byte_count))
             connection.outstanding_bytes += byte_count
             state.next_offset += byte_count

@@ -65,6 +65,7 @@ class Coordinator:
         self._running_time = 0.0
         self._stop_time = inf
         self._searching_clients: dict[str, float] = {}
+        self._peers_key: tuple[int, tuple[str, ...]] | None = None
         self.record = Record()
         self.leader: Leader | None = None
         self.replica = Replica(address, self, network, disk, random, clean_log_value)
@@ -82,6 +83,7 @@ class Coordinator:
             self.replica.election_timeout = ELECTION_TIMEOUT * (
                 1 + member_count / MEMBERS_PER_ELECTION_TIMEOUT
             )
+            self._update_peers()
             self.replica.handle_tick(now)
             if self.leader is not None:
                 self.leader.handle_tick(now)
@@ -140,6 +142,12 @@ class Coordinator:
 
     def stop_leadership(self) -> None:
         self.leader = None
+
+    def _update_peers(self) -> None:
+        key = (self.record.epoch, self.replica.log.get_addresses())
+        if key != self._peers_key:
+            self._peers_key = key
+            self._network.set_peers([member.address for member in self.record.members.values()], key[1])
 
     def _advance_clock(self, now: float) -> float:
         self._running_time += min(max(0.0, now - self._last_event_time), MAX_CLOCK_STEP)

@@ -4,7 +4,7 @@ Only committed blocks follow a shard, so a drain first asks the driver to commit
 node waits until the driver is idle. A drain is two epochs:
 
 1. The node stays a member but holds no shard, and the new holders copy from it.
-2. Once they have every committed block, the node leaves and is told to stop.
+2. Once they have every committed block that still exists, the node leaves and is told to stop.
 """
 
 from collections.abc import Mapping
@@ -87,7 +87,7 @@ class Handover:
         needed_ids = {
             node_id
             for number, shard in enumerate(record.shards)
-            if shard.former_holders and not self._repair.is_repaired(number)
+            if shard.former_holders and not self._repair.is_copied(number)
             for node_id in shard.former_holders
         }
         return [node_id for node_id in record.draining_ids if node_id not in needed_ids]

@@ -192,7 +192,9 @@ class Leader:
         if heartbeat.is_draining:
             self._handle_drain_request(peer, heartbeat)
         if heartbeat.epoch == self._record.epoch and self._membership.is_member(heartbeat.member):
-            self._repair.add_report(heartbeat.member.node_id, heartbeat.repaired_shards)
+            self._repair.add_report(
+                heartbeat.member.node_id, heartbeat.repaired_shards, heartbeat.lacks_only_lost_blocks
+            )
             shards = self._record.shards
             if released := [
                 number for number in heartbeat.former_shards if not shards[number].former_holders

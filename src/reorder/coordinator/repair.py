@@ -11,12 +11,16 @@ class RepairTracker:
         self._repaired_shards: dict[str, set[int]] = {}
         """By node id, in the current epoch."""
         self._releasable_shards: list[int] = []
+        self._finished_ids: set[str] = set()
+        """The nodes that lack only blocks which no member has."""
 
     def handle_epoch(self) -> None:
-        self._repaired_shards, self._releasable_shards = {}, []
+        self._repaired_shards, self._releasable_shards, self._finished_ids = {}, [], set()
 
-    def add_report(self, node_id: str, repaired_shards: list[int]) -> None:
+    def add_report(self, node_id: str, repaired_shards: list[int], lacks_only_lost_blocks: bool) -> None:
         record = self._record
+        if lacks_only_lost_blocks:
+            self._finished_ids.add(node_id)
         known_shards = self._repaired_shards.setdefault(node_id, set())
         if len(repaired_shards) > len(known_shards):
             new_shards = [number for number in repaired_shards if number not in known_shards]
@@ -39,13 +43,18 @@ class RepairTracker:
         holders = self._record.shards[number].holders
         return bool(holders) and all(number in self._repaired_shards.get(node_id, ()) for node_id in holders)
 
+    def is_copied(self, number: int) -> bool:
+        """Return whether the holders of a shard have each of its blocks that any member has."""
+        holders = self._record.shards[number].holders
+        return bool(holders) and all(self._has_copied(node_id, number) for node_id in holders)
+
+    def _has_copied(self, node_id: str, number: int) -> bool:
+        return node_id in self._finished_ids or number in self._repaired_shards.get(node_id, ())
+
     def has_copies_without(self, node_ids: Collection[str]) -> bool:
         """Return whether each shard that node_ids store is known to be complete on some other holder."""
         return not self._record.catalog.versions or all(
-            any(
-                node_id not in node_ids and number in self._repaired_shards.get(node_id, ())
-                for node_id in shard.holders
-            )
+            any(node_id not in node_ids and self._has_copied(node_id, number) for node_id in shard.holders)
             for number, shard in enumerate(self._record.shards)
             if any(node_id in node_ids for node_id in shard.holders + shard.former_holders)
         )

@@ -121,7 +121,7 @@ class ThreadBackend:
 
     def _handle_tick(self) -> None:
         self._loop.call_later(TICK_INTERVAL, self._handle_tick)
-        self._bulk.close_idle_connections()
+        self._bulk.check_connections()
         if self.core.fatal_error is None:
             self.core.handle_tick(time.monotonic())
         self._schedule_advance()

@@ -215,6 +215,11 @@ class NodeMachine:
         if epoch.repaired_shards and not self._scheduler.result_receiver.shards_by_peer:
             self.link.report_repaired(epoch.context.epoch, epoch.repaired_shards)
             epoch.repaired_shards = []
+        if (
+            epoch.transfers.repair.lacks_only_lost_blocks
+            and not self._scheduler.result_receiver.shards_by_peer
+        ):
+            self.link.report_lost_remainder(epoch.context.epoch)
         if epoch.parent is not None:
             if byte_count := self.traffic.take_bytes():
                 epoch.context.tree.statistics["bytes_transferred"] += byte_count

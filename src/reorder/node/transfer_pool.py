@@ -82,7 +82,7 @@ class TransferPool:
         self._send_command(self._process_by_connection[connection_id], CloseConnection(connection_id))
 
     def handle_tick(self) -> None:
-        self.client.close_idle_connections()
+        self.client.check_connections()
         for process in self._processes.values():
             process.stopped_count = process.stopped_count + 1 if is_child_stopped(process.pid) else 0
             if process.stopped_count == MAX_STOPPED_CHECKS:

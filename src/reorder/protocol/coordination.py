@@ -97,6 +97,8 @@ class NodeHeartbeat(Heartbeat):
     former_shards: list[int]
     """Shards that the node keeps as a former holder."""
     is_draining: bool = False
+    lacks_only_lost_blocks: bool = False
+    """No member has the blocks that keep the node's other shards from being repaired."""
 
 
 class DriverHeartbeat(Heartbeat):

@@ -97,6 +97,7 @@ class CoordinatorLink:
         self._epoch = Epoch(0)
         self._suspects: list[str | None] = []
         self._repaired_shards: set[int] = set()
+        self._lacks_only_lost_blocks = False
         self._former_shards: set[int] = set()
         self._cut_number = 0
         self._commit_requests: deque[CommitRequest] = deque()
@@ -106,6 +107,7 @@ class CoordinatorLink:
         self._binding_bytes = 0
         self._is_draining = False
         self._stop_deadline = inf
+        network.set_peers((), self._coordinators)
 
     @property
     def is_drain_abandoned(self) -> bool:
@@ -158,6 +160,10 @@ class CoordinatorLink:
         if epoch == self._epoch:
             self._repaired_shards.update(shards)
             self._heartbeat_deadline = -inf
+
+    def report_lost_remainder(self, epoch: Epoch) -> None:
+        """Report that the blocks which this node still lacks are on no member."""
+        self._lacks_only_lost_blocks |= epoch == self._epoch
 
     def request_drain(self) -> None:
         """Hand this node's shards over. Shutdown follows when it may stop."""
@@ -300,11 +306,11 @@ class CoordinatorLink:
             }
         # A node may have been given the port of a coordinator that was replaced.
         self._known_coordinators.difference_update(member.address for member in view.members)
-        self._network.expect_peers(len(view.members))
+        self._network.set_peers([member.address for member in view.members], self._coordinators)
         self._epoch = view.epoch
         self._cut_number = view.catalog.cut_number
         self._suspects = []
-        self._repaired_shards = set()
+        self._repaired_shards, self._lacks_only_lost_blocks = set(), False
         self._commit_requests.clear()
         self._send_heartbeat()  # The leader sends no further view until this one is confirmed.
         return view
@@ -338,7 +344,9 @@ class CoordinatorLink:
             heartbeat = DriverHeartbeat(*common, self._identity, self.has_uncommitted_work)
         else:
             shards = sorted(self._repaired_shards), sorted(self._former_shards)
-            heartbeat = NodeHeartbeat(*common, self._identity, *shards, self._is_draining)
+            heartbeat = NodeHeartbeat(
+                *common, self._identity, *shards, self._is_draining, self._lacks_only_lost_blocks
+            )
         self._network.send(self._leader, heartbeat)
 
     def _send_commit_request(self) -> None:

@@ -1,6 +1,6 @@
 """The only interface through which a state machine reaches its peers."""
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterator
 from typing import Protocol
 
 from msgspec import Struct
@@ -22,8 +22,8 @@ class Network(Protocol):
         on_done runs exactly once, when the iterator is exhausted or abandoned.
         """
 
-    def expect_peers(self, peer_count: int) -> None:
-        """Prepare for links to this many peers."""
+    def set_peers(self, members: Collection[str], coordinators: Collection[str]) -> None:
+        """Prepare for links to these addresses, each of which may relay to the others."""
 
 
 class EpochNetwork:
@@ -47,5 +47,5 @@ class EpochNetwork:
         else:
             self._network.send_bulk(peer, messages, on_done)
 
-    def expect_peers(self, peer_count: int) -> None:
-        self._network.expect_peers(peer_count)
+    def set_peers(self, members: Collection[str], coordinators: Collection[str]) -> None:
+        self._network.set_peers(members, coordinators)

@@ -15,6 +15,15 @@ def format_address(host: str, port: int) -> str:
     return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
 
 
+def is_loopback_address(address: str) -> bool:
+    """Return whether address is known to be local without a name lookup."""
+    host = parse_address(address)[0]
+    try:
+        return is_loopback(host)
+    except ValueError:
+        return host == "localhost"
+
+
 def is_loopback(numeric_host: str) -> bool:
     address = ip_address(numeric_host)
     if isinstance(address, IPv6Address) and address.ipv4_mapped:

@@ -6,6 +6,7 @@
 
 A proof is an HMAC of the role and both nonces. Without TLS it also covers both socket addresses, so that a
 third process cannot relay it. Each end decides on TLS from its own socket: there is nothing to negotiate.
+A connection that the router has opened always uses TLS, because its ends may see different addresses.
 """
 
 import asyncio
@@ -21,13 +22,15 @@ from typing import Protocol, cast
 from reorder.transport.address import is_loopback
 from reorder.transport.credentials import Credentials
 from reorder.transport.framing import MAX_FRAME_BYTES, FrameReader, ProtocolError, make_frame
-from reorder.transport.routing import SERVICE_MARKER, Router
+from reorder.transport.hops import REQUEST_MARKER
+from reorder.transport.routing import Router
+from reorder.transport.stalls import StallDetector, set_reset_on_close
 from reorder.transport.timeouts import LinkTimeouts
 from reorder.transport.tls import TlsSession
 
 logger = logging.getLogger(__name__)
 
-MAGIC = b"reorder\x02"
+MAGIC = b"reorder\x03"
 NONCE_BYTES = 16
 HANDSHAKE_FRAME_BYTES = 64
 DIAL_HANDSHAKE_TIMEOUT_SECONDS = 120.0
@@ -61,12 +64,20 @@ class ConnectionOwner(Protocol):
 
 
 class Connection(asyncio.BufferedProtocol):
-    def __init__(self, owner: ConnectionOwner, is_dialer: bool) -> None:
+    def __init__(self, owner: ConnectionOwner, is_dialer: bool, is_routed: bool = False) -> None:
         self.is_dialer = is_dialer
+        self.is_routed = is_routed
+        self.is_relayed = False
+        self.relay: str | None = None
+        """The first hop of a relayed connection that this end has dialled."""
         self.is_writable = True
         self._owner = owner
         self._is_closed = False
-        self._may_request_service = not is_dialer
+        self._may_request_route = not (is_dialer or is_routed)
+        self._stall_detector: StallDetector | None = None
+        self._has_received = True
+        self._receive_time = 0.0
+        """Of the last poll at which _has_received was set."""
         self._transport: asyncio.Transport | None = None
         self._tls: TlsSession | None = None
         self._timeout: asyncio.TimerHandle | None = None
@@ -83,6 +94,19 @@ class Connection(asyncio.BufferedProtocol):
     def is_encrypted(self) -> bool:
         return self._tls is not None
 
+    @property
+    def is_idle(self) -> bool:
+        """As of the last call of is_stalled."""
+        return self._stall_detector is None or self._stall_detector.is_idle
+
+    def is_stalled(self, now: float, stall_seconds: float, expects_heartbeats: bool) -> bool:
+        if self._stall_detector is None or self._transport is None or self._transport.is_closing():
+            return False
+        if self._has_received:
+            self._has_received, self._receive_time = False, now
+        is_silent = self.is_relayed and expects_heartbeats and now - self._receive_time >= stall_seconds
+        return self._stall_detector.is_stalled(now, stall_seconds) or is_silent
+
     def set_frame_handler(self, on_frame: Callable[[memoryview], None]) -> None:
         self._reader.on_frame = on_frame
 
@@ -93,8 +117,12 @@ class Connection(asyncio.BufferedProtocol):
                 self._transport.get_extra_info("socket"),
                 self._owner.timeouts.silence_seconds,
             )
-            tcp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, self._owner.timeouts.has_keepalive)
-            tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, seconds // 2)
+            is_listening = self._owner.router.address is not None
+            has_keepalive = self._owner.timeouts.has_keepalive or not is_listening
+            tcp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, has_keepalive)
+            tcp_socket.setsockopt(
+                socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, seconds // 2 if is_listening else 1
+            )
             tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, seconds * 1000)
 
     def write_frames(self, frames: Sequence[bytes | bytearray]) -> int:
@@ -120,6 +148,13 @@ class Connection(asyncio.BufferedProtocol):
                 duplicate.shutdown(socket.SHUT_RDWR)
             self._transport.abort()
 
+    def reset(self) -> None:
+        """Close in a way that makes the peer resume its link, instead of failing it."""
+        self._stop_receiving()
+        if self._transport is not None and not self._transport.is_closing():
+            set_reset_on_close(self._transport.get_extra_info("socket"), True)
+            self._transport.abort()
+
     def refuse_peer(self, reason: object) -> None:
         logger.warning("Closing the connection with %s: %s", self._peer_address, reason)
         self.abort()
@@ -139,9 +174,10 @@ class Connection(asyncio.BufferedProtocol):
         )
         tcp_socket = transport.get_extra_info("socket")
         tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        if self._owner.force_tls or not is_loopback(peer_address[0]):
+        if self.is_routed or self._owner.force_tls or not is_loopback(peer_address[0]):
             for option in _REMOTE_SOCKET_OPTIONS:
                 tcp_socket.setsockopt(*option)
+            self._stall_detector = StallDetector(tcp_socket)
             self._tls = TlsSession(
                 self._owner.credentials, not self.is_dialer, self._write_ciphertext, self._send_challenge
             )
@@ -156,10 +192,11 @@ class Connection(asyncio.BufferedProtocol):
         return self._reader.get_buffer() if self._tls is None else self._owner.ciphertext_buffer
 
     def buffer_updated(self, nbytes: int) -> None:
-        if self._may_request_service:
-            self._may_request_service = False
-            if self.get_buffer(0)[:1] == SERVICE_MARKER:
-                self._pass_to_service(bytes(self.get_buffer(0)[1:nbytes]).decode(errors="replace"))
+        self._has_received = True
+        if self._may_request_route:
+            self._may_request_route = False
+            if self.get_buffer(0)[:nbytes] == REQUEST_MARKER:
+                self._pass_to_router()
                 return
         try:
             if self._tls is None:
@@ -169,14 +206,14 @@ class Connection(asyncio.BufferedProtocol):
         except (ProtocolError, ssl.SSLError) as error:
             self.refuse_peer(error)
 
-    def _pass_to_service(self, name: str) -> None:
-        if (service := self._owner.router.services.get(name)) is None or self._transport is None:
-            self.refuse_peer(f"there is no service {name[:32]!r}")
-            return
+    def _pass_to_router(self) -> None:
+        assert self._transport is not None
         duplicate = self._transport.get_extra_info("socket").dup()
         self._stop_receiving()
         self._transport.abort()
-        service(duplicate)
+        # The owner's timeouts are for links. Each service and each relay has its own.
+        duplicate.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, 0)
+        self._owner.router.accept_socket(duplicate)
 
     def eof_received(self) -> None:
         self.abort()

@@ -3,14 +3,16 @@
 All state about one peer is a link. It sends on one connection at a time, and has a second one, for receiving
 only, if both ends dialled at once. If a connection is reset or times out, the link dials again and
 resumes. It fails if that is refused or times out, or if either end closes a connection or exits.
+
+While a connection or a dial is stalled, the router searches for another route, and the link resumes on that.
 """
 
 import asyncio
-import errno
 import logging
 import secrets
 import socket
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterator
+from contextlib import suppress
 from functools import partial
 from itertools import count
 from typing import Any
@@ -25,14 +27,18 @@ from reorder.transport.credentials import Credentials
 from reorder.transport.dialing import DialQueue
 from reorder.transport.framing import ProtocolError, allocate_receive_buffer, make_frame
 from reorder.transport.link import LinkIdentity, PeerLink
+from reorder.transport.route_search import Route, is_silence
 from reorder.transport.routing import Router
 from reorder.transport.runtime import raise_descriptor_limit
+from reorder.transport.stall_monitor import StallMonitor
 from reorder.transport.timeouts import DEFAULT_TIMEOUTS, MANY_LINKS_COUNT, MANY_LINKS_TIMEOUTS
 
 logger = logging.getLogger(__name__)
 
 MAX_PENDING_HANDSHAKES = 4096
 """Accepting one more connection closes the oldest that has not completed its handshake."""
+
+LINK_SERVICE = "link"
 
 REDIAL_DELAY_SECONDS = 0.5
 """After a dial that found no route, as when address resolution timed out."""
@@ -48,8 +54,9 @@ class _Greeting(Struct, frozen=True, array_like=True):
     """First frame in each direction after authentication."""
 
     identity: LinkIdentity
-    is_resuming: bool
-    """The sender has used this link before, so the connection must not start a new one."""
+    resumed_identity: LinkIdentity | None
+    """The receiver's end, if the sender has used this link before. No new link may start."""
+    is_relayed: bool
 
 
 class Endpoint:
@@ -81,7 +88,9 @@ class Endpoint:
         self.credentials = credentials
         self.force_tls = force_tls
         self.timeouts = DEFAULT_TIMEOUTS
-        self.router = Router(lambda: self.timeouts.silence_seconds)
+        self.router = Router(credentials.secret, lambda: self.timeouts)
+        self.router.services[LINK_SERVICE] = self._accept_routed_socket
+        self._stall_monitor = StallMonitor(self.router, self._handle_stall)
         self.plaintext_buffer = allocate_receive_buffer()
         self.ciphertext_buffer = allocate_receive_buffer()
         self._decode_batch = msgspec.msgpack.Decoder(list[message_type]).decode
@@ -104,7 +113,7 @@ class Endpoint:
         """Accept connections on port, or on a free port if it is 0. Return the endpoint's new name."""
         family = socket.AF_INET6 if ":" in bind_host else socket.AF_INET
         listener = socket.create_server((bind_host, port), family=family, backlog=MAX_PENDING_HANDSHAKES)
-        self.name = format_address(advertised_host, listener.getsockname()[1])
+        self.name = self.router.address = format_address(advertised_host, listener.getsockname()[1])
         self._server = await asyncio.get_running_loop().create_server(
             self._accept_connection, sock=listener, backlog=MAX_PENDING_HANDSHAKES
         )
@@ -130,6 +139,11 @@ class Endpoint:
         else:
             asyncio.get_running_loop().call_soon(on_done)
 
+    def set_peers(self, members: Collection[str], coordinators: Collection[str]) -> None:
+        """Relay to these addresses on request, and use them as relays."""
+        self.expect_peers(len(members))
+        self.router.set_peers(members, coordinators)
+
     def expect_peers(self, peer_count: int) -> None:
         """From MANY_LINKS_COUNT on, permanently raise the timeouts and the descriptor limit."""
         if peer_count >= MANY_LINKS_COUNT and self.timeouts is not MANY_LINKS_TIMEOUTS:
@@ -146,6 +160,7 @@ class Endpoint:
     def close(self) -> None:
         """Stop permanently. Messages that send queued on an established link are still written."""
         self._is_closed = True
+        self.router.close()
         if self._server is not None:
             self._server.close()
         for connection in list(self._pending_handshakes):
@@ -163,6 +178,7 @@ class Endpoint:
 
     def _flush_links(self) -> None:
         links, self._unflushed_links = self._unflushed_links, {}
+        self._stall_monitor.watch_links(links)
         for link in links:
             link.write_control_frames()
         for link in links:
@@ -205,26 +221,43 @@ class Endpoint:
         self._links[link.peer] = link
         self.expect_peers(len(self._links))
 
-    def _start_connecting(self, link: PeerLink) -> None:
-        link.connect_task = asyncio.get_running_loop().create_task(self._connect_link(link))
+    def _start_connecting(
+        self, link: PeerLink, wait_seconds: float = DEFAULT_TIMEOUTS.resume_seconds
+    ) -> None:
+        """wait_seconds is for a peer that does not listen to resume the link."""
+        loop, router = asyncio.get_running_loop(), self.router
+        link.dial_time = loop.time()
+        self._stall_monitor.watch_links([link])
+        if router.needs_relay(link.peer) or (link.peer_identity and router.can_reroute(link.peer)):
+            self._start_reroute(link)
+        else:
+            link.connect_task = loop.create_task(self._connect_link(link, wait_seconds))
 
-    async def _connect_link(self, link: PeerLink) -> None:
+    async def _connect_link(self, link: PeerLink, wait_seconds: float) -> None:
         """Dial the peer, or wait for it to dial if it does not listen. A connection from it cancels this."""
         is_resuming = link.peer_identity is not None
         if ":" not in link.peer:
-            await asyncio.sleep(DEFAULT_TIMEOUTS.resume_seconds if is_resuming else 0)
-            reason = None
-        elif (error := await self._dial_peer(link, is_resuming)) is None:
+            await asyncio.sleep(wait_seconds if is_resuming else 0)
+            link.connect_task = None
+            self._fail_link(link, None)
             return
-        else:
-            is_down = isinstance(error, ConnectionRefusedError) and not is_resuming
-            reason = (
-                None
-                if is_down
-                else f"{'resuming' if is_resuming else 'the first dial'} failed with {error!r}"
-            )
+        error = await self._dial_peer(link, is_resuming)
         link.connect_task = None
-        self._fail_link(link, reason)
+        if isinstance(error, ConnectionRefusedError):
+            self.router.record_refusal(link.peer)
+            self._fail_dial(link, error)
+        elif error is not None and (link.reroute_task or self.router.can_reroute(link.peer)):
+            self._start_reroute(link)
+        elif error is not None:
+            self._fail_dial(link, error)
+
+    def _fail_dial(self, link: PeerLink, error: Exception) -> None:
+        is_resuming = link.peer_identity is not None
+        is_down = isinstance(error, ConnectionRefusedError) and not is_resuming
+        self._fail_link(
+            link,
+            None if is_down else f"{'resuming' if is_resuming else 'the first dial'} failed with {error!r}",
+        )
 
     async def _dial_peer(self, link: PeerLink, is_resuming: bool) -> Exception | None:
         """Return the last error if no connection was made. Only silence and a missing route are retried."""
@@ -250,25 +283,23 @@ class Endpoint:
                     await loop.create_connection(make_connection, *parse_address(link.peer))
                 return None
             except (OSError, UnicodeError) as error:
-                is_silent = (
-                    isinstance(error, TimeoutError) or getattr(error, "errno", 0) == errno.EHOSTUNREACH
-                )
-                if not is_silent or get_remaining_seconds() <= REDIAL_DELAY_SECONDS:
+                if not is_silence(error) or get_remaining_seconds() <= REDIAL_DELAY_SECONDS:
                     return error
             await asyncio.sleep(REDIAL_DELAY_SECONDS)
 
     def _stop_connecting(self, link: PeerLink) -> None:
         self._dial_queue.remove_link(link)
+        link.cancel_reroute()
         if link.connect_task is not None:
             link.connect_task.cancel()
             link.connect_task = None
 
-    def _accept_connection(self) -> Connection:
+    def _accept_connection(self, is_routed: bool = False) -> Connection:
         if len(self._pending_handshakes) >= MAX_PENDING_HANDSHAKES:
             oldest = next(iter(self._pending_handshakes))
             del self._pending_handshakes[oldest]
             oldest.refuse_peer(f"MAX_PENDING_HANDSHAKES={MAX_PENDING_HANDSHAKES} was reached")
-        connection = Connection(self, is_dialer=False)
+        connection = Connection(self, is_dialer=False, is_routed=is_routed)
         self._pending_handshakes[connection] = None
         return connection
 
@@ -305,6 +336,72 @@ class Endpoint:
                 {"message": f"on_link_failure raised for peer={link.peer}", "exception": error}
             )
 
+    # Rerouting
+
+    def _handle_stall(self, link: PeerLink) -> None:
+        if self.router.can_reroute(link.peer):
+            self._start_reroute(link)
+        elif ":" not in link.peer and (sender := link.get_greeted_sender()) is not None:
+            self._reset_sender(link, sender)  # Only the peer can dial.
+
+    def _reset_sender(self, link: PeerLink, sender: Connection) -> None:
+        link.sender = None
+        self._detach_connection(link, sender)
+        sender.reset()
+        self._start_connecting(link, self.timeouts.silence_seconds)
+
+    def _start_reroute(self, link: PeerLink) -> None:
+        if link.reroute_task is None:
+            link.reroute_task = asyncio.get_running_loop().create_task(self._reroute_link(link))
+
+    async def _reroute_link(self, link: PeerLink) -> None:
+        try:
+            route = await self.router.open_route(link.peer, LINK_SERVICE, after_failure=True)
+        except OSError as error:
+            link.reroute_task = None
+            is_waiting = link.sender or link.connect_task or not all(link.connections.values())
+            # A direct connection or dial that is still open has a timeout of its own.
+            if (
+                isinstance(error, ConnectionRefusedError)
+                or not is_waiting
+                or (link.sender and link.sender.is_relayed)
+            ):
+                self._fail_dial(link, error)
+            return
+        is_stalled, link.reroute_task = self._stall_monitor.is_stalled(link), None
+        if is_stalled:
+            await self._replace_sender(link, route)
+        else:
+            route.socket.close()
+
+    async def _replace_sender(self, link: PeerLink, route: Route) -> None:
+        loop = asyncio.get_running_loop()
+        self._stop_connecting(link)
+        for other in [other for other, is_greeted in link.connections.items() if not is_greeted]:
+            if other is not link.sender:
+                self._detach_connection(link, other)
+                other.reset()
+        link.replaced_connection = link.sender or link.replaced_connection
+        link.sender, link.dial_time = None, loop.time()
+        connection = Connection(self, is_dialer=True, is_routed=True)
+        connection.relay, connection.is_relayed = route.relay, route.relay is not None
+        self._attach_connection(link, connection)
+        await loop.create_connection(lambda: connection, sock=route.socket)
+
+    def _reset_replaced_connection(self, link: PeerLink) -> None:
+        replaced, link.replaced_connection = link.replaced_connection, None
+        if replaced is not None and replaced in link.connections and replaced is not link.sender:
+            self._detach_connection(link, replaced)
+            replaced.reset()
+
+    def _accept_routed_socket(self, tcp_socket: socket.socket) -> None:
+        async def accept_socket() -> None:
+            with suppress(OSError):
+                await loop.connect_accepted_socket(partial(self._accept_connection, True), tcp_socket)
+
+        loop = asyncio.get_running_loop()
+        self.router.start_task(accept_socket())
+
     # Events of a connection
 
     def handle_authenticated(self, connection: Connection) -> None:
@@ -321,7 +418,10 @@ class Endpoint:
         self._pending_handshakes.pop(connection, None)
         if (link := self._link_by_connection.get(connection)) is None:
             return
-        if not link.connections[connection]:
+        is_superseded = link.sender not in (None, connection) or connection is link.replaced_connection
+        if not link.connections[connection] and is_superseded:
+            self._detach_connection(link, connection)
+        elif not link.connections[connection]:
             self._fail_link(link, f"the handshake ended with {error or 'a close'!r}")
         elif error is None:
             self._fail_link(link, "the connection was closed")
@@ -335,7 +435,7 @@ class Endpoint:
             self._start_connecting(link)
 
     def _send_greeting(self, link: PeerLink, connection: Connection, is_sender: bool) -> None:
-        greeting = ((self.name, self._id, link.number), link.peer_identity is not None)
+        greeting = ((self.name, self._id, link.number), link.peer_identity, connection.is_relayed)
         connection.write_frames([make_frame(msgspec.msgpack.encode(greeting))])
         if is_sender:
             link.set_sender(connection)
@@ -357,6 +457,9 @@ class Endpoint:
             link.stream.acknowledge_next_frame()  # This shows the peer that the new connection delivers.
         link.peer_identity = greeting.identity
         link.connections[connection] = True
+        if connection.is_routed:
+            link.cancel_reroute()
+            self._reset_replaced_connection(link)
         self._dial_queue.remove_link(link)
         connection.set_frame_handler(partial(self._handle_frame, link))
 
@@ -365,7 +468,12 @@ class Endpoint:
         self._pending_handshakes.pop(connection, None)
         identity = greeting.identity
         link = self._links.get(identity.name)
-        if greeting.is_resuming and (link is None or link.peer_identity != identity):
+        connection.is_relayed = greeting.is_relayed
+        if (resumed := greeting.resumed_identity) is not None and (
+            link is None
+            or (resumed.endpoint_id, resumed.link_number) != (self._id, link.number)
+            or link.peer_identity not in (None, identity)
+        ):
             return None
         if link is not None and link.peer_identity is not None and link.peer_identity != identity:
             if identity.is_older_than(link.peer_identity):
@@ -382,9 +490,11 @@ class Endpoint:
             self._stop_connecting(link)
             for dialled in [other for other, is_greeted in link.connections.items() if not is_greeted]:
                 self._detach_connection(link, dialled)
-                dialled.abort()
+                dialled.reset()
         self._attach_connection(link, connection)
-        self._send_greeting(link, connection, link.sender is None or greeting.is_resuming)
+        self._send_greeting(
+            link, connection, link.sender is None or resumed is not None or connection.is_routed
+        )
         return link
 
     def _handle_frame(self, link: PeerLink, frame: memoryview) -> None:

@@ -3,6 +3,7 @@
 import asyncio
 from collections import deque
 from collections.abc import Callable, Iterator, Sequence
+from math import inf
 
 from msgspec import Struct
 
@@ -32,10 +33,13 @@ class PeerLink:
         "bulk_streams",
         "connect_task",
         "connections",
+        "dial_time",
         "is_open",
         "number",
         "peer",
         "peer_identity",
+        "replaced_connection",
+        "reroute_task",
         "sender",
         "stream",
     )
@@ -50,6 +54,12 @@ class PeerLink:
         """Whether the peer's greeting has arrived on each."""
         self.sender: Connection | None = None
         self.connect_task: asyncio.Task[None] | None = None
+        self.dial_time = inf
+        """When the connection that is not yet greeted was begun."""
+        self.reroute_task: asyncio.Task[None] | None = None
+        """Searches for a route, while the present connection or dial may still recover."""
+        self.replaced_connection: Connection | None = None
+        """A stalled sender. It is reset once the peer has switched to its replacement."""
         self.peer_identity: LinkIdentity | None = None
         self._stall: tuple[int, float] | None = None
         """(number, time) of the oldest unacknowledged frame when a connection first broke before it."""
@@ -58,6 +68,25 @@ class PeerLink:
     @property
     def has_bulk_data(self) -> bool:
         return bool(self.bulk_streams) or self.stream.has_bulk_segments
+
+    def get_greeted_sender(self) -> Connection | None:
+        return self.sender if self.sender is not None and self.connections[self.sender] else None
+
+    def cancel_reroute(self) -> None:
+        if self.reroute_task is not None:
+            self.reroute_task.cancel()
+            self.reroute_task = None
+
+    def write_heartbeats(self) -> bool:
+        """Show the peer that each relayed connection delivers, and return whether there is one.
+
+        The kernel of a paused relay acknowledges data, so TCP alone cannot tell.
+        """
+        relayed = [item for item, is_greeted in self.connections.items() if is_greeted and item.is_relayed]
+        for connection in relayed:
+            if connection.is_writable:
+                connection.write_frames([self.stream.make_acknowledgement()])
+        return bool(relayed)
 
     def set_sender(self, connection: Connection) -> None:
         self.sender = connection

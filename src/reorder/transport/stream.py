@@ -74,8 +74,11 @@ class FrameStream:
                 frames += [self._make_frame(*segment) for segment in _split_batch(batch, MAX_SEGMENT_BYTES)]
         if self.is_acknowledgement_due:
             self._unreported_bytes = 0
-            frames.append(_PREFIX.pack(_HEADER.size, _IS_ACKNOWLEDGEMENT, 0, self._received_count))
+            frames.append(self.make_acknowledgement())
         return frames
+
+    def make_acknowledgement(self) -> bytes:
+        return _PREFIX.pack(_HEADER.size, _IS_ACKNOWLEDGEMENT, 0, self._received_count)
 
     def take_bulk_frame(self, segment_bytes: int, compressor: Compressor | None) -> bytearray | None:
         """Return the next frame of what bulk_writer has encoded, if there is any."""

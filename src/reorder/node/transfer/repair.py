@@ -64,6 +64,9 @@ class Repair:
             self._pending_counts[shard] += 1
         self._complete_shards = [shard for shard, count in self._pending_counts.items() if not count]
         self.pending_count = sum(self._pending_counts.values())
+        self.lacks_only_lost_blocks = False
+        """No member has a pending block, and the other blocks of durable versions are on disk."""
+        self._is_saving_remainder = False
 
     @property
     def is_idle(self) -> bool:
@@ -80,6 +83,8 @@ class Repair:
                 self.start_block(next(iter(self._queue)))
             for key in self._verifier.advance():
                 self._finish_block(key)
+            if 0 < self.pending_count <= len(self._waiters.lost_keys) and not self._is_saving_remainder:
+                self._save_remainder()
         if not self._complete_shards:
             return []
         shards, self._complete_shards = self._complete_shards, []
@@ -87,6 +92,22 @@ class Repair:
             if shard in self._durable_keys:
                 self._context.store.persist(self._durable_keys[shard], partial(self._finish_persist, shard))
         return [shard for shard in shards if shard not in self._durable_keys]
+
+    def _save_remainder(self) -> None:
+        """A shard with a lost block is never repaired, but a draining node must still be able to leave."""
+        pending_keys = {
+            (version_id, block) for version_id, blocks in self._pending.items() for block in blocks
+        }
+        if self._delayed_blocks or not pending_keys <= self._waiters.lost_keys:
+            return
+
+        def finish_persist(disk_error: str | None) -> None:
+            self.lacks_only_lost_blocks = disk_error is None
+
+        self._is_saving_remainder, store = True, self._context.store
+        store.persist(
+            [key for keys in self._durable_keys.values() for key in keys if key in store], finish_persist
+        )
 
     def handle_tick(self, now: float) -> None:
         if self._delayed_blocks or self._delayed_shards:
