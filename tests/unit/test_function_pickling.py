@@ -102,3 +102,23 @@ def test_only_code_of_the_user_that_reaches_another_library_can_change_one():
     assert not can_change_libraries(partial(scale_value, offset=np.arange(3)))
     assert not can_change_libraries(pytest.approx)
     assert can_change_libraries(lambda tile: pytest.approx(tile))
+
+
+def test_an_error_names_the_variable_that_cannot_be_pickled():
+    settings, scale = {"rows": (row for row in "ab")}, 2
+
+    def read_rows(tile):
+        return settings["rows"]
+
+    with pytest.raises(TypeError, match="read_rows captures the whole variable 'settings' of type dict"):
+        pack_object(lambda tile: scale * read_rows(tile))
+
+
+def test_the_ufunc_inside_a_function_of_numba_is_pickled():
+    numba = pytest.importorskip("numba")
+
+    @numba.guvectorize(["(float64[:], float64[:])"], "(n)->()")
+    def find_last(values, result):
+        result[0] = values[-1]
+
+    assert pack_object(find_last.ufunc).load()(np.arange(6.0).reshape(2, 3)).tolist() == [2, 5]

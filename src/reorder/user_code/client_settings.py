@@ -4,6 +4,7 @@ They can contain credentials. They travel with each launch, and are part of no s
 """
 
 import os
+import posix
 import re
 import sys
 from functools import cache, lru_cache
@@ -45,6 +46,7 @@ class ClientSettings(Struct, frozen=True, array_like=True, gc=False):
 
 
 _NO_SETTINGS = ClientSettings()
+_last_variables: dict[bytes, bytes] = {}
 _changed_names: set[bytes] = set()
 _pickled_options: dict[str, tuple[Options, bytes]] = {}
 """By library, its options at the last launch and the pickle of their changes."""
@@ -52,9 +54,12 @@ _pickled_options: dict[str, tuple[Options, bytes]] = {}
 
 def record_changed_variables() -> dict[bytes, bytes]:
     """Return the present variables. Call this also before starting nodes, which inherit those values."""
-    variables, initial_variables = os.environb.copy(), _read_initial_variables()
-    _changed_names.update(name for name, _ in variables.items() ^ initial_variables.items())
-    return variables
+    # os.environ keeps its contents in posix.environ, and takes 50 times as long to copy.
+    if posix.environ != _last_variables:
+        _last_variables.clear()
+        _last_variables.update(posix.environ)
+        _changed_names.update(name for name, _ in _last_variables.items() ^ _read_initial_variables().items())
+    return posix.environ
 
 
 @cache

@@ -5,6 +5,7 @@ Every task therefore starts from the code and state that the driver had at the l
 is unpicklable or very large, the modules travel as source text instead. See journal/user-modules.md.
 """
 
+import gc
 import io
 import os
 import pickle
@@ -18,6 +19,7 @@ from types import BuiltinFunctionType, FunctionType, ModuleType
 from typing import Any, TypeVar
 
 import cloudpickle
+import numpy as np
 from cloudpickle.cloudpickle import (
     _class_reduce,
     _class_setstate,
@@ -73,6 +75,19 @@ def _looks_up_globals(facts: CodeFacts) -> bool:
     return has_query or not facts.names.isdisjoint(_GLOBAL_REFLECTION_NAMES)
 
 
+def _is_numba_object(value: object) -> bool:
+    return str(type(value).__module__).startswith("numba.") and callable(value)
+
+
+@lru_cache(maxsize=256)
+def _find_numba_owner(ufunc: np.ufunc) -> object:
+    """Return the function that Numba has compiled to ufunc, or None. Only that function can be pickled."""
+    if "numba" not in sys.modules or getattr(np, ufunc.__name__, None) is ufunc:
+        return None
+    candidates = filter(_is_numba_object, gc.get_objects())
+    return next((item for item in candidates if getattr(item, "__dict__", {}).get("ufunc") is ufunc), None)
+
+
 class _Call:
     """Pickles as a call of function."""
 
@@ -101,6 +116,8 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         self._module_references: dict[ModuleType, _Call] = {}
         self._namespaces: dict[int, dict[str, Any]] = {}
         self._classifier = Classifier()
+        self._variables: list[tuple[str, str, Any]] = []
+        """The qualified name of each function, with the name and value of each variable that it captures."""
 
     def pickle_value(self, value: object) -> tuple[bytes, CodeManifest]:
         self.dump(_Call(code_loading.select_value, value, _PendingAttributes()))
@@ -108,6 +125,18 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         return self._buffer.getvalue(), self._classifier.make_manifest(
             value, bool(self.user_module_names), sources
         )
+
+    def name_unpicklable_variable(self, error: Exception) -> None:
+        """Add a note to the error of pickle_value that names a captured variable which cannot be pickled."""
+        for function_name, name, value in reversed(self._variables):
+            try:
+                _CodePickler(self._captures_modules).pickle_value(value)
+            except Exception:
+                error.add_note(
+                    f"{function_name} captures the whole variable {name!r} of type {type(value).__name__}. "
+                    "Assign the part that it needs to a variable of its own, or pass that as an argument."
+                )
+                return
 
     def persistent_id(self, value: object) -> None:
         """The only hook that sees strings."""
@@ -130,7 +159,9 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
             return _LOCK_CONSTRUCTORS[value_type], ()
         if value_type is TypeVar and is_user_module(value.__module__) and self._captures_modules:
             return _make_typevar, _decompose_typevar(value)
-        if str(value_type.__module__).startswith("numba.") and callable(value) and not self._is_nested:
+        if value_type is np.ufunc and (owner := _find_numba_owner(value)) is not None:
+            return getattr, (owner, "ufunc")
+        if _is_numba_object(value) and not self._is_nested:
             return self._reduce_compiled_function(value)
         if issubclass(value_type, PurePath):
             return value_type, (os.fspath(value),)
@@ -170,7 +201,11 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         if self._classifier.record_code(function.__code__):
             self._record_imports(function)
         arguments = (facts.data, self._get_namespace(function, facts))
-        state = get_function_state(function, facts)
+        _, global_values, cell_values, _ = state = get_function_state(function, facts)
+        cells = {function.__code__.co_freevars[index]: value for index, value in cell_values.items()}
+        self._variables += [
+            (function.__qualname__, name, value) for name, value in (global_values | cells).items()
+        ]
         return code_loading.create_function, arguments, state, None, None, code_loading.set_function_state
 
     def _reduce_compiled_function(self, function: Any) -> Any:
@@ -284,15 +319,25 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         return restore_modules, (capture_modules(names),)
 
 
+def _pickle_with_sources(value: object) -> tuple[bytes, CodeManifest]:
+    pickler = _CodePickler(captures_modules=False)
+    try:
+        return pickler.pickle_value(value)
+    except Exception as error:
+        pickler.name_unpicklable_variable(error)
+        raise
+
+
 def pickle_with_modules(value: object) -> tuple[bytes, CodeManifest]:
     pickler = _CodePickler(captures_modules=True)
     try:
         data, manifest = pickler.pickle_value(value)
         if len(data) <= MAX_MODULE_STATE_BYTES or not pickler.user_module_names:
             return data, manifest
-    except Exception:
+    except Exception as error:
         if not pickler.user_module_names:
+            pickler.name_unpicklable_variable(error)
             raise
-        return _CodePickler(captures_modules=False).pickle_value(value)
-    smaller = _CodePickler(captures_modules=False).pickle_value(value)
+        return _pickle_with_sources(value)
+    smaller = _pickle_with_sources(value)
     return smaller if len(data) - len(smaller[0]) > MAX_MODULE_STATE_BYTES else (data, manifest)
