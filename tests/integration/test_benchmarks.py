@@ -34,3 +34,13 @@ def test_benchmark_writes_a_report(shared_cluster, command, key):
     report = json.loads(process.stdout)
     assert report["benchmark"].split()[0] == command.split()[0]
     assert report[key]
+
+
+@pytest.mark.long
+def test_recovery_benchmark_kills_a_node_of_its_own_cluster():
+    command = "-m benchmarks.job_recovery M2 --shape 24 70 120 --nodes 3 --runs 1"
+    process = subprocess.run(
+        [sys.executable, *command.split()], cwd=REPOSITORY, capture_output=True, text=True
+    )
+    assert process.returncode == 0, process.stderr
+    assert json.loads(process.stdout)["disturbed"][0]["errors"]

@@ -40,7 +40,7 @@ class DrainableNode(SimulatedNode):
 
 
 class SimulatedCluster:
-    def __init__(self, seed, node_count=None, mean_task_time=None):
+    def __init__(self, seed, node_count=None, mean_task_time=None, memory_bytes=None):
         self.scheduler = Scheduler(seed)
         random = self._random = self.scheduler.random
         self.network = SimulatedNetwork(self.scheduler, random.choice([0.0001, 0.0003, 0.003]))
@@ -59,7 +59,7 @@ class SimulatedCluster:
         self.nodes = {}
         self.drained_members = set()
         """Those whose drain has started."""
-        self._memory_bytes = random.choice([1 << 10, 1 << 20, 1 << 20])
+        self._memory_bytes = memory_bytes or random.choice([1 << 10, 1 << 20, 1 << 20])
         self._numbers = count(1)
         self._deadline = PROGRESS_TIMEOUT
         node_count = node_count or random.choice([2, 3, 3, 4, 4, 5, 7])

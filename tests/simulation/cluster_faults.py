@@ -114,6 +114,12 @@ class FaultInjector:
         self._network.processes[name].pause()
         self._call_later(self._draw_duration(), self._network.processes[name].resume)
 
+    def _pause_node(self):
+        """The node is evicted, and returns with all its memory."""
+        process = self._choose_node().process
+        process.pause()
+        self._call_later(self._random.uniform(1, 5), process.resume)
+
     def _partition_process(self):
         names = self._get_names()
         self._partition_network([names.pop(self._random.randrange(len(names)))], names)

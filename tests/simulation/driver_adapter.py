@@ -23,6 +23,18 @@ def draw_constants(random):
     ]
 
 
+def get_replay_constants(replay_kind):
+    """Return the constants that select the "restricted" or the "full" replay."""
+    if replay_kind == "full":
+        return [(replay, "MIN_REPLAY_SECONDS", inf)]
+    return [
+        (replay, "MIN_REPLAY_SECONDS", 0),
+        (replay, "PLANNED_BLOCKS_PER_SECOND", inf),
+        (reduced_versions, "MIN_REDUCTION_FACTOR", 2),
+        (reduced_versions, "MIN_TASK_SECONDS", 0),
+    ]
+
+
 def get_view(core):
     return core.view
 

@@ -4,6 +4,8 @@ import signal
 from dataclasses import dataclass, field
 from math import inf
 
+import numpy as np
+
 from reorder.protocol.messages import TaskProperties
 
 __reorder_installed__ = True  # Pickle by reference, because the simulator shares TaskCapture.state.
@@ -65,6 +67,11 @@ def transform_tile(tile, step, block_id=None, failing=(), crashing=(), slow=(), 
     if block_id in crashing:
         _exit_executor(signal.SIGSEGV)
     return 3 * tile + step
+
+
+def add_neighbors(values):
+    """Return the sum of each element, the one above it and the one to its right, with periodic edges."""
+    return values + np.roll(values, 1, axis=0) + np.roll(values, -1, axis=1)
 
 
 def run_forever(tile):

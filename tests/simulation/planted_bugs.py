@@ -5,10 +5,10 @@ python -m tests.simulation.planted_bugs SEED_COUNT [NAME ...] prints how many se
 
 import sys
 
-from tests.simulation import driver_bugs, node_bugs
+from tests.simulation import driver_bugs, node_bugs, replay_bugs
 from tests.simulation.system import run_seed
 
-PLANTED_BUGS = driver_bugs.PLANTED_BUGS | node_bugs.PLANTED_BUGS
+PLANTED_BUGS = driver_bugs.PLANTED_BUGS | node_bugs.PLANTED_BUGS | replay_bugs.PLANTED_BUGS
 
 
 def iterate_detections(plant_bug, seeds):

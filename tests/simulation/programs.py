@@ -255,6 +255,15 @@ class OperationFactory:
             return self._map_tiles(kernels.run_forever, lambda x, y: x)
         return self._transform_tiles()
 
+    def make_stencil(self):
+        return Operation(
+            lambda x, y: ro.map_overlap(
+                kernels.add_neighbors, x, depth=1, boundary="periodic", dtype=np.int64
+            ),
+            lambda x, y: kernels.add_neighbors(x),
+            is_fallible=True,
+        )
+
     def make_slow_map(self):
         return self._transform_tiles(slow=self._draw_tiles())
 
@@ -305,6 +314,7 @@ OPERATION_WEIGHTS = {
     "fill": 3,
     "power": 1,
     "map": 6,
+    "stencil": 1,
     "slow_map": 0.5,
     "failure": 3,
     "crash": 0.3,

@@ -37,6 +37,28 @@ SCENARIOS = {
     "hidden_noise": Scenario(
         Profile.SINGLE, ("hidden_noise", "chain", "read", "read", "settle"), ("restart_node",), _RARE_COMMITS
     ),
+    "lost_blocks": Scenario(
+        Profile.CRASHES,
+        (
+            *["stencil", "stencil", "map", "chain", "fill", "assignment", "accumulation"],
+            *["reduction", "rechunk", "source", "small_tiles", "view", "hidden_noise", "read", "settle"],
+        ),
+        ("restart_node", "restart_node", "add_node", "drain_nodes", "stagger_epoch"),
+        _RARE_COMMITS,
+    ),
+    "resumed_launches": Scenario(
+        Profile.SINGLE,
+        ("slow_map", "hidden_noise", "hidden_noise", "stencil", "reduction", "reduction", "chain", "read"),
+        ("replace_node", "restart_node"),
+        (*_RARE_COMMITS, ("mode", "deferred"), ("max_window_launches", 4096), ("min_block_elements", 1)),
+        mean_task_time=0.005,
+    ),
+    "evicted_nodes": Scenario(
+        Profile.TRANSIENT,
+        ("hidden_noise", "hidden_noise", "chain", "stencil", "map", "failure", "sleep"),
+        ("pause_node", "pause_node", "stagger_epoch"),
+        _RARE_COMMITS,
+    ),
     "changing_sources": Scenario(
         Profile.SINGLE,
         (*["source", "read"] * 2, "chain", "fill", "map", "change_source", "overwrite_source", "settle"),

@@ -23,7 +23,7 @@ from tests.simulation.checker import CheckedProgram
 from tests.simulation.scenarios import MIXED_SCENARIOS, SCENARIOS
 
 
-def run_seed(seed, scenario_name=None, trace=lambda *items: None):
+def run_seed(seed, scenario_name=None, trace=lambda *items: None, replay_kind=None):
     """Return counters of what the run covered, or raise an exception with a note that names the seed."""
     scenario = SCENARIOS[scenario_name] if scenario_name else MIXED_SCENARIOS[seed % len(MIXED_SCENARIOS)]
     with ExitStack() as resources:
@@ -31,6 +31,8 @@ def run_seed(seed, scenario_name=None, trace=lambda *items: None):
         for adapter in (node_adapter, driver_adapter, front_end_adapter):
             for replacement in adapter.draw_constants(random):
                 resources.enter_context(patch.object(*replacement))
+        for replacement in driver_adapter.get_replay_constants(replay_kind) if replay_kind else ():
+            resources.enter_context(patch.object(*replacement))
         stdout = resources.enter_context(redirect_stdout(io.StringIO()))
         # The time at which an array is dropped must not depend on what the process allocated earlier.
         gc.freeze()
@@ -45,6 +47,7 @@ def run_seed(seed, scenario_name=None, trace=lambda *items: None):
             options = f"--first {seed} --seeds 1 --trace" + f" --scenario {scenario_name}" * bool(
                 scenario_name
             )
+            options += f" --replay {replay_kind}" * bool(replay_kind)
             error.add_note(f"Reproduce with: python -m tests.simulation.system {options}")
             raise
         statistics = program.statistics + Counter(simulated_seconds=program.cluster.scheduler.now)
@@ -53,10 +56,10 @@ def run_seed(seed, scenario_name=None, trace=lambda *items: None):
 
 
 def _try_seed(run):
-    scenario_name, seed = run
+    scenario_name, seed, replay_kind = run
     start = time.process_time()
     try:
-        statistics = run_seed(seed, scenario_name)
+        statistics = run_seed(seed, scenario_name, replay_kind=replay_kind)
     except BaseException as error:  # A program's KeyboardInterrupt must not end the worker.
         frame = traceback.extract_tb(error.__traceback__)[-1]
         print(f"scenario={scenario_name} seed={seed}: {frame.name}: {error!r:.300}", flush=True)
@@ -74,13 +77,16 @@ def main():
     )
     parser.add_argument("--scenario", choices=SCENARIOS, help="restrict the kinds of step and fault")
     parser.add_argument("--all-scenarios", action="store_true", help="run the seeds in each named scenario")
+    parser.add_argument("--replay", choices=["restricted", "full"], help="by default each seed chooses")
     options = parser.parse_args()
     seeds = range(options.first, options.first + options.seeds)
-    runs = list(product(SCENARIOS if options.all_scenarios else [options.scenario], seeds))
+    runs = list(product(SCENARIOS if options.all_scenarios else [options.scenario], seeds, [options.replay]))
     totals = Counter()
     if options.trace:
-        for scenario_name, seed in runs:
-            totals += run_seed(seed, scenario_name, lambda *items: print(*items, file=sys.stderr))
+        for scenario_name, seed, replay_kind in runs:
+            totals += run_seed(
+                seed, scenario_name, lambda *items: print(*items, file=sys.stderr), replay_kind
+            )
     else:
         with Pool(options.jobs) as pool:
             totals = sum(pool.imap_unordered(_try_seed, runs, chunksize=5), totals)
