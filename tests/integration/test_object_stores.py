@@ -1,8 +1,10 @@
 """Reads and writes against an S3 server on the loopback interface, and against Icechunk."""
 
-import copy
+import asyncio
+import contextlib
 import functools
 import http.server
+import itertools
 import json
 import logging
 import shutil
@@ -15,7 +17,6 @@ import uuid
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-import msgspec
 import numpy as np
 import pytest
 import xarray as xr
@@ -27,6 +28,7 @@ from reorder.files import zarr_transaction
 from reorder.files.object_store import clients, publication, staging
 from reorder.files.object_store.event_loop import wait_for
 from reorder.files.object_store.fsspec_clients import S3Client
+from reorder.files.object_store.store_client import StoreClient
 
 s3fs = pytest.importorskip("s3fs")
 moto_application = pytest.importorskip("moto.moto_server.werkzeug_app")
@@ -48,7 +50,10 @@ with ro.connect(address):
 """
 
 request_hooks = {}
-"""The server removes a hook and calls it before the first PUT request whose path ends with its key."""
+"""By method and the end of the path and query. The server removes a hook and calls it before that request."""
+
+UPLOAD_REQUEST = ("POST", "store.zarr/c/2/0?uploads")
+COMPLETION_REQUEST = ("POST", "store.zarr/c/2/0?uploadId")
 
 
 @pytest.fixture(scope="module")
@@ -56,9 +61,10 @@ def options():
     application = moto_application.create_backend_app("s3")
 
     def handle_request(environment, start_response):
-        for suffix in list(request_hooks):
-            if environment["REQUEST_METHOD"] == "PUT" and environment["PATH_INFO"].endswith(suffix):
-                request_hooks.pop(suffix)()
+        target = f"{environment['PATH_INFO']}?{environment['QUERY_STRING'].partition('=')[0]}".rstrip("?")
+        for method, suffix in list(request_hooks):
+            if environment["REQUEST_METHOD"] == method and target.endswith(suffix):
+                request_hooks.pop((method, suffix))()
         return application(environment, start_response)
 
     logging.getLogger("werkzeug").setLevel(logging.ERROR)
@@ -147,23 +153,23 @@ def test_failed_append_changes_nothing_and_readers_survive_the_retry(tmp_path, u
 
 def test_next_reader_completes_an_abandoned_publication(url, options, monkeypatch):
     zarr.create_array(url, data=VALUES, chunks=(2, 6), storage_options=options)
-    copy_object = S3Client.copy_object
+    complete_upload = S3Client.complete_upload
 
-    async def copy_or_fail(client, source_key, destination_key):
-        if destination_key == "c/1/0":
+    async def complete_or_fail(client, key, upload):
+        if key == "c/1/0":
             raise ConnectionError
-        await copy_object(client, source_key, destination_key)
+        await complete_upload(client, key, upload)
 
     def write_and_vanish():
         with pytest.raises(ConnectionError):
             ro.to_zarr(ro.asarray(-VALUES, chunks=(4, 6)), url, overwrite=True, storage_options=options)
 
     with monkeypatch.context() as patch:
-        patch.setattr(S3Client, "copy_object", copy_or_fail)
+        patch.setattr(S3Client, "complete_upload", complete_or_fail)
         patch.setattr(staging.ObjectStagingArea, "close", lambda area: None)
         (thread := threading.Thread(target=write_and_vanish)).start()
         thread.join()
-    with pytest.raises(FileNotFoundError):
+    with pytest.raises(json.JSONDecodeError):
         zarr.open_array(url, mode="r", storage_options=options)
     np.testing.assert_array_equal(ro.from_zarr(url, storage_options=options).compute(), -VALUES)
 
@@ -328,23 +334,13 @@ def test_zip_store_is_written_read_and_checked(tmp_path, monkeypatch):
         opened.t.sum().item()
 
 
-def test_abandoned_publication_has_one_successor(url, options):
-    client = clients.make_client(zarr.storage.FsspecStore.from_url(url, storage_options=options))
-    owner_name, staged_prefix = "0" * 16 + "-1-1-" + "0" * 12, ".reorder-staging/1-a/staged"
-    plan = publication.Plan(owner_name, 0.0, staged_prefix)
-    wait_for(client.write_object(".reorder-staging/plan.json", msgspec.json.encode(plan)))
-    assert publication._take_over_plan(client, copy.copy(plan))
-    with ThreadPoolExecutor(1) as pool:
-        assert not pool.submit(publication._take_over_plan, client, copy.copy(plan)).result()
-
-
-@pytest.mark.parametrize(("suffix", "sign"), [("/staged/c/2/0", 1), ("store.zarr/c/2/0", -1)])
-def test_killed_client_leaves_the_old_or_the_new_store(client, cluster, url, options, suffix, sign):
+@pytest.mark.parametrize(("request_key", "sign"), [(UPLOAD_REQUEST, 1), (COMPLETION_REQUEST, -1)])
+def test_killed_client_leaves_the_old_or_the_new_store(client, cluster, url, options, request_key, sign):
     zarr.create_array(url, data=VALUES, chunks=(2, 6), storage_options=options)
     client.close()
     arguments = [cluster.address, url, json.dumps(options)]
     with subprocess.Popen([sys.executable, "-c", CLIENT_PROGRAM, *arguments]) as process:
-        request_hooks[suffix] = process.kill
+        request_hooks[request_key] = process.kill
     assert process.returncode == -signal.SIGKILL
     with ro.connect(cluster.address):
         array = ro.from_zarr(url, storage_options=options)
@@ -353,11 +349,215 @@ def test_killed_client_leaves_the_old_or_the_new_store(client, cluster, url, opt
     np.testing.assert_array_equal(zarr.open_array(url, mode="r", storage_options=options), sign * VALUES + 1)
 
 
+def make_store_client(url, options):
+    return clients.make_client(zarr.storage.FsspecStore.from_url(url, storage_options=options))
+
+
+def list_uploads(url, options):
+    prefix = url.removeprefix("s3://bucket/")
+    page = s3fs.S3FileSystem(**options).call_s3("list_multipart_uploads", Bucket="bucket", Prefix=prefix)
+    return page.get("Uploads", [])
+
+
+def test_chunks_are_not_copied_and_a_failed_write_leaves_no_upload(tmp_path, url, options, monkeypatch):
+    copied_keys, copy_object = [], S3Client.copy_object
+
+    async def record_copy(client, source_key, destination_key):
+        copied_keys.append(destination_key)
+        await copy_object(client, source_key, destination_key)
+
+    monkeypatch.setattr(S3Client, "copy_object", record_copy)
+    xr.Dataset({"t": (("time", "x"), VALUES)}).chunk(time=2).to_zarr(url, storage_options=options)
+    assert "t/zarr.json" in copied_keys
+    assert not [key for key in copied_keys if key.startswith("t/c/")]
+    monkeypatch.setattr(zarr_transaction.ZarrTransaction, "_check_conflicts", lambda transaction: 1 / 0)
+    before = read_objects(url, options)
+    with pytest.raises(ZeroDivisionError):
+        xr.open_zarr(url, storage_options=options).to_zarr(url, append_dim="time", storage_options=options)
+    assert (read_objects(url, options), list_uploads(url, options)) == (before, [])
+
+
+def test_writer_retries_after_a_reader_has_aborted_its_publication(url, options, monkeypatch):
+    zarr.create_array(url, data=VALUES, chunks=(2, 6), storage_options=options)
+    monkeypatch.setattr(publication, "LOCK_IDLE_TIMEOUT", 0)
+    check_conflicts, observed = zarr_transaction.ZarrTransaction._check_conflicts, []
+
+    def read_during_validation(transaction):
+        if not observed:
+            with ThreadPoolExecutor(1) as pool:
+                pool.submit(publication.wait_for_publication, make_store_client(url, options)).result()
+        observed.append(zarr.open_array(url, mode="r", storage_options=options)[...])
+        check_conflicts(transaction)
+
+    monkeypatch.setattr(zarr_transaction.ZarrTransaction, "_check_conflicts", read_during_validation)
+    ro.to_zarr(ro.asarray(-VALUES, chunks=(4, 6)), url, overwrite=True, storage_options=options)
+    np.testing.assert_array_equal(observed, [VALUES, VALUES])
+    np.testing.assert_array_equal(zarr.open_array(url, mode="r", storage_options=options), -VALUES)
+    assert len(read_objects(url, options)) == 3
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("has_uploads", [True, False])
+def test_writer_that_resumes_at_any_request_changes_no_later_store(url, options, monkeypatch, has_uploads):
+    """The writer pauses before request pause_index. Another client settles it and replaces the store."""
+    monkeypatch.setattr(publication, "LOCK_IDLE_TIMEOUT", 0)
+    monkeypatch.setattr(S3Client, "has_uploads", has_uploads)
+    # The conditional deletion of S3, which this server ignores.
+    monkeypatch.setattr(S3Client, "delete_versions", StoreClient.delete_versions)
+    settle_publication, request_count = publication.settle_publication, 0
+
+    def replace_store():
+        publication.wait_for_publication(make_store_client(url, options))
+        actual = zarr.open_array(url, mode="r", storage_options=options)[...]
+        assert np.array_equal(actual, VALUES if pause_index == 0 else -VALUES[:4])
+        zarr.create_array(objects := {}, data=VALUES * 2, chunks=(3, 6))
+        s3fs.S3FileSystem(**options).pipe({f"{url}/{key}": data.to_bytes() for key, data in objects.items()})
+
+    class PausingClient:
+        def __init__(self, client):
+            self._client = client
+
+        def __getattr__(self, name):
+            async def pause_and_call(*args):
+                nonlocal request_count, replacement
+                if (request_count := request_count + 1) == pause_index + 1:
+                    replacement = asyncio.ensure_future(asyncio.to_thread(replace_store))
+                if replacement is not None:
+                    await replacement
+                return await getattr(self._client, name)(*args)
+
+            return pause_and_call
+
+    async def settle_with_pause(client, lock, proposal):
+        is_owner = proposal.state == "committed"
+        return await settle_publication(PausingClient(client) if is_owner else client, lock, proposal)
+
+    monkeypatch.setattr(publication, "settle_publication", settle_with_pause)
+    for pause_index in itertools.count():
+        zarr.create_array(url, data=VALUES, chunks=(4, 6), overwrite=True, storage_options=options)
+        request_count, replacement = 0, None
+        # Only an update that had not committed may fail, because of the later one.
+        with pytest.raises(FileExistsError) if pause_index == 0 else contextlib.nullcontext():
+            ro.to_zarr(ro.asarray(-VALUES[:4]), url, overwrite=True, storage_options=options)
+        if replacement is None:
+            break
+        replacement.result()
+        np.testing.assert_array_equal(zarr.open_array(url, mode="r", storage_options=options), VALUES * 2)
+    assert pause_index > 8
+
+
+@pytest.mark.parametrize("lost_object", ["upload", "metadata"])
+def test_update_that_is_not_wholly_staged_is_discarded(url, options, monkeypatch, lost_object):
+    zarr.create_array(url, data=VALUES, chunks=(2, 6), storage_options=options)
+    file_system, before = s3fs.S3FileSystem(**options, use_listings_cache=False), read_objects(url, options)
+    run_staging_tasks = zarr_transaction.run_staging_tasks
+
+    def run_and_remove(*args):
+        results, upload = run_staging_tasks(*args), list_uploads(url, options)[0]
+        if lost_object == "upload":
+            file_system.call_s3(
+                "abort_multipart_upload", Bucket="bucket", Key=upload["Key"], UploadId=upload["UploadId"]
+            )
+        else:
+            file_system.rm(file_system.glob(f"{url}/.reorder-staging/*/staged/zarr.json"))
+        return results
+
+    monkeypatch.setattr(zarr_transaction, "run_staging_tasks", run_and_remove)
+    with pytest.raises(FileNotFoundError, match="discarded"):
+        ro.to_zarr(ro.asarray(-VALUES, chunks=(4, 6)), url, overwrite=True, storage_options=options)
+    assert read_objects(url, options) == before
+
+
+def test_service_without_conditional_writes_is_refused_before_any_task(client, url, options, monkeypatch):
+    monkeypatch.setattr(S3Client, "create_object", S3Client.write_object)
+    monkeypatch.setattr(zarr_transaction, "run_staging_tasks", None)
+    with pytest.raises(NotImplementedError, match="If-None-Match"):
+        ro.to_zarr(ro.asarray(VALUES), url, storage_options=options)
+    assert not read_objects(url, options)
+
+
+def test_plan_that_release_0_2_left_is_completed(url, options, monkeypatch):
+    monkeypatch.setattr(publication, "LOCK_IDLE_TIMEOUT", 0)
+    zarr.create_array(url, data=VALUES, chunks=(4, 6), storage_options=options)
+    zarr.create_array(
+        f"{url}/{(prefix := '.reorder-staging/1-a/staged')}", data=-VALUES, storage_options=options
+    )
+    steps = {"removed_metadata": ["zarr.json"], "removed_chunks": ["c/1/0"], "copied": ["c/0/0", "zarr.json"]}
+    plan = {"owner_name": "a", "heartbeat_time": 0.0, "staged_prefix": prefix, "steps": steps, "format": 1}
+    wait_for(make_store_client(url, options).write_object(publication.LOCK_KEY, json.dumps(plan).encode()))
+    np.testing.assert_array_equal(ro.from_zarr(url, storage_options=options).compute(), -VALUES)
+
+
+@pytest.mark.parametrize("omitted_name", ["zarr.json", "c/1/0"])
+def test_incomplete_listing_gives_no_fill_values(url, options, monkeypatch, omitted_name):
+    zarr.create_array(url, data=VALUES, chunks=(4, 6), storage_options=options)
+    list_objects = S3Client.list_objects
+
+    async def list_some_objects(client, prefix):
+        objects = await list_objects(client, prefix)
+        return (
+            {}
+            if omitted_name == "zarr.json" and not prefix
+            else {name: info for name, info in objects.items() if name != omitted_name}
+        )
+
+    monkeypatch.setattr(S3Client, "list_objects", list_some_objects)
+    array = ro.from_zarr(url, storage_options=options)
+    if omitted_name == "c/1/0":
+        with pytest.raises(SourceChangedError, match="missing from the listing"):
+            array.compute()
+        return
+    np.testing.assert_array_equal(array.compute(), VALUES)
+    with pytest.raises(OSError, match=r"omits zarr\.json"):
+        ro.to_zarr(ro.zeros(3), url, overwrite=True, storage_options=options)
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_writes_to_one_icechunk_session_equal_those_to_memory(tmp_path, seed):
+    icechunk, random = pytest.importorskip("icechunk"), np.random.default_rng(seed)
+    repository = icechunk.Repository.create(icechunk.local_filesystem_storage(str(tmp_path)))
+    session, expected_store = repository.writable_session("main"), zarr.storage.MemoryStore()
+    for step in range(8):
+        values = np.where(random.random((4, 1)) < 0.4, np.nan, random.random((4, 3)))
+        dataset = xr.Dataset({"t": (("time", "x"), values)}, attrs={"step": step})
+        choices = [
+            {"mode": "w"},
+            {"append_dim": "time"},
+            {"append_dim": "time"},
+            {"region": {"time": slice(4)}},
+        ]
+        arguments = choices[random.integers(4) if step else 0]
+        dataset.to_zarr(expected_store, consolidated=False, **arguments)
+        dataset.chunk(time=1).to_zarr(session.store, consolidated=False, **arguments)
+        if step % 4 == 3:
+            session.commit("four writes")
+            session = repository.writable_session("main")
+        actual, expected = (
+            xr.open_zarr(store, chunks=None, consolidated=False) for store in (session.store, expected_store)
+        )
+        xr.testing.assert_identical(actual, expected)
+
+
+def test_error_of_the_service_is_not_corruption(tmp_path):
+    class OverloadedHandler(http.server.SimpleHTTPRequestHandler):
+        def do_GET(self):
+            return self.send_error(400) if self.path.endswith("/c/1/0") else super().do_GET()
+
+    zarr.create_array(tmp_path, data=VALUES, chunks=(4, 6))
+    handler = functools.partial(OverloadedHandler, directory=tmp_path)
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), handler) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        with pytest.raises(OSError, match="400") as caught:
+            ro.from_zarr(f"http://127.0.0.1:{server.server_port}").compute()
+        server.shutdown()
+    assert not isinstance(caught.value, CorruptSourceError | SourceChangedError)
+
+
 def test_write_completes_after_a_node_is_killed(cluster, url, options):
     zarr.create_array(url, data=VALUES, chunks=(2, 6), storage_options=options)
     array = -ro.from_zarr(url, storage_options=options)
     cluster.add_node()
-    request_hooks["/staged/c/2/0"] = lambda: cluster.kill_node(0)
+    request_hooks[UPLOAD_REQUEST] = lambda: cluster.kill_node(0)
     ro.to_zarr(array, url, overwrite=True, storage_options=options)
     assert not request_hooks
     np.testing.assert_array_equal(zarr.open_array(url, mode="r", storage_options=options), -VALUES)

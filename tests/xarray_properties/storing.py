@@ -105,12 +105,19 @@ def round_trip_zarr(draw):
 def round_trip_netcdf(draw):
     local, path = draw.draw_dataset(FILE_DTYPES), draw.make_path()
     encoding = {"t": draw.draw_options(zlib=[True])} if local.t.dtype.kind == "f" else {}
-    has_dates = any(item.dtype.kind == "M" for item in local.data_vars.values())  # Fill values are not dates.
-    is_computed = draw.flip_coin() or draw.is_reference or has_dates
+    is_computed = draw.flip_coin() or draw.is_reference
     write = draw.distribute(local).to_netcdf(path, encoding=encoding, compute=is_computed)
     if not is_computed:
         write.compute()
     return open_file(draw, path)
+
+
+@register_property("open_raster", seed_count=3, required_module="rioxarray")
+def round_trip_raster(draw):
+    values, path = np.full((4, 3), draw.draw_integer(1, 20), "f4"), f"{draw.make_path()}.tif"
+    raster = xr.DataArray(values, {"y": np.arange(4.0), "x": np.arange(3.0)}, ("y", "x"))
+    draw.distribute(raster).rio.to_raster(path)
+    return xr.load_dataarray(path, engine="rasterio")
 
 
 @register_property("writers.delayed_close_after_writes", seed_count=3)

@@ -57,7 +57,7 @@ class _NameCollector(cloudpickle.Pickler):  # type: ignore[misc]
         if isinstance(value, os.PathLike) or (
             isinstance(value, str | bytes) and len(value) < _MAX_PATH_LENGTH
         ):
-            self.names.add(os.fsdecode(value))
+            self.names.add(os.fsdecode(value).removeprefix("file://"))
             return 0
         # The names in code are not inputs of the reader, and the elements of an array are no names.
         return 0 if isinstance(value, type | np.ndarray) else None

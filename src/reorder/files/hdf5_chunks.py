@@ -58,7 +58,14 @@ def has_known_filters(filters: Any, dtype: Any) -> bool:
 
 
 def find_codec(dataset: Any) -> Hdf5Codec | None:
-    """Return None if the h5py dataset has other filters than shuffle followed by deflate."""
+    """Return None if the h5py dataset has other filters than shuffle followed by deflate.
+
+    The same holds if HDF5 converts its elements, as it does for an integer of 12 bits.
+    """
+    import h5py
+
+    if dataset.id.get_type() != h5py.h5t.py_create(dataset.dtype):
+        return None
     properties = dataset.id.get_create_plist()
     filters = [properties.get_filter(index) for index in range(properties.get_nfilters())]
     if is_shuffled := bool(filters) and filters[0][0] == _SHUFFLE_FILTER:

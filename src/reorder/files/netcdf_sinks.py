@@ -64,7 +64,9 @@ class _StagedFile:
             tiles = array.tiles if has_long_runs else fit_tiles(array.shape, _get_part_elements(array))
             return array.get_expression(), tiles, pack_object(sink)
         if (codec := find_codec(dataset)) is None:
-            raise ValueError(f"variable {dataset.name!r} has HDF5 filters that NetCDF does not report")
+            raise ValueError(
+                f"variable {dataset.name!r} has HDF5 filters or a type that NetCDF does not report"
+            )
         dataset.resize(array.shape)
         layout = ZarrLayout(
             shape=array.shape,

@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 
 from reorder.errors import CorruptSourceError
 from reorder.files.hdf5_chunks import get_dataset, read_dataset
+from reorder.files.netcdf3_header import check_file_length
 from reorder.files.posix.fingerprints import FileFingerprint
 from reorder.primitives.source_io import open_file_cache, read_counter
 from reorder.protocol.grid import Grid, Region, make_regular_chunks
@@ -28,7 +29,7 @@ def check_file_read(fingerprint: FileFingerprint) -> Iterator[None]:
     try:
         yield
     except (RuntimeError, OSError, KeyError, IndexError) as error:
-        if isinstance(error, OSError) and (error.errno or 0) > 0:
+        if isinstance(error, CorruptSourceError) or (isinstance(error, OSError) and (error.errno or 0) > 0):
             raise
         raise CorruptSourceError(f"cannot decode {fingerprint.path}: {error}") from error
     finally:
@@ -96,18 +97,8 @@ class NetcdfSource:
 def _open_netcdf(path: str, is_auto_complex: bool) -> Any:
     import netCDF4  # The import takes 0.1 s, which executors that read only Zarr do not pay.
 
-    file = netCDF4.Dataset(path, auto_complex=is_auto_complex)
-    # The library returns arbitrary values for the missing end of a classic file.
-    if file.disk_format == "NETCDF3":
-        data_bytes = sum(
-            prod(variable.shape) * variable.dtype.itemsize for variable in file.variables.values()
-        )
-        if (file_bytes := os.path.getsize(path)) < data_bytes:
-            file.close()
-            raise RuntimeError(
-                f"the file is truncated: it has {file_bytes} bytes, and its variables {data_bytes}"
-            )
-    return file
+    check_file_length(path)
+    return netCDF4.Dataset(path, auto_complex=is_auto_complex)
 
 
 def get_netcdf_chunks(shape: tuple[int, ...], chunk_shape: Any) -> Grid:

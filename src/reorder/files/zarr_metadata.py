@@ -25,6 +25,17 @@ from reorder.files.zarr_layout import (
 from reorder.protocol.grid import Grid, Region, encode_chunks, make_full_region, make_regular_chunks
 
 _BLOSC_SHUFFLES = {"noshuffle": 0, "shuffle": 1, "bitshuffle": 2}
+_BYTE_COMPRESSORS = (
+    type(None),
+    numcodecs.Blosc,
+    numcodecs.BZ2,
+    numcodecs.GZip,
+    numcodecs.LZ4,
+    numcodecs.LZMA,
+    numcodecs.Zlib,
+    numcodecs.Zstd,
+)
+"""Any other compressor of Zarr 2, such as ZFP, may need the dtype and shape of a chunk."""
 
 
 class GeneralCodec(NamedTuple):
@@ -88,7 +99,11 @@ def get_layout(array: zarr.Array[Any]) -> ZarrLayout:
     codec: ChunkCodec | None = None
     chunk_shape, is_sharded = first_shape, False
     if isinstance(metadata, ArrayV2Metadata):
-        if not metadata.filters and metadata.order == "C":
+        if (
+            not metadata.filters
+            and metadata.order == "C"
+            and isinstance(metadata.compressor, _BYTE_COMPRESSORS)
+        ):
             codec = DirectCodec(array.dtype, (metadata.compressor,) if metadata.compressor else ())
     elif len(metadata.codecs) == 1 and isinstance(sharding := metadata.codecs[0], ShardingCodec):
         index_codecs = (BytesCodec(endian="little"), Crc32cCodec())

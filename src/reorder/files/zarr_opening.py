@@ -82,7 +82,12 @@ def make_source(array: zarr.Array[Any]) -> ZarrSource:
         )
         snapshot = take_object_snapshot(client, array.path, metadata_name, file_bytes)
         document = wait_for(client.read_object(join_key(array.path, metadata_name)))
-    if document is None or not _describes_same_chunks(json.loads(document), array.metadata):
+    # During a replacement, the document is a placeholder.
+    if (
+        document is None
+        or b"{" not in document
+        or not _describes_same_chunks(json.loads(document), array.metadata)
+    ):
         raise SourceChangedError(
             f"{snapshot.path}/{metadata_name} differs from the metadata that was opened; open the store "
             "again, with consolidated=False if its consolidated metadata is out of date"

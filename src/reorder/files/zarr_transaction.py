@@ -17,11 +17,12 @@ from reorder.array.core.array import Array
 from reorder.errors import SourceChangedError
 from reorder.files.chunk_files import FileWriter, Snapshot, make_conflict_error
 from reorder.files.locations import Location, join_key
+from reorder.files.object_store.client_staging import ClientStagingArea
 from reorder.files.object_store.clients import IcechunkClient, make_client
 from reorder.files.object_store.credentials import pack_source
 from reorder.files.object_store.event_loop import wait_for, wait_for_all
 from reorder.files.object_store.icechunk_staging import IcechunkStagingArea
-from reorder.files.object_store.staging import ClientStagingArea, begin_object_staging
+from reorder.files.object_store.staging import begin_object_staging
 from reorder.files.object_store.store_client import has_root_entries
 from reorder.files.patching import surround_patch
 from reorder.files.posix.filesystem import remove_tree
@@ -56,8 +57,8 @@ class StagingArea(Protocol):
     def create_writer(self, prefix: str) -> FileWriter | None:
         """Return the writer of the array at prefix, or None if tasks cannot write to this area."""
 
-    def prepare_tasks(self, replaced: Collection[str]) -> None:
-        """Called when the client has written its files to staged, and before the writers are pickled."""
+    def prepare_tasks(self, replaced: Collection[str], staged_keys: Collection[str]) -> None:
+        """Called when the client has written staged_keys to staged, and before the writers are pickled."""
 
     def publish(
         self, replaced: Collection[str], validate: Callable[[], None], task_results: Sequence[str]
@@ -100,7 +101,7 @@ class ZarrTransaction:
         return self._area.get_path(key)
 
     def has_entries(self, prefix: str) -> bool:
-        return wait_for(_has_item(self.store.list_dir(prefix)))
+        return wait_for(_has_item(self.store.list_dir(prefix))) or self.is_node(prefix)
 
     def is_node(self, prefix: str) -> bool:
         return any(wait_for_all(*[self.store.exists(join_key(prefix, name)) for name in NODE_METADATA_NAMES]))
@@ -173,7 +174,7 @@ class ZarrTransaction:
         wait_for(self.store.flush_values())
         for write in self._client_writes:
             write()
-        self._area.prepare_tasks(self.store.replaced_prefixes)
+        self._area.prepare_tasks(self.store.replaced_prefixes, self.store.changed_keys)
         task_results = []
         if self._task_writes:
             self._barrier.start_commits()
@@ -214,7 +215,11 @@ def begin_transaction(location: Location, barrier: WriteBarrier) -> Iterator[Zar
             area = stack.enter_context(begin_object_staging(client))
         else:
             stack.callback(remove_tree, directory := tempfile.mkdtemp(prefix="reorder-staging-"))
-            if isinstance(client, IcechunkClient) and (fork := client.fork_session()) is not None:
+            if (
+                isinstance(client, IcechunkClient)
+                and not client.get_session().has_uncommitted_changes
+                and (fork := client.fork_session()) is not None
+            ):
                 area = IcechunkStagingArea(client, directory, fork)
             else:
                 area = ClientStagingArea(client, directory)

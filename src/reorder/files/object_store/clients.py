@@ -2,15 +2,52 @@
 
 import os
 import pickle
+from collections.abc import Iterator
+from contextlib import contextmanager
+from contextvars import ContextVar
 from typing import Any
 
-from zarr.abc.store import Store
+from zarr.abc.store import ByteRequest, Store
 from zarr.storage import FsspecStore, ObjectStore, ZipStore
 
 from reorder.files.locations import get_protocols, join_key
-from reorder.files.object_store.fsspec_clients import FsspecClient, S3Client
+from reorder.files.object_store.fsspec_clients import FsspecClient, GcsClient, S3Client
+from reorder.files.object_store.references import ReferenceClient
 from reorder.files.object_store.store_client import ObjectInfo, StoreClient, make_object_info
 from reorder.files.posix.fingerprints import get_file_state
+
+_FSSPEC_CLIENTS: dict[str, type[FsspecClient]] = {
+    "gs": GcsClient,
+    "reference": ReferenceClient,
+    "s3": S3Client,
+}
+
+_shared_forks: ContextVar[dict[int, Any]] = ContextVar("reorder_shared_forks")
+"""By the id of an Icechunk store."""
+
+
+@contextmanager
+def share_forks() -> Iterator[None]:
+    """Fork each session once for all the arrays that the block opens, because each fork writes a snapshot."""
+    token = _shared_forks.set({})
+    try:
+        yield
+    finally:
+        _shared_forks.reset(token)
+
+
+@contextmanager
+def _translate_obstore_errors() -> Iterator[None]:
+    from obstore import exceptions
+
+    try:
+        yield
+    except exceptions.AlreadyExistsError as error:
+        raise FileExistsError(str(error)) from error
+    except exceptions.BaseError as error:
+        # A refused listing raises the generic error.
+        is_refused = isinstance(error, exceptions.PermissionDeniedError) or "403 Forbidden" in str(error)
+        raise (PermissionError if is_refused else OSError)(str(error)) from error
 
 
 class ObstoreClient(StoreClient):
@@ -22,7 +59,11 @@ class ObstoreClient(StoreClient):
 
     @property
     def is_writable_by_tasks(self) -> bool:  # type: ignore[override]
-        return self.is_readable_by_tasks
+        return type(self.store.store).__name__ not in ("MemoryStore", "HTTPStore")
+
+    async def read_object(self, key: str, byte_range: ByteRequest | None = None) -> bytes | None:
+        with _translate_obstore_errors():
+            return await super().read_object(key, byte_range)
 
     def get_url(self, key: str = "") -> str:
         store = self.store.store
@@ -33,7 +74,8 @@ class ObstoreClient(StoreClient):
     async def list_objects(self, prefix: str) -> dict[str, ObjectInfo]:
         if type(self.store.store).__name__ == "HTTPStore":
             raise NotImplementedError("an HTTP server has no listing")
-        entries = await self.store.store.list_async(prefix or None).collect_async()
+        with _translate_obstore_errors():
+            entries = await self.store.store.list_async(prefix or None).collect_async()
         return {item["path"].removeprefix(prefix).lstrip("/"): make_object_info(item) for item in entries}
 
     async def read_version(self, key: str) -> str:
@@ -43,15 +85,14 @@ class ObstoreClient(StoreClient):
         return float((await self.store.store.head_async(key))["last_modified"].timestamp())
 
     async def copy_object(self, source_key: str, destination_key: str) -> None:
-        await self.store.store.copy_async(source_key, destination_key)
+        if type(self.store.store).__name__ == "AzureStore":
+            await super().copy_object(source_key, destination_key)
+        else:
+            await self.store.store.copy_async(source_key, destination_key)
 
     async def create_object(self, key: str, data: bytes) -> None:
-        from obstore.exceptions import AlreadyExistsError
-
-        try:
+        with _translate_obstore_errors():
             await self.store.store.put_async(key, data, mode="create")
-        except AlreadyExistsError as error:
-            raise FileExistsError(key) from error
 
 
 class ZipClient(StoreClient):
@@ -64,6 +105,9 @@ class ZipClient(StoreClient):
 
     def _get_root(self) -> str:
         return self._path
+
+    def identify_files(self) -> None:
+        return None
 
     async def list_objects(self, prefix: str) -> dict[str, ObjectInfo]:
         await self.store._ensure_open()
@@ -90,7 +134,12 @@ class IcechunkClient(StoreClient):
 
     def fork_session(self) -> Any:
         """Return a session that other processes can use, or None if there is none."""
-        session = self.get_session()
+        session, forks = self.get_session(), _shared_forks.get({})
+        if id(self.store) not in forks:
+            forks[id(self.store)] = self._create_fork(session)
+        return forks[id(self.store)]
+
+    def _create_fork(self, session: Any) -> Any:
         try:
             fork = session if session.read_only else session.fork()
         except ValueError:
@@ -106,5 +155,6 @@ def make_client(store: Store) -> StoreClient:
     if isinstance(store, ZipStore):
         return ZipClient(store)
     if isinstance(store, FsspecStore):
-        return S3Client(store) if "s3" in get_protocols(store) else FsspecClient(store)
+        types = (_FSSPEC_CLIENTS[name] for name in get_protocols(store) if name in _FSSPEC_CLIENTS)
+        return next(types, FsspecClient)(store)
     return ObstoreClient(store) if isinstance(store, ObjectStore) else StoreClient(store)

@@ -1,7 +1,9 @@
 """The clients of stores on an fsspec file system."""
 
 import errno
-from collections.abc import Collection
+import secrets
+from collections.abc import Collection, Mapping
+from contextlib import suppress
 from email.utils import parsedate_to_datetime
 from functools import lru_cache
 from typing import Any
@@ -11,10 +13,12 @@ from zarr.storage import FsspecStore
 
 from reorder.files.locations import get_protocols, join_key
 from reorder.files.object_store.event_loop import MAX_CONCURRENT_COPIES, run_concurrently
-from reorder.files.object_store.store_client import ObjectInfo, StoreClient, make_object_info
+from reorder.files.object_store.store_client import ObjectInfo, StoreClient, Upload, make_object_info
 from reorder.primitives.public_pickles import remove_credentials
 
 _MAX_S3_DELETE_COUNT = 1000
+_MAX_S3_PART_BYTES = 1 << 30
+_UPLOAD_TOKEN_NAME = "reorder-upload"
 
 
 class FsspecClient(StoreClient):
@@ -38,7 +42,9 @@ class FsspecClient(StoreClient):
     @property
     def is_writable_by_tasks(self) -> bool:  # type: ignore[override]
         # A synchronous file system in a wrapper, such as an archive or a cache, has state in its process.
-        return not hasattr(self.store.fs, "sync_fs")
+        return not hasattr(self.store.fs, "sync_fs") and {"http", "reference"}.isdisjoint(
+            get_protocols(self.store)
+        )
 
     def invalidate_cache(self) -> None:
         # fsspec keeps one instance, with its own listings, for each thread and set of options.
@@ -54,10 +60,11 @@ class FsspecClient(StoreClient):
         self.invalidate_cache()
         root = self._get_path(prefix)
         entries = await self.store.fs._find(root, detail=True)
+        root += "/" if root else ""
         return {
-            path.removeprefix(root + "/"): make_object_info(fields)
+            path.removeprefix(root): make_object_info(fields)
             for path, fields in entries.items()
-            if path.startswith(root + "/") and not path.endswith("/")
+            if path.startswith(root) and not path.endswith("/")
         }
 
     async def read_version(self, key: str) -> str:
@@ -70,24 +77,66 @@ class FsspecClient(StoreClient):
         time = fields.get("LastModified") or fields.get("Last-Modified")
         return time and (parsedate_to_datetime(time) if isinstance(time, str) else time).timestamp()
 
-    async def copy_object(self, source_key: str, destination_key: str) -> None:
-        await self.store.fs._cp_file(self._get_path(source_key), self._get_path(destination_key))
-
     async def create_object(self, key: str, data: bytes) -> None:
         await self.store.fs._pipe_file(self._get_path(key), data, mode="create")
+
+
+class GcsClient(FsspecClient):
+    """Takes the generation of an object from the response to its read. gcsfs would list to find it."""
+
+    def _split_key(self, key: str) -> tuple[str, str]:
+        return tuple(self.store.fs.split_path(self._get_path(key))[:2])
+
+    async def read_with_version(
+        self, key: str, byte_range: ByteRequest | None
+    ) -> tuple[bytes | None, str | None]:
+        url = self.store.fs.url(self._get_path(key))
+        try:
+            headers, data = await self.store.fs._call("GET", url, headers=_get_range_option(byte_range))
+        except FileNotFoundError:
+            return None, None
+        return data, headers.get("x-goog-generation")
+
+    async def read_version(self, key: str) -> str:
+        fields = await self.store.fs._call("GET", "b/{}/o/{}", *self._split_key(key), json_out=True)
+        return str(fields["generation"])
+
+    async def list_objects(self, prefix: str) -> dict[str, ObjectInfo]:
+        bucket, root = self._split_key(prefix)
+        root, objects = root and root + "/", {}
+        options = {"prefix": root, "fields": "items(name,size,generation),nextPageToken"}
+        while True:
+            page = await self.store.fs._call("GET", "b/{}/o", bucket, json_out=True, **options)
+            for item in page.get("items", ()):
+                if not item["name"].endswith("/"):
+                    objects[item["name"].removeprefix(root)] = ObjectInfo(
+                        int(item["size"]), item["generation"]
+                    )
+            if "nextPageToken" not in page:
+                return objects
+            options["pageToken"] = page["nextPageToken"]
+
+    async def copy_object(self, source_key: str, destination_key: str) -> None:
+        """gcsfs repeats the request until the service reports that the copy is done."""
+        await self.store.fs._cp_file(self._get_path(source_key), self._get_path(destination_key))
 
 
 class S3Client(FsspecClient):
     """Makes one request per operation. s3fs precedes each read and copy with a HEAD request."""
 
+    has_uploads = True
+
+    async def _call_object(self, method: str, key: str, **options: Any) -> Any:
+        """s3fs adds those of s3_additional_kwargs that method accepts."""
+        file_system = _widen_connection_pool(self.store.fs)
+        bucket, path, _ = file_system.split_path(self._get_path(key))
+        return await file_system._call_s3(method, Bucket=bucket, Key=path, **file_system.req_kw, **options)
+
     async def read_with_version(
         self, key: str, byte_range: ByteRequest | None
     ) -> tuple[bytes | None, str | None]:
-        file_system = _widen_connection_pool(self.store.fs)
-        bucket, path, _ = file_system.split_path(self._get_path(key))
-        options = {**file_system.req_kw, **_get_range_option(byte_range)}
         try:
-            response = await file_system._call_s3("get_object", Bucket=bucket, Key=path, **options)
+            response = await self._call_object("get_object", key, **_get_range_option(byte_range))
         except FileNotFoundError:
             return None, None
         try:
@@ -104,15 +153,38 @@ class S3Client(FsspecClient):
     async def write_object(self, key: str, data: bytes) -> None:
         await _widen_connection_pool(self.store.fs)._pipe_file(self._get_path(key), data)
 
+    async def read_version(self, key: str) -> str:
+        return make_object_info(await self._call_object("head_object", key)).version
+
     async def delete_objects(self, keys: Collection[str]) -> None:
-        bucket = self.store.fs.split_path(self.store.path)[0]
-        objects = [{"Key": self.store.fs.split_path(self._get_path(key))[1]} for key in keys]
+        await self._delete_batches({key: {} for key in keys})
+
+    async def delete_versions(self, versions: Mapping[str, str]) -> None:
+        try:
+            await self._delete_batches({key: {"ETag": f'"{version}"'} for key, version in versions.items()})
+        except OSError as error:
+            if error.errno not in (errno.ENOSYS, errno.EINVAL):
+                raise
+            # Some other services with the interface of S3 refuse conditional deletion.
+            await super().delete_versions(versions)
+
+    async def _delete_batches(self, conditions: Mapping[str, dict[str, str]]) -> None:
+        file_system = _widen_connection_pool(self.store.fs)
+        bucket = file_system.split_path(self.store.path)[0]
+        objects = [
+            {"Key": file_system.split_path(self._get_path(key))[1], **condition}
+            for key, condition in conditions.items()
+        ]
 
         async def delete_batch(start: int) -> None:
             batch = {"Objects": objects[start : start + _MAX_S3_DELETE_COUNT], "Quiet": True}
-            response = await self.store.fs._call_s3("delete_objects", Bucket=bucket, Delete=batch)
+            response = await file_system._call_s3("delete_objects", Bucket=bucket, Delete=batch)
             for error in response.get("Errors", ()):
-                raise OSError(f"cannot delete s3://{bucket}/{error['Key']}: {error['Message']}")
+                if error["Code"] not in ("NoSuchKey", "PreconditionFailed"):
+                    number = {"AccessDenied": errno.EACCES, "NotImplemented": errno.ENOSYS}.get(
+                        error["Code"], errno.EIO
+                    )
+                    raise OSError(number, f"cannot delete s3://{bucket}/{error['Key']}: {error['Message']}")
 
         await run_concurrently(delete_batch, range(0, len(objects), _MAX_S3_DELETE_COUNT), limit=4)
 
@@ -130,14 +202,83 @@ class S3Client(FsspecClient):
             options["ContinuationToken"] = page["NextContinuationToken"]
 
     async def copy_object(self, source_key: str, destination_key: str) -> None:
-        paths = self._get_path(source_key), self._get_path(destination_key)
+        bucket, path, _ = self.store.fs.split_path(self._get_path(source_key))
+        options = {
+            f"CopySource{name}": value
+            for name, value in self.store.fs.s3_additional_kwargs.items()
+            if name.startswith("SSECustomer")
+        }
         try:
-            await _widen_connection_pool(self.store.fs)._copy_basic(*paths)
+            await self._call_object(
+                "copy_object", destination_key, CopySource={"Bucket": bucket, "Key": path}, **options
+            )
         except OSError as error:
             if error.errno != errno.EINVAL:
                 raise
             # One request copies at most 5 GiB.
             await super().copy_object(source_key, destination_key)
+
+    async def begin_upload(self, key: str) -> Upload:
+        token = secrets.token_hex(12)
+        metadata = {**self.store.fs.s3_additional_kwargs.get("Metadata", {}), _UPLOAD_TOKEN_NAME: token}
+        response = await self._call_object("create_multipart_upload", key, Metadata=metadata)
+        return Upload(response["UploadId"], token)
+
+    async def send_parts(self, key: str, upload: Upload, data: bytes) -> Upload:
+        tags = []
+        for number, start in enumerate(range(0, len(data), _MAX_S3_PART_BYTES), 1):
+            part = data[start : start + _MAX_S3_PART_BYTES]
+            response = await self._call_object(
+                "upload_part", key, UploadId=upload.id, PartNumber=number, Body=part
+            )
+            tags.append(response["ETag"])
+        return upload._replace(part_tags=tuple(tags))
+
+    async def confirm_uploads(self, uploads: Mapping[str, Upload]) -> bool:
+        """A lifecycle rule may have aborted them. The two listings have permissions of their own."""
+        if not uploads:
+            return True
+        unconfirmed = {upload.id: key for key, upload in uploads.items()}
+        bucket, root, _ = self.store.fs.split_path(self.store.path)
+        options = {"Bucket": bucket, "Prefix": root, **self.store.fs.req_kw}
+        with suppress(PermissionError):
+            while unconfirmed:
+                page = await _widen_connection_pool(self.store.fs)._call_s3(
+                    "list_multipart_uploads", **options
+                )
+                for item in page.get("Uploads", ()):
+                    unconfirmed.pop(item["UploadId"], None)
+                if not page.get("IsTruncated"):
+                    break
+                options.update(KeyMarker=page["NextKeyMarker"], UploadIdMarker=page["NextUploadIdMarker"])
+        try:
+            with suppress(PermissionError):
+                await run_concurrently(
+                    lambda item: self._call_object("list_parts", item[1], UploadId=item[0]),
+                    unconfirmed.items(),
+                    MAX_CONCURRENT_COPIES,
+                )
+        except FileNotFoundError:
+            return False
+        return True
+
+    async def complete_upload(self, key: str, upload: Upload) -> None:
+        parts = [{"PartNumber": number, "ETag": tag} for number, tag in enumerate(upload.part_tags, 1)]
+        try:
+            await self._call_object(
+                "complete_multipart_upload", key, UploadId=upload.id, MultipartUpload={"Parts": parts}
+            )
+        except OSError:
+            metadata = (await self._call_object("head_object", key))["Metadata"]
+            if {name.lower(): value for name, value in metadata.items()}.get(
+                _UPLOAD_TOKEN_NAME
+            ) != upload.token:
+                raise
+
+    async def abort_upload(self, key: str, upload: Upload) -> None:
+        # Without the permission to abort, only a lifecycle rule of the bucket can free the parts.
+        with suppress(FileNotFoundError, PermissionError):
+            await self._call_object("abort_multipart_upload", key, UploadId=upload.id)
 
 
 @lru_cache(maxsize=8)

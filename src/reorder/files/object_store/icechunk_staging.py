@@ -1,6 +1,7 @@
 """Stages an update of an Icechunk session in forks of it, which publication merges into the session.
 
 A chunk that a task writes is referenced only by that task's fork, so a late or repeated task changes nothing.
+The session must have no uncommitted changes: a merge refuses or ignores new metadata of the nodes in those.
 """
 
 import base64
@@ -9,9 +10,10 @@ from collections.abc import Callable, Collection, Iterable, Sequence
 from typing import Any
 
 from reorder.files.chunk_files import FileWrite
+from reorder.files.object_store.client_staging import ApplyingClient, ClientStagingArea
 from reorder.files.object_store.clients import IcechunkClient
 from reorder.files.object_store.event_loop import wait_for
-from reorder.files.object_store.staging import ApplyingClient, ClientStagingArea, ObjectWriter
+from reorder.files.object_store.writers import write_objects
 from reorder.primitives.execution import send_result
 
 
@@ -24,7 +26,7 @@ class ForkWriter:
 
     def write_files(self, writes: Iterable[FileWrite]) -> None:
         fork = pickle.loads(self.pickled_fork)
-        ObjectWriter(ApplyingClient(fork.store), self._prefix).write_files(writes)
+        write_objects(ApplyingClient(fork.store), self._prefix, writes)
         send_result(base64.b64encode(pickle.dumps(fork)).decode())
 
 
@@ -39,7 +41,7 @@ class IcechunkStagingArea(ClientStagingArea):
         self._writers.append(ForkWriter(prefix))
         return self._writers[-1]
 
-    def prepare_tasks(self, replaced: Collection[str]) -> None:
+    def prepare_tasks(self, replaced: Collection[str], staged_keys: Collection[str]) -> None:
         wait_for(self.copy_files(self._fork.store, replaced))
         # Icechunk 2 merges no forks that share a deletion, and Icechunk 1 forks no changed session.
         pickled_fork = pickle.dumps(IcechunkClient(self._fork.store).fork_session() or self._fork)

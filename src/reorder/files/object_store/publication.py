@@ -1,167 +1,235 @@
-"""Publishes staged objects by a plan that any client can run again from its beginning.
+"""Publishes an update by a plan that any number of clients can run, concurrently and from its beginning.
 
-The plan is an object in the store, and is also the lock that excludes other publications. The staged objects
-outlive it. A store that is being replaced has no metadata between the first step and the last.
+1. The writer creates the lock, validates its update, and confirms that all of it is staged.
+2. It creates the decision, which holds the plan. A client that has waited too long creates an abort instead.
+   Both are conditional writes, so exactly one succeeds, and a timeout costs only a retry.
+3. The plan is applied. The staged update stays complete until the last step has been confirmed.
+4. The decision is marked as applied, the staged objects are removed, and the lock is released.
+
+A client that resumes after step 4 changes nothing: the source of each copy is gone, an upload completes only
+once, and each removal is conditional on the version that the plan names.
 """
 
-import asyncio
 import time
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Collection, Mapping
+from contextlib import suppress
 from itertools import groupby
+from typing import Literal
 
 from msgspec import Struct, field, json
 
 from reorder.files.locations import join_key
 from reorder.files.object_store.clients import make_client
 from reorder.files.object_store.event_loop import MAX_CONCURRENT_COPIES, run_concurrently, wait_for
-from reorder.files.object_store.store_client import StoreClient
-from reorder.files.owners import LOCK_IDLE_TIMEOUT, has_owner_ended, make_owner_name
-from reorder.files.zarr_keys import STAGING_PREFIX, get_publication_rank, is_foreign_entry, is_metadata_key
+from reorder.files.object_store.store_client import StoreClient, Upload
+from reorder.files.owners import LOCK_IDLE_TIMEOUT, has_owner_ended
+from reorder.files.zarr_keys import STAGING_PREFIX, get_publication_rank, is_metadata_key
 
 STAGING_ROOT = f"{STAGING_PREFIX}staging"
-_PLAN_KEY = f"{STAGING_ROOT}/plan.json"
+LOCK_KEY = f"{STAGING_ROOT}/plan.json"
+LOCK_FORMAT = 2
+
 _POLL_SECONDS = 0.2
 _DELETE_BATCH_SIZE = 4000
 
 
-class Steps(Struct):
-    """Keys of the target, in the order in which they are handled."""
-
-    removed_metadata: list[str] = field(default_factory=list)
-    removed_chunks: list[str] = field(default_factory=list)
-    copied: list[str] = field(default_factory=list)
-
-
 class Plan(Struct):
+    """The changes to the keys of the target."""
+
+    state: Literal["committed", "applied", "aborted"] = "committed"
+    invalidated: list[str] = field(default_factory=list)
+    """Metadata that is unreadable from the first step until it is copied, because its array is replaced."""
+    removed: dict[str, str] = field(default_factory=dict)
+    """The version of each object that is removed."""
+    copied: list[str] = field(default_factory=list)
+    uploads: dict[str, Upload] = field(default_factory=dict)
+
+
+class Lock(Struct, omit_defaults=True):
     owner_name: str
-    heartbeat_time: float
     staged_prefix: str
-    steps: Steps = field(default_factory=Steps)
-    format: int = 1
+    format: int
+    retry_count: int = 0
+    steps: dict[str, list[str]] = field(default_factory=dict)
+    """In format 1, the lock also held the plan."""
+
+    @property
+    def attempt_prefix(self) -> str:
+        return self.staged_prefix.rpartition("/")[0]
+
+    @property
+    def decision_key(self) -> str:
+        return f"{self.attempt_prefix}/decision-{self.retry_count}.json"
+
+    @property
+    def placeholder_key(self) -> str:
+        """The object that is copied over invalidated metadata."""
+        return f"{self.attempt_prefix}/placeholder"
 
 
-async def plan_steps(
-    client: StoreClient, staged_sizes: Mapping[str, int | None], replaced: Collection[str]
-) -> Steps:
-    """An empty staged object marks a removal. The prefixes in replaced lose their other objects."""
-    copied = {key for key, size in staged_sizes.items() if size != 0}
-    removed = set(staged_sizes) - copied
-    for prefix in replaced:
-        keys = (join_key(prefix, name) for name in await client.list_objects(prefix))
-        removed.update(
-            key for key in keys if not is_foreign_entry(key) and (is_metadata_key(key) or key not in copied)
+async def read_lock(client: StoreClient) -> Lock | None:
+    return _decode_lock(client, await client.read_object(LOCK_KEY))
+
+
+def _decode_lock(client: StoreClient, data: bytes | None) -> Lock | None:
+    lock = json.decode(data, type=Lock) if data else None
+    if lock is not None and lock.format > LOCK_FORMAT:
+        raise OSError(
+            f"{client.get_url(LOCK_KEY)} has format={lock.format}, expected at most {LOCK_FORMAT}; "
+            "upgrade reorder"
         )
-    return Steps(
-        sorted(filter(is_metadata_key, removed), key=get_publication_rank, reverse=True),
-        [key for key in removed if not is_metadata_key(key)],
-        sorted(copied, key=get_publication_rank),
-    )
+    return lock
 
 
-async def acquire_lock(client: StoreClient, owner_name: str, staged_prefix: str) -> Plan | None:
-    """Return the empty plan that now holds the lock, or None if another plan does."""
-    plan = Plan(owner_name, time.time(), staged_prefix)
-    try:
-        await client.create_object(_PLAN_KEY, json.encode(plan))
-    except FileExistsError:
-        return None
-    return plan
+async def acquire_lock(client: StoreClient, lock: Lock) -> bool:
+    return await client.create_or_read(LOCK_KEY, data := json.encode(lock)) == data
 
 
-async def read_plan(client: StoreClient) -> Plan | None:
-    data = await client.read_object(_PLAN_KEY)
-    plan = json.decode(data, type=Plan) if data else None
-    if plan is not None and plan.format != 1:
-        raise OSError(f"{client.get_url(_PLAN_KEY)} has format={plan.format}, expected 1; upgrade reorder")
-    return plan
+async def settle_publication(client: StoreClient, lock: Lock, proposal: Plan) -> bool:
+    """Propose a decision, apply the one that wins, and release lock. Return whether an update was applied."""
+    plan = json.decode(await client.create_or_read(lock.decision_key, json.encode(proposal)), type=Plan)
+    data, version = await client.read_with_version(LOCK_KEY, None)
+    if _decode_lock(client, data) != lock:
+        # Another client has settled it, or the decision was created after its attempt had been removed.
+        outcome = await read_plan(client, lock)
+        if outcome is None and proposal.state == "committed":
+            raise OSError(
+                f"another program removed the staging area of {client.get_url()} during its publication"
+            )
+        return outcome is not None and outcome.state == "applied"
+    if plan.state == "committed":
+        await _PlanRun(client, lock, plan).apply_plan()
+    if plan.state != "aborted":
+        keys = plan.copied if plan.state == "committed" else await client.list_objects(lock.staged_prefix)
+        await client.delete_objects([join_key(lock.staged_prefix, key) for key in keys])
+    if version is not None:
+        await client.delete_versions({LOCK_KEY: version})
+    elif await read_lock(client) == lock:
+        await client.delete_objects([LOCK_KEY])
+    return plan.state != "aborted"
 
 
-async def run_plan(client: StoreClient, plan: Plan) -> None:
-    """Record plan, which commits its update, apply it and release the lock."""
-    record_lock = asyncio.Lock()
+async def read_plan(client: StoreClient, lock: Lock) -> Plan | None:
+    data = await client.read_object(lock.decision_key)
+    return None if data is None else json.decode(data, type=Plan)
 
-    async def record_plan() -> None:
-        plan.heartbeat_time = time.time()
-        await client.write_object(_PLAN_KEY, json.encode(plan))
 
-    async def renew_lock() -> None:
-        async with record_lock:
-            if time.time() - plan.heartbeat_time > LOCK_IDLE_TIMEOUT / 4:
-                recorded = await read_plan(client)
-                if recorded is None or recorded.owner_name != plan.owner_name:
-                    raise TimeoutError(f"another client has taken over the publication of {client.get_url()}")
-                await record_plan()
+class _AlreadyAppliedError(Exception):
+    """Another client has applied the whole plan."""
 
-    async def delete_objects(keys: Sequence[str]) -> None:
+
+class _PlanRun:
+    def __init__(self, client: StoreClient, lock: Lock, plan: Plan) -> None:
+        self._client = client
+        self._lock = lock
+        self._plan = plan
+
+    async def apply_plan(self) -> None:
+        client, plan = self._client, self._plan
+        with suppress(_AlreadyAppliedError):
+            for keys in _group_by_rank(plan.invalidated, reverse=True):
+                await run_concurrently(self._invalidate_key, keys, MAX_CONCURRENT_COPIES)
+            if plan.invalidated:
+                await client.delete_objects([self._lock.placeholder_key])
+            for keys in _group_by_rank(list(filter(is_metadata_key, plan.removed)), reverse=True):
+                await self._remove_keys(keys)
+            await self._remove_keys([key for key in plan.removed if not is_metadata_key(key)])
+            for keys in _group_by_rank([*plan.copied, *plan.uploads]):
+                await run_concurrently(self._publish_key, keys, MAX_CONCURRENT_COPIES)
+            await client.write_object(self._lock.decision_key, json.encode(Plan("applied")))
+
+    async def _check_committed(self) -> None:
+        plan = await read_plan(self._client, self._lock)
+        if plan is None or plan.state != "committed":
+            raise _AlreadyAppliedError
+
+    async def _invalidate_key(self, key: str) -> None:
+        # The placeholder is absent once any client has finished this step.
+        with suppress(FileNotFoundError):
+            await self._client.copy_object(self._lock.placeholder_key, key)
+
+    async def _remove_keys(self, keys: list[str]) -> None:
         for start in range(0, len(keys), _DELETE_BATCH_SIZE):
-            await renew_lock()
-            await client.delete_objects(keys[start : start + _DELETE_BATCH_SIZE])
+            await self._check_committed()
+            batch = keys[start : start + _DELETE_BATCH_SIZE]
+            await self._client.delete_versions({key: self._plan.removed[key] for key in batch})
 
-    async def copy_object(key: str) -> None:
-        await renew_lock()
-        await client.copy_object(f"{plan.staged_prefix}/{key}", key)
-
-    await renew_lock()
-    await record_plan()
-    for _, keys in groupby(plan.steps.removed_metadata, get_publication_rank):
-        await delete_objects(list(keys))
-    await delete_objects(plan.steps.removed_chunks)
-    for _, keys in groupby(plan.steps.copied, get_publication_rank):
-        await run_concurrently(copy_object, keys, MAX_CONCURRENT_COPIES)
-    await delete_objects([_PLAN_KEY])
-
-
-def is_abandoned(plan: Plan) -> bool:
-    return has_owner_ended(plan.owner_name) or time.time() - plan.heartbeat_time > LOCK_IDLE_TIMEOUT
-
-
-def _take_over_plan(client: StoreClient, plan: Plan) -> bool:
-    """Make this thread the owner of plan, unless another client is first or plan has ended.
-
-    A second client that ran plan would remove metadata after the first had removed the staged objects. The
-    successor of an owner is the client that creates the claim with that owner's name.
-    """
-    claim, previous = Plan(make_owner_name(), time.time(), plan.staged_prefix), plan
-    while is_abandoned(previous):
-        key = f"{get_attempt_prefix(plan.staged_prefix)}/successors/{previous.owner_name}"
+    async def _publish_key(self, key: str) -> None:
+        client = self._client
         try:
-            wait_for(client.create_object(key, json.encode(claim)))
-        except FileExistsError:
-            if (data := wait_for(client.read_object(key))) is None:
-                return False
-            previous = json.decode(data, type=Plan)
-            continue
-        if wait_for(read_plan(client)) != plan:
-            wait_for(client.delete_objects([key]))
-            return False
-        plan.owner_name, plan.heartbeat_time = claim.owner_name, claim.heartbeat_time
-        return True
-    return False
+            if key in self._plan.uploads:
+                await client.complete_upload(key, self._plan.uploads[key])
+            else:
+                await client.copy_object(join_key(self._lock.staged_prefix, key), key)
+        except OSError as error:
+            await self._check_committed()
+            if not isinstance(error, FileNotFoundError):
+                raise
+            raise OSError(
+                f"the staged form of {client.get_url(key)} was removed by another program during its "
+                f"publication; remove {client.get_url(LOCK_KEY)} and write the store again"
+            ) from error
 
 
-def get_attempt_prefix(staged_prefix: str) -> str:
-    return staged_prefix.rpartition("/")[0]
+def _group_by_rank(keys: Collection[str], reverse: bool = False) -> list[list[str]]:
+    """All chunks form one group."""
+
+    def get_rank(key: str) -> tuple[bool, int, bool]:
+        return get_publication_rank(key) if is_metadata_key(key) else (False, 0, False)
+
+    return [list(group) for _, group in groupby(sorted(keys, key=get_rank, reverse=reverse), get_rank)]
 
 
-async def delete_prefix(client: StoreClient, prefix: str) -> None:
-    await client.delete_objects([join_key(prefix, name) for name in await client.list_objects(prefix)])
+async def read_versions(client: StoreClient, keys: Collection[str]) -> dict[str, str]:
+    """Omit the keys that are absent."""
+    versions = {}
+
+    async def read_version(key: str) -> None:
+        with suppress(FileNotFoundError):
+            versions[key] = await client.read_version(key)
+
+    await run_concurrently(read_version, keys, MAX_CONCURRENT_COPIES)
+    return versions
+
+
+async def _convert_steps(client: StoreClient, steps: Mapping[str, list[str]]) -> Plan:
+    """Return the proposal for a lock with steps. Only one of format 1 that had committed has any."""
+    if not any(steps.values()):
+        return Plan("aborted")
+    removed = {*steps["removed_metadata"], *steps["removed_chunks"]}.difference(steps["copied"])
+    return Plan(removed=await read_versions(client, removed), copied=steps["copied"])
+
+
+async def settle_for_owner(client: StoreClient, lock: Lock) -> None:
+    """Complete the update of lock if it has committed, and abort it otherwise."""
+    await settle_publication(client, lock, await _convert_steps(client, lock.steps))
 
 
 def wait_for_publication(client: StoreClient) -> None:
-    """Return once no update is being published, after completing one that was abandoned."""
+    """Return once no update is being published. Settle one whose owner has ended or takes too long."""
+    awaited_lock, deadline = None, 0.0
     while client.is_writable_by_tasks:
         try:
-            plan = wait_for(read_plan(client))
+            lock = wait_for(read_lock(client))
         except PermissionError:
             # S3 answers so for an absent object if listing is not permitted.
             return
         client.invalidate_cache()
-        if plan is None:
+        if lock is None:
             return
-        if is_abandoned(plan) and _take_over_plan(
-            writer := make_client(client.store.with_read_only(False)), plan
-        ):
-            wait_for(run_plan(writer, plan))
-            wait_for(delete_prefix(writer, get_attempt_prefix(plan.staged_prefix)))
-        else:
+        if lock != awaited_lock:
+            awaited_lock, deadline = lock, time.monotonic() + LOCK_IDLE_TIMEOUT * 2**lock.retry_count
+        if not has_owner_ended(lock.owner_name) and time.monotonic() < deadline:
             time.sleep(_POLL_SECONDS)
+            continue
+        try:
+            wait_for(settle_for_owner(make_client(client.store.with_read_only(False)), lock))
+        except PermissionError as error:
+            plan = wait_for(read_plan(client, lock))
+            if not any(lock.steps.values()) and (plan is None or plan.state != "committed"):
+                return
+            error.add_note(
+                f"An update of {client.get_url()} was interrupted. Open the store once with credentials that "
+                "can write and delete, which completes the update."
+            )
+            raise

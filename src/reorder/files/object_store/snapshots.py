@@ -4,7 +4,7 @@ import math
 import time
 from collections.abc import Collection, Iterable
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from dataclasses import dataclass
 from typing import Self
 
@@ -13,12 +13,14 @@ import xxhash
 from numpy.typing import NDArray
 from zarr.abc.store import ByteRequest, RangeByteRequest, SuffixByteRequest
 
-from reorder.errors import SourceChangedError
+from reorder.errors import CorruptSourceError, SourceChangedError
+from reorder.files.backend_source import ReaderIdentity
 from reorder.files.chunk_files import FileRead
 from reorder.files.locations import join_key
 from reorder.files.object_store.clients import IcechunkClient
 from reorder.files.object_store.event_loop import MAX_CONCURRENT_REQUESTS, wait_for
 from reorder.files.object_store.store_client import StoreClient
+from reorder.primitives.public_pickles import remove_credentials
 from reorder.primitives.source_io import read_counter
 
 MAX_BYTES_IN_FLIGHT = 128 << 20
@@ -35,7 +37,13 @@ class StoredObject:
 
     def read_all(self, byte_range: ByteRequest | None = None) -> bytes:
         self.version_hashes.append(None)
-        data, version = wait_for(self._client.read_with_version(self._key, byte_range))
+        try:
+            data, version = wait_for(self._client.read_with_version(self._key, byte_range))
+        except Exception as error:
+            if not isinstance(error, OSError):
+                # The errors of HTTP libraries hold their requests, with the credentials.
+                error = OSError(remove_credentials(f"cannot read {self._client.get_url(self._key)}: {error}"))
+            raise RequestError(error) from None
         if data is None:
             raise AbsentObjectError
         self.version_hashes[-1] = None if version is None else _hash_text(version)
@@ -55,6 +63,10 @@ class AbsentObjectError(BaseException):
     """Passes through the decoder of a file, which reports any Exception as a corrupt file."""
 
 
+class RequestError(BaseException):
+    """Likewise carries the error of a request: only bytes that were received can be corrupt."""
+
+
 def _hash_text(text: str) -> int:
     return xxhash.xxh3_64_intdigest(text.encode())
 
@@ -72,44 +84,75 @@ class ObjectSnapshot:
     metadata_name: str
     opening_time: float
     """Without versions, an object has changed if it was modified after this."""
+    is_verified: bool = True
+    """Whether every change is detected, without reliance on a clock."""
+    identity: ReaderIdentity | None = None
+    """Of a store that may read local files under other names than its keys."""
 
     def read_files(self, reads: Iterable[FileRead]) -> None:
-        with ThreadPoolExecutor(self.concurrency) as pool:
+        read_counter.has_unverified_read |= not self.is_verified
+        with (
+            self.identity.check_read() if self.identity else nullcontext(),
+            ThreadPoolExecutor(self.concurrency) as pool,
+        ):
             for _ in pool.map(self._read_file, reads):
                 pass
 
     def _read_file(self, file_read: FileRead) -> None:
         name, read = file_read
-        key, expected_version = join_key(self.prefix, name), None
-        if self.versions is not None:
-            name_hash = np.uint64(_hash_text(name))
-            index = self.versions[0].searchsorted(name_hash)
-            if index == self.versions.shape[1] or self.versions[0, index] != name_hash:
-                read(None)
-                return
-            expected_version = int(self.versions[1, index])
-        file = StoredObject(self.client, key)
+        file, expected_version = (
+            StoredObject(self.client, join_key(self.prefix, name)),
+            self._find_version(name),
+        )
+        is_unlisted = self.versions is not None and expected_version is None
         try:
+            if is_unlisted:
+                # A listing can omit an object that exists.
+                file.read_all()
+                raise self._make_change_error(name, "created, or was missing from the listing,")
             read(file)
         except AbsentObjectError:
             if expected_version is not None:
                 raise self._make_change_error(name, "removed") from None
             read(None)
-        finally:
-            if expected_version is not None:
-                self._check_versions(name, file.version_hashes, expected_version)
-            else:
-                self._check_modification_time(name)
+        except RequestError as carrier:
+            # A range that is past the end of a replaced object is refused too.
+            with suppress(Exception):
+                if self._has_other_version(name, file.version_hashes, expected_version):
+                    carrier.args = (self._make_change_error(name, "modified"),)
+            raise carrier.args[0] from carrier.args[0].__cause__
+        except CorruptSourceError:
+            self._check_unchanged(name, file.version_hashes, expected_version)
+            raise
+        if not is_unlisted:
+            self._check_unchanged(name, file.version_hashes, expected_version)
 
-    def _check_versions(self, name: str, read_versions: list[int | None], expected_version: int) -> None:
+    def _find_version(self, name: str) -> int | None:
+        if self.versions is None:
+            return None
+        name_hash = np.uint64(_hash_text(name))
+        index = self.versions[0].searchsorted(name_hash)
+        is_listed = index < self.versions.shape[1] and self.versions[0, index] == name_hash
+        return int(self.versions[1, index]) if is_listed else None
+
+    def _check_unchanged(
+        self, name: str, read_versions: list[int | None], expected_version: int | None
+    ) -> None:
+        if expected_version is None:
+            self._check_modification_time(name)
+        elif self._has_other_version(name, read_versions, expected_version):
+            raise self._make_change_error(name, "modified")
+
+    def _has_other_version(
+        self, name: str, read_versions: list[int | None], expected_version: int | None
+    ) -> bool:
         versions = set(read_versions)
         if not versions or None in versions:
             try:
                 versions.add(_hash_text(wait_for(self.client.read_version(join_key(self.prefix, name)))))
             except FileNotFoundError:
                 raise self._make_change_error(name, "removed") from None
-        if versions - {None, expected_version}:
-            raise self._make_change_error(name, "modified")
+        return expected_version is not None and bool(versions - {None, expected_version})
 
     def _check_modification_time(self, name: str) -> None:
         """An object that is absent may be so because the whole array was removed or replaced."""
@@ -133,19 +176,25 @@ class ObjectSnapshot:
 def take_object_snapshot(
     client: StoreClient, prefix: str, metadata_name: str, file_bytes: int
 ) -> ObjectSnapshot:
-    versions, opening_time = None, time.time()
-    path = client.get_url(prefix)
+    opening_time, path = time.time(), client.get_url(prefix)
+    concurrency = max(2, min(MAX_CONCURRENT_REQUESTS, MAX_BYTES_IN_FLIGHT // max(1, file_bytes)))
     if isinstance(client, IcechunkClient):
         # No write changes what this store reads, so its path matches that of no target.
         client, path = StoreClient(client.fork_session().store), path.replace("://", "-snapshot://", 1)
-    elif client.store.supports_listing:
-        try:
-            objects = wait_for(client.list_objects(prefix))
-        except (NotImplementedError, PermissionError):
-            # Modification times are in whole seconds.
-            time.sleep(max(0, math.floor(opening_time) + 1 - time.time()))
-        else:
-            rows = sorted((_hash_text(name), _hash_text(info.version)) for name, info in objects.items())
-            versions = np.array(rows, np.uint64).reshape(-1, 2).T.copy()
-    concurrency = max(2, min(MAX_CONCURRENT_REQUESTS, MAX_BYTES_IN_FLIGHT // max(1, file_bytes)))
-    return ObjectSnapshot(client, prefix, path, versions, concurrency, metadata_name, opening_time)
+        return ObjectSnapshot(client, prefix, path, None, concurrency, metadata_name, opening_time)
+    objects, versions = {}, None
+    with suppress(NotImplementedError, PermissionError):
+        objects = wait_for(client.list_objects(prefix)) if client.store.supports_listing else {}
+    # A listing without the metadata, which is known to exist, says nothing about the chunks.
+    if metadata_name in objects:
+        rows = ((_hash_text(name), _hash_text(info.version)) for name, info in objects.items())
+        table = np.fromiter(rows, (np.uint64, 2), len(objects))
+        versions = table[table[:, 0].argsort()].T.copy()
+    else:
+        # Modification times are in whole seconds.
+        time.sleep(max(0, math.floor(opening_time) + 1 - time.time()))
+    is_verified = versions is not None and all(info.version for info in objects.values())
+    identity = client.identify_files()
+    return ObjectSnapshot(
+        client, prefix, path, versions, concurrency, metadata_name, opening_time, is_verified, identity
+    )

@@ -1,190 +1,200 @@
-"""Stages an update of a store that is not a directory. See zarr_transaction.StagingArea."""
+"""Stages an update of an object store that tasks can write. See zarr_transaction.StagingArea."""
 
-import os
 import time
-from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
-from concurrent.futures import Future, ThreadPoolExecutor
+from collections.abc import Callable, Collection, Iterator, Sequence
 from contextlib import contextmanager
-from itertools import groupby
-from pathlib import Path
-from typing import NamedTuple
+from itertools import count
 
-from zarr.abc.store import Store
-from zarr.storage import LocalStore, StorePath
+from msgspec import json
+from msgspec.structs import replace
+from zarr.storage import StorePath
 
-from reorder.files.chunk_files import FileWrite, FileWriter
+from reorder.files.chunk_files import FileWriter, make_conflict_error
 from reorder.files.locations import join_key
 from reorder.files.object_store import publication
-from reorder.files.object_store.event_loop import (
-    MAX_CONCURRENT_REQUESTS,
-    run_concurrently,
-    wait_for,
-    wait_for_all,
-)
-from reorder.files.object_store.publication import STAGING_ROOT
-from reorder.files.object_store.snapshots import MAX_BYTES_IN_FLIGHT
-from reorder.files.object_store.store_client import StoreClient, has_root_entries
+from reorder.files.object_store.event_loop import wait_for, wait_for_all
+from reorder.files.object_store.publication import LOCK_FORMAT, STAGING_ROOT, Lock, Plan
+from reorder.files.object_store.store_client import ObjectInfo, StoreClient, has_root_entries
+from reorder.files.object_store.writers import CopyWriter, UploadWriter, WriteReport, abort_uploads
 from reorder.files.owners import STAGING_IDLE_TIMEOUT, has_owner_ended, make_owner_name
-from reorder.files.zarr_keys import get_publication_rank
+from reorder.files.zarr_keys import NODE_METADATA_NAMES, is_foreign_entry, is_metadata_key
 
 _MARKER_NAME = "active"
 """Is removed before the other objects of an attempt, so that its owner never publishes a part of them."""
 
+_MANIFEST_DIRECTORY = "uploads"
+_PLACEHOLDER = b"reorder is replacing this node; open it with reorder to wait for that or to complete it"
+
 _STAGING_TIMEOUT = 7 * STAGING_IDLE_TIMEOUT
-"""Seconds from the beginning of a write on another host to the removal of its objects."""
-
-
-class ObjectWriter(NamedTuple):
-    """See chunk_files.FileWriter. A late call leaves objects under prefix, which the next write removes."""
-
-    client: StoreClient
-    prefix: str
-
-    def write_files(self, writes: Iterable[FileWrite]) -> None:
-        pending: list[tuple[Future[None], int]] = []
-        with ThreadPoolExecutor(MAX_CONCURRENT_REQUESTS) as pool:
-            for name, buffers in writes:
-                data = b"".join(buffers)
-                while pending and sum(size for _, size in pending) + len(data) > MAX_BYTES_IN_FLIGHT:
-                    pending.pop(0)[0].result()
-                request = self.client.write_object(join_key(self.prefix, name), data)
-                pending.append((pool.submit(wait_for, request), max(len(data), 1 << 20)))
-            for future, _ in pending:
-                future.result()
+"""Seconds from the beginning of a write on another host to its removal, after which it cannot commit."""
 
 
 class ObjectStagingArea:
-    """Tasks write below a prefix of the target, and the server copies their objects into place."""
-
     def __init__(self, client: StoreClient) -> None:
         self._client = client
-        self._owner_name = make_owner_name()
-        self._name = f"{int(time.time())}-{self._owner_name}"
-        self._marker_key = f"{STAGING_ROOT}/{self._name}/{_MARKER_NAME}"
-        self._published_keys: list[str] = []
+        owner_name = make_owner_name()
+        self._prefix = f"{STAGING_ROOT}/{int(time.time())}-{owner_name}"
+        self._marker_key = f"{self._prefix}/{_MARKER_NAME}"
+        self._lock = Lock(owner_name, f"{self._prefix}/staged", LOCK_FORMAT)
+        self._client_keys: Collection[str] = ()
+        self._initial_versions: dict[str, str] | None = None
+        self._remaining_keys: set[str] | None = None
+        """Once the update is applied, the objects of this attempt."""
+        self._unused_manifest_keys: set[str] = set()
         self.is_known_empty = False
         self.target = client.store
-        self.staged = StorePath(client.store, f"{STAGING_ROOT}/{self._name}/staged")
+        self.staged = StorePath(client.store, self._lock.staged_prefix)
 
     def get_path(self, key: str) -> str:
         return self._client.get_url(key)
 
-    def create_writer(self, prefix: str) -> ObjectWriter:
-        return ObjectWriter(self._client, join_key(self.staged.path, prefix))
+    def create_writer(self, prefix: str) -> FileWriter:
+        if self._client.has_uploads:
+            return UploadWriter(self._client, f"{self._prefix}/{_MANIFEST_DIRECTORY}", prefix)
+        return CopyWriter(self._client, self.staged.path, prefix)
 
-    def prepare_tasks(self, replaced: Collection[str]) -> None:
-        pass
+    def prepare_tasks(self, replaced: Collection[str], staged_keys: Collection[str]) -> None:
+        self._client_keys = staged_keys
+        if self._client.has_uploads and not self.is_known_empty:
+            # With versioning, an object that is written after an upload has begun outranks that upload.
+            self._initial_versions = wait_for(self._list_replaced(replaced))
 
     def begin(self) -> None:
         (client := self._client).invalidate_cache()
-        objects, _, has_entries = wait_for_all(
+        objects, lock, has_entries, _ = wait_for_all(
             client.list_objects(STAGING_ROOT),
-            client.write_object(self._marker_key, b"1"),
+            publication.read_lock(client),
             has_root_entries(self.target),
+            client.write_object(self._marker_key, _PLACEHOLDER),
         )
-        names = {key.partition("/")[0] for key in objects} - {self._name}
-        self.is_known_empty = not names and not has_entries
-        if names:
+        self._check_service()
+        self.is_known_empty = lock is None and not has_entries
+        if lock is not None:
             publication.wait_for_publication(client)
-        for name in names:
-            start_time = name.partition("-")[0]
-            if start_time.isdigit() and (
-                has_owner_ended(name) or time.time() - int(start_time) > _STAGING_TIMEOUT
+        for name in {key.partition("/")[0] for key in objects}:
+            start_time, prefix = name.partition("-")[0], f"{STAGING_ROOT}/{name}"
+            if (
+                prefix != self._prefix
+                and start_time.isdigit()
+                and (has_owner_ended(name) or time.time() - int(start_time) > _STAGING_TIMEOUT)
             ):
-                self._remove_attempt(f"{STAGING_ROOT}/{name}")
+                self._remove_attempt(prefix)
+
+    def _check_service(self) -> None:
+        """Make each kind of request that a plan needs, so that a refusal comes before any change."""
+        client = self._client
+        marker, _, _ = wait_for_all(
+            client.create_or_read(self._marker_key, b"overwritten"),
+            client.copy_object(self._marker_key, self._lock.placeholder_key),
+            client.delete_objects([f"{self._prefix}/absent"]),
+        )
+        if marker != _PLACEHOLDER:
+            raise NotImplementedError(
+                f"the service of {client.get_url()} ignores conditional writes (If-None-Match), without "
+                "which a write cannot be published safely"
+            )
 
     def publish(
         self, replaced: Collection[str], validate: Callable[[], None], task_results: Sequence[str]
     ) -> None:
-        client, staged_prefix = self._client, self.staged.path
-        objects, plan = wait_for_all(
-            client.list_objects(staged_prefix),
-            publication.acquire_lock(client, self._owner_name, staged_prefix),
+        client, reports = self._client, [json.decode(text, type=WriteReport) for text in task_results]
+        for retry_count in count():
+            self._lock = replace(self._lock, retry_count=retry_count)
+            while not wait_for(publication.acquire_lock(client, self._lock)):
+                publication.wait_for_publication(client)
+            client.invalidate_cache()
+            validate()
+            objects, plan = self._make_plan(replaced, reports)
+            try:
+                if wait_for(publication.settle_publication(client, self._lock, plan)):
+                    break
+            except Exception as error:
+                error.add_note(
+                    f"The update of {client.get_url()} may have committed. If so, it is completed now or by "
+                    "the next reorder program that opens the store."
+                )
+                raise
+        keys = {join_key(self._prefix, name) for name in objects if not name.startswith("staged/")}
+        used_keys = {key for report in reports for key in report.manifest_keys}
+        self._unused_manifest_keys = set(filter(_is_manifest_key, keys)) - used_keys
+        removals = {join_key(self._prefix, name) for name, info in objects.items() if info.size == 0}
+        self._remaining_keys = keys | used_keys | removals | {self._lock.decision_key}
+
+    def _make_plan(
+        self, replaced: Collection[str], reports: Sequence[WriteReport]
+    ) -> tuple[dict[str, ObjectInfo], Plan]:
+        """Confirm that the whole update is staged. Also return the objects of this attempt."""
+        client = self._client
+        uploads = {key: upload for report in reports for key, upload in report.uploads.items()}
+        objects, marker, has_uploads, old_versions = wait_for_all(
+            client.list_objects(self._prefix),
+            client.read_object(self._marker_key),
+            client.confirm_uploads(uploads),
+            self._list_replaced(replaced),
         )
-        while plan is None:
-            publication.wait_for_publication(client)
-            plan = wait_for(publication.acquire_lock(client, self._owner_name, staged_prefix))
-        client.invalidate_cache()
-        validate()
-        sizes = {key: info.size for key, info in objects.items()}
-        marker, steps = wait_for_all(
-            client.read_object(self._marker_key), publication.plan_steps(client, sizes, replaced)
+        sizes = {
+            name.removeprefix("staged/"): info.size
+            for name, info in objects.items()
+            if name.startswith("staged/")
+        }
+        expected_keys = {*self._client_keys, *(key for report in reports for key in report.copied)}
+        if marker is None or not has_uploads or _MARKER_NAME not in objects or expected_keys - sizes.keys():
+            raise FileNotFoundError(
+                f"staged objects of {client.get_url()} were removed during the write or are not listed, so "
+                "the write was discarded"
+            )
+        if self._initial_versions not in (None, old_versions):
+            raise make_conflict_error(client.get_url())
+        # An empty staged object marks a removal.
+        removals = {key for key, size in sizes.items() if size == 0}
+        removals.update(key for report in reports for key in report.removed)
+        written = (sizes.keys() - removals) | uploads.keys()
+        removed = old_versions | wait_for(publication.read_versions(client, removals - written))
+        return objects, Plan(
+            invalidated=[key for key in old_versions if is_metadata_key(key) and key in written],
+            removed={key: version for key, version in removed.items() if key not in written},
+            copied=list(written - uploads.keys()),
+            uploads=uploads,
         )
-        if marker is None:
-            raise FileNotFoundError(f"the staged objects of {client.get_url()} were removed during the write")
-        plan.steps = steps
-        wait_for(publication.run_plan(client, plan))
-        self._published_keys = [self._marker_key, *[join_key(staged_prefix, key) for key in objects]]
+
+    async def _list_replaced(self, replaced: Collection[str]) -> dict[str, str]:
+        """Return the version of each object. An object that the listing omitted would outlast the write."""
+        client, versions = self._client, dict[str, str]()
+        for prefix in replaced:
+            objects = await client.list_objects(prefix)
+            versions.update((join_key(prefix, name), info.version) for name, info in objects.items())
+            if objects.keys().isdisjoint(NODE_METADATA_NAMES) and not self.is_known_empty:
+                keys = [join_key(prefix, name) for name in NODE_METADATA_NAMES]
+                if unlisted := await publication.read_versions(client, keys):
+                    raise OSError(
+                        f"the listing of {client.get_url(prefix)} omits {min(unlisted)}, which exists"
+                    )
+        return {key: version for key, version in versions.items() if not is_foreign_entry(key)}
 
     def close(self) -> None:
-        """Complete a publication that was interrupted, and remove the staged objects."""
-        if self._published_keys:
-            wait_for(self._client.delete_objects(self._published_keys))
+        """Settle a publication that was interrupted, and remove the objects of this attempt."""
+        client = self._client
+        if self._remaining_keys is not None:
+            wait_for(abort_uploads(client, self._unused_manifest_keys))
+            wait_for(client.delete_objects(self._remaining_keys))
             return
-        plan = wait_for(publication.read_plan(self._client))
-        if plan is not None and plan.staged_prefix == self.staged.path:
-            publication.wait_for_publication(self._client)
-        self._remove_attempt(publication.get_attempt_prefix(self.staged.path))
+        if wait_for(publication.read_lock(client)) == self._lock:
+            wait_for(publication.settle_for_owner(client, self._lock))
+        self._remove_attempt(self._prefix)
 
     def _remove_attempt(self, prefix: str) -> None:
-        plan = wait_for(publication.read_plan(self._client))
-        if plan is None or publication.get_attempt_prefix(plan.staged_prefix) != prefix:
-            wait_for(self._client.delete_objects([f"{prefix}/{_MARKER_NAME}"]))
-            wait_for(publication.delete_prefix(self._client, prefix))
+        """An owner reads its marker after it has acquired the lock, so one of the two sees the other."""
+        client = self._client
+        wait_for(client.delete_objects([f"{prefix}/{_MARKER_NAME}"]))
+        lock = wait_for(publication.read_lock(client))
+        if lock is None or lock.attempt_prefix != prefix:
+            keys = [join_key(prefix, name) for name in wait_for(client.list_objects(prefix))]
+            wait_for(abort_uploads(client, filter(_is_manifest_key, keys)))
+            wait_for(client.delete_objects(keys))
 
 
-class ApplyingClient(StoreClient):
-    """Writes to the target itself, where an empty file is a removal."""
-
-    async def write_object(self, key: str, data: bytes) -> None:
-        await (super().write_object(key, data) if data else self.store.delete(key))
-
-
-class ClientStagingArea:
-    """For a store that only this process can write. The values pass through a temporary directory."""
-
-    is_known_empty = False
-
-    def __init__(self, client: StoreClient, directory: str) -> None:
-        self._client = client
-        self._directory = directory
-        self.target: Store = client.store
-        wait_for(self.target._ensure_open())
-        self.staged = StorePath(LocalStore(directory))
-
-    def get_path(self, key: str) -> str:
-        return self._client.get_url(key)
-
-    def create_writer(self, prefix: str) -> FileWriter | None:
-        return None
-
-    def prepare_tasks(self, replaced: Collection[str]) -> None:
-        pass
-
-    def publish(
-        self, replaced: Collection[str], validate: Callable[[], None], task_results: Sequence[str]
-    ) -> None:
-        validate()
-        try:
-            wait_for(self.copy_files(self.target, replaced))
-        except KeyboardInterrupt:
-            wait_for(self.copy_files(self.target, replaced))
-            raise
-
-    async def copy_files(self, store: Store, replaced: Collection[str]) -> None:
-        """Apply the staged files to store. Icechunk accepts no chunk before its metadata."""
-        client = ApplyingClient(store)
-
-        async def copy_file(key: str) -> None:
-            await client.write_object(key, Path(self._directory, key).read_bytes())
-
-        for prefix in replaced:
-            if await client.list_objects(prefix):
-                await store.delete_dir(prefix)
-        paths = (path for path in Path(self._directory).rglob("*") if path.is_file())
-        keys = sorted((os.path.relpath(path, self._directory) for path in paths), key=get_publication_rank)
-        for _, group in groupby(reversed(keys), get_publication_rank):
-            await run_concurrently(copy_file, group, limit=4)
+def _is_manifest_key(key: str) -> bool:
+    return key.split("/")[2] == _MANIFEST_DIRECTORY
 
 
 @contextmanager

@@ -3,7 +3,9 @@
 The libraries below the store handle credentials and retries.
 """
 
-from collections.abc import Collection
+import asyncio
+from collections.abc import Collection, Mapping
+from contextlib import suppress
 from typing import Any, NamedTuple
 
 from zarr.abc.store import ByteRequest, Store
@@ -11,12 +13,14 @@ from zarr.core.buffer import default_buffer_prototype
 from zarr.core.buffer.cpu import Buffer
 from zarr.storage import MemoryStore
 
+from reorder.files.backend_source import ReaderIdentity, identify_reader
 from reorder.files.locations import join_key
 from reorder.files.object_store.event_loop import run_concurrently
-from reorder.files.zarr_keys import is_foreign_entry
+from reorder.files.zarr_keys import NODE_METADATA_NAMES, is_foreign_entry
 from reorder.primitives.public_pickles import remove_credentials
 
 _VERSION_FIELDS = ("ETag", "etag", "e_tag", "generation", "mtime", "last_modified")
+_CREATE_RETRY_SECONDS = (0.1, 0.5, 2.0)
 
 
 class ObjectInfo(NamedTuple):
@@ -25,19 +29,35 @@ class ObjectInfo(NamedTuple):
     """Changes with the contents. Empty if the store does not tell."""
 
 
+class Upload(NamedTuple):
+    """A multipart upload, which is invisible until it is completed."""
+
+    id: str
+    token: str
+    """Is stored with the object, and so tells whether this upload has been completed."""
+    part_tags: tuple[str, ...] = ()
+
+
 def make_object_info(fields: Any) -> ObjectInfo:
     version = next((str(fields[name]).strip('"') for name in _VERSION_FIELDS if fields.get(name)), "")
     return ObjectInfo(fields.get("size", fields.get("Size")), version)
 
 
 async def has_root_entries(store: Store) -> bool:
-    return any([not is_foreign_entry(name) async for name in store.list_dir("")])
+    """An empty listing alone does not prove that there is no store."""
+
+    async def is_listed() -> bool:
+        return any([not is_foreign_entry(name) async for name in store.list_dir("")])
+
+    reads = [StoreClient(store).read_object(name) for name in NODE_METADATA_NAMES]
+    return any(await asyncio.gather(is_listed(), *reads))
 
 
 class StoreClient:
     """For any store. Only the presence of an object is known, and other processes may not write."""
 
     is_writable_by_tasks = False
+    has_uploads = False
 
     def __init__(self, store: Store) -> None:
         self.store = store
@@ -51,6 +71,10 @@ class StoreClient:
     @property
     def is_readable_by_tasks(self) -> bool:
         return self.store.read_only and not isinstance(self.store, MemoryStore)
+
+    def identify_files(self) -> ReaderIdentity | None:
+        """Fingerprint the local files that the store names. None if the versions cover all that it reads."""
+        return None if self.is_writable_by_tasks else identify_reader(self.store)
 
     def invalidate_cache(self) -> None:
         """Make later calls of the store see the present objects."""
@@ -86,9 +110,66 @@ class StoreClient:
         """Return None if the store does not tell, and raise FileNotFoundError like read_version."""
         return None
 
+    async def delete_versions(self, versions: Mapping[str, str]) -> None:
+        """Delete each object that still has its version. Here the check is a separate request."""
+
+        async def delete_version(key: str) -> None:
+            with suppress(FileNotFoundError):
+                if await self.read_version(key) == versions[key]:
+                    await self.store.delete(key)
+
+        await run_concurrently(delete_version, versions)
+
     async def copy_object(self, source_key: str, destination_key: str) -> None:
-        raise NotImplementedError
+        """Return once the copy is complete, or raise FileNotFoundError.
+
+        The bytes pass through this process, because the copy of a service such as Azure may still be pending
+        when its request returns, and may leave an empty object.
+        """
+        if (data := await self.read_object(source_key)) is None:
+            raise FileNotFoundError(source_key)
+        await self.write_object(destination_key, data)
 
     async def create_object(self, key: str, data: bytes) -> None:
-        """Write an object, or raise FileExistsError."""
+        """Write an object, or raise if it exists."""
         raise NotImplementedError
+
+    async def create_or_read(self, key: str, data: bytes) -> bytes:
+        """Write an object unless it exists, and return its contents.
+
+        An error does not tell whether the request took effect, because the library may have retried it.
+        """
+        delays = list(_CREATE_RETRY_SECONDS)
+        while True:
+            try:
+                await self.create_object(key, data)
+            except PermissionError:
+                raise
+            except OSError as error:
+                if (contents := await self.read_object(key)) is not None:
+                    return contents
+                if not isinstance(error, FileExistsError):
+                    if not delays:
+                        raise
+                    await asyncio.sleep(delays.pop(0))
+            else:
+                return data
+
+    # A client with has_uploads implements the remaining methods.
+
+    async def begin_upload(self, key: str) -> Upload:
+        raise NotImplementedError
+
+    async def send_parts(self, key: str, upload: Upload, data: bytes) -> Upload:
+        raise NotImplementedError
+
+    async def confirm_uploads(self, uploads: Mapping[str, Upload]) -> bool:
+        """Return False if the service reports that one no longer exists."""
+        return not uploads
+
+    async def complete_upload(self, key: str, upload: Upload) -> None:
+        """Raise FileNotFoundError if upload neither exists nor has produced the present object."""
+        raise NotImplementedError
+
+    async def abort_upload(self, key: str, upload: Upload) -> None:
+        """Has no effect on an upload that was completed."""

@@ -1,12 +1,14 @@
 """File system operations that the standard library lacks."""
 
 import _thread
+import errno
+import fcntl
 import os
 import re
 import shutil
 import stat
-from collections.abc import Callable
-from contextlib import suppress
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager, suppress
 from functools import partial
 from pathlib import Path
 
@@ -75,3 +77,18 @@ def copy_permissions(source: str, destination: str) -> None:
             os.setxattr(destination, name, os.getxattr(source, name))
     with suppress(PermissionError):
         os.chmod(destination, stat.S_IMODE(status.st_mode))
+
+
+@contextmanager
+def exclude_hdf5_writers(path: str) -> Iterator[None]:
+    """Hold the shared lock of HDF5's readers. A writer of the replaced file would lose its changes."""
+    with ExitStack() as stack:
+        try:
+            fcntl.flock(stack.enter_context(open(path, "rb")), fcntl.LOCK_SH | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise PermissionError(
+                errno.EACCES, "another program has the file open for writing", path
+            ) from None
+        except OSError:
+            pass  # The file is new, or its file system has no locks.
+        yield

@@ -31,7 +31,7 @@ class DirectoryStagingArea:
         os.makedirs(directory := os.path.join(self._attempt.staged_path, prefix), exist_ok=True)
         return StagedFileWriter(directory, self._attempt.temporary_directory)
 
-    def prepare_tasks(self, replaced: Collection[str]) -> None:
+    def prepare_tasks(self, replaced: Collection[str], staged_keys: Collection[str]) -> None:
         sync_tree(self._attempt.staged_path)
 
     def publish(

@@ -10,9 +10,11 @@ from xarray.backends import CachingFileManager, api
 from xarray.backends import zarr as zarr_backend
 from xarray.backends.common import _find_absolute_paths
 
+from reorder.array.core.array import Array
 from reorder.driver.frontend.session import get_session
 from reorder.files.dataset_headers import make_header_backend
 from reorder.files.locations import complete_storage_options, is_remote_url, join_key, resolve_location
+from reorder.files.netcdf3_header import check_file_length
 from reorder.files.posix.fingerprints import combine_clock_waits, take_fingerprint
 from reorder.files.sessions import find_usable_session
 from reorder.files.zarr_opening import wait_for_writers
@@ -67,11 +69,15 @@ def chunk_variables(original: Original, backend_ds: Any, *args: Any, **options: 
         return original(backend_ds, *args, **options)
 
 
-def identify_variables(original: Original, dataset: Any, *args: Any, **options: Any) -> Any:
+def identify_variables(original: Original, dataset: Any, *args: Any, **options: Any) -> None:
     with combine_clock_waits():
         for variable in dataset.variables.values():
             record_identity(variable._data)
-    return original(dataset, *args, **options)
+    # A backend that calls open_zarr, as kerchunk's does, returns Arrays. xarray's wrappers would gather them.
+    arrays = [(item, item._data) for item in dataset.variables.values() if isinstance(item._data, Array)]
+    original(dataset, *args, **options)
+    for variable, array in arrays:
+        variable.data = array
 
 
 def open_zarr_group(
@@ -96,6 +102,8 @@ def create_file_manager(original: Original, manager: Any, opener: Any, *args: An
             # xarray would share the handle of a file that had this path before it was replaced.
             options["manager_id"] = fingerprint.state
     original(manager, opener, *args, **options)
+    if FINGERPRINT_ATTRIBUTE in vars(manager):
+        check_file_length(args[0])
 
 
 PATCHES = [

@@ -29,6 +29,7 @@ from reorder.files.backend_source import BackendSource, identify_reader
 from reorder.files.decoding import DecodedSource, Decoder, mask_values, unpack_values
 from reorder.files.hdf5_chunks import has_known_filters
 from reorder.files.netcdf_source import NetcdfSource, check_file_read, get_netcdf_chunks
+from reorder.files.object_store.clients import share_forks
 from reorder.files.object_store.credentials import pack_source
 from reorder.files.object_store.event_loop import MAX_CONCURRENT_REQUESTS
 from reorder.files.object_store.store_client import ObjectInfo, make_object_info
@@ -181,7 +182,7 @@ def prepare_sources(variables: Mapping[Any, Any]) -> Iterator[None]:
     backends = [_get_wrapper_chain(variable._data)[-1] for variable in variables.values()]
     arrays = [backend.get_array() for backend in backends if type(backend).__name__ == "ZarrArrayWrapper"]
     remote_arrays = [array for array in arrays if isinstance(array.store, FsspecStore | ObjectStore)]
-    with ThreadPoolExecutor(MAX_CONCURRENT_REQUESTS) as pool:
+    with share_forks(), ThreadPoolExecutor(MAX_CONCURRENT_REQUESTS) as pool:
         futures = {
             id(array): pool.submit(make_source, array)
             for array in remote_arrays

@@ -8,6 +8,7 @@ from dataclasses import dataclass
 from functools import partial
 from typing import Any, NamedTuple
 
+import numpy as np
 import xarray as xr
 
 from reorder.array.core.array import Array
@@ -15,6 +16,7 @@ from reorder.durability import sync_path
 from reorder.files.hdf5_chunks import has_known_filters
 from reorder.files.locations import is_remote_url, resolve_path
 from reorder.files.netcdf_sinks import VariableWrite, write_variables
+from reorder.files.posix.filesystem import exclude_hdf5_writers
 from reorder.files.posix.staging import Attempt, begin_attempt
 from reorder.files.sessions import WriteBarrier
 from reorder.xarray.compat.patching import Original
@@ -33,6 +35,13 @@ MIN_TASK_WRITE_BYTES = 1 << 20
 """A smaller variable passes through the client."""
 
 _CHUNKED_ENCODINGS = ("chunksizes", "zlib", "compression", "fletcher32")
+_DECODING_OPTIONS = (
+    "mask_and_scale",
+    "decode_times",
+    "decode_timedelta",
+    "concat_characters",
+    "decode_coords",
+)
 _FIXED_ENCODINGS = ("dtype", "_FillValue")
 _INHERITED_ENCODINGS = ("scale_factor", "add_offset", "missing_value", "_Unsigned")
 
@@ -123,6 +132,7 @@ def write_netcdf_files(writes: Sequence[NetcdfWrite], is_computed: bool) -> Pend
         for path in dict.fromkeys(item.path for item in writes):
             if os.path.exists(path) and not os.path.isfile(path):
                 raise FileExistsError(f"{path} exists and is not a regular file, so it is not overwritten")
+            stack.enter_context(exclude_hdf5_writers(path))
             attempts[path] = stack.enter_context(begin_attempt(path))
         barrier.protect_readers([path for path in attempts if os.path.exists(path)])
         task_writes: dict[Attempt, list[VariableWrite]] = {}
@@ -161,11 +171,27 @@ def _stage_file(item: NetcdfWrite, staged_path: str) -> None:
     item.write(item.data, staged_path, **options)
 
 
+def _zero_times(stored: xr.Dataset, dataset: xr.Dataset) -> xr.Dataset:
+    """Replace the stored times that dataset overwrites. Those that were never written cannot be decoded."""
+    names = [
+        name for name, item in dataset.data_vars.items() if name in stored and holds_times(item.variable)
+    ]
+    variables = {name: stored.variables[name] for name in names}
+    return stored.assign(
+        {
+            name: item.copy(data=np.broadcast_to(np.zeros((), item.dtype), item.shape))
+            for name, item in variables.items()
+        }
+    )
+
+
 def _prepare_update(item: NetcdfWrite, path: str) -> dict[Any, Any]:
     """Check the update, and return an encoding in which the existing variables have their stored dtypes."""
     encoding, is_tree = dict(item.options.get("encoding") or {}), isinstance(item.data, xr.DataTree)
     engine = item.options.get("engine") or "netcdf4"
-    open_options: dict[str, Any] = {"engine": engine, "decode_cf": False, "create_default_indexes": False}
+    open_options: dict[str, Any] = {"engine": engine, "create_default_indexes": False}
+    # open_groups ignores decode_cf.
+    open_options |= dict.fromkeys(_DECODING_OPTIONS, False)
     stored_groups = (
         {"/": xr.open_dataset(path, **open_options)}
         if engine == "scipy"
@@ -178,7 +204,7 @@ def _prepare_update(item: NetcdfWrite, path: str) -> dict[Any, Any]:
             key = os.path.join("/", item.options.get("group") or "", group).rstrip("/") or "/"
             if key not in stored_groups:
                 continue
-            decoded = decode_shared_variables(dataset, stored_groups[key])
+            decoded = decode_shared_variables(dataset, _zero_times(stored_groups[key], dataset))
             check_coordinates(dataset, stored_groups[key], decoded)
             if is_tree:
                 encoding[key] = dict(encoding.get(key, {}))

@@ -1,6 +1,6 @@
 """to_zarr of a Dataset or a DataTree as one transaction: xarray writes to the staged view of the store."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from functools import partial
 from typing import Any, NamedTuple
 
@@ -74,6 +74,8 @@ def _choose_missing_chunks(data: Tree, options: dict[str, Any]) -> Tree:
             if variable.chunks is not None and variable.ndim:
                 chunks = choose_storage_options(variable.data, 2)["chunks"]
                 if name in given:
+                    if not isinstance(given[name], Mapping):
+                        raise ValueError(f"encoding[{name!r}] must be a mapping, not {given[name]!r}")
                     given[name] = {"chunks": chunks, **given[name]}
                 elif not _is_chunk_shape(variable.encoding.get("chunks"), variable.ndim):
                     variable.encoding = {**variable.encoding, "chunks": chunks, "shards": None}

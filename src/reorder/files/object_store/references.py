@@ -1,0 +1,54 @@
+"""The client of a store of kerchunk references, whose objects are byte ranges of other files."""
+
+import os
+from contextlib import suppress
+from typing import Any
+
+from reorder.files.backend_source import ReaderIdentity, identify_reader
+from reorder.files.object_store.event_loop import run_concurrently
+from reorder.files.object_store.fsspec_clients import FsspecClient
+from reorder.files.object_store.store_client import ObjectInfo, make_object_info
+from reorder.files.posix.fingerprints import get_file_state
+
+
+class ReferenceClient(FsspecClient):
+    """The version of an object is that of the file that holds it."""
+
+    @property
+    def _file_system(self) -> Any:
+        return getattr(self.store.fs, "sync_fs", self.store.fs)
+
+    def identify_files(self) -> ReaderIdentity:
+        """Each process reads the file of references again."""
+        references = self._file_system.storage_options.get("fo")
+        return identify_reader(references if isinstance(references, str | os.PathLike) else None)
+
+    def _find_target(self, key: str) -> str:
+        """Return the URL of the file that holds an object, or an empty string if the object is inline."""
+        try:
+            reference = self._file_system.references[self._get_path(key).lstrip("/")]
+        except KeyError:
+            raise FileNotFoundError(key) from None
+        return "" if isinstance(reference, str | bytes | dict) else reference[0] or self._file_system.target
+
+    async def _read_target_version(self, url: str) -> str:
+        protocol, _, path = url.rpartition("://")
+        if protocol in ("", "file"):
+            return str(get_file_state(path)[1:]) if url else "inline"
+        (file_system := self._file_system.fss[protocol]).invalidate_cache(url)
+        return make_object_info(await file_system._info(url)).version
+
+    async def read_version(self, key: str) -> str:
+        return await self._read_target_version(self._find_target(key))
+
+    async def list_objects(self, prefix: str) -> dict[str, ObjectInfo]:
+        names = await super().list_objects(prefix)
+        targets = {name: self._find_target(f"{prefix}/{name}".lstrip("/")) for name in names}
+        versions = dict.fromkeys(targets.values(), "absent")
+
+        async def read_version(url: str) -> None:
+            with suppress(FileNotFoundError):
+                versions[url] = await self._read_target_version(url)
+
+        await run_concurrently(read_version, list(versions))
+        return {name: ObjectInfo(None, versions[url]) for name, url in targets.items()}
