@@ -36,15 +36,19 @@ WORKER_OPTIONS = ["--nthreads", "1", "--no-nanny", "--memory-limit", "0"]
 
 
 @contextmanager
-def start_peer(core_count: int) -> Iterator[DaskPeer]:
+def start_peer(core_count: int, memory_limit: int = 0, disk_limit: int = 0) -> Iterator[DaskPeer]:
+    """The limits are in bytes per worker. 0 is no limit."""
+    environment = (
+        os.environ | SETTINGS | {"DASK_DISTRIBUTED__WORKER__MEMORY__MAX_SPILL": str(disk_limit or False)}
+    )
     with ExitStack() as stack:
         directory = stack.enter_context(TemporaryDirectory())
         scheduler_file = f"{directory}/scheduler.json"
         shared = ["--scheduler-file", scheduler_file, "--host", "127.0.0.1", "--no-dashboard"]
-        worker = ["worker", *shared, *WORKER_OPTIONS]
+        worker = ["worker", *shared, *WORKER_OPTIONS, "--memory-limit", str(memory_limit)]
         for arguments in [["scheduler", *shared], *[[*worker, "--local-directory", directory]] * core_count]:
             command = [sys.executable, "-m", "dask", *arguments]
-            process = stack.enter_context(subprocess.Popen(command, env=os.environ | SETTINGS))
+            process = stack.enter_context(subprocess.Popen(command, env=environment))
             stack.callback(process.kill)
         client = stack.enter_context(distributed.Client(scheduler_file=scheduler_file, timeout=120))
         client.wait_for_workers(core_count, timeout=120)

@@ -348,9 +348,10 @@ def test_predictions_do_not_overfill_the_cluster():
     ):
         base, arrays = ro.zeros(1 << 18, chunks=1 << 15), []
         force_runahead(client)
+        while len(arrays) * base.nbytes < 1.2 * client.session.core.limits.capacity_bytes:
+            arrays.append(increment(base))
         with pytest.raises(ro.ClusterMemoryError, match="Nothing has changed"):
-            while True:
-                arrays.append(increment(base))
+            arrays += [array.persist() for array in arrays]
         statistics = client.get_stats()
         assert statistics["runahead_hits"] > 4
         assert statistics["window_peak_bytes"] <= client.session.core.limits.capacity_bytes

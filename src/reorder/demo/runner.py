@@ -31,12 +31,13 @@ def time_job(
     inputs: JobInputs,
     output_directory: Path | None,
     sync_steps: bool = False,
+    run_steps: Callable[[Any, JobInputs, Path | None, StepTimer], JobResult] = run_job,
 ) -> TimedRun:
     """Run the job. With sync_steps each step commits before the next starts, which makes its time exact."""
     last_fault_index = max((fault.launch_index for fault in client.get_faults()), default=0)
     timer = StepTimer(client.sync if sync_steps else None)
     start = time.perf_counter()
-    result = run_job(open_archive(), inputs, output_directory, timer)
+    result = run_steps(open_archive(), inputs, output_directory, timer)
     with timer.measure_step("final commit"):
         client.sync()
     wall_seconds = time.perf_counter() - start

@@ -100,3 +100,5 @@ class TaskResult(Struct, array_like=True, gc=False):
     """As in primitives.input_keys, if the node asked for them."""
     failures: list[tuple[int, bytes]] = []
     """(tile, serialized exception) in tile order, for a request with collects_faults."""
+    recomputed_tile_counts: dict[str, int] = {}
+    """By the label of a launch whose result is not stored."""

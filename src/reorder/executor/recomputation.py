@@ -1,19 +1,16 @@
-"""The executor's part in results that keep only digests: running a function again, and refusing one."""
+"""Runs the function of a result that keeps only digests again, inside the task of a consumer."""
 
 from msgspec.structs import replace
 
-from reorder.errors import UnrepeatableResultError
 from reorder.executor.capture import OutputCapture
 from reorder.executor.messages import TaskRequest
 from reorder.executor.user_tasks import UserTaskMonitor
 from reorder.primitives.execution import BlockRun, get_user_manifest
 from reorder.primitives.recomputation import (
-    UNREPEATABLE_ADVICE,
     RecordedCall,
     RestartRequired,
     run_in_process,
 )
-from reorder.primitives.stage import Stage
 
 
 def run_call_again(
@@ -28,18 +25,3 @@ def run_call_again(
         if monitor.is_executor_stale(request, call.stage, manifest):
             raise RestartRequired
         monitor.run_function(request, call.stage, manifest, run, None)
-
-
-def check_repeatable(stage: Stage, has_effects: bool, is_irreproducible: bool) -> None:
-    """Raise if stage keeps only the digests of a function that cannot be run again."""
-    if stage.digested and (has_effects or is_irreproducible):
-        cause = (
-            "has external effects, such as writing a file"
-            if has_effects
-            else "is irreproducible: it draws unseeded random numbers, or keeps state between calls"
-        )
-        nbytes = sum(output.version.nbytes for output in stage.digested)
-        raise UnrepeatableResultError(
-            f"the result of {nbytes:,} bytes does not fit in the cluster. The function {cause}, so "
-            f"{UNREPEATABLE_ADVICE}"
-        )

@@ -25,6 +25,7 @@ from reorder.executor.library_state import LibraryState
 from reorder.executor.messages import TaskRequest
 from reorder.primitives.execution import BlockRun, FailureHandler, get_user_manifest
 from reorder.primitives.payload import pack_object
+from reorder.primitives.recomputation import make_refusal
 from reorder.primitives.source_io import open_file_cache
 from reorder.primitives.stage import Stage
 from reorder.protocol.messages import TaskProperties
@@ -89,6 +90,8 @@ class UserTaskMonitor:
         self._is_stateful: dict[int, bool] = {}
         self._is_random: dict[int, bool] = {}
         """Both by code digest, for the functions that have been checked."""
+        self._is_repeatable: dict[bytes, bool] = {}
+        """By digest of the kernel: whether a tile of a stage that keeps only digests was equal twice."""
         self._has_retained_tile = False
         self._start_time = 0.0
         """Of the last user task."""
@@ -184,6 +187,7 @@ class UserTaskMonitor:
         if len(self._is_stateful) > MAX_KNOWN_FUNCTIONS:
             self._is_stateful.clear()
             self._is_random.clear()
+            self._is_repeatable.clear()
         is_suspect = manifest.is_irreproducible or not self._can_verify
         checks_state = not is_suspect and digest not in self._is_stateful
         kernel = initial_state = None
@@ -205,7 +209,10 @@ class UserTaskMonitor:
             is_sampled = (
                 is_complete and stage.per_tile and stage.outputs and not (on_failure or run.first_tile)
             )
-            if is_sampled and is_cheap and not is_suspect and digest not in self._is_random:
+            if stage.digested and len(stage.outputs) == 1:
+                if is_complete and not on_failure:
+                    self._check_repeatable(stage, run, kernel)
+            elif is_sampled and is_cheap and not is_suspect and digest not in self._is_random:
                 self._is_random[digest] = not self._is_rerun_equal(run, kernel)
             return is_complete
         finally:
@@ -217,6 +224,14 @@ class UserTaskMonitor:
                 )
             if is_suspect or self._is_stateful.get(digest) or self._is_random.get(digest):
                 self.properties |= TaskProperties.IRREPRODUCIBLE
+
+    def _check_repeatable(self, stage: Stage, run: BlockRun, kernel: Any) -> None:
+        """A change of state proves nothing, since it may be a cache. Digests catch what this misses."""
+        assert stage.kernel is not None
+        if (key := stage.kernel.get_digest()) not in self._is_repeatable:
+            self._is_repeatable[key] = self._is_rerun_equal(run, kernel)
+        if not self._is_repeatable[key]:
+            raise make_refusal(stage, "is irreproducible: it gave two different results for one tile")
 
     def _is_rerun_equal(self, run: BlockRun, kernel: Any) -> bool:
         try:

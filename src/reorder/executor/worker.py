@@ -6,6 +6,7 @@ import os
 import socket
 import sys
 import traceback
+from collections import Counter
 from functools import partial
 from typing import Any, NoReturn
 from weakref import ref
@@ -30,7 +31,7 @@ from reorder.executor.messages import (
     TaskResult,
     TaskStatus,
 )
-from reorder.executor.recomputation import check_repeatable, run_call_again
+from reorder.executor.recomputation import run_call_again
 from reorder.executor.user_tasks import UserTaskMonitor
 from reorder.linux import request_kill_on_parent_exit
 from reorder.primitives.decoded_cache import decoded_cache, get_cache_capacity
@@ -49,7 +50,7 @@ from reorder.primitives.execution import (
 from reorder.primitives.expressions import Reader
 from reorder.primitives.input_keys import compute_input_keys
 from reorder.primitives.network_access import NetworkRequired, network_access
-from reorder.primitives.recomputation import RestartRequired, call_runner
+from reorder.primitives.recomputation import RestartRequired, call_runner, make_refusal
 from reorder.primitives.source_io import open_file_cache, read_counter
 from reorder.primitives.stage import Stage, make_decoder
 from reorder.protocol.grid import Region, get_region_shape
@@ -114,6 +115,8 @@ class TaskRunner:
         read_counter.has_unverified_read = False
         result = self._run_on_blocks(request, stage, manifest, blocks)
         result.read_bytes = read_counter.take_bytes()
+        if call_runner.tile_counts:
+            result.recomputed_tile_counts, call_runner.tile_counts = call_runner.tile_counts, Counter()
         if read_counter.has_unverified_read:
             if request.is_predicted:
                 return TaskResult(TaskStatus.PREMATURE_READ, 0, b"", [])
@@ -185,11 +188,11 @@ class TaskRunner:
         hasher = OutputHasher(outputs, request.block)
         self._capture.begin(request.environment)
         try:
-            check_repeatable(stage, request.side_effects, False)
+            if stage.digested and request.side_effects:
+                raise make_refusal(stage, "has external effects, such as writing a file")
             run = BlockRun(stage, request.block, reader, outputs, self._progress, hasher.get_consumer())
             if manifest is not None and self._monitor is not None:
                 is_complete = self._monitor.run_function(request, stage, manifest, run, on_failure)
-                check_repeatable(stage, False, TaskProperties.IRREPRODUCIBLE in self._monitor.properties)
             else:
                 is_complete = run.run_kernel(load_kernel(stage, run.get_current_tile), on_failure)
         except RestartRequired:

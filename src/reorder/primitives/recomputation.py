@@ -3,6 +3,7 @@
 The function travels in a stored array of bytes, so that it never becomes part of a description.
 """
 
+from collections import Counter
 from collections.abc import Callable, Sequence
 from typing import Any
 
@@ -11,7 +12,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from reorder.errors import RecomputationError
+from reorder.errors import RecomputationError, UnrepeatableResultError
 from reorder.primitives.execution import PROGRESS_BYTES, BlockRun, load_kernel
 from reorder.primitives.expressions import Blockwise, BoxContext, Expression, Stored
 from reorder.primitives.stage import (
@@ -31,9 +32,15 @@ from reorder.protocol.identifiers import VersionSerial
 from reorder.protocol.version import Placement, Version, encode_dtype
 
 DIGEST_DTYPE = np.dtype(np.uint64)
+RECOMPUTED_PREFIX = "tiles_recomputed "
+"""Precedes the label of a launch in the name of a statistic."""
 UNREPEATABLE_ADVICE = (
     "it cannot be run again for each consumer. Make it deterministic and free of effects, reduce its result "
     "inside the function, apply it to one part of the array at a time, or add memory or disk"
+)
+_MISMATCH_ADVICE = (
+    "Its result is not stored, so the function must be deterministic, and the files that it reads must not "
+    "change. Make that launch again"
 )
 _SINGLE_BLOCK = Placement(1, 1, 0)
 
@@ -61,6 +68,8 @@ class CallRunner:
 
     def __init__(self) -> None:
         self.run_call: Callable[[RecordedCall, BlockRun], None] = run_in_process
+        self.tile_counts: Counter[str] = Counter()
+        """Of the running task, by the label of the launch."""
 
 
 call_runner = CallRunner()
@@ -79,6 +88,15 @@ def get_digest_layout(tiles: Grid) -> tuple[tuple[int, ...], np.dtype[Any], Axes
 
 def is_recomputed(expression: Expression) -> bool:
     return type(expression) is Blockwise and expression.call.is_verified
+
+
+def make_refusal(stage: Stage, cause: str) -> UnrepeatableResultError:
+    """Return the error for a stage that keeps only the digests of a function that cannot be run again."""
+    nbytes = sum(output.version.nbytes for output in stage.digested or ())
+    return UnrepeatableResultError(
+        f"the result of {nbytes:,} bytes does not fit in the cluster. The function {cause}, so "
+        f"{UNREPEATABLE_ADVICE}"
+    )
 
 
 def encode_call(stage: Stage, environment: Environment) -> NDArray[np.uint8]:
@@ -111,16 +129,20 @@ def recompute_tiles(
     run = BlockRun(
         call.stage, 0, lambda version, _: inputs[version.serial], [digests, *context.outputs], progress
     )
-    advice = (
-        "Its result is not stored, so the function must be deterministic, and the files that it reads must "
-        "not change. Make that launch again"
-    )
     try:
         call_runner.run_call(call, run)
     except Exception as error:
-        raise RecomputationError(f"{label} raised {error!r} when it was run again. {advice}") from error
-    if len(mismatches := np.argwhere(digests != expected_digests)):
+        raise RecomputationError(
+            f"{label} raised {error!r} when it was run again. {_MISMATCH_ADVICE}"
+        ) from error
+    call_runner.tile_counts[label] += run.tile_count
+    verify_digests(label, origin, digests, expected_digests)
+
+
+def verify_digests(label: str, origin: Sequence[int], actual: NDArray[Any], expected: NDArray[Any]) -> None:
+    """origin is the index of the first tile."""
+    if len(mismatches := np.argwhere(actual != expected)):
         tile_index = tuple((mismatches[0] + origin).tolist())
         raise RecomputationError(
-            f"{label} returned other values for tile {tile_index} when it was run again. {advice}"
+            f"{label} returned other values for tile {tile_index} when it was run again. {_MISMATCH_ADVICE}"
         )

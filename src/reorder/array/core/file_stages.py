@@ -4,8 +4,9 @@ from collections.abc import Callable, Sequence
 from typing import Any
 
 from reorder.array.core.array import Array
+from reorder.array.core.lazy_results import count_output_bytes
 from reorder.array.core.lowering import create_array
-from reorder.array.core.recomputed_results import Retention, add_digest_stage
+from reorder.array.core.recomputed_results import Retention, add_digest_stage, choose_retention
 from reorder.driver.launch import Launch, OutputSpec
 from reorder.errors import UnrepeatableResultError
 from reorder.primitives.expressions import Expression
@@ -31,6 +32,8 @@ def launch_stage(
     try:
         with begin_launch() as launch:
             plan = plan_stage(launch)
+            if launch.fallible:
+                retention = choose_retention(launch, kernel, plan[0], count_output_bytes(plan[2]))
             return _add_stage(launch, plan, kernel, retention, stage_options)
     except UnrepeatableResultError:
         if retention is not Retention.DIGESTS_IF_POSSIBLE:

@@ -103,9 +103,7 @@ class Admission:
             self._waiter.wait_for_level(level)
             if channel.limits.can_store(channel.stored_bytes, nbytes):
                 return True
-        gc.collect()  # A traceback in a reference cycle keeps the temporaries of its frames alive.
-        self._waiter.wait_for_level(SyncLevel.COMMITTED)
-        return channel.limits.can_store(channel.stored_bytes, nbytes)
+        return False
 
     def _require_storage(self, origin: Origin, record: LogRecord, refusal_reason: str) -> None:
         """Raise ClusterMemoryError if the launch does not fit."""
@@ -113,7 +111,10 @@ class Admission:
         nbytes = record.count_bytes_per_copy(channel.limits.replica_count)
         if self.reclaim_storage(nbytes):
             return
-        self._waiter.wait_for_level(SyncLevel.OBSERVABLE)  # The error of an earlier launch comes first.
+        gc.collect()  # A traceback in a reference cycle keeps the temporaries of its frames alive.
+        self._waiter.wait_for_level(SyncLevel.COMMITTED)
+        if channel.limits.can_store(channel.stored_bytes, nbytes):
+            return
         error = ClusterMemoryError(
             f"{origin.operation} needs {nbytes:,} bytes, but live arrays take {channel.stored_bytes:,} "
             f"of the {channel.limits.capacity_bytes:,} bytes that the nodes' memory_limit and disk_limit "

@@ -30,6 +30,7 @@ from reorder.primitives.expressions import (
     get_versions,
     is_derived,
 )
+from reorder.primitives.recomputation import RECOMPUTED_PREFIX
 from reorder.protocol.grid import Grid, Region, make_full_region, make_regular_chunks
 
 Result = TypeVar("Result")
@@ -237,6 +238,11 @@ class Session(FrontEnd):
         counts, view = self.channel.get_statistics(), self.channel.view
         return {
             **{name: counts.get(name, 0) for name in STATISTIC_NAMES},
+            "tiles_recomputed": {
+                name.removeprefix(RECOMPUTED_PREFIX): count
+                for name, count in counts.items()
+                if name.startswith(RECOMPUTED_PREFIX)
+            },
             "bytes_stored": self.channel.stored_bytes,
             "bytes_gathered": self._bytes_gathered,
             "node_count": len(view.members) if view else 0,

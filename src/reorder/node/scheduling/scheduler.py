@@ -55,6 +55,7 @@ from reorder.node.scheduling.task import (
 from reorder.node.scheduling.uploads import UploadReceiver
 from reorder.node.transfer.events import InputResolved
 from reorder.node.transfer.resolver import BlockResolver
+from reorder.primitives.recomputation import RECOMPUTED_PREFIX
 from reorder.primitives.stage import group_reads
 from reorder.protocol.cluster import Member, View
 from reorder.protocol.grid import is_empty_region
@@ -352,6 +353,8 @@ class Scheduler:
         task.seconds += now - task.attempt.start_time
         if result.read_bytes:
             self._context.tree.statistics["bytes_read"] += result.read_bytes
+        for label, tile_count in result.recomputed_tile_counts.items():
+            self._context.tree.statistics[RECOMPUTED_PREFIX + label] += tile_count
         if task.is_cancelled:
             self._table.release_cancelled_task(task, result)
         elif result.status in (TaskStatus.CORRUPT_INPUT, TaskStatus.UNAVAILABLE_INPUT):

@@ -1,0 +1,39 @@
+"""Gives a client less capacity than its cluster has, so that small arrays do not fit."""
+
+from contextlib import contextmanager
+from unittest.mock import patch
+
+import zarr
+
+import reorder as ro
+from reorder.driver.core import machine
+from tests.array_support import make_values
+
+VALUES = make_values((24, 20, 24))
+SERIES_CHUNKS = (-1, 4, 5)
+SERIES_TILE_COUNT = 25
+
+
+@contextmanager
+def connect_with_capacity(cluster, archive_multiple, **settings):
+    """The driver plans and admits launches as if one copy could take archive_multiple * VALUES.nbytes."""
+    compute_limits = machine.compute_limits
+
+    def compute_small_limits(*arguments):
+        return compute_limits(*arguments)._replace(capacity_bytes=int(archive_multiple * VALUES.nbytes))
+
+    with (
+        patch.object(machine, "compute_limits", compute_small_limits),
+        ro.connect(cluster.address, min_block_elements=1, max_block_elements=512, **settings) as client,
+    ):
+        yield client
+
+
+def open_archive(directory, chunks=(2, 20, 24)):
+    zarr.create_array(directory / "archive", data=VALUES, chunks=chunks)
+    return ro.from_zarr(directory / "archive")
+
+
+def count_recomputed_tiles(client):
+    client.sync()
+    return sum(client.get_stats()["tiles_recomputed"].values())

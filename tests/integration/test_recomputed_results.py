@@ -1,0 +1,240 @@
+"""A fallible launch whose result does not fit runs at its line, and its consumers compute it again."""
+
+import os
+import warnings
+
+import numpy as np
+import pytest
+import xarray as xr
+import zarr
+
+import reorder as ro
+from reorder.demo.generator import GeneratedArchive
+from reorder.demo.job import run_job
+from reorder.demo.timing import StepTimer
+from reorder.demo.verification import Outputs, compute_expected_outputs, verify_outputs
+from reorder.demo.xarray_job import run_xarray_job
+from reorder.primitives.expressions import iterate_nodes
+from tests.array_support import assert_same, get_stored_bytes
+from tests.capacity_support import (
+    SERIES_CHUNKS,
+    SERIES_TILE_COUNT,
+    VALUES,
+    connect_with_capacity,
+    count_recomputed_tiles,
+    open_archive,
+)
+from tests.support import get_next_lineno, mark_long_seeds
+
+
+@pytest.fixture
+def client(shared_cluster):
+    with connect_with_capacity(shared_cluster, 0.4) as client:
+        yield client
+
+
+@pytest.fixture
+def series(client, tmp_path):
+    return open_archive(tmp_path).rechunk(SERIES_CHUNKS)
+
+
+def center_series(tile):
+    if np.isnan(tile).any():
+        raise KeyError("missing value")
+    return tile - tile.mean(axis=0)
+
+
+def report_tile(tile, block_id):
+    print(*block_id)
+    warnings.warn("tile reported", UserWarning, stacklevel=1)
+    return tile + 1
+
+
+def add_neighbors(tile):
+    return tile + np.roll(tile, 1, axis=1) + np.roll(tile, -1, axis=2)
+
+
+def split_sign(values):
+    return np.sign(values).astype("i1"), np.abs(values)
+
+
+def apply_step(name, array):
+    """Apply one step to an Array of whole series, or to a NumPy array."""
+    is_local = isinstance(array, np.ndarray)
+    match name:
+        case "center":
+            return center_series(array) if is_local else array.map_blocks(center_series)
+        case "overlap" if is_local:
+            return add_neighbors(array)
+        case "overlap":
+            return array.map_overlap(add_neighbors, (0, 1, 1), "periodic", dtype=float)
+        case "gufunc":
+            sign, size = split_sign(array) if is_local else ro.apply_gufunc(split_sign, "()->(),()", array)
+            return sign * np.sqrt(size)
+        case "residual":
+            return array - 0.5 * apply_step("center", array)
+        case "patch":
+            array = array.copy()
+            array[3:9, 5, ::2] = 2
+            array *= 0.5
+            return array
+        case "inverse":
+            matrices = array[..., None, None] ** 2 + 1
+            return np.linalg.inv(matrices)[..., 0, 0]
+
+
+STEP_NAMES = ["center", "overlap", "gufunc", "residual", "patch", "inverse"]
+
+
+@pytest.mark.parametrize("seed", mark_long_seeds(range(12), 2))
+@pytest.mark.parametrize(("capacity", "mode"), [(20, "precise"), (0.4, "precise"), (0.4, "deferred")])
+def test_program_has_the_same_effects_at_any_capacity(shared_cluster, tmp_path, capsys, capacity, mode, seed):
+    generator = np.random.default_rng(seed)
+    names, chunks = generator.choice(STEP_NAMES, 3), [(2, 20, 24), (24, 4, 12), (6, 7, 9)][seed % 3]
+    with connect_with_capacity(shared_cluster, capacity, mode=mode) as client:
+        array, expected = open_archive(tmp_path, chunks).rechunk(SERIES_CHUNKS), VALUES
+        for name in names:
+            array, expected = apply_step(name, array), apply_step(name, expected)
+        cell = tuple(generator.integers(VALUES.shape).tolist())
+        array[cell] = np.nan
+        with pytest.raises(KeyError) as caught:
+            lineno = get_next_lineno()
+            array.map_blocks(center_series, dtype=float)
+            assert mode == "deferred"
+            client.sync()
+        fault = ro.get_fault(caught.value)
+        assert (fault.lineno, fault.tile_index) == (lineno, (0, cell[1] // 4, cell[2] // 5))
+        array[cell] = expected[cell] = 1
+        with warnings.catch_warnings(record=True, action="always") as caught_warnings:
+            array = array.map_blocks(center_series, dtype=float).map_blocks(report_tile, dtype=float)
+            expected = center_series(expected) + 1
+            assert_same(array.mean(axis=(1, 2)), expected.mean(axis=(1, 2)), 1e-9, 1e-9)
+            assert_same(
+                array[:, [19, 0, 7, 0], [3, 23, 7, 23]],
+                expected[:, [19, 0, 7, 0], [3, 23, 7, 23]],
+                1e-9,
+                1e-9,
+            )
+            ro.to_zarr(array, tmp_path / "result")
+        np.testing.assert_allclose(zarr.open_array(tmp_path / "result")[...], expected, 1e-9, 1e-9)
+        assert [str(item.message) for item in caught_warnings] == ["tile reported"]
+        assert sorted(capsys.readouterr().out.splitlines()) == [f"0 {i} {j}" for i, j in np.ndindex(5, 5)]
+        assert bool(count_recomputed_tiles(client)) == (capacity < 20)
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("run_steps", [run_job, run_xarray_job])
+def test_main_job_runs_on_an_archive_that_does_not_fit(shared_cluster, tmp_path, run_steps):
+    archive = GeneratedArchive((480, 24, 30))
+    inputs = archive.make_inputs((5, 4))
+    zarr.create_array(tmp_path / "archive", data=archive[:, :, :], chunks=(20, 24, 30))
+    with connect_with_capacity(shared_cluster, 6) as client:
+        result = run_steps(ro.from_zarr(tmp_path / "archive"), inputs, tmp_path, StepTimer())
+        assert [fault.error_type for fault in client.get_faults()] == ["LinAlgError", "IndexError"]
+        assert count_recomputed_tiles(client) > 0
+        outputs = Outputs(*map(np.asarray, result))
+    verify_outputs(outputs, compute_expected_outputs(archive, inputs), inputs)
+
+
+def test_each_consumer_runs_the_function_once_per_tile(client, series):
+    result = series.map_blocks(center_series)
+    assert get_stored_bytes(client) < VALUES.nbytes // 10
+    assert count_recomputed_tiles(client) == 0
+    assert_same(result[:, 0, 0], center_series(VALUES)[:, 0, 0], 1e-12)
+    assert count_recomputed_tiles(client) == 1
+    assert_same(result.max(axis=0), center_series(VALUES).max(axis=0), 1e-12)
+    assert count_recomputed_tiles(client) == 1 + SERIES_TILE_COUNT
+
+
+def test_fault_names_its_dimensions_and_finds_the_failures_of_every_pass(series):
+    field = xr.DataArray(series, dims=("time", "lat", "lon"))
+    field[0, 5, 6] = field[0, 19, 23] = np.nan
+    options = {"input_core_dims": [["time"]], "output_core_dims": [["time"]], "dask": "parallelized"}
+    with pytest.raises(KeyError) as caught:
+        xr.apply_ufunc(center_series, field, output_dtypes=[float], **options)
+    fault = ro.get_fault(caught.value)
+    assert fault.indexers == {"time": slice(0, 24), "lat": slice(4, 8), "lon": slice(5, 10)}
+    failures = fault.find_failures()
+    assert [item.tile_index for item in failures] == [(1, 1), (4, 4)]
+    assert np.isnan(failures[1].inputs[0]).sum() == 1
+    with pytest.raises(KeyError):
+        failures[1].rerun_task()
+
+
+def test_function_of_xarray_objects_is_computed_again(client, series):
+    field = xr.DataArray(series, dims=("time", "lat", "lon"))
+    result = field.map_blocks(lambda tile: tile - tile.mean("time"), template=field)
+    np.testing.assert_allclose(result.std("time"), VALUES.std(axis=0))
+    assert count_recomputed_tiles(client) == SERIES_TILE_COUNT
+
+
+def test_function_is_computed_again_under_the_error_state_of_its_line(series):
+    with np.errstate(invalid="ignore"):
+        result = series.map_blocks(lambda tile: np.sqrt(tile), dtype=float)
+    with warnings.catch_warnings(action="error"):
+        assert int(np.isnan(result).sum()) == (VALUES < 0).sum()
+
+
+def test_values_are_stored_or_refused_where_they_must_outlast_the_source(client, series):
+    result = series.map_blocks(center_series)
+    for store_values in (
+        result.persist,
+        lambda: client.publish("result", result),
+        lambda: client.sync(durable=True),
+    ):
+        with pytest.raises(ro.ClusterMemoryError):
+            store_values()
+    part = result[:, :4].persist()
+    count = count_recomputed_tiles(client)
+    assert_same(part, center_series(VALUES)[:, :4], 1e-12)
+    assert count_recomputed_tiles(client) == count
+
+
+def test_function_is_not_stored_on_a_coordinator(shared_cluster, client, series):
+    secret = os.urandom(16).hex()
+    result = series.map_blocks(lambda tile: tile + len(secret), dtype=float)
+    client.sync()
+    # A description is compressed, so the payloads that it is encoded from are searched as well.
+    stored = [data for node in iterate_nodes(result.get_expression()) for data in node.get_payloads()]
+    stored += [
+        path.read_bytes()
+        for item in shared_cluster.coordinator_directories
+        for path in item.glob("*")
+        if path.is_file()
+    ]
+    assert not any(secret.encode() in data for data in stored)
+    assert_same(result, VALUES + len(secret))
+
+
+def add_noise(tile):
+    return tile + np.random.default_rng().random()
+
+
+@pytest.mark.parametrize(
+    ("function", "options", "cause"),
+    [
+        (center_series, {"side_effects": True}, "has side_effects=True"),
+        (ro.declare_irreproducible(center_series), {}, "is irreproducible"),
+        (add_noise, {}, "is irreproducible"),
+    ],
+)
+def test_large_result_that_cannot_be_made_again_is_refused(series, function, options, cause):
+    with pytest.raises(ro.ClusterMemoryError, match=f"{cause}.*Make it deterministic"):
+        series.map_blocks(function, dtype=float, **options)
+
+
+def test_large_result_of_a_function_with_effects_is_refused_before_any_effect(series, tmp_path):
+    def write_file(tile):
+        (tmp_path / "effect").touch()
+        return tile
+
+    with pytest.raises(ro.UnrepeatableResultError, match="has external effects"):
+        series.map_blocks(write_file, dtype=float)
+    assert not (tmp_path / "effect").exists()
+
+
+def test_irreproducible_result_that_just_fits_is_stored(shared_cluster, tmp_path):
+    with connect_with_capacity(shared_cluster, 1.05) as client:
+        result = open_archive(tmp_path).map_blocks(add_noise, dtype=float)
+        assert get_stored_bytes(client) == VALUES.nbytes
+        assert_same(result, result.compute())
