@@ -60,5 +60,5 @@ failed task that edited `mimetypes.suffix_map` changed the next launch's result.
 | Find mutations in the bytecode | `registry.define(...)` and `out.append(...)` look the same |
 | **Replace an executor only if the discarded task's own code refers to such a library** | Chosen. Functions that use only NumPy, xarray, pandas and stateless standard modules cost nothing, and so does a library's own code |
 
-The same replacement precedes an older launch of another function that overtakes such a task. A change by a launch that
-succeeds is not undone: sequential Python keeps it too, and replacing executors after every launch would cost the imports.
+The same replacement precedes an older launch of another function that overtakes such a task. For a change by a launch that
+succeeds, see function-identity.md.

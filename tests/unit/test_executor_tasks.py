@@ -409,3 +409,12 @@ def test_freed_memory_inside_the_heap_returns_to_the_system(executor):
     executor.run_task(fragment_heap)
     executor.run_task(measure_private_bytes)
     assert executor.values[0] - initial_bytes < 60 << 20
+
+
+def test_importing_an_http_library_is_no_effect(executor):
+    def import_library(tile):
+        import urllib3
+
+        return tile + len(urllib3.__name__)
+
+    assert executor.run_task(import_library).status == TaskStatus.SUCCESS

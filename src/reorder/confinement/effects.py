@@ -43,6 +43,9 @@ def confine_executor() -> None:
     """
     # This runs `uname -p` once per process. Importing h5py, as any read of a NetCDF-4 file does, asks for it.
     platform.processor()
+    # Otherwise urllib3, which rasterio and many others import, binds a socket on import to probe for IPv6.
+    # A task that really connects is stopped either way, and runs again in a process that is not confined.
+    socket.has_ipv6 = False
     call_filter = build_base_filter()
     allow_calls(call_filter, _DESCRIPTOR_CALLS, _DESCRIPTOR_CALLS_X86_64)
     allow_calls(call_filter, _PROCESS_CALLS, _PROCESS_CALLS_X86_64)
