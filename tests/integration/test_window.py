@@ -92,7 +92,7 @@ def test_full_cluster_raises_memory_error_at_the_line_and_recovers():
         with pytest.raises(MemoryError) as caught:
             for index in range(1000):
                 expected_lineno = get_next_lineno()
-                arrays.append(base + index)
+                arrays.append((base + index).persist())
         assert isinstance(caught.value, ro.ClusterMemoryError)
         assert ro.get_fault(caught.value).lineno == expected_lineno
         assert len(arrays) > 8

@@ -16,8 +16,8 @@ from reorder.array.core.lowering import (
     create_array,
     find_session,
     load_input,
-    make_array,
     pack_kernel,
+    store_expression,
     upload_array,
 )
 from reorder.array.core.views import Shape, broadcast_expression
@@ -83,7 +83,9 @@ def persist(array: Array) -> Array:
     """Return a committed copy on the nodes: files are read and lazy results are evaluated."""
     with array.session.begin_launch("persist") as launch:
         expression = array.get_expression()
-        result = make_array(launch, expression, array.tiles, type(expression) is not Stored)
+        if type(expression) is not Stored:
+            expression = store_expression(launch, expression, array.tiles)
+        result = create_array(launch, expression, array.tiles)
     # Until the commit, recovery would read the files again, also for an array that was stored already.
     array.session.sync()
     return result

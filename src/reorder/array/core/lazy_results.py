@@ -13,6 +13,7 @@ from reorder.driver.call_site import raises_on_floating_point
 from reorder.driver.launch import Launch, OutputSpec
 from reorder.primitives.expressions import (
     Blockwise,
+    Expression,
     KernelCall,
     KernelOutput,
     WarningSite,
@@ -51,9 +52,11 @@ def count_output_bytes(outputs: Sequence[OutputSpec]) -> int:
     return sum([prod(output.shape) * output.dtype.itemsize for output in outputs])
 
 
-def should_defer_result(policy: MaterializationPolicy, nbytes: int) -> bool:
+def should_defer_result(
+    policy: MaterializationPolicy, nbytes: int, operands: Sequence[Expression] = ()
+) -> bool:
     """Return whether the result of an operation that is safe for all values stays an expression."""
-    return not policy.should_store_result(nbytes) and not raises_on_floating_point()
+    return not policy.should_store_result(nbytes, operands) and not raises_on_floating_point()
 
 
 def defer_kernel(
@@ -66,8 +69,8 @@ def defer_kernel(
     takes_context: bool = False,
 ) -> list[Blockwise] | None:
     """Return the outputs of a built-in kernel as expressions, or None if launch has to store them."""
-    policy = get_policy(launch)
-    if launch.fallible or not should_defer_result(policy, count_output_bytes(outputs)):
+    policy, expressions = get_policy(launch), [operand.expression for operand in operands]
+    if launch.fallible or not should_defer_result(policy, count_output_bytes(outputs), expressions):
         return None
     cluster, site = launch.session.cluster_shape, make_warning_site(launch.origin)
     results = make_blockwise(

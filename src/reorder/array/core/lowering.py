@@ -12,6 +12,7 @@ from reorder.array.core.array import Array
 from reorder.array.core.chunking import normalize_chunks
 from reorder.array.core.formulas import can_defer_functions, defer_functions
 from reorder.array.core.graphs import fold_expression, should_fold
+from reorder.array.core.materialization import get_nbytes
 from reorder.array.core.reading import check_gather_size, evaluate_on_driver
 from reorder.array.core.redistribution import get_policy, plan_blocks, store_tiles
 from reorder.driver.call_site import raises_on_floating_point
@@ -116,8 +117,19 @@ def create_array(launch: Launch, expression: Expression, tiles: Grid) -> Array:
 
 
 def evaluate_array(launch: Launch, expression: Expression, tiles: Grid) -> Array:
-    """Return an Array that holds the stored value of expression."""
-    return create_array(launch, store_expression(launch, expression, tiles), tiles)
+    """Return an Array that holds the stored value of expression, or expression if that would be refused."""
+    result = keep_unstored(launch, expression, tiles) or store_expression(launch, expression, tiles)
+    return create_array(launch, result, tiles)
+
+
+def keep_unstored(launch: Launch, expression: Expression, tiles: Grid) -> Expression | None:
+    """If the value of expression does not fit, return a form of it that is streamed like a file."""
+    policy = get_policy(launch)
+    if has_source(expression) or expression.dtype.hasobject or launch.fallible:
+        return None
+    if policy.can_store(get_nbytes(expression)) or not can_defer_functions(expression):
+        return None
+    return replace(fold_expression(defer_functions(expression, launch.origin)), cells=tiles)
 
 
 def store_expression(launch: Launch, expression: Expression, tiles: Grid, **partial_write: Any) -> Expression:

@@ -2,11 +2,13 @@
 
 The rules:
 - Whatever is derived safely from a file stays an expression, because the file may be larger than the cluster.
-- Whatever is derived from stored data is stored, unless it is a copy or a much larger form of that data.
+- Whatever is derived from stored data is stored, unless it is a copy, is a much larger form of that data,
+  or would be refused.
 - The result of any other kernel is stored if it fits, and is an expression otherwise.
 - An expression is stored once it is oversized, so that its description and its cost per use stay bounded.
 """
 
+from collections.abc import Sequence
 from math import prod
 
 from reorder.driver.frontend.session import Session
@@ -72,9 +74,23 @@ class MaterializationPolicy:
         """Return whether the value fits as a stored array, together with results that are derived from it."""
         return WORKING_SET_FACTOR * get_nbytes(expression) <= self._session.get_free_bytes()
 
-    def should_store_result(self, nbytes: int) -> bool:
-        """Return whether to store the outputs of a kernel, if its consumers could also compute them again."""
-        return nbytes <= MAX_SMALL_RESULT_BYTES or nbytes <= RESULT_FRACTION * self._session.get_free_bytes()
+    def can_store(self, nbytes: int) -> bool:
+        """Return whether a launch with results of nbytes would be admitted. This may wait for dead arrays."""
+        session = self._session
+        return (
+            nbytes <= session.get_free_bytes()
+            or session.queue.is_predicting
+            or session.admission.reclaim_storage(nbytes)
+        )
+
+    def should_store_result(self, nbytes: int, operands: Sequence[Expression] = ()) -> bool:
+        """Return whether to store the outputs of a kernel, if its consumers could also compute them again.
+
+        An expression would keep operands that are all stored alive, so it is the last resort for them.
+        """
+        if nbytes <= MAX_SMALL_RESULT_BYTES or nbytes <= RESULT_FRACTION * self._session.get_free_bytes():
+            return True
+        return bool(operands) and not any(map(has_source, operands)) and self.can_store(nbytes)
 
     def get_buffer_bytes(self) -> int:
         return self._session.get_buffer_bytes()

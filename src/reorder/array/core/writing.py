@@ -15,6 +15,7 @@ from reorder.array.core.lowering import (
     convert_input,
     defer_expression,
     find_session,
+    keep_unstored,
     load_input,
     pack_cached,
     store_expression,
@@ -132,7 +133,8 @@ def write_deferred(launch: Launch, target: Array, value: Expression) -> None:
 def _store_assignment(launch: Launch, target: Array, result: Expression, region: Region | None) -> None:
     target.is_opened_variable, current = False, target.register.get_value()
     if target.views or type(result) is not Stored:
-        result = store_expression(
+        unstored = keep_unstored(launch, result, current.tiles) if region is None else None
+        result = unstored or store_expression(
             launch, result, current.tiles, written_region=region, base=current.expression
         )
     launch.assign(target.register, result)

@@ -15,6 +15,9 @@ from reorder.primitives.expressions import Literal
 from reorder.primitives.payload import Payload
 from reorder.protocol.version import encode_dtype
 
+MIN_CHECKED_BYTES = 1 << 20
+"""A larger result that may not fit is left to the policy, which can keep it as an expression."""
+
 _SCALAR_DTYPE_CODES = {kind: encode_dtype(np.dtype(kind)) for kind in (int, float)}
 
 
@@ -48,6 +51,9 @@ def try_aligned_launch(
     if first is None or not reads_out or 0 in first.shape or dtype.kind not in "biufc":
         return None
     if sum(map(len, tiles := first.tiles)) > MAX_SAFE_TILE_RUNS:
+        return None
+    nbytes = first.size * dtype.itemsize
+    if nbytes > MIN_CHECKED_BYTES and nbytes > first.session.get_free_bytes():
         return None
     target = None if out is None else out.register
     register = launch_aligned_map(

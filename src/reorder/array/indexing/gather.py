@@ -18,7 +18,7 @@ from reorder.array.core.lowering import (
     make_array,
     pack_cached,
 )
-from reorder.array.core.materialization import MaterializationPolicy, get_nbytes
+from reorder.array.core.materialization import MaterializationPolicy
 from reorder.array.core.redistribution import get_policy
 from reorder.array.core.views import (
     Shape,
@@ -252,13 +252,10 @@ def _gather_host_indices(array: Array, indices: HostIndices, point_shape: Shape,
             for axis, index in indices.items():
                 expression = take_expression(expression, axis, index)
         expression = transpose_expression(reshape_expression(expression, shape), order)
-        policy = get_policy(launch)
-        is_stored = policy.should_store_selection(expression, array.get_expression()) or (
-            spans is None
-            and not has_source(expression)
-            and policy.should_store_result(get_nbytes(expression))
+        is_stored = get_policy(launch).should_store_selection(expression, array.get_expression())
+        return make_array(
+            launch, expression, tiles, is_stored or (spans is None and not has_source(expression))
         )
-        return make_array(launch, expression, tiles, is_stored)
 
 
 def _is_scattered(array: Array, indices: HostIndices) -> bool:
@@ -294,6 +291,9 @@ def _select_points(
     shape = replace_axes(array.shape, point_count)
     if 0 in shape or array.dtype.hasobject or has_source(source) or not is_split(array, axes):
         return gather_expression_points(source, tuple(axes), points)
+    if not get_policy(launch).can_store(2 * prod(shape) * array.itemsize):
+        cells = tuple(array.tiles[axis] for axis in axes)
+        return Gather(source, shape, tuple(axes), points.tobytes(), cells)
     layout = find_layout(source)
     grid: Grid = layout.blocks if layout else array.tiles
     cells = tuple(grid[axis] for axis in axes)

@@ -28,10 +28,13 @@ def rechunk(
     with array.session.begin_launch("rechunk") as launch:
         expression, policy = array.get_expression(), get_policy(launch)
         if tiles != array.tiles and not array.dtype.hasobject and not _is_expanded(array):
-            if not has_source(expression):
+            # If a copy does not fit, tasks read the new tiles from the old blocks.
+            if not has_source(expression) and policy.can_store(array.nbytes):
                 return create_array(launch, redistribute(launch, expression, tiles), tiles)
-            if policy.can_keep(expression) and policy.is_amplified(
-                expression, plan_blocks(launch, expression, tiles)[1]
+            if (
+                has_source(expression)
+                and policy.can_keep(expression)
+                and policy.is_amplified(expression, plan_blocks(launch, expression, tiles)[1])
             ):
                 return evaluate_array(launch, expression, tiles)
         result = copy_expression(launch, expression, tiles)

@@ -55,7 +55,7 @@ def defer_scan(
     """Return the unevaluated result of kernel, which cannot fail, or None if a task takes whole lanes."""
     session, expression = array.session, array.get_expression()
     policy, max_bytes = MaterializationPolicy(session), get_state_limit(session.cluster_shape)
-    if not should_defer_result(policy, array.size * dtype.itemsize):
+    if not should_defer_result(policy, array.size * dtype.itemsize, [expression]):
         return None
     cells = get_read_grid(expression) if has_source(expression) else array.tiles
     lanes = _replace_axis(cells, axis, ((array.shape[axis], 1),))

@@ -1,7 +1,7 @@
 """Relates the regions of an expression to the chunks of the files that it reads."""
 
 from bisect import bisect_left, bisect_right
-from itertools import chain, pairwise, product
+from itertools import chain, islice, pairwise, product
 from math import prod
 
 import numpy as np
@@ -44,6 +44,9 @@ from reorder.protocol.grid import (
 
 MAX_PIECE_ELEMENTS = 1 << 22
 """A region that reads more than this from files is evaluated in pieces, if it spans several chunks."""
+
+MAX_HALF_FRACTION = 0.8
+"""A piece is not split if both halves would read more than this fraction of it: it is mostly halo."""
 
 MAX_WINDOW_ELEMENTS = 1 << 25
 """Counting each element once per window that contains it."""
@@ -209,6 +212,10 @@ def count_decoded_elements(source: Source, region: Region) -> int:
     return count
 
 
+def _count_elements(reads: list[tuple[Source, Region]]) -> int:
+    return sum([prod(get_region_shape(part)) for _, part in reads])
+
+
 def split_file_region(expression: Expression, region: Region) -> list[Region]:
     """Split region between file chunks, until each piece reads little and skips the chunks that it can."""
     axis_bounds = list(map(get_bounds, get_read_grid(expression)))
@@ -216,6 +223,9 @@ def split_file_region(expression: Expression, region: Region) -> list[Region]:
 
     def count_decoded(piece: Region) -> int:
         return sum([count_decoded_elements(*read) for read in collect_source_reads(expression, piece)])
+
+    def count_read(piece: Region) -> int:
+        return _count_elements(collect_source_reads(expression, piece))
 
     while stack:
         piece = stack.pop()
@@ -229,9 +239,14 @@ def split_file_region(expression: Expression, region: Region) -> list[Region]:
                 )
         if candidates:
             reads = collect_source_reads(expression, piece)
-            if sum([prod(get_region_shape(part)) for _, part in reads]) <= MAX_PIECE_ELEMENTS:
+            if (size := _count_elements(reads)) <= MAX_PIECE_ELEMENTS:
                 decoded = sum([count_decoded_elements(*read) for read in reads])
                 candidates = [halves for halves in candidates if sum(map(count_decoded, halves)) < decoded]
+            else:
+                useful = (
+                    item for item in candidates if min(map(count_read, item)) <= MAX_HALF_FRACTION * size
+                )
+                candidates = list(islice(useful, 1))
         if candidates:
             stack += candidates[0]
         else:
