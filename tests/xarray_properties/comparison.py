@@ -49,9 +49,6 @@ def _assert_same_values(actual, expected, name):
     assert actual.shape == expected.shape, f"shape of {name}"
     if expected.dtype.hasobject:
         actual = actual.astype(object)  # The cluster holds booleans with NaN as float64.
-    elif expected.dtype.kind in "SU":
-        # A function's strings keep the greatest width that it has returned in any launch.
-        assert actual.dtype.kind == expected.dtype.kind, f"dtype of {name}"
     else:
         assert actual.dtype == expected.dtype, f"dtype of {name}"
     if expected.dtype.kind in "fc":

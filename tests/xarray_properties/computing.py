@@ -184,8 +184,14 @@ def apply_to_core_dimensions(draw):
     )
 
 
+def shift_coordinate_in_place(tile):
+    tile["offset"] += 1
+    return tile + tile.offset
+
+
 TILE_FUNCTIONS = [
     lambda tile: tile,
+    shift_coordinate_in_place,
     lambda tile: (tile * 2).assign_attrs(units="2 K"),
     lambda tile: tile.assign_coords(time=tile.time.assign_attrs(axis="time", comment="changed")),
     lambda tile: tile.assign_coords(hour=tile.time.dt.hour, source="model"),
@@ -201,15 +207,16 @@ TILE_FUNCTIONS = [
 def map_tiles(draw):
     local = draw.draw_object(NUMERIC_DTYPES)
     local = local.assign_coords(area=(("x", "y"), draw.rng.random((local.sizes["x"], local.sizes["y"]))))
+    local = local.assign_coords(offset=("x", np.zeros(local.sizes["x"])))
     function, has_template = draw.choose(*TILE_FUNCTIONS), draw.flip_coin(0.3)
     data, template = draw.distribute(local), None
     is_coordinate_chunked, is_method = draw.flip_coin(), draw.flip_coin()
     if not draw.is_reference:
         chunks = {**draw.draw_chunks(local.sizes), "x": -1}
-        data = data.chunk(chunks)
+        data = data.chunk(chunks).assign_coords(offset=local.offset.variable.copy())
         data = data if is_coordinate_chunked else data.assign_coords(area=local.area.variable)
         if has_template:
-            template = function(local)
+            template = function(local.copy(deep=True))
             template = template.chunk({name: chunks.get(name, -1) for name in template.dims})
     if is_method:
         return data.map_blocks(function, template=template)

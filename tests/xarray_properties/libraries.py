@@ -1,4 +1,4 @@
-"""Properties of the patches for Dask and flox."""
+"""Properties of the patches for Dask, flox and Icechunk."""
 
 import numpy as np
 import xarray as xr
@@ -73,6 +73,33 @@ def call_dask_functions(draw):
     )()
     is_dask_array = eval("isinstance(array, dask.array.Array)", {"dask": dask, "array": array})
     return is_dask_array, dask.compute(dask.persist(result)[0])[0]
+
+
+@register_property("write_to_session", seed_count=4, required_module="icechunk.xarray")
+def write_to_icechunk(draw):
+    import icechunk.xarray
+
+    repository = icechunk.Repository.create(icechunk.local_filesystem_storage(str(draw.make_path())))
+    session, data = repository.writable_session("main"), draw.distribute(draw.draw_object(["f8", "i4"]))
+    options = draw.draw_options(group=["a/b"])
+    icechunk.xarray.to_icechunk(data, session, **options)
+    if isinstance(data, xr.DataArray):
+        icechunk.xarray.to_icechunk(data, session, append_dim="time", **options)
+    session.commit("Write the data")
+    return xr.open_zarr(repository.readonly_session("main").store, chunks=None, consolidated=False, **options)
+
+
+@register_property(seed_count=6, required_module="sparse")
+def contract_with_sparse_weights(draw):
+    import dask.array
+    import sparse
+
+    local = draw.draw_array(["i4", "f8"]).fillna(0)
+    axes = draw.draw_subset(range(3))
+    weights = draw.draw_values((3, *[local.shape[axis] for axis in axes], 2), "?") * 0.5
+    if not draw.is_reference:
+        weights = dask.array.from_array(sparse.COO(weights), chunks=-1)
+    return np.tensordot(draw.distribute(local).data, weights, (axes, list(range(1, len(axes) + 1))))
 
 
 @register_property("reduce_with_flox", "scan_with_flox", seed_count=20, required_module="flox.xarray")

@@ -6,6 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from reorder.primitives.tiles import copy_rows
+from reorder.primitives.time_casts import find_changed_times
 
 
 def copy_checked(output: NDArray[Any], values: NDArray[Any]) -> None:
@@ -40,8 +41,7 @@ def _find_lost_values(output: NDArray[Any], values: NDArray[Any]) -> Any:
     """Return a mask of the elements that the cast changed by more than rounding, or None if it cannot."""
     kind = output.dtype.kind
     if kind in "mM":
-        # NumPy calls the cast to a finer unit safe, although it overflows. A coarser unit truncates.
-        return output.astype(values.dtype).astype(np.int64) != values.astype(np.int64)
+        return find_changed_times(output, values)
     if np.can_cast(values.dtype, output.dtype) and kind not in "SU":
         return None
     if kind in "iu":

@@ -1,7 +1,7 @@
 """Applies a function of xarray objects to each tile, as one launch."""
 
 import pickle
-from collections.abc import Callable, Hashable, Mapping, Sequence
+from collections.abc import Callable, Hashable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from functools import partial
 from typing import Any, NamedTuple
@@ -18,7 +18,7 @@ from reorder.array.core.lowering import create_array, find_session, pack_kernel
 from reorder.array.sorting.columnsort import differs_ignoring_nan
 from reorder.driver.launch import OutputSpec
 from reorder.primitives.execution import DtypeMismatchError, TaskContext
-from reorder.primitives.payload import pack_object
+from reorder.primitives.payload import Payload, pack_object
 from reorder.primitives.stage import AxisMap, Operand
 from reorder.protocol.grid import Chunks, encode_chunks, get_bounds, get_grid_shape, get_region_slices
 from reorder.xarray.objects import VALUES_NAME, Labelled, convert_to_dataset, get_variables, is_distributed
@@ -36,9 +36,9 @@ class PartialObject(NamedTuple):
     coordinate_names: frozenset[Hashable]
     array_name: Hashable
 
-    def assemble_object(self, arrays: Sequence[Any], indexers: Mapping[Any, slice]) -> Labelled:
-        """Return the object with arrays as its missing variables, and indexers applied to the others."""
-        rest = self.rest.isel(indexers, missing_dims="ignore")
+    def assemble_object(self, arrays: Sequence[Any]) -> Labelled:
+        """Return the object with arrays as its missing variables."""
+        rest = self.rest
         variables = dict(rest.variables)
         for (name, (dimensions, attributes)), values in zip(
             self.missing_variables.items(), arrays, strict=True
@@ -69,9 +69,21 @@ def _remove_variables(data: Labelled, missing_names: Sequence[Hashable]) -> Part
     )
 
 
+class _PackedObject(NamedTuple):
+    """xarray's objects fill caches when they are read. A kernel that held one would appear to keep state."""
+
+    payload: Payload
+
+    def assemble_tile(self, arrays: Iterator[NDArray[Any]], indexers: Mapping[Any, slice]) -> Labelled:
+        """The function may write to the variables that are not distributed, so they are copies."""
+        whole: PartialObject = self.payload.load()
+        tile = whole._replace(rest=whole.rest.isel(indexers, missing_dims="ignore").copy(deep=True))
+        return tile.assemble_object([next(arrays) for _ in tile.missing_variables])
+
+
 @dataclass(frozen=True)
 class TileCall:
-    """The user's call, with a PartialObject for each xarray argument."""
+    """The user's call, with a _PackedObject for each xarray argument."""
 
     function: Callable[..., Any]
     arguments: Sequence[Any]
@@ -79,21 +91,23 @@ class TileCall:
     dimensions: tuple[Hashable, ...]
     """One per axis of the loop."""
 
-    def run(self, context: TaskContext, arrays: Sequence[NDArray[Any]]) -> tuple[list[Labelled], Labelled]:
-        """Return the xarray arguments and the result for one tile."""
+    def assemble_arguments(self, context: TaskContext, arrays: Sequence[NDArray[Any]]) -> list[Any]:
         indexers = dict(zip(self.dimensions, get_region_slices(context.region), strict=True))
         remaining = iter(arrays)
-        arguments = [
-            item.assemble_object([next(remaining) for _ in item.missing_variables], indexers)
-            if type(item) is PartialObject
-            else item
+        return [
+            item.assemble_tile(remaining, indexers) if type(item) is _PackedObject else item
             for item in self.arguments
         ]
-        objects = [item.copy(deep=False) for item in arguments if isinstance(item, Labelled)]
-        result = self.function(*arguments, **self.keywords)
+
+    def assemble_objects(self, context: TaskContext, arrays: Sequence[NDArray[Any]]) -> list[Labelled]:
+        """Return the xarray arguments of one tile, without the changes that the function made to its own."""
+        return [item for item in self.assemble_arguments(context, arrays) if isinstance(item, Labelled)]
+
+    def run(self, context: TaskContext, arrays: Sequence[NDArray[Any]]) -> Labelled:
+        result = self.function(*self.assemble_arguments(context, arrays), **self.keywords)
         if not isinstance(result, Labelled):
             raise TypeError(f"the function must return a Dataset or DataArray, not {type(result).__name__}")
-        return objects, result
+        return result
 
 
 class Template(NamedTuple):
@@ -133,7 +147,7 @@ def map_blocks(
     variables: list[xr.Variable] = []
     for index, data in zip(positions, objects, strict=True):
         distributed = {name: item for name, item in get_variables(data).items() if is_distributed(item)}
-        arguments[index] = _remove_variables(data, list(distributed))
+        arguments[index] = _PackedObject(pack_object(_remove_variables(data, list(distributed))))
         variables += distributed.values()
     chunks = {
         dimension: tiles
@@ -149,7 +163,7 @@ def map_blocks(
         faults = find_session(item.data for item in variables).faults
         previous_faults = list(faults)
         try:
-            return plan.partial_object.assemble_object(_launch_tiles(call, variables, chunks, plan), {})
+            return plan.partial_object.assemble_object(_launch_tiles(call, variables, chunks, plan))
         except DtypeMismatchError as error:
             if list(faults) != previous_faults:
                 raise  # Only the mismatch of an earlier, deferred launch is recorded as a fault.
@@ -176,7 +190,7 @@ class ProbeKernel:
     split_dimensions: frozenset[Hashable]
 
     def __call__(self, context: TaskContext, *arrays: NDArray[Any]) -> None:
-        arguments, result = self.call.run(context, arrays)
+        arguments, result = self.call.assemble_objects(context, arrays), self.call.run(context, arrays)
         variables = get_variables(result)
         inherited = {
             name: index
@@ -278,14 +292,14 @@ class TileKernel:
     call: TileCall
     output_dimensions: dict[Hashable, tuple[Hashable, ...]]
     chunks: dict[Hashable, Chunks]
-    coordinates: xr.Dataset
-    """Those of the template that are neither computed nor distributed."""
+    coordinates: Payload
+    """A Dataset with those of the template that are neither computed nor distributed."""
     distributed_coordinates: dict[Hashable, int | None]
     """Those that are distributed and not computed, with the index of the argument that has them, if any."""
 
     def __call__(self, context: TaskContext, *arrays: NDArray[Any]) -> Any:
-        arguments, result = self.call.run(context, arrays)
-        variables = get_variables(result)
+        result = self.call.run(context, arrays)
+        variables, coordinates = get_variables(result), self.coordinates.load()
         positions = dict(zip(self.call.dimensions, context.tile_index, strict=True))
         ranges = {
             name: get_bounds(chunks)[positions.get(name, 0) :][:2] for name, chunks in self.chunks.items()
@@ -293,19 +307,20 @@ class TileKernel:
         expected_sizes = {name: stop - start for name, (start, stop) in ranges.items()}
         if dict(result.sizes) != expected_sizes:
             raise ValueError(f"the function returned sizes={dict(result.sizes)}, not {expected_sizes}")
-        known_names = {*self.output_dimensions, *self.coordinates.coords, *self.distributed_coordinates}
+        known_names = {*self.output_dimensions, *coordinates.coords, *self.distributed_coordinates}
         if extra_names := set(variables) - known_names:
             raise ValueError(f"the function returned variables that the template lacks: {extra_names}")
         slices = {name: slice(*span) for name, span in ranges.items()}
         expected_coordinates = {
-            name: item.isel(slices, missing_dims="ignore")
-            for name, item in self.coordinates.variables.items()
+            name: item.isel(slices, missing_dims="ignore") for name, item in coordinates.variables.items()
         }
-        for name, index in self.distributed_coordinates.items():
-            if index is not None:
-                expected_coordinates[name] = get_variables(arguments[index])[name]
+        if inherited := {key: item for key, item in self.distributed_coordinates.items() if item is not None}:
+            arguments = self.call.assemble_objects(context, arrays)
+            expected_coordinates |= {
+                name: arguments[index][name].variable for name, index in inherited.items()
+            }
         for name, expected in expected_coordinates.items():
-            if name not in variables and name in self.coordinates.xindexes:
+            if name not in variables and name in coordinates.xindexes:
                 raise ValueError(f"the function returned no index {name!r}, which the template has")
             if name in variables and not variables[name].broadcast_equals(expected):  # type: ignore[no-untyped-call]
                 raise ValueError(
@@ -361,7 +376,9 @@ def _launch_tiles(
     distributed = {
         name: template.inherited.get(name) for name, item in rest.variables.items() if item.chunks is not None
     }
-    kernel = TileKernel(call, output_dimensions, template.chunks, rest.drop_vars(distributed), distributed)
+    kernel = TileKernel(
+        call, output_dimensions, template.chunks, pack_object(rest.drop_vars(distributed)), distributed
+    )
     arrays = launch_stage(
         partial(find_session(item.data for item in variables).begin_launch, "map_blocks", fallible=True),
         lambda _: (tuple(input_chunks.values()), _make_operands(call, variables), outputs, output_tiles),

@@ -55,8 +55,10 @@ def create_from_array(data: Any, chunks: Any) -> Any:
         if _is_default_open_zarr():
             return data.array
         raise
+    if _wraps_array(data):
+        return rechunk_array(data if type(data) is Array else data.get_duck_array(), chunks)
     if not is_file_reader(data):
-        return creation.asarray(data if isinstance(data, Array) else np.asarray(data), chunks=chunks)
+        return creation.asarray(np.asarray(data), chunks=chunks)
     dtype = data.dtype.newbyteorder("=")
     tiles = normalize_chunks(chunks, data.shape, dtype)
     with combine_clock_waits():
@@ -66,6 +68,13 @@ def create_from_array(data: Any, chunks: Any) -> Any:
         array = create_array(launch, source, tiles)
     array.is_opened_variable = True
     return array
+
+
+def _wraps_array(data: Any) -> bool:
+    """A backend that calls open_zarr, such as kerchunk's, returns Arrays, which xarray wraps in indexers."""
+    while type(data).__module__.startswith("xarray.") and hasattr(data, "array"):
+        data = data.array
+    return type(data) is Array
 
 
 def rechunk_array(data: Array, chunks: Any) -> Array:

@@ -64,10 +64,13 @@ def launch_user_function(call: UserCall, dtypes: Sequence[Any] | None) -> list[A
     last_fault = _get_last_fault(session)
     key = (kernel.get_digest(), tuple(value.dtype for value in call.inputs))
     known = _known_dtypes.get(key)
-    predicted, is_mixed = known[:2] if known else ((_predict_dtype(key[1]),) * len(call.outputs), False)
+    predicted = known[0] if known else (_predict_dtype(key[1]),) * len(call.outputs)
     # The latest fault may be a late mismatch of this function, so after any fault its dtypes are in doubt.
-    wait = known is None or (last_fault is not None and known.last_fault() is not last_fault)
-    is_observed = False
+    wait = (
+        known is None or known.is_mixed or (last_fault is not None and known.last_fault() is not last_fault)
+    )
+    # Only the tiles of this launch are promoted, so that its dtypes do not depend on earlier launches.
+    is_observed = is_mixed = False
     while True:
         if is_mixed:
             kernel = pack_object(partial(_promote_results, call.kernel, predicted))

@@ -40,6 +40,7 @@ from reorder.primitives.regions import (
     split_view_region,
 )
 from reorder.primitives.strips import CACHE_STRIP_ELEMENTS, iterate_strips
+from reorder.primitives.time_casts import convert_decoded
 from reorder.protocol.grid import (
     Chunks,
     Grid,
@@ -146,7 +147,7 @@ class Source(_Typed):
         """The values must not be written."""
         if (values := self._find_cached_values(region)) is not None:
             return values
-        values = np.asarray(self.source.load()[get_region_slices(region)], self.dtype)
+        values = convert_decoded(self.source.load()[get_region_slices(region)], self.dtype)
         if values.shape != get_region_shape(region):
             raise ValueError(f"source returned shape={values.shape} for region={region}")
         if self._is_cacheable(region):

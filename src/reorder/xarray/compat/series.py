@@ -4,6 +4,7 @@ from collections.abc import Hashable
 from contextvars import ContextVar
 from typing import Any
 
+import numpy as np
 import xarray as xr
 from xarray.computation import fit
 from xarray.core import missing, variable
@@ -79,8 +80,11 @@ def solve_least_squares(
     if type(rhs) is not Array:
         return original(lhs, rhs, rcond, skipna)
     if _needs_residuals.get():
-        return fit_series(lhs, rhs, rcond, skipna)
-    return fit_coefficients(lhs, rhs, rcond, skipna), None
+        coefficients, residuals = fit_series(lhs, rhs, rcond, skipna)
+    else:
+        coefficients, residuals = fit_coefficients(lhs, rhs, rcond, skipna), None
+    # NumPy's fit of a series with an infinite value is NaN.
+    return np.where(np.isinf(coefficients), np.nan, coefficients), residuals
 
 
 def is_module_available(original: Original, module: str, minversion: str | None = None) -> bool:

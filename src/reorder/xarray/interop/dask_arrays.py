@@ -18,6 +18,7 @@ from reorder.xarray.compat.patching import Original, Patch, patch_importers
 from reorder.xarray.foreign_operands import compute_foreign_operands, is_foreign_array, list_operands
 from reorder.xarray.interop import dask_evaluation
 from reorder.xarray.interop.dask_functions import call_equivalent
+from reorder.xarray.interop.sparse_weights import contract_with_sparse, is_sparse_dask_array
 
 _EXACT_TYPE_PACKAGES = sys.stdlib_module_names | {"dask", "distributed", "flox", "pint", "reorder", "xarray"}
 """They dispatch on the type, or use more of a Dask array than its public interface."""
@@ -44,6 +45,8 @@ def call_numpy_function(
 ) -> Any:
     if dask.array.Array not in types:
         return original(array, function, types, args, kwargs)
+    if function is np.tensordot and len(args) > 1 and args[0] is array and is_sparse_dask_array(args[1]):
+        return contract_with_sparse(*args, **kwargs)
     _, args, values = compute_foreign_operands((array, args, list(kwargs.values())))
     kwargs = dict(zip(kwargs, values, strict=True))
     if any(map(is_foreign_array, list_operands([args, values]))):

@@ -1,0 +1,106 @@
+"""Cases of xarray that the seeded properties do not draw: limits of dtypes, rollbacks and rejections."""
+
+import time
+
+import numpy as np
+import pytest
+import xarray as xr
+
+import reorder as ro
+
+
+def write_times(path, numbers, units):
+    xr.Dataset({"t": ("x", np.array(numbers, float), {"units": units})}).to_netcdf(path)
+
+
+@pytest.mark.filterwarnings("ignore::xarray.SerializationWarning")
+@pytest.mark.parametrize(
+    ("numbers", "units", "time_unit"),
+    [([0, 1e6, 2, 3], "days since 2000-01-01", "ns"), ([0, 1.5, 2, 3], "seconds since 2000-01-01", "s")],
+)
+def test_time_that_the_inferred_dtype_cannot_hold_raises(client, tmp_path, numbers, units, time_unit):
+    write_times(tmp_path / "t.nc", numbers, units)
+    coder = xr.coders.CFDatetimeCoder(time_unit=time_unit)
+    opened = xr.open_dataset(tmp_path / "t.nc", chunks={"x": 2}, decode_times=coder).t
+    with pytest.raises(OverflowError, match="cannot represent"):
+        opened.compute()
+
+
+@pytest.mark.parametrize("second_dimensions", [("time", "x"), ("time", "member")])
+def test_correlation_of_large_single_precision_values(client, second_dimensions):
+    series = 101325 + np.random.default_rng(0).choice([-1, 1], (1000, 1)).astype("f4")
+    first = xr.DataArray(np.tile(series, 4), dims=("time", "x")).chunk()
+    second = xr.DataArray(np.tile(series, 4), dims=second_dimensions).chunk()
+    correlation = xr.corr(first, second, "time")
+    assert correlation.dtype == np.float32
+    np.testing.assert_allclose(correlation, 1, rtol=1e-5)
+
+
+def test_fit_of_a_series_with_infinity_is_nan(client):
+    values = xr.DataArray([[0, 0], [np.inf, 2], [4, 4]], {"t": [0.0, 1, 2]}, ("t", "x")).chunk(t=2)
+    coefficients = values.polyfit("t", 1).polyfit_coefficients
+    np.testing.assert_allclose(coefficients, [[np.nan, 2], [np.nan, 0]], atol=1e-12)
+
+
+def test_rolled_back_write_to_a_shallow_copy_leaves_both_datasets(shared_cluster, tmp_path):
+    xr.Dataset({"t": ("x", np.full(4, 300.0))}).to_netcdf(tmp_path / "t.nc")
+
+    def reject_tile(tile):
+        time.sleep(0.5)
+        raise ValueError("rejected")
+
+    with ro.connect(shared_cluster.address, mode="deferred") as client:
+        kelvin = xr.open_dataset(tmp_path / "t.nc", chunks={})
+        celsius = kelvin.copy().t
+        with pytest.raises(ValueError, match="rejected"):
+            ro.ones(2).map_blocks(reject_tile, dtype=float)
+            celsius -= 273
+            client.sync()
+        assert (float(kelvin.t.max()), float(celsius.max())) == (300, 300)
+        celsius -= 273
+        assert (float(kelvin.t.max()), float(celsius.max())) == (300, 27)
+
+
+def test_shallow_copies_are_compared_without_reading(client, tmp_path):
+    xr.Dataset({"t": ("x", np.ones(4))}).to_netcdf(tmp_path / "t.nc")
+    opened = xr.open_dataset(tmp_path / "t.nc", chunks={})
+    (tmp_path / "t.nc").unlink()
+    assert list(xr.merge([opened, opened.copy()], compat="equals")) == ["t"]
+
+
+def test_map_blocks_rejects_a_coordinate_that_it_would_lose(client):
+    field = xr.DataArray(np.arange(4.0), {"lon": ("x", [0, 90, 180, 270])}, "x").chunk(2)
+    with pytest.raises(ValueError, match=r"the template lacks.*is_valid"):
+        xr.map_blocks(lambda tile: tile.assign_coords(is_valid=tile > 0), field, template=field)
+    with pytest.raises(ValueError, match="coordinate 'lon' that differs"):
+        xr.map_blocks(lambda tile: tile.assign_coords(lon=(tile.lon + 180) % 360 - 180), field)
+
+
+def test_retry_of_map_blocks_adopts_finished_tiles(client):
+    def double_tile(tile):
+        time.sleep(0.15)
+        if (tile < 0).any():
+            raise ValueError("negative")
+        return tile * 2
+
+    values = xr.DataArray(np.ones((24, 2)), {"cell": np.arange(24)}, ("cell", "time")).chunk(cell=1)
+    values[-1, 0] = -1
+    with pytest.raises(ValueError, match="negative"):
+        xr.map_blocks(double_tile, values, template=values)
+    values[-1, 0] = 1
+    assert (xr.map_blocks(double_tile, values, template=values) == 2).all()
+    client.sync()
+    assert client.get_stats()["tasks_reused"] > 0
+
+
+class ChunkingBackend(xr.backends.BackendEntrypoint):
+    """Like kerchunk's, it returns the chunked variables of open_zarr."""
+
+    def open_dataset(self, filename_or_obj, *, drop_variables=None):
+        return xr.open_zarr(filename_or_obj, consolidated=False)
+
+
+def test_backend_that_returns_chunked_variables_gathers_nothing(shared_cluster, tmp_path):
+    xr.Dataset({"t": (("x", "y"), np.ones((400, 400)))}).to_zarr(tmp_path, consolidated=False)
+    with ro.connect(shared_cluster.address, max_gather_bytes=1 << 16):
+        assert float(xr.open_dataset(tmp_path, engine=ChunkingBackend, chunks={"x": 100}).t.sum()) == 160_000
