@@ -85,8 +85,8 @@ def test_blocks_larger_than_a_strip(function):
 
 
 def test_many_blocks_merge_through_a_tree(monkeypatch):
-    monkeypatch.setattr("reorder.array.reductions.reduction_tree.MAX_FAN_IN", 2)
-    monkeypatch.setattr("reorder.array.reductions.reduction_tree.MIN_MERGE_ELEMENTS", 1)
+    monkeypatch.setattr("reorder.array.core.partial_results.MAX_FAN_IN", 2)
+    monkeypatch.setattr("reorder.array.core.partial_results.MIN_MERGE_ELEMENTS", 1)
     for chunks in [(1, 9, 5), (3, 5, 5), (2, 2, 2)]:
         expected, array = make_pair((12, 9, 5), chunks)
         for axis in (None, 0, 1):

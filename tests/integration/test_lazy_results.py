@@ -253,3 +253,12 @@ def test_repeated_rows_of_a_stored_array_are_not_stored(open_field):
     repeated = rows.drop_vars("time").isel(time=indices)
     assert count_pinned_bytes(repeated) == rows.nbytes
     np.testing.assert_array_equal(repeated[-20:].values, rows.values[indices[-20:]])
+
+
+@pytest.mark.usefixtures("client")
+def test_reduction_of_whole_lanes_names_the_corrupt_chunk(tmp_path):
+    make_field().to_zarr(tmp_path / "store", encoding={"t": {"chunks": (80, 1, 2)}}, consolidated=False)
+    (tmp_path / "store/t/c/1/3/0").write_bytes(b"corrupt")
+    with pytest.raises(Exception, match=r"(?i)zstd|decod|decompress") as caught:
+        xr.open_zarr(tmp_path / "store", consolidated=False).t.mean("time").compute()
+    assert ro.get_fault(caught.value).tile_slices == (slice(80, 160), slice(3, 4), slice(0, 2))

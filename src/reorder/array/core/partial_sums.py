@@ -1,7 +1,7 @@
 """Lowers a function that is additive over some axes to one partial result per block, and their sum."""
 
 from collections.abc import Callable, Sequence
-from math import isqrt, prod
+from math import prod
 from typing import Any
 
 import numpy as np
@@ -10,9 +10,7 @@ from numpy.typing import NDArray
 from reorder.array.core.array import Array
 from reorder.array.core.blockwise import (
     Labels,
-    add_blockwise,
     choose_loop_tiles,
-    get_output_tiles,
     make_operands,
 )
 from reorder.array.core.lowering import (
@@ -21,30 +19,37 @@ from reorder.array.core.lowering import (
     create_array,
     find_session,
     load_input,
-    pack_cached,
     pack_kernel,
 )
+from reorder.array.core.partial_results import (
+    AxisTuple,
+    PartialResults,
+    State,
+    add_partial_results,
+    get_result_tiles,
+)
 from reorder.array.core.streaming import PieceGrid, plan_pieces, plan_streaming_loop
-from reorder.driver.launch import Launch, OutputSpec
+from reorder.driver.launch import Launch
 from reorder.primitives.execution import RegionReader, TaskContext
-from reorder.primitives.expressions import Stored, has_source
-from reorder.primitives.planning import ClusterShape, make_per_block_chunks, plan_tile_loop
+from reorder.primitives.expressions import has_source
+from reorder.primitives.planning import ClusterShape
 from reorder.primitives.regions import slice_array
-from reorder.primitives.stage import AxisMap, Loop, Operand, make_identity_axes
-from reorder.primitives.tiling import get_tile_elements, subdivide_tiles
+from reorder.primitives.stage import Loop, Operand
+from reorder.primitives.tiling import get_tile_elements, make_single_tile, subdivide_tiles
 from reorder.protocol.grid import (
-    Grid,
-    get_chunk_counts,
     get_grid_shape,
     get_relative_slices,
-    make_regular_chunks,
 )
 
-MAX_FAN_IN = 64
-"""The most partial results that one task merges."""
 
-MIN_TREE_BYTES = 1 << 24
-"""Smaller partial sums are added up in one level, however many they are."""
+class _SumReducer:
+    def merge(self, axes: AxisTuple, state: State) -> State:
+        (values,) = state
+        dtype = None if values.dtype.kind == "m" else values.dtype
+        return (np.add.reduce(values, axes, dtype, keepdims=True),)
+
+    def finish(self, state: State) -> NDArray[Any]:
+        return state[0]
 
 
 def _reshape_partial_sum(function: Callable[..., Any], context: TaskContext, *blocks: NDArray[Any]) -> Any:
@@ -125,50 +130,13 @@ def add_block_sum(
         )
     elif pieces := _divide_large_tiles(launch.session.cluster_shape, loop, operands, summed_axes):
         is_streaming, kernel = True, pack_kernel(_sum_pieces, function, pieces)
-    block_counts, loop_shape = get_chunk_counts(loop.blocks), get_grid_shape(loop.tiles)
-    axes = [axis for axis, count in enumerate(block_counts) if axis not in summed_axes or count > 1]
-    lengths = [block_counts[axis] if axis in summed_axes else loop_shape[axis] for axis in axes]
-    maps = [
-        AxisMap(axis, make_per_block_chunks(loop, axis) if axis in summed_axes else None) for axis in axes
-    ]
-    spec = OutputSpec((*lengths, *trailing_shape), dtype, (*maps, *[None] * len(trailing_shape)))
-    (stored,) = launch.add_stage(
-        loop, kernel, operands, [spec], takes_context=True, lazy_operands=is_streaming
+    plan = PartialResults(
+        _SumReducer(), tuple(summed_axes), (dtype,), (dtype,), trailing_shape=trailing_shape
     )
-    tiles = list(get_output_tiles(loop.tiles, spec))
-    partial_axes = tuple(index for index, axis in enumerate(axes) if axis in summed_axes)
-    if not partial_axes:
-        return Tiled(stored, tuple(tiles))
-    for index in partial_axes:
-        tiles[index] = ((1, lengths[index]),)
-    for index in partial_axes:
-        while stored.shape[index] > MAX_FAN_IN and stored.version.nbytes > MIN_TREE_BYTES:
-            stored = _add_group_sum(launch, stored, tuple(tiles), index)
-            tiles[index] = ((1, stored.shape[index]),)
-    labels = range(len(tiles))
-    return add_blockwise(
-        launch,
-        pack_cached(np.sum, axis=partial_axes, dtype=dtype),
-        [(Tiled(stored, tuple(tiles)), labels)],
-        [([label for label in labels if label not in partial_axes], dtype)],
-    )[0]
-
-
-def _add_group_sum(launch: Launch, partials: Stored, tiles: Grid, axis: int) -> Stored:
-    """Add up groups of neighboring partial results, so that no task reads from every node."""
-    group_size = min(MAX_FAN_IN, isqrt(partials.shape[axis]) + 1)
-    others = subdivide_tiles((*tiles[:axis], *tiles[axis + 1 :]), group_size)
-    groups = make_regular_chunks(partials.shape[axis], group_size)
-    (group_count,) = get_chunk_counts((groups,))
-    loop = plan_tile_loop((*others[:axis], groups, *others[axis:]), launch.session.cluster_shape.shard_count)
-    axes = make_identity_axes(len(tiles))
-    spec = OutputSpec(
-        (*partials.shape[:axis], group_count, *partials.shape[axis + 1 :]),
-        partials.dtype,
-        (*axes[:axis], AxisMap(axis, ((1, group_count),)), *axes[axis + 1 :]),
+    (result,) = add_partial_results(
+        launch, plan, loop, lambda _: kernel, operands, lazy_operands=is_streaming
     )
-    kernel = pack_cached(np.sum, axis=axis, dtype=partials.dtype, keepdims=True)
-    return launch.add_stage(loop, kernel, [Operand(partials, axes)], [spec])[0]
+    return Tiled(result, (*get_result_tiles(loop.tiles, plan.axes, False), *make_single_tile(trailing_shape)))
 
 
 def sum_over_blocks(

@@ -8,6 +8,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from reorder.array.core.partial_results import finish_state, store_state
 from reorder.array.core.streaming import PieceGrid
 from reorder.array.reductions.reducers import (
     MIN_ROW_ELEMENTS,
@@ -70,12 +71,10 @@ def _is_single_pass(reducer: Reducer) -> bool:
 
 
 def reduce_block(
-    reducer: Reducer, axes: AxisTuple, is_first: bool, is_last: bool, context: TaskContext, *operands: Any
+    reducer: Reducer, axes: AxisTuple, is_last: bool, context: TaskContext, *operands: RegionReader
 ) -> None:
-    """The kernel of every stage of a reduction. Only the first stage reads values; the others read states."""
-    if not is_first:
-        state = reducer.merge(axes, operands)
-    elif _is_single_pass(reducer) and len(operands) == 1 and not operands[0].is_piecewise:
+    """The first stage of a reduction over a stored array."""
+    if _is_single_pass(reducer) and len(operands) == 1 and not operands[0].is_piecewise:
         state = reducer.reduce(axes, operands[0].region, operands[0].read(operands[0].region))
     else:
         region, readers = operands[0].region, [item.read for item in operands]
@@ -85,19 +84,9 @@ def reduce_block(
             slices = get_relative_slices(strip, region)
             key = [slice(None) if axis in axes else part for axis, part in enumerate(slices)]
             targets = [slice_array(output.reshape(shape, copy=False), key) for output in context.outputs]
-            _store_state(reducer, _reduce_strips(reducer, axes, strip, readers), is_last, targets)
+            store_state(reducer, _reduce_strips(reducer, axes, strip, readers), is_last, targets)
         return
-    _store_state(reducer, state, is_last, context.outputs)
-
-
-def _store_state(reducer: Reducer, state: State, is_last: bool, outputs: Sequence[NDArray[Any]]) -> None:
-    for output, result in zip(outputs, _finish_state(reducer, state) if is_last else state, strict=False):
-        output[...] = result.reshape(output.shape)
-
-
-def _finish_state(reducer: Reducer, state: State) -> State:
-    """A second output of the last stage receives the second part of the state: the sum of weights."""
-    return (reducer.finish(state), *state[1:])
+    store_state(reducer, state, is_last, context.outputs)
 
 
 class StreamingKernel(NamedTuple):
@@ -171,7 +160,7 @@ def store_totals(
     for key in iterate_strips(totals[0].shape, REDUCTION_STRIP_ELEMENTS):
         state = tuple(total[key] for total in totals)
         for target, values in zip(
-            targets, _finish_state(finisher, state) if finisher else state, strict=False
+            targets, finish_state(finisher, state) if finisher else state, strict=False
         ):
             target[key] = values
 

@@ -4,6 +4,7 @@ Unlike the codes of grouped.py, these may have several axes and stay on the clus
 """
 
 from collections.abc import Callable, Sequence
+from functools import partial
 from math import prod
 from typing import Any, NamedTuple
 
@@ -12,6 +13,7 @@ from numpy.typing import NDArray
 
 from reorder.array.core.array import Array
 from reorder.array.core.lowering import Input, create_array, load_input
+from reorder.array.core.partial_results import PartialResults, add_partial_results, store_state
 from reorder.array.core.streaming import (
     PieceGrid,
     choose_streaming_tiles,
@@ -33,11 +35,11 @@ from reorder.array.reductions.reducers import (
     can_add_layers,
     fold_state,
 )
-from reorder.array.reductions.reduction_tree import add_merge_stages, add_state_stage, plan_reduction
+from reorder.array.reductions.reduction_tree import plan_reduction
 from reorder.primitives.execution import RegionReader, TaskContext
 from reorder.primitives.expressions import has_source
 from reorder.primitives.payload import pack_importable
-from reorder.primitives.stage import Loop, Operand, make_identity_axes
+from reorder.primitives.stage import Operand, make_identity_axes
 from reorder.primitives.strips import (
     REDUCTION_STRIP_ELEMENTS,
     iterate_strips,
@@ -87,13 +89,16 @@ def reduce_by_codes(
             loop = plan_streaming_loop(launch, tiles, operands, axes, state_bytes)
         else:
             loop = launch.plan_loop(tiles, operands)
-        group_chunks = ((group_count, 1),)
-        loop = Loop((*loop.tiles, group_chunks), (*loop.blocks, ((1, 1),)), loop.placement)
-        kernel = pack_importable(_CodeKernel(reducer, plan_pieces(cluster, tiles, axes), group_count))
-        states = add_state_stage(launch, loop, axes, kernel, operands, plan.state_dtypes, True)
-        (result,) = add_merge_stages(launch, plan, loop, states, keepdims=False)
+        kernel = partial(_CodeKernel, reducer, plan_pieces(cluster, tiles, axes), group_count)
+        (result,) = add_partial_results(
+            launch,
+            PartialResults(plan.reducer, axes, plan.state_dtypes, (dtype,), trailing_shape=(group_count,)),
+            loop,
+            lambda is_last: pack_importable(kernel(is_last)),
+            operands,
+        )
         result_tiles = [chunks for axis, chunks in enumerate(array.tiles) if axis not in axes]
-        return create_array(launch, result, (*result_tiles, group_chunks))
+        return create_array(launch, result, (*result_tiles, ((group_count, 1),)))
 
 
 class _SilentReducer(NamedTuple):
@@ -117,20 +122,21 @@ class _CodeKernel(NamedTuple):
     reducer: UfuncReducer | MeanReducer | VarianceReducer
     pieces: PieceGrid
     group_count: int
+    is_last: bool
 
     def __call__(self, context: TaskContext, values: RegionReader, codes: RegionReader) -> None:
         axes = self.pieces.reduced_axes
         empty = self._scatter(
             np.empty(0, values.evaluate_piece(((0, 0),) * len(values.region)).dtype), np.empty(0, np.intp), 1
         )
-        totals = [np.full(output.shape, part[0]) for output, part in zip(context.outputs, empty, strict=True)]
+        shape = [1 if axis in axes else stop - start for axis, (start, stop) in enumerate(values.region)]
+        totals = [np.full((*shape, self.group_count), part[0]) for part in empty]
         for _, pieces in self.pieces.iterate_lanes(values.region):
             for piece in pieces:
                 slices = get_relative_slices(piece, values.region)
                 parts = [total[_keep_axes(slices, axes)] for total in totals]
                 self._fold_piece(parts, values.evaluate_piece(piece), codes.evaluate_piece(piece))
-        for output, total in zip(context.outputs, totals, strict=True):
-            output[...] = total
+        store_state(_SilentReducer(self.reducer), tuple(totals), self.is_last, context.outputs)
 
     def _fold_piece(self, totals: Sequence[NDArray[Any]], values: NDArray[Any], codes: NDArray[Any]) -> None:
         axes = self.pieces.reduced_axes

@@ -1,7 +1,6 @@
 """The arithmetic of reductions, which runs in executors.
 
-A reducer turns values into a state, merges states, and finishes a state into the result. A state is a tuple
-of arrays in which the reduced axes have one element per piece of the input.
+A reducer turns values into a state, merges states, and finishes a state into the result.
 """
 
 import warnings
@@ -13,14 +12,13 @@ from typing import Any, ClassVar, Protocol
 import numpy as np
 from numpy.typing import NDArray
 
+from reorder.array.core.partial_results import AxisTuple as AxisTuple
+from reorder.array.core.partial_results import State as State
+from reorder.array.core.partial_results import StateReducer
 from reorder.primitives.strips import (
     REDUCTION_STRIP_ELEMENTS,
 )
 from reorder.protocol.grid import Region
-
-State = tuple[NDArray[Any], ...]
-AxisTuple = tuple[int, ...]
-
 
 MIN_ROW_ELEMENTS = 2048
 """Shorter contiguous rows make NumPy's per-row overhead noticeable."""
@@ -31,13 +29,9 @@ MAX_SEQUENTIAL_TERMS = 1024
 """Bounds the error of a single-precision sum, which would otherwise grow with the length of a block."""
 
 
-class Reducer(Protocol):
+class Reducer(StateReducer, Protocol):
     def reduce(self, axes: AxisTuple, region: Region, values: NDArray[Any], extra: Any = True) -> State:
         """Return the state of values, which are region of the input. extra is a mask or weights."""
-
-    def merge(self, axes: AxisTuple, state: State) -> State: ...
-
-    def finish(self, state: State) -> NDArray[Any]: ...
 
 
 def _reduce_axes(ufunc: np.ufunc, values: NDArray[Any], axes: AxisTuple, dtype: Any = None) -> NDArray[Any]:
