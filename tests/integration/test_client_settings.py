@@ -1,6 +1,7 @@
 """A function sees the environment variables and library options of its launching line, and of no other."""
 
 import decimal
+import locale
 import os
 import subprocess
 import sys
@@ -60,6 +61,19 @@ def test_a_variable_is_set_changed_and_removed(client, monkeypatch):
 def test_the_time_zone_applies(client, monkeypatch):
     monkeypatch.setenv("TZ", "XXX-5")
     assert get_values(lambda tile: tile + time.localtime(0).tm_hour) == {5}
+
+
+def test_the_locale_applies(client):
+    def is_default(tile):
+        return tile + (locale.setlocale(locale.LC_TIME) == "C")
+
+    original = locale.setlocale(locale.LC_TIME)
+    try:
+        for name, expected in [("C.UTF-8", 0), ("C", 1)]:
+            locale.setlocale(locale.LC_TIME, name)
+            assert get_values(is_default) == {expected}
+    finally:
+        locale.setlocale(locale.LC_TIME, original)
 
 
 def test_thread_counts_stay_those_of_the_executor(client, monkeypatch):

@@ -106,14 +106,16 @@ def test_a_retry_adopts_no_tile_after_a_cached_file_changed(
     assert client.get_stats()["tasks_reused"] == 0
 
 
-@pytest.mark.parametrize("is_file_named", [True, False])
-def test_a_retry_adopts_no_tile_after_an_absent_file_appeared(client, tmp_path, is_file_named):
-    path = tmp_path / "factor.nc"
-    parts = [str(path)] if is_file_named else [str(tmp_path), "factor", "nc"]
+@pytest.mark.parametrize("pattern", ["{0}/factor.nc", "{0}/fac{{}}.nc", "fac{{}}.nc", "{0}"])
+def test_a_retry_adopts_no_tile_after_an_absent_file_appeared(client, tmp_path, monkeypatch, pattern):
+    monkeypatch.chdir(tmp_path)
+    path, text = tmp_path / "factor.nc", pattern.format(tmp_path)
+    time.sleep(0.05)  # Otherwise the directory is too new to be verified, and no tile has a key.
 
     def read_factor():
+        name = text.format("tor") if text.endswith("nc") else os.path.join(text, f"factor{os.extsep}nc")
         try:
-            with netCDF4.Dataset(os.path.join(parts[0], os.extsep.join(parts[1:])).rstrip(os.sep)) as file:
+            with netCDF4.Dataset(name) as file:
                 return file.factor
         except FileNotFoundError:
             return 10
@@ -124,6 +126,26 @@ def test_a_retry_adopts_no_tile_after_an_absent_file_appeared(client, tmp_path, 
 
     assert retry_after_repair(read_factor, create_file) == {2}
     assert client.get_stats()["tasks_reused"] == 0
+
+
+def test_a_retry_of_map_adopts_no_item_whose_absent_file_appeared(client, tmp_path):
+    def read_factor(path):
+        time.sleep(SLOW_TILE_SECONDS)
+        try:
+            with netCDF4.Dataset(path) as file:
+                return file.factor
+        except FileNotFoundError:
+            if path.endswith("3.nc"):
+                raise
+            return 10
+
+    paths = [str(tmp_path / f"{index}.nc") for index in range(4)]
+    with pytest.raises(FileNotFoundError):
+        ro.map(read_factor, paths)
+    for path in paths:
+        with netCDF4.Dataset(path, "w") as file:
+            file.factor = 2
+    assert ro.map(read_factor, paths) == [2] * 4
 
 
 SETTINGS_SOURCE = """

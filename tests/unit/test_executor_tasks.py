@@ -16,6 +16,7 @@ import netCDF4
 import numpy as np
 import psutil
 import pytest
+import xarray as xr
 
 from reorder.errors import SourceChangedError
 from reorder.executor.dispatch_level import get_dispatch_level
@@ -418,3 +419,19 @@ def test_importing_an_http_library_is_no_effect(executor):
         return tile + len(urllib3.__name__)
 
     assert executor.run_task(import_library).status == TaskStatus.SUCCESS
+
+
+def test_the_captured_values_of_each_launch_are_checked_for_changes(executor):
+    def extend_sequence(sequence, tile):
+        sequence += (0,)
+        return tile
+
+    for sequence, expected in [((), TaskProperties.NONE), ([], TaskProperties.IRREPRODUCIBLE)]:
+        function = partial(lambda sequence, tile: extend_sequence(sequence, tile + len(repr(0))), sequence)
+        assert executor.run_task(function).summary.properties == expected
+
+
+def test_reading_a_captured_dataset_is_no_change_of_state(executor):
+    weights = xr.Dataset({"area": ("cell", [1.0, 2.0])}, {"cell": [3, 4]})
+    result = executor.run_task(lambda tile: tile + weights.sel(cell=4).area.item() + len(weights.attrs))
+    assert result.status == TaskStatus.SUCCESS and result.summary.properties == TaskProperties.NONE

@@ -18,6 +18,8 @@ from types import FrameType
 from typing import Any
 from weakref import ref
 
+from xxhash import xxh3_64_intdigest
+
 from reorder.errors import SourceChangedError
 from reorder.executor.capture import OutputCapture
 from reorder.executor.digests import compute_digest
@@ -88,8 +90,9 @@ class UserTaskMonitor:
         self._assigned_globals = AssignedGlobals()
         self._can_verify = is_confined and self._file_reads.counters.is_available
         self._is_stateful: dict[int, bool] = {}
+        """By the hash of the pickle, since the same code can change one argument and not another."""
         self._is_random: dict[int, bool] = {}
-        """Both by code digest, for the functions that have been checked."""
+        """By code digest, for the functions that have been checked."""
         self._is_repeatable: dict[bytes, bool] = {}
         """By digest of the kernel: whether a tile of a stage that keeps only digests was equal twice."""
         self._has_retained_tile = False
@@ -126,16 +129,19 @@ class UserTaskMonitor:
 
         If that has changed during the task, the result equals no other.
         """
-        if (manifest := get_user_manifest(stage)) is None or not manifest.packages:
+        if (manifest := get_user_manifest(stage)) is None or manifest.is_stateless:
             return b""
         installed_code = self._library_state.installed_code
         code_digest = installed_code.compute_digest(
             request.environment.packages, (request.epoch, request.sequence)
         )
-        # A task with effects may create the files itself, and is never adopted by a retry.
-        named_paths = () if request.side_effects else manifest.named_paths
-        paths = [os.path.join(request.environment.working_directory, path) for path in named_paths]
-        existence_digest = compute_existence_digest(paths, math.inf if request.is_probe else self._start_time)
+        # A task with effects may create the files itself, and is never adopted by a retry. Without
+        # third-party code, every attempt to open a file is seen.
+        existence_digest = compute_existence_digest(
+            manifest.named_paths if manifest.packages and not request.side_effects else (),
+            request.environment.working_directory,
+            math.inf if request.is_probe else self._start_time,
+        )
         if (
             code_digest is None
             or existence_digest is None
@@ -182,14 +188,14 @@ class UserTaskMonitor:
         run: BlockRun,
         on_failure: FailureHandler | None,
     ) -> bool:
-        digest = manifest.code_digest
+        digest, data_hash = manifest.code_digest, xxh3_64_intdigest(data[:MAX_COMPARED_KERNEL_BYTES])
         decimal.setcontext(decimal.Context())  # The value of its context variable is mutable.
         if len(self._is_stateful) > MAX_KNOWN_FUNCTIONS:
             self._is_stateful.clear()
             self._is_random.clear()
             self._is_repeatable.clear()
         is_suspect = manifest.is_irreproducible or not self._can_verify
-        checks_state = not is_suspect and digest not in self._is_stateful
+        checks_state = not is_suspect and data_hash not in self._is_stateful
         kernel = initial_state = None
         try:
             self._process_state.set_variables(settings.variables)
@@ -219,10 +225,10 @@ class UserTaskMonitor:
             is_suspect |= self._process_state.finish_task()
             self._assigned_globals.restore_globals()
             if checks_state and kernel is not None:
-                self._is_stateful[digest] = (
+                self._is_stateful[data_hash] = (
                     initial_state is not None and initial_state != self._capture_state(kernel)
                 )
-            if is_suspect or self._is_stateful.get(digest) or self._is_random.get(digest):
+            if is_suspect or self._is_stateful.get(data_hash) or self._is_random.get(digest):
                 self.properties |= TaskProperties.IRREPRODUCIBLE
 
     def _check_repeatable(self, stage: Stage, run: BlockRun, kernel: Any) -> None:

@@ -9,6 +9,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from reorder.primitives.execution import send_result
+from reorder.primitives.payload import Payload
+from reorder.user_code.installed_code import record_named_files
 
 MAX_RESULT_BYTES = 64 << 20
 INDEX_BYTES = 8
@@ -21,7 +23,10 @@ def encode_item(index: int, pickled_item: bytes) -> bytes:
 def apply_to_item(function: Callable[[Any], Any], encoded_item: NDArray[np.uint8]) -> NDArray[np.bool_]:
     """Send the pickle of (index of the item, result). A node keeps it under the name of the returned tile."""
     index = int.from_bytes(encoded_item.data[:INDEX_BYTES])
-    data = cloudpickle.dumps((index, function(pickle.loads(encoded_item.data[INDEX_BYTES:]))))
+    item = Payload(encoded_item[INDEX_BYTES:].tobytes())
+    if (manifest := item.get_manifest()) is not None:
+        record_named_files(manifest.named_paths)
+    data = cloudpickle.dumps((index, function(pickle.loads(item.data))))
     if len(data) > MAX_RESULT_BYTES:
         raise ValueError(
             f"the result of item {index} takes {len(data):,} bytes, above the limit of {MAX_RESULT_BYTES:,}; "

@@ -172,6 +172,11 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         elif issubclass(value_type, GENERATOR_TYPES):
             self._classifier.record_generator(value)
             return reduce_generator(value)
+        elif (xarray := sys.modules.get("xarray")) and issubclass(
+            value_type, xarray.Variable | xarray.Dataset
+        ):
+            # The first read creates these dictionaries, which in a task would count as a change of state.
+            _ = value.attrs, value.encoding
         return NotImplemented
 
     def _is_captured(self, definition: Any) -> bool:

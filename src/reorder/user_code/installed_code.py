@@ -5,6 +5,7 @@ of that state is part of the keys under which results are kept for a retry.
 """
 
 import os
+import re
 import sys
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
@@ -18,6 +19,7 @@ from reorder.user_code.classification import STATELESS_PACKAGES, CodeManifest
 from reorder.user_code.file_times import MAX_LISTED_FILES, find_change_time, read_file_signature
 from reorder.user_code.user_modules import get_filename, get_package_name, is_installed_module
 
+_FILE_NAME = re.compile(rb"\S*\.[A-Za-z][A-Za-z0-9]{0,4}")
 _METADATA_SUFFIXES = (".dist-info", ".egg-info")
 
 
@@ -110,14 +112,34 @@ def _iterate_package_files(package_name: str) -> Iterator[tuple[str, int, int]]:
             yield os.path.basename(path), status.st_size, status.st_mtime_ns
 
 
-def compute_existence_digest(named_paths: Iterable[bytes], start_time: float) -> bytes | None:
-    """Return a digest of which paths exist, and of the names in those that are directories.
+def find_search_path(named_path: bytes, directory: bytes) -> bytes | None:
+    """Return named_path if it exists in directory, or else the directory in which it could come to exist.
+
+    named_path can be a pattern or a part of a path. Return None if it does not look like either.
+    """
+    if os.path.exists(path := os.path.join(directory, named_path)):
+        return path
+    is_plausible = os.path.dirname(named_path) or _FILE_NAME.fullmatch(named_path)
+    return parent if is_plausible and os.path.isdir(parent := os.path.dirname(path) or b".") else None
+
+
+def record_named_files(named_paths: Iterable[bytes]) -> None:
+    """In a task: count as read the files that a value names which is not part of the function."""
+    for path in named_paths:
+        if os.path.isabs(path) or _FILE_NAME.fullmatch(path):
+            os.access(path, os.F_OK)  # FileReadDetector records the path.
+
+
+def compute_existence_digest(
+    named_paths: Iterable[bytes], directory: bytes, start_time: float
+) -> bytes | None:
+    """Return a digest of the results of find_search_path, and of the names in those that are directories.
 
     Return None if that may have changed since start_time. Compiled code can try to open a file without
     leaving any trace, so the paths that its function names stand in for the attempts.
     """
     states: list[tuple[bytes, list[bytes]]] = []
-    for path in filter(os.path.exists, named_paths):
+    for path in sorted(set(filter(None, (find_search_path(item, directory) for item in named_paths)))):
         if find_change_time(os.fsdecode(path), is_listed=True) > start_time:
             return None
         states.append((path, []))

@@ -18,6 +18,7 @@ Options = dict[str, Any]
 Changes = dict[tuple[str, ...], Any]
 """By path of keys."""
 
+_LOCALE_CATEGORIES = ("LC_COLLATE", "LC_MONETARY", "LC_NUMERIC", "LC_TIME")
 _DECIMAL_OPTIONS = ("prec", "rounding", "Emin", "Emax", "capitals", "clamp")
 
 
@@ -68,6 +69,11 @@ LIBRARIES = {
         lambda module: _read_decimal_options(module.Context()),
         lambda module, options: module.setcontext(module.Context(**options | {"traps": [*options["traps"]]})),
         is_context_local=True,
+    ),
+    "locale": Library(
+        lambda module: {name: module.setlocale(getattr(module, name)) for name in _LOCALE_CATEGORIES},
+        lambda module: dict.fromkeys(_LOCALE_CATEGORIES, "C"),
+        lambda module, options: [module.setlocale(getattr(module, name), options[name]) for name in options],
     ),
     "xarray.core.options": Library(
         lambda module: module.OPTIONS, _read_xarray_defaults, is_sent=lambda key: key != "chunk_manager"
