@@ -1,10 +1,11 @@
-"""R4: the main job with one node killed, joining or drained at times spread evenly over it.
+"""R4: the main job with one node killed, joining or drained at a random time in each of equal parts of it.
 
 Undisturbed and disturbed runs alternate, and every result is verified. By default the nodes are local, each
 with a host label of its own. With --address, this machine is one of the cluster's: pass the command of its
 node as --node-command. The benchmark starts that node, kills it, and starts it again.
 """
 
+import random
 import shlex
 import subprocess
 import tempfile
@@ -243,7 +244,7 @@ def main(
             if fault == "join":
                 node.kill_node()
                 wait_for_members(address, node_count - 1)
-            delay = (index + 0.5) / run_count * median(run["seconds"] for run in undisturbed)
+            delay = (index + random.random()) / run_count * median(run["seconds"] for run in undisturbed)
             inject_fault = {"kill": node.kill_node, "join": node.start_node, "drain": node.drain_node}[fault]
             disturbed.append(run_once(inject_fault, delay))
             print_run(f"{fault} at {delay:.2f} s", disturbed[-1])

@@ -2,7 +2,7 @@
 
 from math import inf
 
-from reorder.driver.core import commit, cut_policy, dispatch, reduced_versions, replay
+from reorder.driver.core import commit, cut_policy, dispatch, reduced_versions, replay, replay_plan
 from reorder.driver.entry import Load
 
 
@@ -30,6 +30,7 @@ def get_replay_constants(replay_kind):
     return [
         (replay, "MIN_REPLAY_SECONDS", 0),
         (replay, "PLANNED_BLOCKS_PER_SECOND", inf),
+        (replay_plan, "MAX_REPEATED_FRACTION", 2),
         (reduced_versions, "MIN_REDUCTION_FACTOR", 2),
         (reduced_versions, "MIN_TASK_SECONDS", 0),
     ]

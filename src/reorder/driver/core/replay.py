@@ -20,7 +20,7 @@ MIN_REPLAY_SECONDS = 0.05
 MAX_UNRETIRED_SECONDS = 1.0
 """An unretired launch counts for no more, because it may only have waited for a silent node."""
 PLANNED_BLOCKS_PER_SECOND = 5000
-"""Per second that the launches ran. Planning then takes at most about a quarter of that time."""
+"""Per second that the launches ran. Planning then takes at most about a third of that time."""
 MAX_PLANNED_BLOCKS = 50_000
 """The I/O thread sends no heartbeat while it plans."""
 

@@ -24,6 +24,8 @@ from reorder.protocol.version import Version, get_member_shard
 
 STAGE_COST = 4
 """Planning a stage takes as long as following the reads of this many blocks."""
+MAX_REPEATED_FRACTION = 0.9
+"""Of the tiles in the log. The full replay does little more, needs less memory, and commits on its way."""
 
 
 class UnrestrictableReplayError(Exception):
@@ -70,6 +72,8 @@ class ReplayPlanner:
     def plan_steps(self, allocate_id: Callable[[], VersionId]) -> list[ReplayStep]:
         """Return the steps in program order, or raise UnrestrictableReplayError."""
         plans = [(entry, self._plan_entry(entry)) for entry in reversed(self._entries)]
+        if self.tile_count > MAX_REPEATED_FRACTION * sum(entry.load.tasks for entry in self._entries):
+            raise UnrestrictableReplayError("the missing blocks depend on nearly every tile")
         replacements = {}
         for version, temporary in self._temporaries.items():
             replacements[version] = replacements[temporary] = replace(temporary, id=allocate_id())

@@ -71,7 +71,10 @@ class RestrictedReplay:
         index, tree.listings = BlockIndex(view, tree.listings), []
         part_count = max(member.executor_count for member in view.members)
         planner = ReplayPlanner(self._entries, index, tables.is_live, self._max_cost, part_count)
-        self._queued += planner.plan_steps(versions.allocate_id)
+        try:
+            self._queued += planner.plan_steps(versions.allocate_id)
+        except RecursionError:
+            raise UnrestrictableReplayError("an expression is nested too deeply to be rewritten") from None
         self._is_planned, self.tile_count = True, planner.tile_count
 
     def _free_versions(self, versions: list[Version]) -> None:
