@@ -24,9 +24,59 @@ Importing `dask.array` and flox in order to patch them took `connect` from 1.2 t
 programs that use neither. Their features now wait for a post-import hook. The hook runs before Python has bound
 `dask.array` to `dask`, which the first version missed because its test imported a top-level module.
 
+## Added parameters
+
+Requiring equal signatures turned one new optional parameter of `encode_cf_variable` into a refusal of every `to_zarr`.
+Ignoring added parameters would drop a value that the caller passed. So the check accepts them, and each call compares
+them with their defaults: another value goes to xarray's own function, or is refused if the feature guards data.
+
+## Properties instead of examples
+
+The patches were tested by example, and ten defect reports were all cases that no example had: an empty group, a ragged
+string, a finer unit. Each patch now has a seeded property that runs once before `connect` on NumPy data and once on a
+cluster. The test records which patches a property reaches, so a property cannot claim one that it never calls; that
+check rejected five of the first claims.
+
+After the ten reports were fixed, 60 to 150 seeds per property and reading the code beside them found more:
+
+| Finding | Kind |
+| --- | --- |
+| A date in the year 4737 between two in 2000 was read from a file as 1815; 1.5 s was read as 1 s | Wrong value |
+| `min_count` was ignored for integers with `skipna=True` | Wrong value |
+| `vectorize=True` cast each tile to the dtype of its first result | Wrong value |
+| `map_blocks` kept the input's chunked coordinate if the function changed it only after the first tile | Wrong value |
+| A function of `map_blocks` that wrote to an unchunked coordinate changed it for later tiles | Wrong value |
+| `equals` returned `False` for a task's `TypeError` | Wrong value |
+| A function's dtype depended on its earlier launches, so integers could become `float64` | Dtype |
+| `groupby("x").any(...)` dropped the other coordinates along `x` | Lost coordinate |
+| `idxmax` of a series, and `grouped - grouped.mean()` of some datasets, raised | Error |
+
+Three differences stay on purpose, because NumPy's result is the worse one: LAPACK turns the fit of every series into NaN
+if one has an infinite value, `np.vectorize` truncates to its first result, and booleans with NaN become Python objects.
+`cov` with an infinite input follows xarray, at the cost of one more small read: the single pass marks such cells, and
+xarray's own algorithm then runs.
+
+## Copies of an opened variable
+
+`c = ds.copy(); c["t"] -= 273` changed `ds`, because xarray gives both variables one array. None of these was measured;
+the choice is by what each breaks.
+
+| Option | Why not, or why |
+| --- | --- |
+| Launch a copy in every shallow copy | `ds["u"] = x` copies all variables of `ds`. A rollback to an earlier launch would discard them |
+| Copy in `Variable.__setitem__` and its in-place operators | Misses `c.t.data[...] = 0` |
+| Each `Variable` gets its own `Array` on the shared register, which forks at its first write (chosen) | No launch until a write. The fork falls back to the shared register if it is rolled back |
+
+xarray skips the comparison of identical arrays in `merge` and `concat`, so a second patch compares registers. Without it,
+merging two shallow copies would read the file.
+
 ## Patches for speed alone
 
-| Patch | Gain by itself |
-| --- | --- |
-| Read one-chunk coordinates of a local Zarr store directly | Those reads take 1.9 ms instead of 18.9, of an `open_zarr` of 58 ms (medians of 30, load average 40) |
-| Wrap a reduction's result without the protocol check | On Python 3.11 the check evaluates `.imag`, which built an array of zeros: 0.8 ms of 9 per reduction under the profiler |
+Best of 30 calls in milliseconds, in three rounds, on a store of 10 small variables, at load average 19.
+
+| Patch | With | Without | Decision |
+| --- | --- | --- | --- |
+| Read one-chunk coordinates of a local Zarr store directly | `open_zarr` 24 to 32 | 36 to 52 | Deleted: a second decoder, for about 15 ms per opening |
+| Wrap a reduction's result without the protocol check, which evaluates `.imag` on Python 3.11 | `mean` 3.7 to 4.7 | 3.4 to 6.4 | Deleted: within the noise |
+| Test `Variable._data` instead of `chunks` | `apply_ufunc` 4.1 to 6.1 | 3.7 to 6.0 | Kept: `chunks` lists every tile, which this small store does not show |
+| Reduce a dataset's variables concurrently | `mean` 22 to 25 | 8 to 12 | Kept: [40 variables](xarray-from-files.md) take 1.3 s instead of 2.5. It loses on this store, for a reason not yet found |

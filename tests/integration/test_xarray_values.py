@@ -68,6 +68,28 @@ def test_shallow_copies_are_compared_without_reading(client, tmp_path):
     assert list(xr.merge([opened, opened.copy()], compat="equals")) == ["t"]
 
 
+@pytest.mark.parametrize(
+    "compare",
+    [
+        lambda first, second: first.equals(second),
+        lambda first, second: first.identical(second),
+        lambda first, second: first.to_dataset().broadcast_equals(second.to_dataset()),
+        lambda first, second: xr.merge([first, second], compat="equals"),
+    ],
+)
+def test_comparison_raises_the_error_of_a_task(shared_cluster, compare):
+    def reject_tile(tile):
+        time.sleep(0.3)
+        raise TypeError("rejected")
+
+    with ro.connect(shared_cluster.address, mode="deferred"):
+        first, second = (xr.DataArray(np.ones(4), name="t").chunk(2) for _ in range(2))
+        with pytest.raises(TypeError, match="rejected"):
+            ro.ones(2).map_blocks(reject_tile, dtype=float)
+            compare(first, second)
+        assert first.equals(second)
+
+
 def test_map_blocks_rejects_a_coordinate_that_it_would_lose(client):
     field = xr.DataArray(np.arange(4.0), {"lon": ("x", [0, 90, 180, 270])}, "x").chunk(2)
     with pytest.raises(ValueError, match=r"the template lacks.*is_valid"):

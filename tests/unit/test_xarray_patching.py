@@ -1,10 +1,12 @@
 """The checks and the installation of the patches of xarray, and the isolation of the entry point."""
 
+import ast
 import importlib
 import subprocess
 import sys
 import types
 import warnings
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -132,6 +134,25 @@ def test_declared_attribute_of_instances_is_checked(library):
         pytest.raises(NotImplementedError, match="_args"),
     ):
         library.read()
+
+
+def test_every_private_attribute_is_declared():
+    modules = [
+        importlib.import_module(item.module_name) for item in FEATURES if item.patched_module == "xarray"
+    ]
+    declared = {
+        path.rpartition(".")[2] for item in modules for path in getattr(item, "PRIVATE_ATTRIBUTES", ())
+    }
+    used = {
+        node.attr
+        for path in Path(ro.xarray.__file__).parent.rglob("*.py")
+        for node in ast.walk(ast.parse(path.read_text()))
+        if isinstance(node, ast.Attribute)
+        and node.attr.startswith("_")
+        and not node.attr.endswith("__")
+        and ast.unparse(node.value) not in ("self", "sys")
+    }
+    assert used - declared == set()
 
 
 def test_failed_installation_leaves_no_patch(monkeypatch):

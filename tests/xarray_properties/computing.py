@@ -16,6 +16,20 @@ def reduce_dataset(draw):
     return getattr(dataset, name)(draw_dimensions(draw), **options)
 
 
+COMPARISON_NAMES = ("equals", "identical", "broadcast_equals")
+
+
+@register_property(
+    *[f"{owner}.{name}" for owner in ("Variable", "DataArray", "Dataset") for name in COMPARISON_NAMES]
+)
+def compare_objects(draw):
+    first = draw.draw_dataset([*NUMERIC_DTYPES, "U", draw.draw_time_dtype()])
+    second = draw.choose(first, first.roll(time=1), first.assign(t=first.t.assign_attrs(comment="changed")))
+    pair = draw.distribute(first), draw.choose(second, draw.distribute(second))
+    pairs = [pair, [item.t for item in pair], [item.t.variable for item in pair]]
+    return [bool(getattr(left, name)(right)) for left, right in pairs for name in COMPARISON_NAMES]
+
+
 @register_property("DataArrayRolling._array_reduce", "DataArrayRolling.reduce", seed_count=30)
 def reduce_windows(draw):
     # xarray pads booleans with NaN as Python objects, where the cluster returns float64.

@@ -396,6 +396,7 @@ PRIVATE_ATTRIBUTES = [
     "xarray:Variable._data",
     "xarray:DataArray._replace_maybe_drop_dims",
     "xarray:Dataset._replace_with_new_dims",
+    "xarray.core.resample:Resample._dim",
     *[
         f"xarray.core.groupby:GroupBy.{name}"
         for name in (
