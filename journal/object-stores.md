@@ -15,30 +15,27 @@ one request per 1,000 chunks, and the variables of a dataset are listed concurre
 The first version made three requests per chunk: s3fs asks for the size before it reads, and we asked for the ETag
 afterwards. The response of the read holds the ETag, so one request is enough.
 
-A source is pickled twice. Tasks get the whole; the coordinators get a form with only the options on an allow list,
-because a deny list would miss the secret of the next service.
+A source is pickled twice: see [stored-credentials.md](stored-credentials.md).
 
 ## Writing
 
-| Option | Why not |
-| --- | --- |
-| Write in place, metadata last | A failed overwrite destroys the old store, and a paused task can write into a later one |
-| The same, only for a new store and with `If-None-Match` | Saves the copy. But a late task can still create a chunk that a later version omits, and a failure leaves chunks at the target |
-| Tasks start multipart uploads, and the client completes them | No copy on S3, but one more request per object, only for S3, and abandoned uploads are invisible and billed. Not built; it is the next step for very large stores |
-| Stage below a prefix, record a plan, and copy on the server (chosen) | One copy per object, and other tools can see an update in progress |
-| Icechunk | Supported, but it is another format. Tasks write to forks of the session, and the client merges them |
+The protocol is in [object-store-publication.md](object-store-publication.md). The figures below are of its first form,
+which staged every chunk below a prefix and copied it.
 
-The plan is created with `If-None-Match`, so it is also the lock. Any client can run it again from its beginning.
-
-Three ways to lose a store were found by reading the code, after the tests passed:
+Three ways to lose a store were found in that form by reading the code, after the tests passed:
 
 - Two readers found one abandoned plan, and both ran it. The slower one removed the metadata after the faster one had
-  removed the staged objects. The successor of an owner is now whoever creates a claim with that owner's name.
+  removed the staged objects.
 - Two clients created the same store, and the second replaced the first's. Publication now checks under the lock.
 - s3fs caches listings, so a store that had just been written could look absent. The tests had switched that cache off.
 
+Icechunk gives true transactions, but it is another format. Tasks write to forks of the session, and the client merges them.
 Icechunk 2 refuses to merge forks that share a deletion, and Icechunk 1 refuses to fork a changed session. Tasks get a
 fork of the fork in the first case, and copies of the fork in the second.
+
+Icechunk 2.6 silently ignores a fork's new shape of an array that the session has created, which lost an append. Setting the
+metadata again after the merge was tried: a seeded sequence of writes then failed on 4 of 4 seeds, because the merge
+refuses a group that both sides changed. A session with uncommitted changes is therefore written through the client.
 
 ## The main job
 

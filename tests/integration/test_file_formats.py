@@ -2,6 +2,8 @@
 
 import json
 import os
+import time
+import types
 
 import netCDF4
 import numcodecs
@@ -13,6 +15,7 @@ import zarr
 import reorder as ro
 from reorder.errors import CorruptSourceError, SourceChangedError
 from reorder.files.netcdf3_header import check_file_length
+from reorder.files.posix import fingerprints
 
 pytestmark = pytest.mark.usefixtures("client")
 
@@ -109,3 +112,22 @@ def test_raster_can_replace_its_own_source(tmp_path):
     (opened + 1).rio.to_raster(path)
     np.testing.assert_array_equal(opened[0], VALUES)
     np.testing.assert_array_equal(rioxarray.open_rasterio(path)[0], VALUES + 1)
+
+
+@pytest.mark.parametrize("offset_seconds", [-600, 600])
+def test_change_is_detected_whatever_the_clock_of_a_file_server(tmp_path, monkeypatch, offset_seconds):
+    offset = offset_seconds * 10**9
+    clock = types.SimpleNamespace(
+        time_ns=lambda: time.time_ns() + offset,
+        clock_gettime_ns=lambda clock_id: time.clock_gettime_ns(clock_id) + offset,
+        sleep=time.sleep,
+    )
+    stored = zarr.create_array(tmp_path, data=VALUES, chunks=(4, 6))
+    with monkeypatch.context() as patch:
+        patch.setattr(fingerprints, "time", clock)
+        patch.setattr(fingerprints, "_is_network_mount", lambda device: True)
+        array = ro.from_zarr(tmp_path)
+    np.testing.assert_array_equal(array.compute(), VALUES)
+    stored[4:] = 1
+    with pytest.raises(SourceChangedError, match="c/1/0"):
+        array.compute()

@@ -12,7 +12,9 @@ import signal
 import subprocess
 import sys
 import threading
+import time
 import traceback
+import types
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -25,7 +27,7 @@ import zarr
 import reorder as ro
 from reorder.errors import CorruptSourceError, SourceChangedError
 from reorder.files import zarr_transaction
-from reorder.files.object_store import clients, publication, staging
+from reorder.files.object_store import clients, publication, snapshots, staging
 from reorder.files.object_store.event_loop import wait_for
 from reorder.files.object_store.fsspec_clients import S3Client
 from reorder.files.object_store.store_client import StoreClient
@@ -300,7 +302,10 @@ def test_changed_netcdf_object_is_named(url, options):
         opened.t.sum().item()
 
 
-def test_changes_are_detected_without_a_listing(tmp_path):
+def test_changes_are_detected_without_a_listing(tmp_path, monkeypatch):
+    monkeypatch.setattr(
+        snapshots, "time", types.SimpleNamespace(time=lambda: time.time() + 600, sleep=time.sleep)
+    )
     stored = zarr.create_array(tmp_path, shape=(12, 6), dtype=float, chunks=(4, 6))
     stored[:8] = VALUES
     handler = functools.partial(http.server.SimpleHTTPRequestHandler, directory=tmp_path)
@@ -446,7 +451,7 @@ def test_writer_that_resumes_at_any_request_changes_no_later_store(url, options,
     assert pause_index > 8
 
 
-@pytest.mark.parametrize("lost_object", ["upload", "metadata"])
+@pytest.mark.parametrize("lost_object", ["upload", "metadata", "report"])
 def test_update_that_is_not_wholly_staged_is_discarded(url, options, monkeypatch, lost_object):
     zarr.create_array(url, data=VALUES, chunks=(2, 6), storage_options=options)
     file_system, before = s3fs.S3FileSystem(**options, use_listings_cache=False), read_objects(url, options)
@@ -458,12 +463,14 @@ def test_update_that_is_not_wholly_staged_is_discarded(url, options, monkeypatch
             file_system.call_s3(
                 "abort_multipart_upload", Bucket="bucket", Key=upload["Key"], UploadId=upload["UploadId"]
             )
+        elif lost_object == "report":
+            del results[-2:]
         else:
             file_system.rm(file_system.glob(f"{url}/.reorder-staging/*/staged/zarr.json"))
         return results
 
     monkeypatch.setattr(zarr_transaction, "run_staging_tasks", run_and_remove)
-    with pytest.raises(FileNotFoundError, match="discarded"):
+    with pytest.raises(OSError, match="discarded"):
         ro.to_zarr(ro.asarray(-VALUES, chunks=(4, 6)), url, overwrite=True, storage_options=options)
     assert read_objects(url, options) == before
 

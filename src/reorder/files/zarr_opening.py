@@ -16,8 +16,8 @@ from reorder.errors import SourceChangedError
 from reorder.files.chunk_files import Snapshot
 from reorder.files.locations import Location, join_key, resolve_location
 from reorder.files.object_store.clients import make_client
-from reorder.files.object_store.event_loop import wait_for
-from reorder.files.object_store.publication import wait_for_publication
+from reorder.files.object_store.event_loop import wait_for, wait_for_all
+from reorder.files.object_store.publication import is_publishing, wait_for_publication
 from reorder.files.object_store.snapshots import take_object_snapshot
 from reorder.files.object_store.store_client import StoreClient
 from reorder.files.posix.snapshots import take_directory_snapshot
@@ -81,7 +81,13 @@ def make_source(array: zarr.Array[Any]) -> ZarrSource:
             prod(layout.get_file_shape((0,) * array.ndim)) * array.dtype.itemsize,
         )
         snapshot = take_object_snapshot(client, array.path, metadata_name, file_bytes)
-        document = wait_for(client.read_object(join_key(array.path, metadata_name)))
+        metadata_key = join_key(array.path, metadata_name)
+        document, has_lock = wait_for_all(client.read_object(metadata_key), is_publishing(client))
+        if has_lock:
+            # The listing may show a part of an update that began after the store was opened.
+            wait_for_publication(client)
+            snapshot = take_object_snapshot(client, array.path, metadata_name, file_bytes)
+            document = wait_for(client.read_object(metadata_key))
     # During a replacement, the document is a placeholder.
     if (
         document is None

@@ -1,5 +1,6 @@
 """The kernel that encodes the chunks of a Zarr array and writes them into a staging area."""
 
+import json
 from collections.abc import Iterator
 from dataclasses import dataclass
 from typing import Any
@@ -15,7 +16,7 @@ from reorder.files.zarr_layout import (
     ZarrLayout,
     iterate_cells,
 )
-from reorder.primitives.execution import TaskContext
+from reorder.primitives.execution import TaskContext, send_result
 
 
 @dataclass(frozen=True)
@@ -28,9 +29,13 @@ class ZarrSink:
     writes_empty_chunks: bool
     has_old_files: bool
     """Whether an omitted file needs an empty file in its place, which removes the old one."""
+    receipt_prefix: str = ""
+    """If not empty, a task sends it with its region, which proves that its writer's result has arrived."""
 
     def __call__(self, context: TaskContext, values: NDArray[Any]) -> None:
         self.writer.write_files(self._encode_files(context, values.astype(self.layout.dtype, copy=False)))
+        if self.receipt_prefix:
+            send_result(self.receipt_prefix + json.dumps(context.region, default=int))
 
     def _encode_files(self, context: TaskContext, values: NDArray[Any]) -> Iterator[FileWrite]:
         layout = self.layout

@@ -3,10 +3,12 @@
 Until publication the target is only read. A write task is therefore idempotent, even if it reads the target.
 """
 
+import json
 import tempfile
 from collections.abc import Callable, Collection, Iterator, Sequence
 from contextlib import ExitStack, contextmanager
 from functools import partial
+from math import prod
 from typing import Any, NamedTuple, Protocol
 
 import zarr
@@ -26,6 +28,7 @@ from reorder.files.object_store.staging import begin_object_staging
 from reorder.files.object_store.store_client import has_root_entries
 from reorder.files.patching import surround_patch
 from reorder.files.posix.filesystem import remove_tree
+from reorder.files.posix.staging import StagedFileWriter
 from reorder.files.posix.zarr_staging import begin_directory_staging
 from reorder.files.sessions import WriteBarrier
 from reorder.files.streaming import stream_array
@@ -81,6 +84,14 @@ class _TaskWrite(NamedTuple):
             expression = surround_patch(expression, self.region, self.old_values, self.aligned_region)
         return expression, get_file_grid(self.sink.layout, self.aligned_region), pack_object(self.sink)
 
+    def check_receipts(self, receipts: Collection[str]) -> None:
+        if not (prefix := self.sink.receipt_prefix):
+            return
+        regions = (json.loads(text.removeprefix(prefix)) for text in receipts if text.startswith(prefix))
+        count = sum(prod(get_region_shape(region)) for region in regions)
+        if count < (expected_count := prod(get_region_shape(self.aligned_region))):
+            raise OSError(f"tasks reported {count} of {expected_count} elements, so the write was discarded")
+
 
 class ZarrTransaction:
     """Write metadata and small arrays to store with zarr-python, add the large ones, and call commit."""
@@ -128,7 +139,9 @@ class ZarrTransaction:
         has_old_files = self._record_keys(target.path, layout, region)
         writes_empty_chunks = target.config.write_empty_chunks or target.fill_value is None
         origin = tuple(start for start, _ in aligned_region)
-        sink = ZarrSink(writer, layout, origin, writes_empty_chunks, has_old_files)
+        # Only the files of a directory are published without being named by a result.
+        receipt_prefix = "" if isinstance(writer, StagedFileWriter) else f"#{len(self._task_writes)}:"
+        sink = ZarrSink(writer, layout, origin, writes_empty_chunks, has_old_files, receipt_prefix)
         old_values = None if aligned_region == region else self._open_old_values(target, layout, region)
         self._task_writes.append(_TaskWrite(array, region, aligned_region, sink, old_values))
 
@@ -180,6 +193,10 @@ class ZarrTransaction:
             self._barrier.start_commits()
             sinks = [write.describe_sink() for write in self._task_writes]
             task_results = run_staging_tasks(self._task_writes[0].array.session, "to_zarr", sinks)
+            receipts = {text for text in task_results if text.startswith("#")}
+            for task_write in self._task_writes:
+                task_write.check_receipts(receipts)
+            task_results = [text for text in task_results if text not in receipts]
         self._barrier.commit_launches()
         self._area.publish(self.store.replaced_prefixes, self._check_conflicts, task_results)
 

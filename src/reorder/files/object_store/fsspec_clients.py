@@ -4,6 +4,7 @@ import errno
 import secrets
 from collections.abc import Collection, Mapping
 from contextlib import suppress
+from datetime import datetime
 from email.utils import parsedate_to_datetime
 from functools import lru_cache
 from typing import Any
@@ -74,8 +75,15 @@ class FsspecClient(StoreClient):
     async def read_modification_time(self, key: str) -> float | None:
         self.invalidate_cache()
         fields = await self.store.fs._info(self._get_path(key))
-        time = fields.get("LastModified") or fields.get("Last-Modified")
-        return time and (parsedate_to_datetime(time) if isinstance(time, str) else time).timestamp()
+        return _parse_date(fields.get("LastModified") or fields.get("Last-Modified"))
+
+    async def read_server_time(self, key: str) -> float | None:
+        if "http" not in get_protocols(self.store):
+            return None
+        file_system = self.store.fs
+        session, url = await file_system.set_session(), file_system.encode_url(self._get_path(key))
+        async with session.get(url, **file_system.kwargs) as response:
+            return _parse_date(response.headers.get("Date"))
 
     async def create_object(self, key: str, data: bytes) -> None:
         await self.store.fs._pipe_file(self._get_path(key), data, mode="create")
@@ -155,6 +163,10 @@ class S3Client(FsspecClient):
 
     async def read_version(self, key: str) -> str:
         return make_object_info(await self._call_object("head_object", key)).version
+
+    async def read_server_time(self, key: str) -> float | None:
+        response = await self._call_object("head_object", key)
+        return _parse_date(response["ResponseMetadata"]["HTTPHeaders"].get("date"))
 
     async def delete_objects(self, keys: Collection[str]) -> None:
         await self._delete_batches({key: {} for key in keys})
@@ -279,6 +291,10 @@ class S3Client(FsspecClient):
         # Without the permission to abort, only a lifecycle rule of the bucket can free the parts.
         with suppress(FileNotFoundError, PermissionError):
             await self._call_object("abort_multipart_upload", key, UploadId=upload.id)
+
+
+def _parse_date(date: datetime | str | None) -> float | None:
+    return (parsedate_to_datetime(date) if isinstance(date, str) else date).timestamp() if date else None
 
 
 @lru_cache(maxsize=8)

@@ -205,6 +205,12 @@ async def settle_for_owner(client: StoreClient, lock: Lock) -> None:
     await settle_publication(client, lock, await _convert_steps(client, lock.steps))
 
 
+async def is_publishing(client: StoreClient) -> bool:
+    with suppress(PermissionError):
+        return client.is_writable_by_tasks and await read_lock(client) is not None
+    return False
+
+
 def wait_for_publication(client: StoreClient) -> None:
     """Return once no update is being published. Settle one whose owner has ended or takes too long."""
     awaited_lock, deadline = None, 0.0

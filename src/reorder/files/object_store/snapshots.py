@@ -191,8 +191,10 @@ def take_object_snapshot(
         table = np.fromiter(rows, (np.uint64, 2), len(objects))
         versions = table[table[:, 0].argsort()].T.copy()
     else:
+        server_time = wait_for(client.read_server_time(join_key(prefix, metadata_name)))
         # Modification times are in whole seconds.
-        time.sleep(max(0, math.floor(opening_time) + 1 - time.time()))
+        time.sleep(1 if server_time else max(0, math.floor(opening_time) + 1 - time.time()))
+        opening_time = server_time or opening_time
     is_verified = versions is not None and all(info.version for info in objects.values())
     identity = client.identify_files()
     return ObjectSnapshot(

@@ -19,7 +19,7 @@ from reorder.files.object_store.event_loop import run_concurrently
 from reorder.files.zarr_keys import NODE_METADATA_NAMES, is_foreign_entry
 from reorder.primitives.public_pickles import remove_credentials
 
-_VERSION_FIELDS = ("ETag", "etag", "e_tag", "generation", "mtime", "last_modified")
+_VERSION_FIELDS = ("ETag", "etag", "e_tag", "generation", "mtime", "last_modified", "Last-Modified")
 _CREATE_RETRY_SECONDS = (0.1, 0.5, 2.0)
 
 
@@ -108,6 +108,10 @@ class StoreClient:
 
     async def read_modification_time(self, key: str) -> float | None:
         """Return None if the store does not tell, and raise FileNotFoundError like read_version."""
+        return None
+
+    async def read_server_time(self, key: str) -> float | None:
+        """Return the time of the clock that sets modification times, or None if the store does not tell."""
         return None
 
     async def delete_versions(self, versions: Mapping[str, str]) -> None:

@@ -9,8 +9,9 @@ import os
 import stat
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from contextvars import ContextVar
+from functools import cache
 from pathlib import Path
 from typing import NamedTuple
 
@@ -20,6 +21,10 @@ _CLOCK_REALTIME_COARSE = 5
 """The Linux clock that sets file times. It lags the precise clock by up to one scheduler tick."""
 
 _SECOND_NANOSECONDS = 10**9
+_MAX_TICK_NANOSECONDS = 10**7
+
+MAX_SCANNED_FILES = 10_000
+_NETWORK_TYPES = ("beegfs", "ceph", "cifs", "gpfs", "lustre", "nfs", "panfs", "smb", "wekafs")
 
 _pending_deadlines: ContextVar[list[int] | None] = ContextVar("reorder_clock_deadlines", default=None)
 
@@ -97,12 +102,43 @@ def report_removal(path: str) -> Iterator[None]:
 def get_change_threshold(directory: str) -> int:
     """Return a time in nanoseconds that separates the ctime of earlier changes from that of later changes.
 
-    One number then fingerprints any number of files below directory. The ctime of directory is a lower bound
-    for the clock of a file server that is ahead of this host.
+    One number then fingerprints any number of files below directory. A file server has its own clock, of
+    which the latest ctime is a lower bound. Above MAX_SCANNED_FILES, this host's clock has to stand for it.
     """
-    now, directory_time = time.time_ns(), read_status(directory).st_ctime_ns
-    _wait_for_later_time(now, directory_time)
-    return max(now, directory_time)
+    now, status = time.time_ns(), read_status(directory)
+    if _is_network_mount(status.st_dev) and (latest_time := _find_latest_change(directory)) is not None:
+        # The server's seconds begin at other moments than this host's.
+        is_coarse = latest_time % _SECOND_NANOSECONDS == 0
+        _wait_for_later_time(
+            time.time_ns() + (_SECOND_NANOSECONDS if is_coarse else _MAX_TICK_NANOSECONDS), 1
+        )
+        return latest_time
+    _wait_for_later_time(now, status.st_ctime_ns)
+    return max(now, status.st_ctime_ns)
+
+
+@cache
+def _is_network_mount(device: int) -> bool:
+    number = f"{os.major(device)}:{os.minor(device)}"
+    mounts = (line.split() for line in Path("/proc/self/mountinfo").read_text(errors="replace").splitlines())
+    return any(row[2] == number and row[row.index("-") + 1].startswith(_NETWORK_TYPES) for row in mounts)
+
+
+def _find_latest_change(directory: str) -> int | None:
+    """Return the latest ctime at or below directory, or None if it has too many entries."""
+    paths = [directory]
+    for parent, directory_names, file_names in os.walk(directory):
+        paths += [os.path.join(parent, name) for name in (*directory_names, *file_names)]
+        if len(paths) > MAX_SCANNED_FILES:
+            return None
+    times = [read_status(directory).st_ctime_ns]
+    for path in paths:
+        with suppress(FileNotFoundError):
+            times.append((status := os.lstat(path)).st_ctime_ns)
+            if stat.S_ISLNK(status.st_mode):
+                # The files behind a link are not scanned.
+                return None
+    return max(times)
 
 
 def _wait_for_later_time(time_ns: int, sample_file_time: int) -> None:
