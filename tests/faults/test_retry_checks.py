@@ -5,6 +5,8 @@ import time
 
 import numpy as np
 import pytest
+import xarray as xr
+import zarr
 
 import reorder as ro
 
@@ -66,3 +68,37 @@ def test_retry_of_map_reuses_the_items_around_a_repaired_one_of_another_length(c
     assert ro.map(repeat_slowly, items) == [item * 2 for item in items]
     statistics = client.get_stats()
     assert statistics["tasks_reused"] >= 12 and statistics["stale_reissues"] == 0
+
+
+def negate_slowly(tile):
+    time.sleep(0.12)
+    if np.any(tile < 0):
+        raise ValueError("negative input")
+    return -tile
+
+
+def open_netcdf_files(directory, values, indices):
+    for index in indices:
+        dataset = xr.Dataset({"v": ("time", values[index : index + 1])}, {"time": [index]})
+        dataset.to_netcdf(directory / "new", encoding={"v": {"scale_factor": 0.5}})
+        (directory / "new").replace(directory / f"{index:02}.nc")
+    with xr.open_mfdataset(sorted(directory.glob("*.nc")), chunks={}) as archive:
+        return archive.v.data
+
+
+def open_zarr_store(directory, values, indices):
+    array = zarr.open_array(directory / "v.zarr", mode="a", shape=values.shape, chunks=1, dtype=float)
+    array[list(indices)] = values[list(indices)]
+    return ro.from_zarr(directory / "v.zarr")
+
+
+@pytest.mark.parametrize("open_archive", [open_netcdf_files, open_zarr_store])
+def test_retry_after_reopening_reuses_only_the_unchanged_files(client, tmp_path, open_archive):
+    values = np.r_[1.0:18, -1]
+    with pytest.raises(ValueError, match="negative"):
+        ro.map_blocks(negate_slowly, open_archive(tmp_path, values, range(18)), dtype=float)
+    values[[1, 17]] = 100
+    result = ro.map_blocks(negate_slowly, open_archive(tmp_path, values, [1, 17]), dtype=float)
+    np.testing.assert_array_equal(result, -values)
+    statistics = client.get_stats()
+    assert statistics["tasks_reused"] >= 9 and statistics["stale_reissues"] == 0

@@ -31,6 +31,10 @@ class DecodedSource:
     def check_region(self, region: Region) -> None:
         self.source.check_region(region)
 
+    def identify_region(self, region: Region) -> object:
+        identity = self.source.identify_region(region) if hasattr(self.source, "identify_region") else None
+        return identity and (identity, self.decoders)
+
     def allow_changes(self, names: list[str]) -> tuple[Self, Region | None]:
         """See dependents.PartlyChangeableSource."""
         source, region = self.source.allow_changes(names)

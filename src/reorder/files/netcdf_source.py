@@ -4,7 +4,7 @@ import fcntl
 import os
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 from math import prod
 from typing import Any
@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 from reorder.errors import CorruptSourceError
 from reorder.files.hdf5_chunks import get_dataset, read_dataset
 from reorder.files.netcdf3_header import check_file_length
-from reorder.files.posix.fingerprints import FileFingerprint
+from reorder.files.posix.fingerprints import FileFingerprint, read_status
 from reorder.primitives.source_io import open_file_cache, read_counter
 from reorder.protocol.grid import Grid, Region, make_regular_chunks
 
@@ -81,6 +81,18 @@ class NetcdfSource:
     def check_region(self, region: Region) -> None:
         """Raise SourceChangedError if reading region would."""
         self.fingerprint.check()
+
+    def identify_region(self, region: Region) -> object:
+        """See input_keys.IdentifiableSource."""
+        self.fingerprint.check()
+        status = read_status(self.path)
+        if status.st_ctime_ns > self.fingerprint.opening_time:
+            return None
+        return (
+            replace(self, fingerprint=self.fingerprint._replace(opening_time=0)),
+            status.st_ino,
+            status.st_ctime_ns,
+        )
 
     def _open_file(self, open_path: Callable[[str], Any]) -> Any:
         file = open_path(self.path)

@@ -1,5 +1,6 @@
 """Reads selections of a Zarr array from its chunk files, synchronously, inside a task."""
 
+import os
 import re
 from collections.abc import Iterator
 from dataclasses import dataclass, replace
@@ -11,6 +12,7 @@ from numpy.typing import NDArray
 
 from reorder.errors import CorruptSourceError
 from reorder.files.chunk_files import ChunkFile, FileRead, Snapshot
+from reorder.files.posix.snapshots import DirectorySnapshot
 from reorder.files.zarr_keys import is_metadata_key
 from reorder.files.zarr_layout import (
     ABSENT_CHUNK,
@@ -53,11 +55,25 @@ class ZarrSource:
 
     def check_region(self, region: Region) -> None:
         """Raise SourceChangedError if reading region would."""
-        self.snapshot.read_files(
-            (self.layout.key_format.format(*cell.position), lambda file: None)
-            for cell in iterate_cells(make_selection(region), self.layout.file_shape)
-            if not self._is_released(cell)
-        )
+        self.snapshot.read_files((name, lambda file: None) for name in self._iterate_names(region))
+
+    def identify_region(self, region: Region) -> object:
+        """See input_keys.IdentifiableSource. Only a directory is identified apart from its opening."""
+        if not isinstance(self.snapshot, DirectorySnapshot):
+            return None
+        states: list[tuple[int, ...] | None] = []
+
+        def record_state(file: Any) -> None:
+            status = file and os.fstat(file.descriptor)
+            states.append(status and (status.st_ino, status.st_size, status.st_ctime_ns))
+
+        self.snapshot.read_files((name, record_state) for name in self._iterate_names(region))
+        return self.path, self.layout, self.allows_absent_chunks, self.released_boxes, states
+
+    def _iterate_names(self, region: Region) -> Iterator[str]:
+        for cell in iterate_cells(make_selection(region), self.layout.file_shape):
+            if not self._is_released(cell):
+                yield self.layout.key_format.format(*cell.position)
 
     def allow_changes(self, names: list[str]) -> tuple[Self, Region | None]:
         """See dependents.PartlyChangeableSource."""

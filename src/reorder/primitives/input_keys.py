@@ -1,19 +1,20 @@
 """Keys that identify what a task computes, independently of version ids, block plans and placement.
 
 Two reproducible tasks compute the same bytes for a box of tiles if their stages have the same signature and
-the box has the same input key. A key covers the bytes of stored inputs and the description of all others, so
-computing it reads no file.
+the box has the same input key. A key covers the bytes of stored inputs, the status of source files and the
+description of everything else, so computing it reads no file.
 """
 
+import pickle
 from itertools import product
 from math import prod
-from typing import Any
+from typing import Any, Protocol, runtime_checkable
 
 import numpy as np
 from msgspec import msgpack
 from xxhash import xxh3_128
 
-from reorder.primitives.expressions import Expression, Overlay, Reader, Stored
+from reorder.primitives.expressions import Expression, Overlay, Reader, Source, Stored
 from reorder.primitives.payload import REFERENCE_PREFIX, Payload
 from reorder.primitives.stage import Environment, Operand, Stage
 from reorder.protocol.grid import Region, get_region_shape, get_relative_slices, is_empty_region, split_region
@@ -21,6 +22,15 @@ from reorder.protocol.grid import Region, get_region_shape, get_relative_slices,
 KEY_BYTES = 16
 MAX_KEYED_TILES = 1 << 16
 """A block with more tiles has one key for all of them."""
+
+
+@runtime_checkable
+class IdentifiableSource(Protocol):
+    def identify_region(self, region: Region) -> object:
+        """Return a picklable value that two openings share only if region has the same values in both.
+
+        Return None if that is unknown, and raise if the region has changed since the opening.
+        """
 
 
 def has_tile_keys(stage: Stage, tile_count: int) -> bool:
@@ -89,6 +99,8 @@ class _RegionHasher:
                     np.ascontiguousarray(self._reader(version, part)).reshape(-1).view(np.uint8).data
                 )
             return hasher.digest()
+        if type(expression) is Source and (identity := _identify_source(expression, region)):
+            return _compute_digest((identity, expression.shape, expression.dtype_code, region))
         children = expression.get_child_regions(region)
         if type(expression) is Overlay and len(children) == 1 and children[0][0].dtype == expression.dtype:
             return self.hash_region(*children[0])  # A patch elsewhere must not change the key of this region.
@@ -100,6 +112,16 @@ class _RegionHasher:
             children: Any = tuple((child.shape, str(child.dtype)) for child in expression.get_children())
             self._parameter_digests[id(expression)] = _compute_digest(expression.replace_children(children))
         return self._parameter_digests[id(expression)]
+
+
+def _identify_source(expression: Source, region: Region) -> bytes | None:
+    """Without an identity the key covers the payload, which is particular to one opening."""
+    try:
+        source = expression.source.load()
+        identity = source.identify_region(region) if isinstance(source, IdentifiableSource) else None
+        return None if identity is None else pickle.dumps(identity)
+    except Exception:  # The task raises this itself if it reads the region.
+        return None
 
 
 def _encode_payload(payload: Payload) -> bytes:

@@ -3,6 +3,8 @@
 from collections.abc import Callable, Sequence
 from typing import Any
 
+import numpy as np
+
 from reorder.array.core.array import Array
 from reorder.array.core.lazy_results import count_output_bytes
 from reorder.array.core.lowering import create_array
@@ -60,8 +62,15 @@ def _add_stage(
 def launch_sinks(
     begin_launch: Callable[..., Launch], sinks: Sequence[tuple[Expression, Grid, Payload]]
 ) -> None:
-    """For each (expression, tiles, kernel), call kernel(context, values) on blocks of whole tiles."""
+    """For each (expression, tiles, kernel), call kernel(context, values) on blocks of whole tiles.
+
+    Each stage has an output without elements. Its blocks record which tasks a new epoch need not repeat.
+    """
     with begin_launch() as launch:
         for expression, tiles, kernel in sinks:
-            operands = [Operand(expression, make_identity_axes(len(tiles)))]
-            launch.add_stage(launch.plan_loop(tiles, operands), kernel, operands, (), takes_context=True)
+            axes = make_identity_axes(len(tiles))
+            operands = [Operand(expression, axes)]
+            output = OutputSpec((*expression.shape, 0), np.dtype(bool), (*axes, None))
+            launch.add_stage(
+                launch.plan_loop(tiles, operands), kernel, operands, [output], takes_context=True
+            )
