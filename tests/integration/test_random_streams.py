@@ -31,6 +31,9 @@ SAMPLERS = {
     "Generator": lambda seed: np.random.default_rng(seed).uniform,
     "Philox": lambda seed: np.random.Generator(np.random.Philox(seed)).uniform,
     "spawn": lambda seed: partial(lambda parent: parent.spawn(1)[0].uniform(), np.random.default_rng(seed)),
+    "SeedSequence": lambda seed: partial(
+        lambda parent: parent.spawn(1)[0].generate_state(1)[0], np.random.SeedSequence(seed)
+    ),
     "RandomState": make_normal_sampler,
     "Random": lambda seed: random.Random(seed).random,
     "SciPy": lambda seed: partial(scipy.stats.norm.rvs, random_state=np.random.default_rng(seed)),

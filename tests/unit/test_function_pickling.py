@@ -122,3 +122,12 @@ def test_the_ufunc_inside_a_function_of_numba_is_pickled():
         result[0] = values[-1]
 
     assert pack_object(find_last.ufunc).load()(np.arange(6.0).reshape(2, 3)).tolist() == [2, 5]
+
+
+@pytest.mark.parametrize(
+    ("module", "name"),
+    [("code_loading", "create_function"), ("module_state", "ItemState"), ("user_modules", "ModuleSource")],
+)
+def test_the_module_names_in_pickles_of_release_0_2_resolve(module, name):
+    data = pickle.GLOBAL + f"reorder.primitives.{module}\n{name}\n".encode() + pickle.STOP
+    assert pickle.loads(data) is getattr(importlib.import_module(f"reorder.user_code.{module}"), name)

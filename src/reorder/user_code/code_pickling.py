@@ -33,7 +33,7 @@ from reorder.user_code import code_loading
 from reorder.user_code.classification import Classifier, CodeManifest
 from reorder.user_code.code_facts import CodeFacts, analyze_code, get_function_state
 from reorder.user_code.module_state import MAX_MODULE_STATE_BYTES, capture_modules, restore_modules
-from reorder.user_code.random_streams import GENERATOR_TYPES, reduce_generator
+from reorder.user_code.random_streams import GENERATOR_TYPES, reduce_generator, reduce_seed_sequence
 from reorder.user_code.user_modules import (
     ModuleSource,
     collect_sources,
@@ -172,6 +172,9 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         elif issubclass(value_type, GENERATOR_TYPES):
             self._classifier.record_generator(value)
             return reduce_generator(value)
+        elif value_type is np.random.SeedSequence and "spawn" in self._classifier.names:
+            self._classifier.record_generator(value)
+            return reduce_seed_sequence(value)
         elif (xarray := sys.modules.get("xarray")) and issubclass(
             value_type, xarray.Variable | xarray.Dataset
         ):

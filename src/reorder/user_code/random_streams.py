@@ -40,6 +40,12 @@ def reduce_generator(generator: Any) -> Any:
     return constructor, arguments, (state, _draw_seed(generator)), None, None, set_generator_state
 
 
+def reduce_seed_sequence(sequence: np.random.SeedSequence) -> Any:
+    """Like reduce_generator, for a function that spawns children of sequence."""
+    seed = int.from_bytes(sequence.spawn(1)[0].generate_state(4).tobytes())
+    return np.random.SeedSequence, (seed,), (None, seed), None, None, set_generator_state
+
+
 def _draw_seed(generator: Any) -> int:
     if isinstance(generator, np.random.RandomState):
         return 0  # Its BitGenerator is an argument of its constructor, and has a seed of its own.
@@ -55,7 +61,8 @@ def load_global_generator(is_standard_library: bool) -> Any:
 
 def set_generator_state(generator: Any, state_and_seed: tuple[Any, int]) -> None:
     state, seed = state_and_seed
-    generator.__setstate__(state)
+    if state is not None:
+        generator.__setstate__(state)
     _loaded_generators.get([]).append((generator, seed))
 
 
@@ -107,6 +114,8 @@ def _seed_and_call(
             generator.set_state({**generator.get_state(legacy=False), "has_gauss": 0})
         elif isinstance(generator, random.Random):
             generator.seed(seed << 64 | tile_index)
+        elif isinstance(generator, np.random.SeedSequence):
+            np.random.SeedSequence.__init__(generator, seed, spawn_key=(tile_index,))
         else:
             # Unlike an assignment to state, this also gives Generator.spawn other children.
             generator.__init__(np.random.SeedSequence(seed, spawn_key=(tile_index,)))
