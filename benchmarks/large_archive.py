@@ -1,7 +1,8 @@
 """Target M5: analyses of a Zarr archive that is four times the cluster's memory plus disk, beside Dask.
 
 Each run opens the archive anew, and ends with a gathered result or a written store. Results are compared at
-sample cells with the same analysis on NumPy-backed xarray. Dask's workers have no memory or disk limit.
+sample cells with the same analysis on NumPy-backed xarray. Dask's workers have the memory limit of a node,
+and spill to disk without a limit.
 """
 
 import itertools
@@ -11,6 +12,7 @@ import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from importlib import import_module
 from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import Any
@@ -30,8 +32,13 @@ from benchmarks.peers import start_peer
 
 cloudpickle.register_pickle_by_value(sys.modules[__name__])
 
-LAYOUTS = {"large": ((2880, 5760), (1, 2880, 5760)), "small": ((720, 1440), (8, 180, 180))}
-"""(grid shape, chunk shape): tiles of 66 MB and of 1 MB."""
+LAYOUTS = {
+    "large": ((2880, 5760), (1, 2880, 5760)),
+    "small": ((720, 1440), (8, 180, 180)),
+    "steps": ((720, 1440), (1, 720, 1440)),
+    "series": ((720, 1440), (365, 60, 60)),
+}
+"""(grid shape, chunk shape): tiles of 66 MB, of 1 MB, of one time step of 4 MB, and of one year of 5 MB."""
 DIMENSIONS = ("time", "lat", "lon")
 ARCHIVE_RATIO = 4
 DISK_LIMIT_BYTES = 64 << 20
@@ -143,6 +150,35 @@ def reuse_expression(field: xr.DataArray, is_persisted: bool) -> xr.DataArray:
     return sum(getattr(pressure, name)("time").compute() for name in ("mean", "min", "max", "sum"))
 
 
+def add_dates(field: xr.DataArray) -> xr.DataArray:
+    return field.assign_coords(time=xr.date_range("2001", periods=field.sizes["time"]))
+
+
+def add_gaps(field: xr.DataArray) -> xr.DataArray:
+    """Remove one value in 32."""
+    return field.where(field * 16 % 32 != 0)
+
+
+def interpolate_steps(field: xr.DataArray, method: Any) -> xr.DataArray:
+    return field.interp(time=field.time.values[:-1] + 0.25, method=method).mean("time")
+
+
+def average_spectrum(field: xr.DataArray, _: Path | None) -> xr.DataArray:
+    series = rechunk_to_series(field)
+    return series[0].copy(data=abs(np.fft.rfft(series.data, axis=0)[1:]).mean(axis=0))
+
+
+def average_classes(field: xr.DataArray, _: Path | None) -> xr.DataArray:
+    return field.copy(data=np.digitize(field.data, np.arange(282, 306, 4))).mean("time")
+
+
+def compute_indicator(name: str, field: xr.DataArray, **options: Any) -> xr.DataArray:
+    """Apply an indicator of xclim to a daily precipitation between 0 and 27 mm."""
+    rain = add_dates(field - 280).assign_attrs(units="mm/d", standard_name="precipitation_flux")
+    result = getattr(import_module("xclim").atmos, name)(rain, freq="YS", **options)
+    return result if isinstance(result, xr.DataArray) else next(iter(result.values()))
+
+
 ANALYSES: dict[str, Callable[[xr.DataArray, Path | None], xr.DataArray | Path]] = {
     "selection": lambda field, _: derive_vapor_pressure(field).isel(time=5),
     "stations": lambda field, _: derive_vapor_pressure(field).sel(STATIONS),
@@ -155,7 +191,20 @@ ANALYSES: dict[str, Callable[[xr.DataArray, Path | None], xr.DataArray | Path]] 
     "append": append_step,
     "reuse": lambda field, _: reuse_expression(field, False),
     "reuse-persisted": lambda field, _: reuse_expression(field, True),
+    "rolling": lambda field, _: field.rolling(time=5).sum().max("time"),
+    "cumsum": lambda field, _: field.cumsum("time").mean("time"),
+    "ffill": lambda field, _: add_gaps(field).ffill("time").mean("time"),
+    "interpolate-na": lambda field, _: rechunk_to_series(add_gaps(field)).interpolate_na("time").mean("time"),
+    "interp-nearest": lambda field, _: interpolate_steps(field, "nearest"),
+    "interp-cubic": lambda field, _: interpolate_steps(rechunk_to_series(field), "cubic"),
+    "resample": lambda field, _: add_dates(field).resample(time="2D").mean().max("time"),
+    "rfft": average_spectrum,
+    "digitize": average_classes,
+    "five-day-rain": lambda field, _: compute_indicator("max_n_day_precipitation_amount", field, window=5),
+    "dry-spells": lambda field, _: compute_indicator("maximum_consecutive_dry_days", field, thresh="10 mm/d"),
 }
+NEEDS_EXTRAS = ("ffill", "five-day-rain", "dry-spells")
+"""They run only if named. The first needs numbagg or bottleneck, and the others need xclim."""
 
 
 def sample_result(result: xr.DataArray | Path) -> np.ndarray:
@@ -212,15 +261,23 @@ def serve_reorder(
 
 @contextmanager
 def serve_peer(
-    system: str, core_count: int, directory: str, archive_directory: str, **_: Any
+    system: str, core_count: int, memory_mib: int, directory: str, archive_directory: str, **_: Any
 ) -> Iterator[Callable[[str], Run]]:
-    with start_peer(system, core_count), xr.set_options(chunk_manager="dask"):
+    with start_peer(system, core_count, memory_limit=memory_mib << 20), xr.set_options(chunk_manager="dask"):
         yield make_runner(directory, archive_directory, dict)
 
 
 @click.command(help=__doc__)
-@click.option("--layout", "layouts", type=click.Choice(list(LAYOUTS)), multiple=True, default=list(LAYOUTS))
-@click.option("--analysis", "names", type=click.Choice(list(ANALYSES)), multiple=True, default=list(ANALYSES))
+@click.option(
+    "--layout", "layouts", type=click.Choice(list(LAYOUTS)), multiple=True, default=["large", "small"]
+)
+@click.option(
+    "--analysis",
+    "names",
+    type=click.Choice(list(ANALYSES)),
+    multiple=True,
+    default=[name for name in ANALYSES if name not in NEEDS_EXTRAS],
+)
 @click.option("--memory-mib", default=512, show_default=True, help="memory_limit of each node.")
 @click.option(
     "--archive-directory",

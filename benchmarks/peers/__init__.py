@@ -15,9 +15,9 @@ class Peer(Protocol):
     def gather(self, futures: list[Any]) -> list[Any]: ...
 
 
-def start_peer(system: str, core_count: int) -> AbstractContextManager[Any]:
+def start_peer(system: str, core_count: int, **options: Any) -> AbstractContextManager[Any]:
     """Import only the requested system, because each one changes global state on import."""
     peer: AbstractContextManager[Any] = import_module(f"benchmarks.peers.{system}_peer").start_peer(
-        core_count
+        core_count, **options
     )
     return peer

@@ -111,6 +111,7 @@ ENDINGS = {
     "coarsen": lambda field: field.coarsen(y=2).mean(),
     "rolling_std": lambda field: field.rolling(time=9, min_periods=3).std(),
     "interp": lambda field: field.interp(y=np.arange(0.25, 7, 0.5)),
+    "nearest": lambda field: field.interp(y=np.arange(-1, 9, 0.25), method="nearest"),
     "reindex": lambda field: field.reindex(y=np.arange(-1.0, 12)),
 }
 

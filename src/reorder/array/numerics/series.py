@@ -1,4 +1,4 @@
-"""Operations along the series of an array: forward filling and linear interpolation."""
+"""Operations along the series of an array: forward filling and interpolation."""
 
 from functools import partial
 from itertools import pairwise
@@ -63,6 +63,16 @@ def _propagate_valid(axis: int, values: NDArray[Any]) -> NDArray[Any]:
     positions = np.arange(values.shape[axis]).reshape(-1, *[1] * (values.ndim - 1 - axis))
     last_valid = np.maximum.accumulate(np.where(np.isnan(values), 0, positions), axis)
     return np.take_along_axis(values, last_valid, axis)
+
+
+def select_nearest(array: Array, axis: int, known: NDArray[Any], targets: NDArray[Any]) -> Array:
+    """Like interpolate_linearly, with the nearest element, or the first of two that are equally near."""
+    halves = known / 2
+    result = np.take(array, np.searchsorted(halves[1:] + halves[:-1], targets), axis)
+    is_inside = (targets >= known[0]) & (targets <= known[-1])
+    if is_inside.all():
+        return result  # type: ignore[return-value]
+    return np.where(is_inside.reshape(-1, *[1] * (array.ndim - 1 - axis)), result, np.nan)  # type: ignore[return-value]
 
 
 def interpolate_linearly(array: Array, axis: int, known: NDArray[Any], targets: NDArray[Any]) -> Array:

@@ -207,6 +207,10 @@ def count_decoded_elements(source: Source, region: Region) -> int:
     """Return the size of the chunks that region intersects."""
     count = 1
     for chunks, (start, stop) in zip(get_source_chunks(source), region, strict=True):
+        length, repeat_count = chunks[0]
+        if stop <= length * repeat_count and length:
+            count *= (-(-stop // length) - start // length) * length
+            continue
         bounds = get_bounds(chunks)
         count *= bounds[bisect_left(bounds, stop)] - bounds[bisect_right(bounds, start) - 1]
     return count

@@ -11,11 +11,12 @@ from xarray.core import missing, variable
 from xarray.core.missing import _floatize_x
 
 from reorder.array.core.array import Array
-from reorder.array.numerics.series import fill_forward, interpolate_linearly
+from reorder.array.numerics.series import fill_forward, interpolate_linearly, select_nearest
 from reorder.array.reductions.least_squares import fit_coefficients, fit_series
 from reorder.xarray.compat.patching import Original, Patch
 from reorder.xarray.objects import is_distributed
 
+_INTERPOLATORS = {"linear": interpolate_linearly, "nearest": select_nearest}
 _needs_residuals = ContextVar("needs_residuals", default=True)
 
 
@@ -27,14 +28,20 @@ def push_values(original: Original, array: Any, n: int | None, axis: int, method
 
 
 def interpolate(original: Original, var: Any, indexes_coords: Any, method: str, **options: Any) -> Any:
-    """Interpolate linearly onto a rectilinear grid without SciPy, which needs each dimension whole."""
+    """Interpolate onto a rectilinear grid without SciPy, which needs each dimension whole."""
     if type(var._data) is not Array:
         return original(var, indexes_coords, method, **options)
     # Releases of xarray that keep the dtype import astype. Earlier ones return float64 for NumPy data.
     if method == "linear" and var.dtype.char == "f" and indexes_coords and not hasattr(missing, "astype"):
         var = var.astype(float)
     if (
-        not (method == "linear" and var.dtype.char in "fd" and var.size and var.ndim > 1 and indexes_coords)
+        not (
+            method in _INTERPOLATORS
+            and var.dtype.char in "fd"
+            and var.size
+            and var.ndim > 1
+            and indexes_coords
+        )
         or not set(options) <= {"bounds_error"}
         or any(options.values())
         or not all(_is_rectilinear(name, *pair) for name, pair in indexes_coords.items())
@@ -43,7 +50,7 @@ def interpolate(original: Original, var: Any, indexes_coords: Any, method: str, 
     array = var.data
     for name, (known, targets) in indexes_coords.items():
         (known,), (targets,) = _floatize_x([known], [targets])
-        array = interpolate_linearly(array, var.get_axis_num(name), known.values, targets.values)
+        array = _INTERPOLATORS[method](array, var.get_axis_num(name), known.values, targets.values)
     return xr.Variable(var.dims, array, var.attrs)
 
 
