@@ -86,6 +86,7 @@ class ShuffleLoop:
 @click.option("--tile-length", type=click.IntRange(min=1), default=128, show_default=True)
 @click.option("--cold", "is_cold", is_flag=True, help="Break the links before their first use.")
 @click.option("--pause-node", "paused_index", type=int, help="Pause this node, perhaps a relay, afterwards.")
+@click.option("--rate", help="Of each node, such as 16mbit. With --links 0, this counts false reroutes.")
 @click.option("--seed", type=int, default=0, show_default=True)
 @output_option
 def main(
@@ -96,6 +97,7 @@ def main(
     tile_length: int,
     is_cold: bool,
     paused_index: int | None,
+    rate: str | None,
     seed: int,
     output: Path | None,
 ) -> None:
@@ -105,6 +107,8 @@ def main(
         loop = ShuffleLoop(client, node_count, tile_length)
         durations = {} if is_cold else {"healthy": loop.run_steps(0)}
         before = routed.cluster.get_status()
+        if rate is not None:
+            routed.limit_rate(rate)
         break_links(routed, links, kind)
         durations["broken"] = loop.run_steps(seconds)
         if paused_index is not None:

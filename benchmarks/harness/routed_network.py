@@ -95,6 +95,13 @@ class RoutedCluster:
             namespace, [*f"tc filter add dev {device} ingress protocol ip bpf da bytecode".split(), program]
         )
 
+    def limit_rate(self, rate: str) -> None:
+        """Limit what each node receives, with a queue of 200 ms that drops the excess."""
+        for index in range(len(self.node_processes)):
+            self._run_command(
+                None, f"tc qdisc add dev node{index} root tbf rate {rate} burst 128k latency 200ms".split()
+            )
+
     def signal_node(self, index: int, signal_number: int) -> None:
         root = psutil.Process(self.node_processes[index].pid)
         for process in (root, *root.children(recursive=True)):

@@ -6,6 +6,8 @@ from reorder.coordinator import link_monitor, view_delivery
 from reorder.protocol import link
 from reorder.protocol.cluster import Binding, CatalogFullError, Cut, CutCommitted, View
 from reorder.protocol.coordination import EncodedView, Ping, StatusRequest
+from reorder.protocol.version import Placement, Version
+from reorder.transport.timeouts import MANY_LINKS_TIMEOUTS
 from tests.simulation.link_clients import LinkClient, LinkCluster
 
 
@@ -85,6 +87,51 @@ def test_no_node_is_evicted_after_a_partition_has_healed(cluster, duration):
     cluster.scheduler.run_for(30)
     assert cluster.get_record().eviction_count == 2
     assert cluster.is_settled()
+
+
+def test_evictions_for_links_keep_a_complete_copy_of_each_shard(cluster):
+    driver, nodes = cluster.drivers[0], list(cluster.nodes.values())
+    shards = driver.view.shards
+    version = Version(1, "<f8", (((1, len(shards)),),), Placement(len(shards), len(shards), 0), 1)
+    driver.link.request_commit(driver.view.epoch, Cut(1, [version]))
+    holder_pairs = {frozenset(shard.holders) for shard in shards}
+    # Both ends of the first link share shards with both ends of the second, and no new copy is ever finished.
+    original_shards = {
+        node.name: {i for i, shard in enumerate(shards) if index in shard.holders}
+        for index, node in enumerate(nodes)
+    }
+    cluster.network.partition(get_names(cluster, 0), get_names(cluster, 1))
+    cluster.network.partition(get_names(cluster, 2), get_names(cluster, 3))
+    for _ in range(400):
+        for node in nodes:
+            node.link.report_repaired(node.view.epoch, list(original_shards[node.name]))
+        cluster.scheduler.run_for(0.1)
+    evicted = {index for index in range(5) if f"node-{index}" not in cluster.get_record().members}
+    assert evicted
+    assert not any(pair <= evicted for pair in holder_pairs)
+
+
+def test_link_that_passes_checks_but_fails_after_each_long_timeout_costs_an_eviction(cluster):
+    node, timeouts = cluster.nodes[0], MANY_LINKS_TIMEOUTS
+    for _ in range(2):
+        node.link.report_suspect(node.view.epoch, cluster.nodes[1].name)
+        cluster.scheduler.run_for(timeouts.silence_seconds + timeouts.resume_seconds + 5)
+    assert cluster.get_record().eviction_count == 1
+
+
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_effects_wait_for_the_lease_of_an_evicted_node_unless_it_has_exited(cluster, is_killed):
+    driver, node = cluster.drivers[0], cluster.nodes[1]
+    (node.process.kill if is_killed else node.process.pause)()
+    cluster.nodes[0].link.report_suspect(node.view.epoch, node.name)
+    if not is_killed:
+        cluster.scheduler.run_for(2.2)  # A silent node is evicted early if it is reported.
+        cluster.nodes[0].link.report_suspect(driver.view.epoch, node.name)
+    cluster.scheduler.run_until(lambda: node.identity not in driver.view.members)
+    assert cluster.scheduler.now < node.link.lease_deadline
+    assert driver.link.have_former_leases_expired == is_killed
+    cluster.scheduler.run_until(lambda: driver.link.have_former_leases_expired)
+    assert is_killed or cluster.scheduler.now >= node.link.lease_deadline
 
 
 def test_late_report_from_the_other_end_evicts_nobody(cluster):
