@@ -119,7 +119,7 @@ def main(
         counts = {
             "epoch_count": after.epoch - before.epoch,
             "eviction_count": after.eviction_count - before.eviction_count,
-            "rerouted_link_count": routed.count_log_lines("its traffic goes through"),
+            "relayed_direction_count": routed.count_relayed_directions(),
         }
     for name, values in durations.items():
         longest = ", ".join(f"{value:.2f}" for value in sorted(values, reverse=True)[:3])

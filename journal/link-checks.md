@@ -1,5 +1,7 @@
 # Checking links before and after an eviction
 
+This is now the last resort, for links around which [no route exists](link-relays.md).
+
 ## Problem
 
 The leader judged links by reports alone: the second failure of a pair within 60 s evicted one end, which returned after a

@@ -4,6 +4,7 @@ The calling process enters a private namespace, which routes between the others 
 the driver. Requires root.
 """
 
+import re
 import socket
 import subprocess
 import sys
@@ -107,10 +108,10 @@ class RoutedCluster:
         for process in (root, *root.children(recursive=True)):
             process.send_signal(signal_number)
 
-    def count_log_lines(self, text: str) -> int:
-        """Over the logs of the nodes and the coordinators."""
+    def count_relayed_directions(self) -> int:
+        """Return the number of (server, peer) pairs that have ever needed a relay. A broken link has two."""
         paths = Path(self.cluster.data_directory).rglob("process.log")
-        return sum(path.read_text().count(text) for path in paths)
+        return sum(len(set(re.findall(r"The link to (\S+) is broken", path.read_text()))) for path in paths)
 
     def _run_command(self, namespace: int | None, arguments: list[str]) -> None:
         prefix = (

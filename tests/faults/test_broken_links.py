@@ -33,14 +33,14 @@ def run_scenario(arguments):
 )
 def test_broken_links_cost_no_epoch(arguments):
     report = run_scenario(arguments)
-    assert report["rerouted_link_count"] > 0
+    assert report["relayed_direction_count"] > 0
     assert (report["epoch_count"], report["eviction_count"]) == (0, 0)
 
 
 @LONG
 def test_node_reaches_the_coordinators_through_another_node():
     report = run_scenario("--links 1-coordinators --seconds 8")
-    assert report["rerouted_link_count"] > 0
+    assert report["relayed_direction_count"] > 0
     assert report["eviction_count"] == 0
 
 

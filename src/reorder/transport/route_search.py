@@ -20,7 +20,7 @@ class Route(NamedTuple):
 
 
 OpenAttempt = Callable[[str | None, bool], Coroutine[Any, Any, socket.socket]]
-"""Takes the relay or None, and whether to give up if the first hop does not answer within the stall time."""
+"""Takes the relay or None, and whether to give up if the first hop does not answer in time."""
 
 
 def is_silence(error: BaseException) -> bool:

@@ -116,13 +116,17 @@ class Router:
 
         Pass after_failure if a connection to peer has stalled. Each hop must then carry large packets.
         """
+        loop = asyncio.get_running_loop()
+        start_time = loop.time()
         path = path if self.address is None else (*path, self.address)
         known_relay = hop if (hop := self._next_hops.get(peer)) not in path else None
 
         def open_attempt(relay: str | None, has_timeout: bool) -> Coroutine[Any, Any, socket.socket]:
             padding = bytes(PROBE_BYTES if after_failure or has_timeout or relay else 0)
             request = HopRequest(relay and peer, service, path, padding)
-            return open_hop(relay or peer, request, self._secret, self.stall_seconds if has_timeout else None)
+            # The timeout grows, because on an overloaded cluster every relay may be slow to answer.
+            hop_timeout = self.stall_seconds + loop.time() - start_time if has_timeout else None
+            return open_hop(relay or peer, request, self._secret, hop_timeout)
 
         relays = self._iterate_relays(peer, path)
         relay_delay = self.stall_seconds / (STEPS_PER_STALL if after_failure else 1)
@@ -135,9 +139,7 @@ class Router:
             if isinstance(error, ConnectionRefusedError):
                 self.record_refusal(peer)
             elif len(path) <= 1:  # A search for another process has excluded that process as a relay.
-                self._backoff_deadlines[peer] = (
-                    asyncio.get_running_loop().time() + EXPLORATION_BACKOFF_SECONDS
-                )
+                self._backoff_deadlines[peer] = loop.time() + EXPLORATION_BACKOFF_SECONDS
             raise
         finally:
             relays.close()
