@@ -32,6 +32,9 @@ class Script:
         self.core.link.request_commit = lambda epoch, cut: self.cuts.append(cut)
         self.begin_epoch()
 
+    def set_peers(self, members, coordinators):
+        """The script has no relays."""
+
     def send(self, peer, message):
         if peer == NODES[0]:
             self.sent.append(message)
