@@ -225,7 +225,7 @@ class _DigestingCaller(_KernelCaller):
         results = targets
         if not targets or not all(target.flags.c_contiguous for target in targets):
             results = allocate_scratch_outputs(self._value_stage, tile_ranges)
-        if results:
+        if self._stage.digested:
             # Rounding depends on strides, which differ between a file, a buffer and a recomputed operand.
             inputs = [*inputs[: self._unused_count], *map(make_c_contiguous, inputs[self._unused_count :])]
         self._value_caller.compute_box(tile_ranges, inputs, results)

@@ -23,6 +23,7 @@ from reorder.array.core.materialization import get_nbytes
 from reorder.array.core.partial_sums import add_block_sum
 from reorder.array.core.redistribution import get_policy, store_file_chunks
 from reorder.array.core.safety import are_numeric
+from reorder.array.core.streaming import choose_streaming_tiles
 from reorder.array.core.views import transpose_expression
 from reorder.array.core.writing import cast_expression
 from reorder.array.linalg.einsum_kernel import Subscripts, evaluate_einsum
@@ -36,6 +37,9 @@ from reorder.protocol.version import Placement
 
 MAX_STREAMING_INTENSITY = 32
 """Up to this many multiplications per element of the largest operand, moving it costs more than the work."""
+
+MIN_STREAMED_SHARES = 4
+"""A task reads at least this many times as much of a file as it holds of a partial result."""
 
 MIN_TASK_MULTIPLICATIONS = 1 << 23
 NEGLIGIBLE_ELEMENTS = 1 << 14
@@ -54,9 +58,12 @@ def _plan_streaming_loop(
     work = prod(sizes.values())
     if work > max(MIN_TASK_MULTIPLICATIONS, MAX_STREAMING_INTENSITY * prod(largest.shape)):
         return None
+    tiles = largest.tiles
+    if has_source(largest.expression):
+        tiles = choose_streaming_tiles(launch.session.cluster_shape, [largest.expression], tiles)
     chunks = {
         label: chunks
-        for label, length, chunks in zip(labels, largest.shape, largest.tiles, strict=True)
+        for label, length, chunks in zip(labels, largest.shape, tiles, strict=True)
         if length == sizes[label]
     }
     loop = launch.plan_loop(tuple(chunks.values()), make_operands(inputs, tuple(chunks)))
@@ -64,6 +71,10 @@ def _plan_streaming_loop(
     block_sizes = dict(sizes)
     block_sizes.update(zip(chunks, map(get_max_chunk, blocks), strict=True))
     limit = max(NEGLIGIBLE_ELEMENTS, _count_elements(labels, block_sizes))
+    if has_source(largest.expression):  # A task streams its share of the file, and splits a large result.
+        limit = max(
+            limit, prod(largest.shape) // (MIN_STREAMED_SHARES * launch.session.cluster_shape.executor_count)
+        )
     if any(_count_elements(other, block_sizes) > limit for other in (output, *(item[1] for item in inputs))):
         return None
     return loop, tuple(chunks)
@@ -171,7 +182,13 @@ def _add_contraction(
         dtype,
     )
     order = tuple(map(stored_labels.index, output))
-    return Tiled(transpose_expression(result.expression, order), tuple(result.tiles[axis] for axis in order))
+    tiles = [result.tiles[axis] for axis in order]
+    largest, labels = max(inputs, key=lambda item: prod(item[0].shape))
+    if plan is not None:  # The loop may follow the chunks of a file instead.
+        for label, length, chunks in zip(labels, largest.shape, largest.tiles, strict=True):
+            if label in output and length == sizes[label]:
+                tiles[output.index(label)] = chunks
+    return Tiled(transpose_expression(result.expression, order), tuple(tiles))
 
 
 def _contract_cheapest_pair(

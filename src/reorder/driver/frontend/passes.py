@@ -126,12 +126,13 @@ class PassPlanner:
         # All passes share this tuple, by which a fault recognizes them.
         reported = reported or stage.operands
         keeps_buffers = is_last and len(boxes) == 1
-        marked = stage if stage.outputs or keeps_buffers else self._add_marker(stage)
+        marked = self._add_marker(stage) if _is_sink(stage) and not keeps_buffers else stage
         parts = []
         for box in boxes:
             operands, buffers = self._add_buffers(stage, shared, box, inner_budget)
             part = marked if len(boxes) == 1 else self._restrict_stage(marked, box, can_regroup)
-            parts.append(self._append_stage(replace(part, operands=operands), reported, is_buffer))
+            results = self._append_stage(replace(part, operands=operands), reported, is_buffer)
+            parts.append(results[len(marked.outputs) - len(stage.outputs) :])
             if not keeps_buffers:
                 self._release_buffers(part.outputs[0].version, buffers)
         return [
@@ -160,7 +161,7 @@ class PassPlanner:
         if (
             not shared.nodes
             or stage.base is not None
-            or any(_has_empty_block(item) for item in stage.outputs[:1])
+            or not (_is_sink(stage) or _has_only_filled_blocks(stage.outputs[0]))
         ):
             return [], 0
         while regions := shared.find_regions(whole):
@@ -220,9 +221,9 @@ class PassPlanner:
         return Output(Version(serial, encode_dtype(spec.dtype), blocks, loop.placement), spec.axes)
 
     def _add_marker(self, stage: Stage) -> Stage:
-        """Give a stage without outputs one, which a barrier can wait for."""
+        """Give a sink a first output that a barrier can wait for."""
         output = self._make_output(stage.loop, OutputSpec(*get_digest_layout(stage.loop.tiles)))
-        return replace(stage, outputs=(output,), digested=())
+        return replace(stage, outputs=(output, *stage.outputs), digested=())
 
     def _restrict_stage(self, stage: Stage, box: Region, can_regroup: bool) -> Stage:
         """Return the stage that runs the tiles in box, under their indices in the whole loop."""
@@ -265,8 +266,13 @@ def _get_spec(output: Output) -> OutputSpec:
     return OutputSpec(output.version.shape, output.version.dtype, output.axes)
 
 
-def _has_empty_block(output: Output) -> bool:
-    return any(size == 0 for chunks in output.version.blocks for size, _ in chunks)
+def _is_sink(stage: Stage) -> bool:
+    """Return whether stage writes no element."""
+    return not stage.outputs or not (stage.per_tile or any(output.version.nbytes for output in stage.outputs))
+
+
+def _has_only_filled_blocks(output: Output) -> bool:
+    return all(size for chunks in output.version.blocks for size, _ in chunks)
 
 
 def _find_slabs(shared: SharedReads, tiles: Grid, units: Grid, budget: int | None) -> list[Region]:
