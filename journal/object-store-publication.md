@@ -32,8 +32,8 @@ A log of numbered plans would need no lock, but leaves objects in the store for 
 The test pauses a writer before each request in turn, lets another client settle the plan and write again, and resumes it.
 It found that the server answers a repeated completion with 500, not 404, so any error now leads to a check of the decision.
 
-Left open: only S3 through s3fs deletes conditionally, and the test server ignores that condition, so it has been checked only
-in its emulated form. An identical chunk that a later write creates at the same key has the same ETag.
+Left open: only the clients for s3fs and gcsfs delete conditionally. The S3 test server ignores that condition, so it has been
+checked only in its emulated form. On S3, an identical chunk that a later write creates at the same key has the same ETag.
 
 ## Cost
 

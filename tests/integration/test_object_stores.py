@@ -173,6 +173,8 @@ def test_next_reader_completes_an_abandoned_publication(url, options, monkeypatc
         thread.join()
     with pytest.raises(json.JSONDecodeError):
         zarr.open_array(url, mode="r", storage_options=options)
+    with pytest.raises(SourceChangedError, match="is replacing"):
+        ro.from_zarr(url.removesuffix("/store.zarr"), "store.zarr", storage_options=options)
     np.testing.assert_array_equal(ro.from_zarr(url, storage_options=options).compute(), -VALUES)
 
 

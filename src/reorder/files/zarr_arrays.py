@@ -15,11 +15,12 @@ from reorder.array.core.chunking import normalize_chunks
 from reorder.array.core.creation import asarray
 from reorder.array.core.lowering import create_array
 from reorder.driver.frontend.session import get_session
-from reorder.errors import CorruptSourceError
+from reorder.errors import CorruptSourceError, SourceChangedError
 from reorder.files.locations import Location, join_key, resolve_location
 from reorder.files.object_store.clients import make_client
 from reorder.files.object_store.credentials import pack_source
 from reorder.files.object_store.event_loop import wait_for
+from reorder.files.object_store.publication import PLACEHOLDER
 from reorder.files.posix.fingerprints import combine_clock_waits
 from reorder.files.sessions import WriteBarrier
 from reorder.files.zarr_metadata import get_chunk_grid
@@ -74,6 +75,8 @@ def _open_array(location: Location, node_path: str) -> zarr.Array[Any]:
     except FileNotFoundError as error:
         raise FileNotFoundError(errno.ENOENT, "no Zarr array or group", name) from error
     except (ValueError, KeyError, TypeError) as error:
+        if getattr(error, "doc", None) == PLACEHOLDER.decode():
+            raise SourceChangedError(f"{name}: {PLACEHOLDER.decode()}") from None
         raise CorruptSourceError(f"cannot decode the Zarr metadata in {name}: {error!r}") from error
     if not isinstance(node, zarr.AsyncArray):
         raise ValueError(

@@ -17,7 +17,7 @@ from reorder.files.chunk_files import Snapshot
 from reorder.files.locations import Location, join_key, resolve_location
 from reorder.files.object_store.clients import make_client
 from reorder.files.object_store.event_loop import wait_for, wait_for_all
-from reorder.files.object_store.publication import is_publishing, wait_for_publication
+from reorder.files.object_store.publication import PLACEHOLDER, is_publishing, wait_for_publication
 from reorder.files.object_store.snapshots import take_object_snapshot
 from reorder.files.object_store.store_client import StoreClient
 from reorder.files.posix.snapshots import take_directory_snapshot
@@ -88,10 +88,9 @@ def make_source(array: zarr.Array[Any]) -> ZarrSource:
             wait_for_publication(client)
             snapshot = take_object_snapshot(client, array.path, metadata_name, file_bytes)
             document = wait_for(client.read_object(metadata_key))
-    # During a replacement, the document is a placeholder.
     if (
         document is None
-        or b"{" not in document
+        or document == PLACEHOLDER
         or not _describes_same_chunks(json.loads(document), array.metadata)
     ):
         raise SourceChangedError(

@@ -12,7 +12,17 @@ from typing import Any, NoReturn
 from reorder.primitives.pickle_graph import Call, Global, dump_graph, iterate_graph, load_graph, make_global
 
 _PUBLIC_PACKAGES = (
-    *("_codecs", "_thread", "builtins", "collections", "copyreg", "datetime", "functools", "pathlib"),
+    *(
+        "_codecs",
+        "_thread",
+        "builtins",
+        "collections",
+        "contextlib",
+        "copyreg",
+        "datetime",
+        "functools",
+        "pathlib",
+    ),
     *("cftime", "numpy", "pandas", "reorder", "xarray"),
     *("numcodecs", "zarr.codecs", "zarr.core", "zarr.storage._fsspec", "zarr.storage._zip"),
     *("affine", "cfgrib", "h5netcdf", "h5py", "netCDF4", "rasterio", "rioxarray", "scipy"),

@@ -92,6 +92,30 @@ class FsspecClient(StoreClient):
 class GcsClient(FsspecClient):
     """Takes the generation of an object from the response to its read. gcsfs would list to find it."""
 
+    async def _call_service(self, *args: Any, **options: Any) -> Any:
+        try:
+            return await self.store.fs._call(*args, **options)
+        except OSError as error:
+            if str(error).startswith("Forbidden"):
+                raise PermissionError(str(error)) from error
+            raise
+
+    async def read_object(self, key: str, byte_range: ByteRequest | None = None) -> bytes | None:
+        return (await self.read_with_version(key, byte_range))[0]
+
+    async def delete_objects(self, keys: Collection[str]) -> None:
+        await self.delete_versions(dict.fromkeys(keys, ""))
+
+    async def delete_versions(self, versions: Mapping[str, str]) -> None:
+        async def delete_version(key: str) -> None:
+            # gcsfs raises FileExistsError for any condition that fails.
+            with suppress(FileNotFoundError, FileExistsError):
+                await self._call_service(
+                    "DELETE", "b/{}/o/{}", *self._split_key(key), ifGenerationMatch=versions[key] or None
+                )
+
+        await run_concurrently(delete_version, versions, MAX_CONCURRENT_COPIES)
+
     def _split_key(self, key: str) -> tuple[str, str]:
         return tuple(self.store.fs.split_path(self._get_path(key))[:2])
 
@@ -100,13 +124,13 @@ class GcsClient(FsspecClient):
     ) -> tuple[bytes | None, str | None]:
         url = self.store.fs.url(self._get_path(key))
         try:
-            headers, data = await self.store.fs._call("GET", url, headers=_get_range_option(byte_range))
+            headers, data = await self._call_service("GET", url, headers=_get_range_option(byte_range))
         except FileNotFoundError:
             return None, None
         return data, headers.get("x-goog-generation")
 
     async def read_version(self, key: str) -> str:
-        fields = await self.store.fs._call("GET", "b/{}/o/{}", *self._split_key(key), json_out=True)
+        fields = await self._call_service("GET", "b/{}/o/{}", *self._split_key(key), json_out=True)
         return str(fields["generation"])
 
     async def list_objects(self, prefix: str) -> dict[str, ObjectInfo]:
@@ -114,7 +138,7 @@ class GcsClient(FsspecClient):
         root, objects = root and root + "/", {}
         options = {"prefix": root, "fields": "items(name,size,generation),nextPageToken"}
         while True:
-            page = await self.store.fs._call("GET", "b/{}/o", bucket, json_out=True, **options)
+            page = await self._call_service("GET", "b/{}/o", bucket, json_out=True, **options)
             for item in page.get("items", ()):
                 if not item["name"].endswith("/"):
                     objects[item["name"].removeprefix(root)] = ObjectInfo(

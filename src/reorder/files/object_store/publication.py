@@ -10,6 +10,7 @@ A client that resumes after step 4 changes nothing: the source of each copy is g
 once, and each removal is conditional on the version that the plan names.
 """
 
+import asyncio
 import time
 from collections.abc import Collection, Mapping
 from contextlib import suppress
@@ -28,8 +29,10 @@ from reorder.files.zarr_keys import STAGING_PREFIX, get_publication_rank, is_met
 STAGING_ROOT = f"{STAGING_PREFIX}staging"
 LOCK_KEY = f"{STAGING_ROOT}/plan.json"
 LOCK_FORMAT = 2
+PLACEHOLDER = b"reorder is replacing this node; open the root of the store with reorder to complete that"
 
 _POLL_SECONDS = 0.2
+_RETRY_SECONDS = (0.5, 2.0, 8.0)
 _DELETE_BATCH_SIZE = 4000
 
 
@@ -154,7 +157,7 @@ class _PlanRun:
             batch = keys[start : start + _DELETE_BATCH_SIZE]
             await self._client.delete_versions({key: self._plan.removed[key] for key in batch})
 
-    async def _publish_key(self, key: str) -> None:
+    async def _publish_key(self, key: str, retry_delays: tuple[float, ...] = _RETRY_SECONDS) -> None:
         client = self._client
         try:
             if key in self._plan.uploads:
@@ -165,10 +168,14 @@ class _PlanRun:
             await self._check_committed()
             if not isinstance(error, FileNotFoundError):
                 raise
-            raise OSError(
-                f"the staged form of {client.get_url(key)} was removed by another program during its "
-                f"publication; remove {client.get_url(LOCK_KEY)} and write the store again"
-            ) from error
+            if not retry_delays:
+                raise OSError(
+                    f"the staged form of {client.get_url(key)} was removed by another program during its "
+                    f"publication; remove {client.get_url(LOCK_KEY)} and write the store again"
+                ) from error
+            # An upload that another client is completing may be gone before its object appears.
+            await asyncio.sleep(retry_delays[0])
+            await self._publish_key(key, retry_delays[1:])
 
 
 def _group_by_rank(keys: Collection[str], reverse: bool = False) -> list[list[str]]:

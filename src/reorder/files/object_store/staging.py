@@ -13,7 +13,7 @@ from reorder.files.chunk_files import FileWriter, make_conflict_error
 from reorder.files.locations import join_key
 from reorder.files.object_store import publication
 from reorder.files.object_store.event_loop import wait_for, wait_for_all
-from reorder.files.object_store.publication import LOCK_FORMAT, STAGING_ROOT, Lock, Plan
+from reorder.files.object_store.publication import LOCK_FORMAT, PLACEHOLDER, STAGING_ROOT, Lock, Plan
 from reorder.files.object_store.store_client import ObjectInfo, StoreClient, has_root_entries
 from reorder.files.object_store.writers import CopyWriter, UploadWriter, WriteReport, abort_uploads
 from reorder.files.owners import STAGING_IDLE_TIMEOUT, has_owner_ended, make_owner_name
@@ -23,7 +23,6 @@ _MARKER_NAME = "active"
 """Is removed before the other objects of an attempt, so that its owner never publishes a part of them."""
 
 _MANIFEST_DIRECTORY = "uploads"
-_PLACEHOLDER = b"reorder is replacing this node; open it with reorder to wait for that or to complete it"
 
 _STAGING_TIMEOUT = 7 * STAGING_IDLE_TIMEOUT
 """Seconds from the beginning of a write on another host to its removal, after which it cannot commit."""
@@ -65,7 +64,7 @@ class ObjectStagingArea:
             client.list_objects(STAGING_ROOT),
             publication.read_lock(client),
             has_root_entries(self.target),
-            client.write_object(self._marker_key, _PLACEHOLDER),
+            client.write_object(self._marker_key, PLACEHOLDER),
         )
         self._check_service()
         self.is_known_empty = lock is None and not has_entries
@@ -88,7 +87,7 @@ class ObjectStagingArea:
             client.copy_object(self._marker_key, self._lock.placeholder_key),
             client.delete_objects([f"{self._prefix}/absent"]),
         )
-        if marker != _PLACEHOLDER:
+        if marker != PLACEHOLDER:
             raise NotImplementedError(
                 f"the service of {client.get_url()} ignores conditional writes (If-None-Match), without "
                 "which a write cannot be published safely"
