@@ -30,6 +30,8 @@ SHARD_INDEX_CHECKSUM = numcodecs.get_codec({"id": "crc32c"})
 SHARD_INDEX_CHECKSUM_BYTES = 4
 
 MIN_SKIPPED_BYTES = 8 << 20
+MIN_SKIPPED_LOCAL_BYTES = 64 << 10
+"""Per read of an uncompressed chunk on a file system."""
 
 _ZSTD_MAGIC = 0xFD2FB528
 _LIBDEFLATE_FUNCTIONS: dict[type, Any] = {
@@ -117,6 +119,24 @@ class DirectCodec(NamedTuple):
         decoded = decode_range(read_range, prod(shape) * self.stored_dtype.itemsize, start, stop)
         steps = [item.step * stride for item, stride in zip(selection, strides, strict=True)]
         return np.ndarray(tuple(map(len, selection)), self.stored_dtype, decoded, strides=steps)
+
+    def read_raw_planes(
+        self, read_range: ReadRange, shape: tuple[int, ...], selection: Selection, out: NDArray[Any]
+    ) -> bool:
+        """Read one range per selected index of the first axis, if the chunk is raw and that skips enough."""
+        if self.byte_codecs or not shape:
+            return False
+        strides, start, stop = self._locate_selection(shape[1:], selection[1:])
+        nbytes = prod(shape) * self.stored_dtype.itemsize
+        if nbytes - len(out) * (stop - start) < MIN_SKIPPED_LOCAL_BYTES * (len(out) + 1):
+            return False
+        if len(read_range(nbytes - 1, 2)) != 1:
+            raise ValueError(f"the file does not have the {nbytes} bytes of an uncompressed chunk")
+        steps = [item.step * stride for item, stride in zip(selection[1:], strides, strict=True)]
+        for position, index in enumerate(selection[0]):
+            data = read_range(index * nbytes // shape[0] + start, stop - start)
+            out[position] = np.ndarray(out.shape[1:], self.stored_dtype, data, strides=steps)
+        return True
 
 
 def _slice_buffer(data: Any, offset: int, length: int) -> memoryview:

@@ -128,6 +128,12 @@ class ZarrSource:
             if isinstance(codec, DirectCodec) and codec.should_read_range(shape, cell.inner_selection):
                 out[...] = codec.decode_selection(file.read_range, shape, cell.inner_selection)
                 return
+            if (
+                isinstance(codec, DirectCodec)
+                and isinstance(self.snapshot, DirectorySnapshot)
+                and codec.read_raw_planes(file.read_range, shape, cell.inner_selection, out)
+            ):
+                return
             is_raw = (
                 out.shape == shape and out.flags.c_contiguous and layout.codec == DirectCodec(out.dtype, ())
             )
