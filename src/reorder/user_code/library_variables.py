@@ -17,7 +17,14 @@ from reorder.user_code.user_modules import get_package_name
 MAX_DEPTH = 3
 MAX_ITEMS = 2048
 _PLAIN_TYPES = frozenset([NoneType, bool, int, float, complex, str, bytes])
-_IGNORED_PACKAGES = STATELESS_PACKAGES | {"concurrent", "multiprocessing", "tempfile", "threading"}
+_IGNORED_PACKAGES = STATELESS_PACKAGES | {
+    "concurrent",
+    "matplotlib",
+    "multiprocessing",
+    "tempfile",
+    "threading",
+}
+"""Their ordinary use changes globals. LibrarySettings restores the options of Matplotlib."""
 
 _Variables = dict[tuple[Any, ...], Any]
 """By path of names and keys below a module."""
