@@ -44,3 +44,13 @@ def test_station_series_are_extracted_where_the_time_steps_are_stored():
     stations = array[key]
     assert_same(stations, VALUES[key])
     assert stations.get_expression().version.placement == array.get_expression().version.placement
+
+
+@pytest.mark.usefixtures("client")
+@pytest.mark.parametrize("method", ["normal", "gamma", "poisson"])
+def test_large_tile_is_drawn_in_strips_from_one_stream(method):
+    parameter, shape = np.linspace(1, 30, 1000), VALUES.shape
+    key = ro.random.default_rng(1).get_seed_sequence().generate_state(2, np.uint64)
+    expected = getattr(np.random.Generator(np.random.Philox(key=key)), method)(parameter, size=shape)
+    actual = getattr(ro.random.default_rng(1), method)(parameter, size=shape, chunks=-1)
+    np.testing.assert_array_equal(actual.compute(), expected)

@@ -6,6 +6,8 @@ They are therefore the same on any cluster and in any replay, but differ from Nu
 import itertools
 import operator
 from collections.abc import Callable
+from functools import partial
+from math import prod
 from typing import Any
 
 import numpy as np
@@ -20,11 +22,15 @@ from reorder.driver.launch import OutputSpec
 from reorder.primitives.execution import TaskContext
 from reorder.primitives.payload import pack_importable
 from reorder.primitives.stage import Operand, make_identity_axes
+from reorder.primitives.strips import CALL_STRIP_ELEMENTS, iterate_strips
 from reorder.primitives.tiling import make_single_tile
 from reorder.protocol.grid import get_chunk_counts, get_region_shape, ravel_index
 
 _VECTOR_METHODS = ("choice", "dirichlet", "multinomial", "multivariate_hypergeometric", "multivariate_normal")
 """Their parameters describe one distribution, and do not broadcast against size."""
+
+_WHOLE_TILE_METHODS = (*_VECTOR_METHODS, "integers")
+"""A tile that is drawn in several calls could have other values, since a call discards its unused bits."""
 
 
 class _TileSampler:
@@ -43,10 +49,17 @@ class _TileSampler:
             context.tile_index, get_chunk_counts(context.stage.loop.tiles)
         )
         self._generator.bit_generator.state = self._state
-        arrays = dict(zip(self._names, parameters, strict=True))
-        return getattr(self._generator, self._method)(
-            size=get_region_shape(context.region), **self._scalars, **arrays
+        draw, shape = (
+            partial(getattr(self._generator, self._method), **self._scalars),
+            get_region_shape(context.region),
         )
+        if prod(shape) <= 2 * CALL_STRIP_ELEMENTS or self._method in _WHOLE_TILE_METHODS:
+            return draw(size=shape, **dict(zip(self._names, parameters, strict=True)))
+        (output,) = context.outputs
+        for strip in iterate_strips(shape, CALL_STRIP_ELEMENTS):
+            arrays = {name: values[strip] for name, values in zip(self._names, parameters, strict=True)}
+            output[strip] = draw(size=output[strip].shape, **arrays)
+        return None
 
 
 def _define_distribution(method: str, *parameters: str) -> Callable[..., Array]:

@@ -17,7 +17,7 @@ from reorder.array.core.safety import are_numeric
 from reorder.driver.launch import OutputSpec
 from reorder.primitives.execution import TaskContext
 from reorder.primitives.stage import AxisMap, Operand, make_identity_axes
-from reorder.primitives.tiling import get_max_chunk, merge_runs
+from reorder.primitives.tiling import get_max_chunk, get_tile_elements, merge_runs, subdivide_tiles
 from reorder.protocol.grid import get_bounds
 
 MIN_SELECTIVITY = 4
@@ -44,6 +44,15 @@ def _select_best(k: int, axis: int, values: NDArray[Any], indices: NDArray[np.in
     return np.take_along_axis(values if indices is None else indices, _locate_best(k, axis, values), axis)
 
 
+def _limit_tile_size(operation: str, array: Array) -> Array:
+    """A task copies its lanes, which are as large as a tile, from several blocks into private memory."""
+    factor = get_tile_elements(array.tiles) // array.session.cluster_shape.max_block_elements
+    if factor < 2:
+        return array
+    with array.session.begin_launch(operation) as launch:
+        return create_array(launch, array.get_expression(), subdivide_tiles(array.tiles, factor))
+
+
 def _launch_selection(operation: str, array: Array, k: int, axis: int) -> Array:
     axis, k = normalize_axis_index(axis, array.ndim), operator.index(k)
     dtype = array.dtype if operation == "topk" else np.dtype(np.intp)
@@ -53,7 +62,13 @@ def _launch_selection(operation: str, array: Array, k: int, axis: int) -> Array:
         shape = (*array.shape[:axis], min(abs(k), array.shape[axis]), *array.shape[axis + 1 :])
         kernel = pack_cached(_select_best if operation == "topk" else _locate_best, k, axis)
         return apply_to_axes(
-            operation, kernel, array, [axis], shape, dtype, fallible=not are_numeric([array.dtype])
+            operation,
+            kernel,
+            _limit_tile_size(operation, array),
+            [axis],
+            shape,
+            dtype,
+            fallible=not are_numeric([array.dtype]),
         )
     chunks = tuple((min(size, abs(k)), count) for size, count in array.tiles[axis])
     identity, labels = make_identity_axes(array.ndim), range(array.ndim)

@@ -622,7 +622,10 @@ def _has_temporaries(expression: Elementwise) -> bool:
         if type(node) in (Source, Blockwise, Scan):
             return False
         nodes += node.get_children()
-    return any(is_map(child) or type(child) is Take for child in expression.operands)
+    return any(
+        is_map(child) or type(child) is Take or (type(child) is Reshape and type(child.base) is Strided)
+        for child in expression.operands
+    )
 
 
 @lru_cache(maxsize=256)
