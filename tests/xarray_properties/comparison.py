@@ -49,6 +49,9 @@ def _assert_same_values(actual, expected, name):
     assert actual.shape == expected.shape, f"shape of {name}"
     if expected.dtype.hasobject:
         actual = actual.astype(object)  # The cluster holds booleans with NaN as float64.
+    elif expected.dtype.kind in "SU":
+        # Wherever xarray passes a string through a NumPy scalar, that narrows it.
+        assert actual.dtype.kind in (expected.dtype.kind, "O"), f"dtype of {name}"
     else:
         assert actual.dtype == expected.dtype, f"dtype of {name}"
     if expected.dtype.kind in "fc":

@@ -22,6 +22,8 @@ def add_labels(draw, data, name, dimensions):
 
 def draw_groupby(draw, data):
     """Distribute data and group it."""
+    if draw.flip_coin(0.15):
+        data = data.convert_calendar("all_leap")
     data = add_labels(draw, data, "label", draw.draw_subset(["time", "x", "y"])[:2])
     data = add_labels(draw, data, "row", [draw.choose("time", "y")])
     data = draw.distribute(data.assign_coords(word=data.row.astype(str)))
@@ -115,7 +117,10 @@ def reduce_with_absent_groups(draw):
         months = (data.time.dt.month.values % 12) // 2
         present = [label for index, label in enumerate(labels) if index in months]
         groupers = {"time": SeasonGrouper(present if draw.is_reference else labels)}
-    grouped, dim = data.groupby(groupers), draw.choose(None, ...)
+    if name == "label" and draw.flip_coin():
+        data = data.assign_coords(label=draw.distribute(data.label).variable)
+    with mock.patch.object(lazy_groupers, "MAX_GATHERED_LABELS", 0):
+        grouped, dim = data.groupby(groupers), draw.choose(None, ...)
     method_name, options = draw.choose(draw_reduction(draw), draw_reduction(draw), ("quantile", {"q": 0.5}))
     result = getattr(grouped, method_name)(dim=dim, **options)
     if draw.is_reference:
