@@ -50,7 +50,8 @@ A healthy step took 0.05 to 0.16 s among 4 and 8 nodes, and about 1 s among 40. 
 | 40, 3 | 3.5 | 3.8 | 3.2 |
 
 Each direction of a link was at first discovered by a stall of its own. Announcing a new route to its target took one link
-that drops large packets from 4.8 to 2.3 s, and a chain of five nodes from 9.9 to 4.1 s. Links that a job first uses in different phases
+that drops large packets from 4.8 to 2.3 s, and a chain of five nodes from 9.9 to 4.1 s (eight take 6.2 s).
+Links that a job first uses in different phases
 still stall one after the other: three unused links that drop large packets one way took 5.2 s.
 
 | Control | Result |
@@ -66,5 +67,6 @@ Nothing here ran on 600 machines. The stall time there, 10 s, is a guess from th
 ## Left
 
 - A node that no large packet reaches by any route stalled the job for 29 s, because a read takes two timeouts before it tries the other copy.
-- A relay copies bytes on its event loop. Its throughput was not measured, and relays are chosen at random, not by load.
+- A relay copies bytes on its event loop. A shuffle of 32 MB among four nodes was no slower with one relayed link (0.12 s against 0.14 s), but
+  the peak throughput was not measured. Relays are chosen at random, not by load.
 - A loss that affects one TCP flow only, as on one of several equal-cost paths, costs a data connection the full link timeout, since its probe passes.

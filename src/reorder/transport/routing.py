@@ -250,6 +250,8 @@ class Router:
                 is_refused = isinstance(error, ConnectionRefusedError)
                 await send_status(upstream, Status.REFUSED if is_refused else Status.UNREACHABLE)
                 return
+            if route.relay is not None and (task := asyncio.current_task()) is not None:
+                self._tasks[task] = route.relay  # If it is paused, only its eviction shows that.
             with route.socket:
                 await send_status(upstream, Status.CONNECTED)
                 await forward_streams((upstream, route.socket), lambda: self.stall_seconds)
