@@ -36,6 +36,14 @@ def test_correlation_of_large_single_precision_values(client, second_dimensions)
     np.testing.assert_allclose(correlation, 1, rtol=1e-5)
 
 
+def test_date_that_the_promoted_unit_cannot_hold_raises(client):
+    def make_dates(tile):
+        return np.array(["3000-01-01"], "M8[s]") if tile[0] else np.array(["2000-01-01"], "M8[ns]")
+
+    with pytest.raises(OverflowError):
+        xr.apply_ufunc(make_dates, xr.DataArray([0, 1]).chunk(1), dask="parallelized")
+
+
 def test_fit_of_a_series_with_infinity_is_nan(client):
     values = xr.DataArray([[0, 0], [np.inf, 2], [4, 4]], {"t": [0.0, 1, 2]}, ("t", "x")).chunk(t=2)
     coefficients = values.polyfit("t", 1).polyfit_coefficients

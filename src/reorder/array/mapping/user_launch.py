@@ -22,6 +22,7 @@ from reorder.primitives.execution import DtypeMismatchError
 from reorder.primitives.payload import Payload, pack_object
 from reorder.primitives.stage import Axes, Operand
 from reorder.primitives.tiling import merge_runs
+from reorder.primitives.time_casts import find_changed_times
 from reorder.protocol.grid import Grid
 
 Dtypes = tuple[np.dtype[Any], ...]
@@ -105,11 +106,19 @@ def _predict_dtype(input_dtypes: Dtypes) -> np.dtype[Any]:
 
 def _promote_results(kernel: Callable[..., Any], dtypes: Dtypes, *arguments: Any) -> Any:
     result = kernel(*arguments)
-    values = [
-        np.asanyarray(value).astype(np.promote_types(np.asarray(value).dtype, dtype), copy=False)
-        for value, dtype in zip(result if len(dtypes) > 1 else [result], dtypes, strict=True)
-    ]
+    values = list(map(_promote_values, result if len(dtypes) > 1 else [result], dtypes))
     return values if len(dtypes) > 1 else values[0]
+
+
+def _promote_values(result: Any, dtype: np.dtype[Any]) -> Any:
+    values = np.asanyarray(result)
+    promoted = values.astype(np.promote_types(values.dtype, dtype), copy=False)
+    if values.dtype.kind in "mM" and find_changed_times(promoted, values).any():
+        raise OverflowError(
+            f"the function returned times of dtype {values.dtype} that {promoted.dtype}, the dtype of "
+            "another tile, cannot represent"
+        )
+    return promoted
 
 
 def _launch_stage(
