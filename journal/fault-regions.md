@@ -35,3 +35,10 @@ about 1% of seeds: an array taken from `fault.arrays` and rebound again was aliv
 rollback saw no need to restore it. Pinning every live array would stop `del` from freeing memory after an error, and
 inheriting all pins would accumulate them in a retry loop. The arrays that a fault hands out are tracked instead, and a pin
 is inherited if its array died at or after the failing launch.
+
+## Grouped reductions of files
+
+A grouped reduction planned one tile per block, so a corrupt chunk was reported as the whole block, and `find_failures` found
+one file per block. Its loop now has the tiles of its input, and the first tile of a block owns the block's output. When a
+failed block runs again tile by tile, the kernel reduces into scratch rows. A plain reduction of a file keeps its tiles too,
+unless its last step can raise: `nanargmax` of one tile could fail where that of the lane does not.

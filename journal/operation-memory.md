@@ -71,3 +71,15 @@ CPU-s one after the other, and 0.22 in strips.
 The digest in strips was then built, and `map_overlap` stopped copying an operand that its function does not receive. The
 job then took 1.52 s (1.41 to 1.72 in nine runs), against 2.77 s and 2.02 s for Dask, so the expected gain did not show in
 the wall time. Only the first run improved, from 1.90 s to 1.64 s. Why the later runs did not is not known.
+
+## The last three operations (T9)
+
+With tiles of 66 MB, on one and on two executors per node, one run each:
+
+| Operation | Before | After | Change |
+| --- | --- | --- | --- |
+| `reshape` | 101%, 99% | 78%, 83% | A function of a reshaped view runs in strips |
+| `normal` | 108%, 102% | 79%, 87% | A large tile is drawn in strips from one stream, into its block. The values are the same |
+| `topk` | 101%, 97% | 85%, 85% | Its lanes are cut to the size of a block |
+
+With tiles of 1 MB all three stayed between 82% and 91% before these changes, so the earlier 104% of `topk` did not recur.

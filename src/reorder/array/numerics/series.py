@@ -14,7 +14,7 @@ from reorder.array.core.core_axes import apply_to_axes
 from reorder.array.core.lowering import pack_cached, pack_kernel
 from reorder.array.elementwise.functions import apply_elementwise
 from reorder.array.reductions.lazy_scans import defer_scan
-from reorder.array.reductions.scans import MIN_VECTOR_ELEMENTS
+from reorder.array.reductions.scans import MIN_VECTOR_ELEMENTS, accumulate_values
 from reorder.primitives.execution import TaskContext
 from reorder.primitives.expressions import has_source
 from reorder.primitives.strips import CACHE_STRIP_ELEMENTS, iterate_series
@@ -24,6 +24,8 @@ def fill_forward(array: Array, axis: int, limit: int | None) -> Array:
     """Replace each NaN or NaT by the last valid value along axis, if that is at most limit elements away."""
     if array.dtype.kind not in "fcmM":
         return array.copy()  # type: ignore[no-any-return]
+    if limit is not None and limit >= array.shape[axis] - 1:
+        limit = None
     continuation = partial(_continue_fill, axis, limit)
     carry_dtypes = [array.dtype] if limit is None else [array.dtype, np.dtype(np.intp)]
     if (deferred := defer_scan("ffill", continuation, array, axis, array.dtype, carry_dtypes)) is not None:
@@ -45,7 +47,10 @@ def _continue_fill(
     if limit is None:
         return filled, (filled.take([-1], axis),)
     positions = start + np.arange(values.shape[axis]).reshape(-1, *[1] * (values.ndim - 1 - axis))
-    last_valid = np.maximum.accumulate(np.where(np.isnan(values), carry[1] if carry else 0, positions), axis)
+    last_valid = positions * ~np.isnan(values)
+    if carry:
+        np.maximum(first := last_valid[(*[slice(None)] * axis, slice(1))], carry[1], out=first)
+    accumulate_values(np.maximum, axis, last_valid, last_valid)
     result = np.where(positions - last_valid <= limit, filled, values)
     return result, (filled.take([-1], axis), last_valid.take([-1], axis))
 

@@ -22,6 +22,7 @@ from reorder.array.core.safety import are_numeric, is_safe_ufunc
 from reorder.array.elementwise.functions import store_output
 from reorder.array.reductions.functions import resolve_accumulator
 from reorder.array.reductions.lazy_scans import defer_scan
+from reorder.array.reductions.reducers import find_valid, zero_invalid
 from reorder.driver.launch import OutputSpec
 from reorder.primitives.execution import TaskContext
 from reorder.primitives.planning import make_per_block_chunks
@@ -42,16 +43,18 @@ def _accumulate_block(
 ) -> None:
     """Fill the first output with the running results, and the second, if any, with the last of them."""
     result, *totals = context.outputs
-    _accumulate_values(ufunc, axis, _replace_nan(ufunc, block) if skips_nan else block, result)
+    accumulate_values(ufunc, axis, _replace_nan(ufunc, block) if skips_nan else block, result)
     for total in totals:
         total[...] = result.take([-1], axis)
 
 
 def _replace_nan(ufunc: np.ufunc, block: NDArray[Any]) -> NDArray[Any]:
-    return np.where(np.isnan(block), block.dtype.type(ufunc.identity), block)
+    valid = find_valid(block, True, skips_nan=True)
+    return zero_invalid(block, valid) if ufunc is np.add else np.where(valid, block, block.dtype.type(1))
 
 
-def _accumulate_values(ufunc: np.ufunc, axis: int, block: NDArray[Any], result: NDArray[Any]) -> None:
+def accumulate_values(ufunc: np.ufunc, axis: int, block: NDArray[Any], result: NDArray[Any]) -> None:
+    """Write the running results of block, in NumPy's order, to result, which may be block."""
     # The vectorized product of complex numbers rounds differently, depending on the length of a row.
     is_exact = block.dtype == result.dtype and (ufunc is not np.multiply or block.dtype.kind != "c")
     if result.size and prod(block.shape[axis + 1 :]) >= MIN_VECTOR_ELEMENTS and is_exact:
@@ -75,7 +78,7 @@ def _continue_accumulation(
     """A ScanKernel whose carry is the last result."""
     block = _replace_nan(ufunc, block) if skips_nan else block
     result = np.concatenate([*carry, block], axis, dtype=dtype, casting="unsafe")
-    _accumulate_values(ufunc, axis, result, result)
+    accumulate_values(ufunc, axis, result, result)
     return result[(*[slice(None)] * axis, slice(len(carry), None))], (result.take([-1], axis),)
 
 

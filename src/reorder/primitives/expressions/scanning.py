@@ -22,7 +22,7 @@ Returns the results and the carry after them. A carry has length 1 along the axi
 """
 
 STEP_DIVISOR = 4
-"""One call of the kernel reads this fraction of max_bytes, or one cell."""
+"""On the way to a region, one call of the kernel reads this fraction of max_bytes, or one cell."""
 
 
 class ScanRule(Struct, array_like=True, eq=False, gc=False):
@@ -42,11 +42,11 @@ class ScanRule(Struct, array_like=True, eq=False, gc=False):
         bounds = get_bounds(self.segments)
         return (segment := bisect_right(bounds, index) - 1), bounds[segment]
 
-    def iterate_steps(self, region: Region, itemsize: int) -> Iterator[Region]:
+    def iterate_steps(self, region: Region, itemsize: int, divisor: int = STEP_DIVISOR) -> Iterator[Region]:
         """Cut region along axis, between cells."""
         (start, stop), bounds = region[self.axis], get_bounds(self.cells[self.axis])
         row_bytes = itemsize * prod(get_region_shape(replace_range(region, self.axis, 0, 1)))
-        step = self.max_bytes // STEP_DIVISOR // row_bytes
+        step = self.max_bytes // divisor // row_bytes
         cuts = [start]
         while cuts[-1] < stop:
             index = max(bisect_right(bounds, cuts[-1] + step) - 1, bisect_right(bounds, cuts[-1]))
@@ -68,7 +68,9 @@ def evaluate_scan(
             carry = rule.kernel.load()(block, step[axis][0], carry)[1]
         memo.add_arrays(_make_key(rule, region, step[axis][1]), carry, rule.max_bytes)
     memo.pop_arrays(_make_key(rule, region, start))
-    for step in rule.iterate_steps(region, itemsize):
+    for step in rule.iterate_steps(
+        region, itemsize, divisor=1
+    ):  # One step shares its reads with other nodes.
         low, high = step[axis]
         block = values.evaluate(step, reader)
         with attribute_warnings(rule.site):

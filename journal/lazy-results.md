@@ -1,0 +1,77 @@
+# Built-in results that do not fit
+
+## Problem
+
+Only views and arithmetic on files were expressions. On an archive of 2.5 times the capacity, `rolling`, `cumsum`, `ffill`,
+`rfft`, `digitize` and `resample` raised `ClusterMemoryError`, although a reduction followed each of them (M5).
+
+Unless stated otherwise, figures here are from a Blosc archive of 1460 x 400 x 400 `float32` (934 MB) on two nodes of 256 MiB
+that store 213 MB. "Steps" has one time step per chunk, and "long" has chunks of 365 x 50 x 50. The host had a load of 15 to
+100 on 32 cores, so reads of the archive are exact, and seconds are indications.
+
+## One node for kernels
+
+| Option | Why not, or why |
+| --- | --- |
+| A node type per operation | Each needs its own regions, read grid and encoding |
+| Express windows as formulas of shifted views | A window of 31 has 31 operands, and other rounding than the stored kernel |
+| **A stage as an expression** (`Blockwise`) | `AxisMap` already describes halos, whole axes and ragged groups. The stored and the lazy path call the same kernel, and `apply_blockwise` defers every safe caller at once |
+
+A result is stored if it takes at most half of the free capacity. With a threshold of all of it, one large result would refuse
+the next small one. The free capacity is an underestimate while dead arrays await their release, so for operands that are all
+stored the policy asks admission, which waits for that release. Otherwise a loop that fits would drift into expressions.
+
+**Halos.** With one step per chunk, a piece of two steps and a window of five would decode each chunk three times. A task keeps
+the overlap for its next piece, and `rolling(time=5).sum().max()` reads the archive 1.0 times. A wrong guess: the reader that
+shares chunks between operands still planned with the halo, so `x - x.rolling(time=31, center=True).mean()` read it 31.7 times.
+Planning with the regions of a task that continues gives 4.4. It is still slow (22 s), because on such small nodes a piece has
+few steps beside its halo of 30, which is copied twice per piece. Long chunks take 1.7 reads for a window of five, since each
+task decodes the chunk before its first.
+
+**Bits.** NumPy adds pairwise along the innermost axis in memory and sequentially along the others, so a lane's sum depends on
+the shape of the region around it. The lazy reducers copy to one layout with at least two lanes. That makes every evaluation
+equal, but not equal to the stored sum, which merges the states of pieces. Using the lazy kernel for stored groups too would
+decode every chunk that straddles two groups twice, so the difference in rounding stays, and is documented.
+
+## Scans
+
+| Option | Why not, or why |
+| --- | --- |
+| Whole lanes, in passes | One read per pass. Used only if a task holds the whole axis of a chunk |
+| Totals of segments in parallel, then a prefix sum | Rounds differently from NumPy and from the stored result |
+| A carry per piece | With one step per chunk, an eighth of the archive or more |
+| **Sparse carries in order, and a memo in the task** | The same bits. A task continues from its last carry, and keeps the carries that it passes on the way to a region |
+
+`cumsum(...).mean()` reads steps 3.0 times on two executors: both decode everything for the carries. With more executors a slab is
+buffered instead. `bfill` is consumed backwards, and takes 4.2 reads.
+
+xarray passes the length of the axis as the `limit` of `ffill`, so the first version tracked indices for nothing: 55% of its CPU
+time. Without them, and with a fill by arithmetic on the bits, `bfill` went from 17 s to 6 s.
+
+## Long programs
+
+A tree holds a copy of the previous line for each use of it. Nine lines of a three-point stencil were refused, and 2,000 lines
+of arithmetic were quadratic. A `Graph` is a flat list of steps, which traversals skip. A nested binding per line was rejected,
+because its depth would reach the recursion limit.
+
+- The first version merged a region with its eight predecessors. Periodic boundaries defeated that, and 75 lines did not finish.
+  Merging intervals per axis gives disjoint boxes, whose number is polynomial.
+- It was still quadratic, because each formula computed the structure key of the whole graph: 1.0, 2.9 and 4.9 CPU-s for
+  successive 300 lines of two operations. With the graph's identity as its key, successive 500 lines take 0.38, 0.38 and 0.38.
+- `x[i] += 1` stored each patch until the cluster was full, at 331 rows. A view now drops the patches that it does not reach, and
+  a patch with few terms is not stored. Successive 300 lines take 0.11, 0.11 and 0.11 CPU-s.
+
+A kernel's operands stay trees, so a program that uses the previous line both directly and under `rolling` still doubles per line.
+
+## Not solved
+
+xclim's run lengths use one cumulative sum twice and reduce the result three times, line by line. Its dry spells read the
+archive 14 to 21 times. Sharing equal kernels within a piece, and forwarding one piece to consecutive reductions, would cut that.
+
+## One planner, one elementwise node
+
+Reductions, reductions by labels, contractions and histograms share `partial_results.py`. Groups along one axis keep their own
+merge: their states are ragged, with one row per group and block, which a regular tree cannot index.
+
+`Map` and `Formula` became `Elementwise`. A single function for the running launch keeps its direct call, because the strips
+and the condition log of a formula are overhead for a small task.
