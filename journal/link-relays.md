@@ -59,7 +59,7 @@ still stall one after the other: three unused links that drop large packets one 
 | 8 nodes at 8 Mbit/s with overflowing queues, no broken link | No relay |
 | The same with 3 broken links | Exactly those are relayed |
 | 40 nodes on two shared cores, a first shuffle of 63 s | No relay, no epoch |
-| 24 nodes on one shared core, 3 broken links | 5 epochs and 1 eviction; healthy steps took up to 23 s there. The cause was not isolated. Relays had a fixed 1.5 s to answer, which now grows during a search |
+| 24 nodes on one shared core, 3 broken links | While relays had a fixed 1.5 s to answer: 5 epochs and 1 eviction. With a timeout that grows during a search, in two runs beside three busy loops: exactly those links are relayed, with no epoch. The loads differed, so this does not prove the cause |
 | T8, old against new, three alternating runs of 10 kills and a pause | Median after a kill 135, 106, 119 ms against 109, 115, 108 ms; 3.5 to 3.8 s after a pause for both |
 
 Nothing here ran on 600 machines. The stall time there, 10 s, is a guess from the delays in [the first shuffle](first-shuffle.md).
