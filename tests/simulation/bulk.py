@@ -49,7 +49,7 @@ class SimulatedBulk:
         if not any(member.address == read.peer for member in members):
             error = ConnectionAbortedError()  # As BulkClient.disconnect does at a new view.
         elif is_silent or not self._cluster.network.can_dial(process.name, read.peer):
-            if self._scheduler.now < deadline:
+            if self._scheduler.now < deadline and not self.open_reads[read]:
                 self._scheduler.call_later(RETRANSMIT_INTERVAL, self._run_read, read, deadline)
                 return
             error = TimeoutError()

@@ -60,7 +60,7 @@ def get_retained_state(node):
         "pulls and leases": list(transfers._server._open_pulls),
         "reads": list(node.bulk.open_reads),
         "waiters": list(transfers._waiters._consumers),
-        "transfers": list(transfers._fetcher._transfers),
+        "transfers": list(transfers._fetcher._requests),
         "copies": list(transfers._copier._copies),
         "replications": list(transfers._replicator._commands),
         "launches": list(node_scheduler._table.backlog.launches),

@@ -46,7 +46,7 @@ class LeasedBlock:
         """Return the event and the target."""
         target = np.zeros_like(select_region(VALUES, region), order="C")
         source = LeasedRegion(1, self.buffer.location, VALUES.shape, VALUES.itemsize, region)
-        self.reader.add_chunk(source, lambda: target.reshape(-1).view(np.uint8).data)
+        self.reader.add_chunk([source], iter([target.reshape(-1).view(np.uint8).data]))
         return self.events.get(timeout=60), target
 
 

@@ -83,12 +83,25 @@ def end_read(node, read, error):
 def test_target_of_a_cancelled_read_stays_allocated_until_the_read_has_ended(backup):
     (pull,) = send_message(backup, Replicate(1, None, 2, 1, [LARGE_VERSION], False, True))
     read = start_read(backup, pull)
-    assert read.is_background
+    assert read.priority[0]
     assert send_message(backup, Free(1, None, 2, [LARGE_VERSION.id])) == [Release(1, pull.request_id)]
     assert backup.cancelled_reads == [read]
     assert backup.store.get_metrics()["memory_used_bytes"] == LARGE_VERSION.nbytes
     assert end_read(backup, read, None) == []
     assert (backup.store.get_keys(), backup.store.get_metrics()["memory_used_bytes"]) == ([], 0)
+
+
+def test_parts_of_one_block_share_a_lease_until_the_last_has_arrived(backup):
+    inputs, resolver = InputSet(), backup.transfers.resolver
+    for region in ((0, 10_000),), ((5000, 15_000),):
+        resolver.request_part(inputs, LARGE_VERSION, 0, region)
+    (pull,) = backup.sent
+    second, first = start_read(backup, pull), backup.reads.pop()
+    assert (first.source.region, first.priority < second.priority) == (((0, 10_000),), True)
+    for read, expected in (second, []), (first, [Release(1, pull.request_id)]):
+        backup.sent = []
+        read.on_end(None)
+        assert backup.sent == expected
 
 
 def test_failed_read_is_repeated_without_a_new_epoch(backup):

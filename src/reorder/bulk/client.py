@@ -1,10 +1,11 @@
-"""The production BulkNetwork: divides reads into chunks, and those among the connections to each peer.
+"""The production BulkNetwork: cuts and groups reads into chunks, for the connections to each peer.
 
 It runs on the event loop and touches no array byte. A connection is dialled when chunks wait for one, and
 closed when it has been idle.
 """
 
 import asyncio
+import heapq
 import logging
 import secrets
 import socket
@@ -17,7 +18,7 @@ from msgspec.structs import replace
 
 from reorder.bulk.reading import ChunkEnded, ReadEvent
 from reorder.bulk.records import KEY_BYTES
-from reorder.bulk.requests import divide_region
+from reorder.bulk.requests import MAX_CHUNK_REGIONS, divide_region
 from reorder.bulk.routes import RouteWatch
 from reorder.protocol.bulk import BulkRead, LeasedRegion
 from reorder.protocol.messages import Location
@@ -27,11 +28,18 @@ from reorder.transport.route_search import Route
 logger = logging.getLogger(__name__)
 
 SERVICE_NAME = "bulk"
+MIN_CHUNK_BYTES = 512 << 10
+"""Smaller reads that wait together are grouped up to this size, even if that leaves connections idle."""
 CHUNK_BYTES = 4 << 20
 CREDIT_BYTES = 8 << 20
-CREDIT_CHUNK_COUNT = 64
+CREDIT_CHUNK_COUNT = 16
 """A connection gets no further chunk while it has CREDIT_BYTES or this many chunks outstanding."""
 IDLE_SECONDS = 60.0
+CANCELLED_SECONDS = 1.0
+"""A connection that has only cancelled reads is closed after this long without a finished chunk."""
+
+Target = tuple[Location | memoryview, int]
+"""A read's target, and an offset in it."""
 
 
 class ReadWorkers(Protocol):
@@ -41,9 +49,7 @@ class ReadWorkers(Protocol):
         self, connection_id: int, connection: socket.socket, access_key: bytes, timeout: float
     ) -> None: ...
 
-    def read_chunk(
-        self, connection_id: int, source: LeasedRegion, target: Location | memoryview, target_offset: int
-    ) -> None: ...
+    def read_chunk(self, connection_id: int, sources: list[LeasedRegion], targets: list[Target]) -> None: ...
 
     def close_connection(self, connection_id: int) -> None: ...
 
@@ -66,8 +72,8 @@ class _Peer:
     def __init__(self, address: str, access_key: bytes) -> None:
         self.address = address
         self.access_key = access_key
-        self.queues: tuple[dict[_OpenRead, None], dict[_OpenRead, None]] = ({}, {})
-        """The reads that have waiting bytes, indexed by is_background."""
+        self.queue: list[tuple[tuple[int, ...], int, _OpenRead]] = []
+        """A heap by (priority, arrival). A read that has no waiting bytes any more is skipped."""
         self.waiting_bytes = 0
         self.connections: list[_Connection] = []
         self.dials: set[asyncio.Task[Route]] = set()
@@ -78,8 +84,8 @@ class _Connection:
         self.id = connection_id
         self.route = route
         self.peer = peer
-        self.chunks: deque[tuple[_OpenRead, int]] = deque()
-        """(read, size in bytes), in the order of their requests."""
+        self.chunks: deque[tuple[list[_OpenRead], int]] = deque()
+        """(reads, size in bytes), in the order of their requests."""
         self.outstanding_bytes = 0
         self.last_use_time = 0.0
         """When a chunk last ended, or was requested on the idle connection."""
@@ -107,11 +113,12 @@ class BulkClient:
         self._stream_count = stream_count
         self._on_bytes_received = on_bytes_received
         self._on_activity = on_activity
-        self._connection_ids = count()
+        self._connection_ids, self._read_numbers = count(), count()
         self._peers: dict[bytes, _Peer] = {}
         """By access key."""
         self._connections: dict[int, _Connection] = {}
         self._reads: dict[BulkRead, _OpenRead] = {}
+        self._ended_reads: list[_OpenRead] = []
         self._waiting_peers: set[_Peer] = set()
         self._changed_peers: dict[_Peer, None] = {}
 
@@ -119,7 +126,7 @@ class BulkClient:
         if (peer := self._peers.get(read.access_key)) is None:
             peer = self._peers[read.access_key] = _Peer(read.peer, read.access_key)
         state = self._reads[read] = _OpenRead(read)
-        peer.queues[read.is_background][state] = None
+        heapq.heappush(peer.queue, (read.priority, next(self._read_numbers), state))
         peer.waiting_bytes += state.waiting_bytes
         self._waiting_peers.add(peer)
         self._schedule_chunks(peer)
@@ -146,10 +153,11 @@ class BulkClient:
             peer, waited_seconds = connection.peer, now - connection.last_use_time
             if connection not in peer.connections:
                 continue
-            if connection.chunks:
+            timeout = CANCELLED_SECONDS if connection.chunks else IDLE_SECONDS
+            if any(state.error is None for states, _ in connection.chunks for state in states):
                 if connection.route.is_broken(waited_seconds):
                     self._reset_peer(peer, ConnectionResetError(f"the route to {peer.address} has changed"))
-            elif waited_seconds > IDLE_SECONDS or connection.route.is_outdated:
+            elif waited_seconds > timeout or connection.route.is_outdated:
                 peer.connections.remove(connection)
                 self._workers.close_connection(connection.id)
                 self._schedule_chunks(peer)
@@ -179,12 +187,13 @@ class BulkClient:
         for dial in peer.dials:
             dial.cancel()
         peer.dials.clear()
-        for state in [*peer.queues[False], *peer.queues[True]]:
+        for _, _, state in list(peer.queue):
             self._fail_read(state, error)
         while peer.connections:
             connection = peer.connections.pop()
-            for state, _ in connection.chunks:
-                self._fail_read(state, error)
+            for states, _ in connection.chunks:
+                for state in states:
+                    self._fail_read(state, error)
             self._workers.close_connection(connection.id)
         del self._peers[peer.access_key]
 
@@ -197,27 +206,31 @@ class BulkClient:
     def _remove_waiting_bytes(self, peer: _Peer, state: _OpenRead, byte_count: int) -> None:
         state.waiting_bytes -= byte_count
         peer.waiting_bytes -= byte_count
-        if not state.waiting_bytes:
-            del peer.queues[state.read.is_background][state]
         if not peer.waiting_bytes:
+            peer.queue.clear()
             self._waiting_peers.discard(peer)
 
     def _end_chunk(self, connection: _Connection, error: OSError | None) -> None:
-        state, byte_count = connection.chunks.popleft()
+        states, byte_count = connection.chunks.popleft()
         connection.outstanding_bytes -= byte_count
         connection.last_use_time = self._loop.time()
-        if error is not None:
-            self._fail_read(state, error)
-        state.outstanding_count -= 1
-        self._finish_if_done(state)
+        for state in states:
+            if error is not None:
+                self._fail_read(state, error)
+            state.outstanding_count -= 1
+            self._finish_if_done(state)
 
     def _finish_if_done(self, state: _OpenRead) -> None:
         if not state.waiting_bytes and not state.outstanding_count:
             del self._reads[state.read]
-            self._loop.call_soon(self._report_end, state)
+            if not self._ended_reads:
+                self._loop.call_soon(self._report_ends)
+            self._ended_reads.append(state)
 
-    def _report_end(self, state: _OpenRead) -> None:
-        state.read.on_end(state.error)
+    def _report_ends(self) -> None:
+        states, self._ended_reads = self._ended_reads, []
+        for state in states:
+            state.read.on_end(state.error)
         self._on_activity()
 
     def _schedule_chunks(self, peer: _Peer) -> None:
@@ -267,14 +280,29 @@ class BulkClient:
             connection = min(peer.connections, key=lambda each: each.outstanding_bytes)
             if connection.outstanding_bytes >= CREDIT_BYTES or len(connection.chunks) >= CREDIT_CHUNK_COUNT:
                 return
-            state = next(iter(peer.queues[False] or peer.queues[True]))
+            share_bytes = peer.waiting_bytes // len(peer.connections)
+            self._assign_chunk(connection, max(MIN_CHUNK_BYTES, min(share_bytes, CHUNK_BYTES // 2)))
+
+    def _assign_chunk(self, connection: _Connection, min_bytes: int) -> None:
+        peer, chunk_bytes = connection.peer, 0
+        states: list[_OpenRead] = []
+        sources: list[LeasedRegion] = []
+        targets: list[Target] = []
+        while peer.waiting_bytes and chunk_bytes < min_bytes and len(states) < MAX_CHUNK_REGIONS:
+            if not (state := peer.queue[0][2]).waiting_bytes:
+                heapq.heappop(peer.queue)
+                continue
             source = replace(state.read.source, region=next(state.regions))
+            states.append(state)
+            sources.append(source)
+            targets.append((state.read.target, state.next_offset))
             byte_count = source.nbytes
-            self._workers.read_chunk(connection.id, source, state.read.target, state.next_offset)
-            if not connection.chunks:
-                connection.last_use_time = self._loop.time()
-            connection.chunks.append((state, byte_count))
-            connection.outstanding_bytes += byte_count
+            chunk_bytes += byte_count
             state.next_offset += byte_count
             state.outstanding_count += 1
             self._remove_waiting_bytes(peer, state, byte_count)
+        if not connection.chunks:
+            connection.last_use_time = self._loop.time()
+        connection.chunks.append((states, chunk_bytes))
+        connection.outstanding_bytes += chunk_bytes
+        self._workers.read_chunk(connection.id, sources, targets)

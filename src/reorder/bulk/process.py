@@ -7,6 +7,7 @@ packet, with the socket of a new connection attached, and receives one ReadEvent
 import ctypes
 import socket
 import threading
+from collections.abc import Iterator
 from functools import partial
 
 from msgspec import Struct, msgpack
@@ -18,7 +19,7 @@ from reorder.protocol.bulk import LeasedRegion
 from reorder.protocol.messages import Location
 from reorder.storage.arena_mapping import ArenaMapping
 
-MINIMUM_HUGE_CHUNK_BYTES = 64 << 10
+MINIMUM_HUGE_PART_BYTES = 64 << 10
 THREAD_STACK_BYTES = 1 << 20
 _M_ARENA_MAX = -8
 
@@ -35,9 +36,9 @@ class OpenConnection(Struct, tag=True, array_like=True):
 
 class ReadChunk(Struct, tag=True, array_like=True):
     connection_id: int
-    source: LeasedRegion
-    target: Location
-    target_offset: int
+    sources: list[LeasedRegion]
+    targets: list[tuple[Location, int]]
+    """(buffer, offset in it) for each source."""
 
 
 class CloseConnection(Struct, tag=True, array_like=True):
@@ -75,12 +76,13 @@ def run_transfer_process(channel: socket.socket, arena_descriptors: list[int], a
                         connection_id, connection, peer_key, timeout, reading_budget, send_event
                     )
             case ReadChunk() if thread := threads.get(command.connection_id):
-                thread.add_chunk(command.source, partial(_open_target, arenas[command.target.token], command))
+                thread.add_chunk(command.sources, _iterate_targets(arenas, command))
             case CloseConnection() if thread := threads.get(command.connection_id):
                 thread.close()
 
 
-def _open_target(arena: ArenaMapping, chunk: ReadChunk) -> memoryview:
-    offset, nbytes = chunk.target_offset, chunk.source.nbytes
-    arena.prepare_write(chunk.target.offset + offset, nbytes, MINIMUM_HUGE_CHUNK_BYTES)
-    return arena.get_view(chunk.target)[offset : offset + nbytes]
+def _iterate_targets(arenas: dict[int, ArenaMapping], chunk: ReadChunk) -> Iterator[memoryview]:
+    for source, (buffer, offset) in zip(chunk.sources, chunk.targets, strict=True):
+        arena, nbytes = arenas[buffer.token], source.nbytes
+        arena.prepare_write(buffer.offset + offset, nbytes, MINIMUM_HUGE_PART_BYTES)
+        yield arena.get_view(buffer)[offset : offset + nbytes]

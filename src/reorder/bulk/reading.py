@@ -3,7 +3,7 @@
 import socket
 import threading
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 from queue import SimpleQueue
 
@@ -33,7 +33,7 @@ class ConnectionEnded(Struct, tag=True, array_like=True):
 
 
 ReadEvent = ChunkEnded | ConnectionEnded
-_Chunk = tuple[LeasedRegion, Callable[[], memoryview]]
+_Chunk = tuple[list[LeasedRegion], Iterator[memoryview]]
 
 
 class ReadingThread:
@@ -60,9 +60,9 @@ class ReadingThread:
             target=self._run, args=(access_key, timeout), name="reorder-read", daemon=True
         ).start()
 
-    def add_chunk(self, source: LeasedRegion, open_target: Callable[[], memoryview]) -> None:
-        """open_target runs on the thread, just before the first write."""
-        self._new_chunks.put((source, open_target))
+    def add_chunk(self, sources: list[LeasedRegion], targets: Iterator[memoryview]) -> None:
+        """targets has one item per source. The thread takes each just before it writes to it."""
+        self._new_chunks.put((sources, targets))
 
     def close(self) -> None:
         self._new_chunks.put(None)
@@ -77,7 +77,7 @@ class ReadingThread:
             while True:
                 self._send_requests(stream)
                 start_bytes = stream.received_bytes
-                is_complete = self._receive_chunk(stream, self._requested_chunks[0][1]())
+                is_complete = self._receive_chunk(stream, self._requested_chunks[0][1])
                 self._requested_chunks.popleft()
                 if not self._requested_chunks:
                     self._budget.active_connections.discard(self)
@@ -103,20 +103,21 @@ class ReadingThread:
             request = ChunkRequest(chunk[0], self._budget.get_record_bytes())
             stream.send_record(RecordKind.REQUEST, msgpack.encode(request))
 
-    def _receive_chunk(self, stream: RecordStream, target: memoryview) -> bool:
-        compressed = ScratchBuffer()
+    def _receive_chunk(self, stream: RecordStream, targets: Iterator[memoryview]) -> bool:
+        compressed, target = ScratchBuffer(), next(targets)
         while True:
             kind, payload_bytes = stream.receive_header(len(target))
             if kind == RecordKind.DATA:
-                stream.receive_payload(target[:payload_bytes])
+                stream.receive_payload(target[:payload_bytes], has_successor=True)
                 target = target[payload_bytes:]
-            else:
+            elif kind == RecordKind.COMPRESSED_DATA:
                 payload = compressed.get_view(payload_bytes)
-                stream.receive_payload(payload)
-                if kind == RecordKind.COMPRESSED_DATA:
-                    target = target[decompress_record(payload, target) :]
-                elif kind == RecordKind.UNAVAILABLE or (kind == RecordKind.END and not target):
+                stream.receive_payload(payload, has_successor=True)
+                target = target[decompress_record(payload, target) :]
+            else:
+                stream.receive_payload(compressed.get_view(payload_bytes))
+                if kind == RecordKind.UNAVAILABLE or (kind == RecordKind.END and not target):
                     return kind == RecordKind.END
-                else:
-                    raise RecordError(f"record kind={kind} arrived with {len(target)} bytes missing")
+                raise RecordError(f"record kind={kind} arrived with {len(target)} bytes missing")
+            target = target or next(targets, target)
             self._send_requests(stream)

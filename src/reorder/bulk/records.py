@@ -24,6 +24,8 @@ TAG_BYTES = 16
 NONCE_BYTES = 12
 HEADER = struct.Struct(">BI")
 """Kind and payload length. It is the associated data of its record."""
+PREFIX_BYTES = HEADER.size + TAG_BYTES
+"""The size of an empty record."""
 REKEY_BYTES = 1 << 32
 """A direction changes its key after this much ciphertext, which is 1% of the limit that TLS 1.3 sets."""
 
@@ -82,8 +84,11 @@ class RecordStream:
         """Exchange the salts. The peer is authenticated by its first record."""
         self.connection = connection
         self.received_bytes = 0
-        self._header = memoryview(bytearray(HEADER.size))
+        self._header = b""
+        self._prefix = b""
+        """The first PREFIX_BYTES of the next record, if they have been received."""
         self._ciphertext = ScratchBuffer()
+        self._unsent_records: list[memoryview] = []
         own_salt, peer_salt = secrets.token_bytes(SALT_BYTES), bytearray(SALT_BYTES)
         if is_owner:
             connection.sendall(own_salt)
@@ -94,34 +99,65 @@ class RecordStream:
         from_owner, from_reader = (_Direction(access_key, salt, sender) for sender in (b"owner", b"reader"))
         self._outgoing, self._incoming = (from_owner, from_reader) if is_owner else (from_reader, from_owner)
 
-    def send_record(self, kind: RecordKind, payload: bytes | memoryview = b"") -> None:
-        header = HEADER.pack(kind, len(payload))
-        record = self._ciphertext.get_view(HEADER.size + len(payload) + TAG_BYTES)
-        record[: HEADER.size] = header
-        cipher, nonce = self._outgoing.start_record(len(payload))
-        cipher.encrypt_into(nonce, payload, header, record[HEADER.size :])
-        self.connection.sendall(record)
+    def queue_record(self, kind: RecordKind, payload: bytes | memoryview) -> None:
+        """Encrypt a record, and leave it for the next call to send. Until then, receive nothing."""
+        self._send_queued_records()
+        record = self._ciphertext.get_view(PREFIX_BYTES + len(payload))
+        self._unsent_records.append(self._encrypt_record(kind, payload, record))
+
+    def send_record(self, kind: RecordKind, payload: bytes = b"") -> None:
+        """Send a short record, in one system call with the queued one."""
+        record = memoryview(bytearray(PREFIX_BYTES + len(payload)))
+        self._unsent_records.append(self._encrypt_record(kind, payload, record))
+        self._send_queued_records()
 
     def receive_header(self, max_payload_bytes: int) -> tuple[int, int]:
         """Return (kind, payload length). Both are unauthenticated until receive_payload has returned."""
-        self._receive_exactly(self._header)
+        if not self._prefix:
+            prefix = bytearray(PREFIX_BYTES)
+            self._receive_exactly(memoryview(prefix))
+            self._prefix = bytes(prefix)
+        self._header = self._prefix[: HEADER.size]
         kind, payload_bytes = HEADER.unpack(self._header)
         if payload_bytes > max_payload_bytes:
             raise RecordError(f"payload_bytes={payload_bytes} exceeds max_payload_bytes={max_payload_bytes}")
         return kind, payload_bytes
 
-    def receive_payload(self, target: memoryview) -> None:
-        """Fill target, whose length is the payload's. After an exception its content is arbitrary."""
-        ciphertext = self._ciphertext.get_view(len(target) + TAG_BYTES)
-        self._receive_exactly(ciphertext)
+    def receive_payload(self, target: memoryview, has_successor: bool = False) -> None:
+        """Fill target, whose length is the payload's. After an exception its content is arbitrary.
+
+        With has_successor, the same system call receives the header of the next record.
+        """
+        ciphertext_bytes = len(target) + TAG_BYTES
+        received = self._ciphertext.get_view(ciphertext_bytes + has_successor * PREFIX_BYTES)
+        received[:TAG_BYTES] = self._prefix[HEADER.size :]
+        self._receive_exactly(received[TAG_BYTES:])
+        self._prefix = bytes(received[ciphertext_bytes:])
         cipher, nonce = self._incoming.start_record(len(target))
         try:
-            cipher.decrypt_into(nonce, ciphertext, self._header, target)
+            cipher.decrypt_into(nonce, received[:ciphertext_bytes], self._header, target)
         except InvalidTag:
             raise RecordError(f"record {int.from_bytes(nonce, 'big')} failed authentication") from None
 
     def release_buffer(self) -> None:
         self._ciphertext.release()
+
+    def _encrypt_record(
+        self, kind: RecordKind, payload: bytes | memoryview, record: memoryview
+    ) -> memoryview:
+        header = record[: HEADER.size] = HEADER.pack(kind, len(payload))
+        cipher, nonce = self._outgoing.start_record(len(payload))
+        cipher.encrypt_into(nonce, payload, header, record[HEADER.size :])
+        return record
+
+    def _send_queued_records(self) -> None:
+        records = self._unsent_records
+        while records:
+            byte_count = self.connection.sendmsg(records)
+            while records and byte_count >= len(records[0]):
+                byte_count -= len(records.pop(0))
+            if byte_count:
+                records[0] = records[0][byte_count:]
 
     def _receive_exactly(self, view: memoryview) -> None:
         self.received_bytes += len(view)

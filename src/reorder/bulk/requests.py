@@ -8,7 +8,8 @@ from msgspec import Struct
 from reorder.protocol.bulk import LeasedRegion
 from reorder.protocol.grid import Region, get_region_shape, replace_range
 
-MAX_REQUEST_BYTES = 1 << 14
+MAX_CHUNK_REGIONS = 16
+MAX_REQUEST_BYTES = 1 << 17
 MIN_RECORD_BYTES = 32 << 10
 MAX_RECORD_BYTES = 512 << 10
 RECORD_BUDGET_BYTES = 4 << 20
@@ -16,7 +17,9 @@ RECORD_BUDGET_BYTES = 4 << 20
 
 
 class ChunkRequest(Struct, frozen=True, array_like=True, gc=False):
-    source: LeasedRegion
+    """The answer is the data records of each source in turn, and then END or UNAVAILABLE."""
+
+    sources: list[LeasedRegion]
     max_record_bytes: int
 
 

@@ -5,11 +5,13 @@ import socket
 
 import numpy as np
 from msgspec import msgpack
+from numpy.typing import NDArray
 
 from reorder.bulk.compression import RecordCompressor
 from reorder.bulk.records import RecordError, RecordKind, RecordStream, ScratchBuffer
 from reorder.bulk.requests import MAX_REQUEST_BYTES, ChunkRequest, RecordBudget, divide_region
 from reorder.bulk.sockets import configure_socket, get_delivery_rate
+from reorder.protocol.bulk import LeasedRegion
 from reorder.protocol.fragments import select_bytes
 from reorder.storage.arena_mapping import ArenaMapping
 from reorder.storage.interface import ArenaUnavailableError, CorruptSegmentError
@@ -30,13 +32,15 @@ def serve_connection(
     with connection:
         try:
             configure_socket(connection, OWNER_TIMEOUT_SECONDS)
-            stream, compressor = RecordStream(connection, access_key, is_owner=True), RecordCompressor()
+            stream = RecordStream(connection, access_key, is_owner=True)
+            sender = _RegionSender(stream, arenas)
             while True:
                 request = _receive_request(stream)
                 budget.active_connections.add(connection)
-                is_valid = _send_region(stream, compressor, request, arenas, budget)
-                stream.release_buffer()
+                record_bytes = min(request.max_record_bytes, budget.get_record_bytes())
+                is_valid = all(sender.send_region(source, record_bytes) for source in request.sources)
                 stream.send_record(RecordKind.END if is_valid else RecordKind.UNAVAILABLE)
+                sender.release_buffers()
                 budget.active_connections.discard(connection)
         except OSError as error:
             logger.debug("A data connection ended: %r", error)
@@ -53,35 +57,40 @@ def _receive_request(stream: RecordStream) -> ChunkRequest:
     return _decode_request(payload)
 
 
-def _send_region(
-    stream: RecordStream,
-    compressor: RecordCompressor,
-    request: ChunkRequest,
-    arenas: dict[int, ArenaMapping],
-    budget: RecordBudget,
-) -> bool:
-    """Return whether the bytes that were sent are those of the lease."""
-    source, location = request.source, request.source.location
-    try:
-        if location.is_segment:  # The node verified it before the lease, and a segment never changes.
-            memory = map_segment(location, verify=False).view[location.offset :]
-        else:
-            memory = arenas[location.token].get_view(location)
-    except (OSError, ArenaUnavailableError, CorruptSegmentError):
-        return False
-    record_bytes = min(request.max_record_bytes, budget.get_record_bytes())
-    gathered = ScratchBuffer()
-    for region in divide_region(source.region, source.itemsize, record_bytes):
-        values = select_bytes(memory, source.block_shape, source.itemsize, region)
+class _RegionSender:
+    def __init__(self, stream: RecordStream, arenas: dict[int, ArenaMapping]) -> None:
+        self._stream = stream
+        self._arenas = arenas
+        self._compressor = RecordCompressor()
+        self._gathered = ScratchBuffer()
+
+    def send_region(self, source: LeasedRegion, record_bytes: int) -> bool:
+        """Return whether the bytes that were sent are those of the lease."""
+        location = source.location
+        try:
+            if location.is_segment:  # The node verified it before the lease, and a segment never changes.
+                memory = map_segment(location, verify=False).view[location.offset :]
+            else:
+                memory = self._arenas[location.token].get_view(location)
+        except (OSError, ArenaUnavailableError, CorruptSegmentError):
+            return False
+        for region in divide_region(source.region, source.itemsize, record_bytes):
+            self._send_values(select_bytes(memory, source.block_shape, source.itemsize, region))
+        # The node publishes a new epoch before it recycles a leased buffer, so this must follow the reads.
+        return location.is_segment or self._arenas[location.token].get_epoch() == source.epoch
+
+    def release_buffers(self) -> None:
+        self._stream.release_buffer()
+        self._gathered.release()
+
+    def _send_values(self, values: NDArray[np.void]) -> None:
         if values.flags.c_contiguous:
             data = values.reshape(-1).view(np.uint8).data
         else:
-            data = gathered.get_view(values.nbytes)
+            data = self._gathered.get_view(values.nbytes)
             np.copyto(np.ndarray(values.shape, values.dtype, data), values)
-        compressed = compressor.compress_record(data, source.itemsize, get_delivery_rate(stream.connection))
-        if compressed is None:
-            stream.send_record(RecordKind.DATA, data)
+        delivery_rate = get_delivery_rate(self._stream.connection)
+        if (compressed := self._compressor.compress_record(data, values.itemsize, delivery_rate)) is None:
+            self._stream.queue_record(RecordKind.DATA, data)
         else:
-            stream.send_record(RecordKind.COMPRESSED_DATA, compressed)
-    # The node publishes a new epoch before it recycles a leased buffer, so this check must follow the reads.
-    return location.is_segment or arenas[location.token].get_epoch() == source.epoch
+            self._stream.queue_record(RecordKind.COMPRESSED_DATA, compressed)

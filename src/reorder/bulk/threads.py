@@ -6,19 +6,25 @@ from collections.abc import Callable
 from contextlib import suppress
 from typing import cast
 
-from reorder.bulk.client import BulkClient
+from reorder.bulk.client import BulkClient, Target
 from reorder.bulk.reading import ConnectionEnded, ReadEvent, ReadingThread
 from reorder.bulk.requests import RecordBudget
 from reorder.protocol.bulk import LeasedRegion
-from reorder.protocol.messages import Location
 from reorder.transport.endpoint import Endpoint
 
 STREAM_COUNT = 4
 
 
 class ThreadWorkers:
-    def __init__(self, endpoint: Endpoint, on_activity: Callable[[], None]) -> None:
-        self.client = BulkClient(endpoint, self, STREAM_COUNT, lambda peer, byte_count: None, on_activity)
+    """See BulkClient for the callbacks."""
+
+    def __init__(
+        self,
+        endpoint: Endpoint,
+        on_bytes_received: Callable[[str, int], None],
+        on_activity: Callable[[], None],
+    ) -> None:
+        self.client = BulkClient(endpoint, self, STREAM_COUNT, on_bytes_received, on_activity)
         self._loop = asyncio.get_running_loop()
         self._budget = RecordBudget()
         self._threads: dict[int, ReadingThread] = {}
@@ -30,11 +36,12 @@ class ThreadWorkers:
             connection_id, connection, access_key, timeout, self._budget, self._post_event
         )
 
-    def read_chunk(
-        self, connection_id: int, source: LeasedRegion, target: Location | memoryview, target_offset: int
-    ) -> None:
-        view = cast(memoryview, target)[target_offset : target_offset + source.nbytes]
-        self._threads[connection_id].add_chunk(source, lambda: view)
+    def read_chunk(self, connection_id: int, sources: list[LeasedRegion], targets: list[Target]) -> None:
+        views = [
+            cast(memoryview, memory)[offset : offset + source.nbytes]
+            for source, (memory, offset) in zip(sources, targets, strict=True)
+        ]
+        self._threads[connection_id].add_chunk(sources, iter(views))
 
     def close_connection(self, connection_id: int) -> None:
         self._threads[connection_id].close()

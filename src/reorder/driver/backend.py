@@ -59,7 +59,7 @@ class ThreadBackend:
             self._handle_link_failure,
             identity.name,
         )
-        self._bulk = ThreadWorkers(self._endpoint, self._schedule_advance).client
+        self._bulk = ThreadWorkers(self._endpoint, self._count_bytes, self._schedule_advance).client
         self.core = DriverCore(identity, connection.coordinators, self._endpoint, self._bulk, settings)
         self._handle_tick()
 
@@ -115,6 +115,12 @@ class ThreadBackend:
                 self._endpoint.disconnect(address)
                 self._bulk.disconnect(address)
         self._schedule_advance()
+
+    def _count_bytes(self, peer: str, byte_count: int) -> None:
+        """The driver counts as remote if the members are on more than one host."""
+        members = self.core.view.members if self.core.view else ()
+        if any(member.host != members[0].host for member in members):
+            self.core.statistics["bytes_transferred"] += byte_count
 
     def _handle_link_failure(self, peer: str) -> None:
         self.core.handle_link_failure(peer, time.monotonic())

@@ -12,7 +12,7 @@ from typing import cast
 
 from msgspec import msgpack
 
-from reorder.bulk.client import SERVICE_NAME, BulkClient
+from reorder.bulk.client import SERVICE_NAME, BulkClient, Target
 from reorder.bulk.process import (
     CloseConnection,
     OpenConnection,
@@ -72,10 +72,8 @@ class TransferPool:
         process = self._process_by_connection[connection_id] = self._get_process(next(self._reading_slots))
         self._send_command(process, OpenConnection(connection_id, access_key, timeout), connection)
 
-    def read_chunk(
-        self, connection_id: int, source: LeasedRegion, target: Location | memoryview, target_offset: int
-    ) -> None:
-        command = ReadChunk(connection_id, source, cast(Location, target), target_offset)
+    def read_chunk(self, connection_id: int, sources: list[LeasedRegion], targets: list[Target]) -> None:
+        command = ReadChunk(connection_id, sources, cast("list[tuple[Location, int]]", targets))
         self._send_command(self._process_by_connection[connection_id], command)
 
     def close_connection(self, connection_id: int) -> None:

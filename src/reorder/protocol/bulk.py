@@ -15,7 +15,8 @@ from msgspec import Struct
 from reorder.protocol.cluster import Member
 from reorder.protocol.grid import Region, get_region_shape
 from reorder.protocol.identifiers import Epoch
-from reorder.protocol.messages import Location, Pull
+from reorder.protocol.messages import Lease, Location, make_pull
+from reorder.protocol.version import Version
 
 MAX_STALL_COUNT = 2
 """Of a part's first source. A stall takes a whole timeout, whereas a dead transfer process shows at once."""
@@ -31,8 +32,10 @@ class LeasedRegion(Struct, frozen=True, array_like=True, gc=False):
     region: Region
 
     @classmethod
-    def from_pull(cls, pull: Pull, location: Location) -> "LeasedRegion":
-        return cls(pull.epoch, location, pull.block_shape, pull.itemsize, pull.region)
+    def from_lease(cls, lease: Lease, version: Version, block: int, region: Region) -> "LeasedRegion":
+        """region is in coordinates of the version."""
+        pull = make_pull(lease.epoch, lease.request_id, version, block, region)
+        return cls(lease.epoch, lease.location, pull.block_shape, pull.itemsize, pull.region)
 
     @property
     def nbytes(self) -> int:
@@ -50,8 +53,8 @@ class BulkRead:
     on_end: Callable[[OSError | None], None]
     """Runs exactly once, when nothing can write to target any more. None means that target is complete and
     authenticated, and TimeoutError that the connection stalled."""
-    is_background: bool = False
-    """It proceeds only while no other read waits for the same peer."""
+    priority: tuple[int, ...] = ()
+    """Among the reads that wait for one peer, the least goes first."""
 
 
 class BulkNetwork(Protocol):

@@ -100,7 +100,8 @@ class BlockReader:
         if (transfer := self._transfers.get(answer.request_id)) is None:
             return
         if isinstance(answer, Lease):
-            source = LeasedRegion.from_pull(transfer.pull, answer.location)
+            region = transfer.request.missing_parts[transfer.key][0]
+            source = LeasedRegion.from_lease(answer, transfer.version, transfer.key[1], region)
             on_end = partial(self._finish_read, answer.request_id)
             peer = transfer.owner.address
             transfer.read = BulkRead(peer, answer.access_key, source, transfer.get_memory(), on_end)

@@ -4,7 +4,7 @@ from functools import partial
 
 from reorder.node.context import EpochContext
 from reorder.node.transfer.events import BlockFailure, EventQueue, InputResolved
-from reorder.node.transfer.serving import MAX_INLINE_BYTES
+from reorder.node.transfer.serving import MAX_INLINE_BYTES, needs_lease
 from reorder.protocol.bulk import BulkRead, LeasedRegion, RetrySources
 from reorder.protocol.cluster import Member
 from reorder.protocol.grid import Region
@@ -18,6 +18,19 @@ HEAP_BYTE_WEIGHT = 4
 """The budget for parts is a share of the arena. The node's own heap has much less space."""
 
 
+class _Request:
+    """A Pull that its owner has open. A lease covers the whole block, so all large parts of it share one."""
+
+    __slots__ = ("id", "key", "lease", "owner", "transfers")
+
+    def __init__(self, request_id: RequestId, owner: Member, key: BlockKey) -> None:
+        self.id = request_id
+        self.owner = owner
+        self.key = key
+        self.lease: Lease | None = None
+        self.transfers: dict[Transfer, None] = {}
+
+
 class Transfer:
     """One part of a remote block. When it has arrived, exactly one of source and failure is set."""
 
@@ -26,14 +39,13 @@ class Transfer:
         "consumers",
         "failure",
         "first_owner",
-        "is_background",
         "is_repair",
         "key",
         "nbytes",
-        "owner",
+        "priority",
         "read",
         "region",
-        "request_id",
+        "request",
         "retries",
         "source",
         "version",
@@ -46,16 +58,16 @@ class Transfer:
         block: int,
         region: Region,
         is_repair: bool,
-        is_background: bool,
+        priority: tuple[bool, int],
     ) -> None:
-        self.first_owner = self.owner = owner
-        self.request_id: RequestId | None = None
-        """Of the Pull that owner still has open."""
+        self.first_owner = owner
+        self.request: _Request | None = None
         self.version = version
         self.key = (version.id, block)
         self.region = region
         self.is_repair = is_repair
-        self.is_background = is_background
+        self.priority = priority
+        """(is_background, number). Tasks request their inputs in program order."""
         self.nbytes = version.get_region_nbytes(region)
         self.read: BulkRead | None = None
         """While this is set, another process may write to buffer."""
@@ -89,10 +101,11 @@ class BlockFetcher:
         self._context = context
         self._store = context.store
         self._events = events
-        self._transfers: dict[int, Transfer] = {}
-        """By open request."""
+        self._requests: dict[int, _Request] = {}
+        self._lease_requests: dict[tuple[str, BlockKey], _Request] = {}
+        """By (address, block): those that a new transfer may join."""
         self._shared: dict[tuple[BlockKey, Region], Transfer] = {}
-        self._last_request_id = 0
+        self._last_request_id = self._transfer_count = 0
         self.reserved_bytes = 0
 
     def fetch_part(
@@ -117,22 +130,25 @@ class BlockFetcher:
                 if repair_source is None
                 else view.members[repair_source]
             )
-            transfer = Transfer(owner, version, block, region, repair_source is not None, is_background)
+            self._transfer_count += 1
+            priority = (is_background, self._transfer_count)
+            transfer = Transfer(owner, version, block, region, repair_source is not None, priority)
             if repair_source is None and not is_background:
                 self._shared[transfer.key, region] = transfer
             self.reserved_bytes += transfer.reserved_bytes
-            self._send_pull(transfer)
-        elif transfer.has_arrived:
+            self._request_part(transfer, owner)
+        if transfer.has_arrived:
             self._events.append(InputResolved(consumer, transfer.failure))
         transfer.consumers[consumer] = None
         return transfer
 
     def release_transfer(self, transfer: Transfer, consumer: object, is_corrupt: bool = False) -> None:
         del transfer.consumers[consumer]
-        if is_corrupt or not transfer.consumers:
-            self._end_request(transfer, is_corrupt)
+        if is_corrupt and transfer.request is not None:
+            self._close_request(transfer.request, is_corrupt=True)
         if transfer.consumers:
             return
+        self._leave_request(transfer)
         if self._shared.get((transfer.key, transfer.region)) is transfer:
             del self._shared[transfer.key, transfer.region]
         self.reserved_bytes -= transfer.reserved_bytes
@@ -142,47 +158,75 @@ class BlockFetcher:
             self._release_buffer(transfer)
 
     def handle_answer(self, answer: InlinePart | Lease | Missing) -> None:
-        if (transfer := self._transfers.get(answer.request_id)) is None:
+        if (request := self._requests.get(answer.request_id)) is None:
             return
-        if not isinstance(answer, Lease):
-            del self._transfers[answer.request_id]
-            transfer.request_id = None
+        if isinstance(answer, Lease):
+            request.lease = answer
+        else:
+            self._forget_request(request)
+        for transfer in list(request.transfers):
+            self._apply_answer(transfer, request.owner, answer)
+            self._announce_arrival(transfer)
+
+    def _apply_answer(self, transfer: Transfer, owner: Member, answer: InlinePart | Lease | Missing) -> None:
         try:
             if isinstance(answer, Missing):
-                self._handle_missing(transfer)
+                if owner is transfer.first_owner:
+                    transfer.failure = BlockFailure.from_lost_key(transfer.key)
+                else:
+                    self._retry_transfer(transfer, None)
             elif isinstance(answer, InlinePart):
                 self._store_part(transfer, answer.data)
             elif answer.access_key:
-                self._start_read(transfer, answer)
+                self._start_read(transfer, owner, answer)
             else:
                 transfer.source = answer.location
         except StorageFullError as error:
             transfer.failure = BlockFailure(FaultKind.STORAGE_FULL, str(error))
-        self._announce_arrival(transfer)
 
-    def _send_pull(self, transfer: Transfer) -> None:
-        context, owner = self._context, transfer.owner
-        self._last_request_id += 1
-        request_id = transfer.request_id = RequestId(self._last_request_id)
-        self._transfers[request_id] = transfer
-        pull = make_pull(context.epoch, request_id, transfer.version, transfer.key[1], transfer.region)
-        pull.shares_memory = owner.memory_domain == context.member.memory_domain
-        pull.is_repair = transfer.is_repair or owner is not transfer.first_owner
-        context.network.send(owner.address, pull)
+    def _request_part(self, transfer: Transfer, owner: Member) -> None:
+        """A retry takes a lease of its own, for which the owner looks at the block again."""
+        context = self._context
+        shares_memory = owner.memory_domain == context.member.memory_domain
+        may_share = (
+            transfer.retries is None
+            and not transfer.is_repair
+            and needs_lease(transfer.nbytes, shares_memory)
+        )
+        request = self._lease_requests.get((owner.address, transfer.key)) if may_share else None
+        if request is None:
+            self._last_request_id += 1
+            request = _Request(RequestId(self._last_request_id), owner, transfer.key)
+            self._requests[request.id] = request
+            if may_share:
+                self._lease_requests[owner.address, transfer.key] = request
+            pull = make_pull(context.epoch, request.id, transfer.version, transfer.key[1], transfer.region)
+            pull.shares_memory = shares_memory
+            pull.is_repair = transfer.is_repair or owner is not transfer.first_owner
+            context.network.send(owner.address, pull)
+        request.transfers[transfer] = None
+        transfer.request = request
+        if request.lease is not None:
+            self._apply_answer(transfer, owner, request.lease)
 
-    def _end_request(self, transfer: Transfer, is_corrupt: bool = False) -> None:
-        if (request_id := transfer.request_id) is not None:
-            del self._transfers[request_id]
-            transfer.request_id = None
+    def _leave_request(self, transfer: Transfer) -> None:
+        if (request := transfer.request) is not None:
+            transfer.request = None
+            del request.transfers[transfer]
+            if not request.transfers:
+                self._close_request(request)
+
+    def _close_request(self, request: _Request, is_corrupt: bool = False) -> None:
+        if request.id in self._requests:
+            self._forget_request(request)
             if self._context.is_current:
-                release = Release(self._context.epoch, request_id, is_corrupt)
-                self._context.network.send(transfer.owner.address, release)
+                release = Release(self._context.epoch, request.id, is_corrupt)
+                self._context.network.send(request.owner.address, release)
 
-    def _handle_missing(self, transfer: Transfer) -> None:
-        if transfer.owner is transfer.first_owner:
-            transfer.failure = BlockFailure.from_lost_key(transfer.key)
-        else:
-            self._retry_transfer(transfer, None)
+    def _forget_request(self, request: _Request) -> None:
+        del self._requests[request.id]
+        if self._lease_requests.get((request.owner.address, request.key)) is request:
+            del self._lease_requests[request.owner.address, request.key]
 
     def _store_part(self, transfer: Transfer, data: bytes) -> None:
         if transfer.nbytes <= MAX_INLINE_BYTES:
@@ -192,22 +236,21 @@ class BlockFetcher:
             self._store.get_memory(transfer.buffer)[:] = data
             transfer.source = transfer.buffer.location
 
-    def _start_read(self, transfer: Transfer, lease: Lease) -> None:
+    def _start_read(self, transfer: Transfer, owner: Member, lease: Lease) -> None:
         buffer = transfer.buffer = self._store.allocate(transfer.nbytes)
-        pull = make_pull(lease.epoch, lease.request_id, transfer.version, transfer.key[1], transfer.region)
         transfer.read = BulkRead(
-            transfer.owner.address,
+            owner.address,
             lease.access_key,
-            LeasedRegion.from_pull(pull, lease.location),
+            LeasedRegion.from_lease(lease, transfer.version, transfer.key[1], transfer.region),
             buffer.location,
             partial(self._finish_read, transfer, buffer),
-            transfer.is_background,
+            transfer.priority,
         )
         self._context.bulk.start_read(transfer.read)
 
     def _finish_read(self, transfer: Transfer, buffer: Buffer, error: OSError | None) -> None:
         transfer.read = None
-        self._end_request(transfer)
+        self._leave_request(transfer)
         if error is None and transfer.consumers:
             transfer.source = buffer.location
             self._announce_arrival(transfer)
@@ -227,8 +270,7 @@ class BlockFetcher:
             context.report_suspect(transfer.first_owner.address)
         else:
             context.tree.statistics["transfers_retried"] += 1
-            transfer.owner = owner
-            self._send_pull(transfer)
+            self._request_part(transfer, owner)
 
     def _release_buffer(self, transfer: Transfer) -> None:
         if transfer.buffer is not None:

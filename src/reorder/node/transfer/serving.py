@@ -17,6 +17,10 @@ MAX_REMOTE_INLINE_BYTES = 1 << 16
 """The same between hosts, where a lease costs another round trip and a data connection."""
 
 
+def needs_lease(nbytes: int, shares_memory: bool) -> bool:
+    return nbytes > (MAX_INLINE_BYTES if shares_memory else MAX_REMOTE_INLINE_BYTES)
+
+
 class OpenPull:
     """A Pull whose block is awaited, being verified or leased."""
 
@@ -55,7 +59,7 @@ class BlockServer:
                 self._close_pull(request)
             else:
                 self._waiters.wait_for_block(request, pull.key)
-        elif pull.shares_memory and request.nbytes > MAX_INLINE_BYTES:
+        elif pull.shares_memory and needs_lease(request.nbytes, True):
             request.lease = buffer
             self._context.network.send(request.peer, Lease(pull.epoch, pull.request_id, buffer.location))
         else:
@@ -85,7 +89,7 @@ class BlockServer:
     def _send_part(self, request: OpenPull, buffer: Buffer, memory: memoryview | None) -> None:
         context, pull, location = self._context, request.pull, buffer.location
         if memory is not None and request.is_open:
-            if request.nbytes > MAX_REMOTE_INLINE_BYTES:
+            if needs_lease(request.nbytes, pull.shares_memory):
                 request.lease = buffer
                 lease = Lease(pull.epoch, pull.request_id, location, context.bulk.access_key)
                 context.network.send(request.peer, lease)
