@@ -4,10 +4,12 @@ Each machine reads its own copy of the archive, and nothing is written. Every re
 """
 
 import os
+import socket
 import subprocess
 import sys
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from functools import partial
 from pathlib import Path
@@ -36,6 +38,7 @@ TARGETS = {
 """(shape, tile shape): 4 GB in 128 and in 2,392 tiles, and 128 GB."""
 ARCHIVE_TIME = 1_700_000_000
 """The modification time of every file, so that the copies are one source."""
+ROUND_SECONDS = 3
 BYTE_STATISTICS = ("bytes_replicated", "bytes_transferred", "bytes_read")
 
 shape_option = click.option("--shape", type=int, nargs=3, help="Months, rows, columns.  [default: by TARGET]")
@@ -164,6 +167,61 @@ def run_comparison(
     groups = {"precise Dask": " precise", "pipelined Dask": " pipelined"}
     speedups = comparison.compute_speedups(seconds, "reorder precise", groups)
     write_report(f"machines {target}", {"seconds": seconds, "speedups": speedups, "runs": runs}, output)
+
+
+@main.command("plain-tcp")
+@click.argument("hosts", nargs=-1, required=True)
+@click.option(
+    "--index", "own_index", type=click.IntRange(min=0), required=True, help="This machine in HOSTS."
+)
+@click.option("--port", type=click.IntRange(1, 65535), default=7300, show_default=True)
+@click.option("--megabytes", type=click.IntRange(min=1), default=120, show_default=True, help="Per machine.")
+@click.option("--peers", "peer_count", type=click.IntRange(min=1), help="[default: all others]")
+@click.option("--rounds", "round_count", type=click.IntRange(min=1), default=4, show_default=True)
+def time_plain_tcp(
+    hosts: tuple[str, ...],
+    own_index: int,
+    port: int,
+    megabytes: int,
+    peer_count: int | None,
+    round_count: int,
+) -> None:
+    """The network's roofline. Run it on all HOSTS at once; each prints the seconds of its rounds.
+
+    Each machine receives equal shares from the next --peers. The rounds start at multiples of ROUND_SECONDS
+    of the wall clock, and the slowest machine's time counts.
+    """
+    peer_count = peer_count or len(hosts) - 1
+    data = bytes(megabytes * 10**6 // peer_count)
+
+    def send_shares(connection: socket.socket) -> None:
+        with connection:
+            while connection.recv(1):
+                connection.sendall(data)
+
+    def receive_share(connection: socket.socket, buffer: bytearray) -> None:
+        connection.sendall(b"x")
+        if connection.recv_into(buffer, len(buffer), socket.MSG_WAITALL) != len(buffer):
+            raise ConnectionError(f"{connection.getpeername()} sent fewer than {len(buffer)} bytes")
+
+    with (
+        socket.create_server(("", port), backlog=peer_count) as listener,
+        ThreadPoolExecutor(2 * peer_count) as pool,
+    ):
+        time.sleep(ROUND_SECONDS)
+        peers = [hosts[(own_index + offset + 1) % len(hosts)] for offset in range(peer_count)]
+        connections = [socket.create_connection((host, port)) for host in peers]
+        for _ in peers:
+            pool.submit(send_shares, listener.accept()[0])
+        buffers, seconds = [bytearray(data) for _ in peers], []
+        for _ in range(round_count):
+            time.sleep(-time.time() % ROUND_SECONDS)
+            start = time.perf_counter()
+            list(pool.map(receive_share, connections, buffers))
+            seconds.append(time.perf_counter() - start)
+        for connection in connections:
+            connection.close()
+    print_line(" ".join(f"{value:.2f}" for value in seconds))
 
 
 @main.command("long-launch")
