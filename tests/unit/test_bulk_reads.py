@@ -1,8 +1,7 @@
 """Both ends of a data connection, on a real store and a loopback socket."""
 
+import asyncio
 import socket
-import threading
-from queue import SimpleQueue
 
 import numpy as np
 import pytest
@@ -10,9 +9,9 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from reorder.bulk import compression, requests
-from reorder.bulk.reading import ReadingThread
-from reorder.bulk.requests import RecordBudget, divide_region
-from reorder.bulk.serving import serve_connection
+from reorder.bulk.reading import ChunkReader
+from reorder.bulk.requests import divide_region
+from reorder.bulk.serving import ChunkServer
 from reorder.protocol.bulk import LeasedRegion
 from reorder.protocol.grid import select_region
 from reorder.storage.arena_mapping import ArenaMapping
@@ -29,59 +28,53 @@ class LeasedBlock:
         store.set_epoch(1)
         self.buffer = store.allocate(VALUES.nbytes)
         store.get_memory(self.buffer)[:] = VALUES.tobytes()
-        self.events = SimpleQueue()
-        with socket.create_server(("127.0.0.1", 0)) as listener:
-            self.reader_end = socket.create_connection(listener.getsockname())
-            self.owner_end = listener.accept()[0]
 
-    def start_owner(self):
+    def read_regions(self, regions, timeout=30, has_owner=True):
+        """Read regions as one chunk. Return its event and its targets."""
+        targets = [np.zeros_like(select_region(VALUES, region), order="C") for region in regions]
+        sources = [LeasedRegion(1, self.buffer.location, VALUES.shape, 4, region) for region in regions]
         arena = ArenaMapping(self.store.get_arena_descriptors()[0], writable=False)
-        arguments = (self.owner_end, ACCESS_KEY, {arena.token: arena}, RecordBudget())
-        threading.Thread(target=serve_connection, args=arguments, daemon=True).start()
 
-    def start_reader(self, timeout=30):
-        self.reader = ReadingThread(0, self.reader_end, ACCESS_KEY, timeout, RecordBudget(), self.events.put)
+        async def read_chunk():
+            events = asyncio.Queue()
+            reader, server = ChunkReader(events.put_nowait), ChunkServer(ACCESS_KEY, {arena.token: arena})
+            with socket.create_server(("127.0.0.1", 0)) as listener:
+                reader.open_connection(
+                    0, socket.create_connection(listener.getsockname()), ACCESS_KEY, timeout
+                )
+                if has_owner:
+                    server.add_connection(listener.accept()[0])
+                reader.add_chunk(0, sources, (target.reshape(-1).view(np.uint8).data for target in targets))
+                return await events.get()
 
-    def read_region(self, region):
-        """Return the event and the target."""
-        target = np.zeros_like(select_region(VALUES, region), order="C")
-        source = LeasedRegion(1, self.buffer.location, VALUES.shape, VALUES.itemsize, region)
-        self.reader.add_chunk([source], iter([target.reshape(-1).view(np.uint8).data]))
-        return self.events.get(timeout=60), target
+        return asyncio.run(read_chunk()), targets
 
 
 @pytest.fixture
 def block(tmp_path):
     with StoreHarness(tmp_path, 8 * MIB) as harness:
-        block = LeasedBlock(harness.store)
-        yield block
-        block.reader.close()
+        yield LeasedBlock(harness.store)
 
 
 @pytest.mark.parametrize("is_link_slow", [False, True])
-@pytest.mark.parametrize("region", [WHOLE_REGION, ((1, 6), (3, 190), (7, 290)), ((0, 6), (0, 200), (5, 6))])
-def test_region_arrives_and_is_compressed_only_on_a_slow_link(block, monkeypatch, region, is_link_slow):
+def test_regions_arrive_and_are_compressed_only_on_a_slow_link(block, monkeypatch, is_link_slow):
     monkeypatch.setattr(compression, "CODEC_BYTES_PER_SECOND", np.inf if is_link_slow else -1)
     monkeypatch.setattr(requests, "MAX_RECORD_BYTES", 1 << 16)
-    block.start_owner()
-    block.start_reader()
-    event, target = block.read_region(region)
-    np.testing.assert_array_equal(target, select_region(VALUES, region))
-    assert (event.is_complete, event.wire_bytes < target.nbytes) == (True, is_link_slow)
+    regions = [WHOLE_REGION, ((1, 6), (3, 190), (7, 290)), ((0, 6), (0, 200), (5, 6))]
+    event, targets = block.read_regions(regions)
+    for region, target in zip(regions, targets, strict=True):
+        np.testing.assert_array_equal(target, select_region(VALUES, region))
+    assert event.is_complete
+    assert (event.wire_bytes < sum(target.nbytes for target in targets)) == is_link_slow
 
 
 def test_read_is_void_once_the_owner_has_left_the_epoch_of_the_lease(block):
-    block.start_owner()
-    block.start_reader()
-    assert block.read_region(WHOLE_REGION)[0].is_complete
     block.store.set_epoch(2)
-    assert not block.read_region(WHOLE_REGION)[0].is_complete
+    assert not block.read_regions([WHOLE_REGION])[0].is_complete
 
 
 def test_silent_owner_is_reported_as_a_stall(block):
-    block.start_reader(timeout=0.05)
-    with block.owner_end:
-        assert block.read_region(WHOLE_REGION)[0].is_stalled
+    assert block.read_regions([WHOLE_REGION], timeout=0.05, has_owner=False)[0].is_stalled
 
 
 @settings(deadline=None)

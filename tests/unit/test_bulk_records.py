@@ -1,34 +1,51 @@
 """The record layer of data connections, with the test in the middle of both ends."""
 
+import asyncio
 import socket
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 
 import pytest
 
 from reorder.bulk import records
 from reorder.bulk.records import HEADER, SALT_BYTES, TAG_BYTES, RecordError, RecordKind, RecordStream
+from reorder.bulk.sockets import DataSocket
 
 ACCESS_KEY = bytes(range(32))
 PAYLOAD = b"sixteen bytes..."
 RECORD_BYTES = HEADER.size + len(PAYLOAD) + TAG_BYTES
 
 
+def connect_sockets():
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        return socket.create_connection(listener.getsockname(), timeout=30), listener.accept()[0]
+
+
 class InterceptedConnection:
     def __init__(self, stack, reader_key=ACCESS_KEY, owner_salt=None):
         """If owner_salt is given, the reader receives it instead of the owner's."""
-        owner_end, self.owner_tap = map(stack.enter_context, socket.socketpair())
-        reader_end, self.reader_tap = map(stack.enter_context, socket.socketpair())
-        with ThreadPoolExecutor(2) as pool:
-            owner = pool.submit(RecordStream, owner_end, ACCESS_KEY, is_owner=True)
-            reader = pool.submit(RecordStream, reader_end, reader_key, is_owner=False)
+        self.owner_tap, owner_end = map(stack.enter_context, connect_sockets())
+        self.reader_tap, reader_end = map(stack.enter_context, connect_sockets())
+        self.run = stack.enter_context(asyncio.Runner()).run
+
+        async def open_stream(end, access_key, is_owner):
+            return await RecordStream.open(DataSocket(end, 30), access_key, is_owner=is_owner)
+
+        def forward_salts():
             self.owner_salt = self.owner_tap.recv(SALT_BYTES)
             self.reader_tap.sendall(owner_salt or self.owner_salt)
             self.owner_tap.sendall(self.reader_tap.recv(SALT_BYTES))
-        self.owner, self.reader = owner.result(), reader.result()
+
+        async def open_streams():
+            owner, reader = (
+                open_stream(owner_end, ACCESS_KEY, True),
+                open_stream(reader_end, reader_key, False),
+            )
+            return await asyncio.gather(owner, reader, asyncio.to_thread(forward_salts))
+
+        self.owner, self.reader, _ = self.run(open_streams())
 
     def capture_record(self):
-        self.owner.send_record(RecordKind.DATA, PAYLOAD)
+        self.run(self.owner.send_record(RecordKind.DATA, PAYLOAD))
         return self.owner_tap.recv(RECORD_BYTES)
 
     def deliver_records(self, *chunks):
@@ -36,8 +53,8 @@ class InterceptedConnection:
         self.reader_tap.shutdown(socket.SHUT_WR)
 
     def receive_payload(self):
-        payload = bytearray(self.reader.receive_header(len(PAYLOAD))[1])
-        self.reader.receive_payload(memoryview(payload))
+        payload = bytearray(self.run(self.reader.receive_header(len(PAYLOAD)))[1])
+        self.run(self.reader.receive_payload(memoryview(payload)))
         return payload
 
 
@@ -87,7 +104,7 @@ def test_record_out_of_sequence_is_rejected(connection, order):
 @pytest.mark.parametrize("length", [0, 1, HEADER.size, RECORD_BYTES - TAG_BYTES, RECORD_BYTES - 1])
 def test_truncated_record_is_rejected(connection, length):
     connection.deliver_records(connection.capture_record()[:length])
-    with pytest.raises(RecordError, match="the connection ended"):
+    with pytest.raises(ConnectionError, match="the connection ended"):
         connection.receive_payload()
 
 
@@ -99,7 +116,7 @@ def test_replay_of_a_whole_connection_is_rejected(stack, connection):
 
 
 def test_reflected_record_is_rejected(connection):
-    connection.reader.send_record(RecordKind.DATA, PAYLOAD)
+    connection.run(connection.reader.send_record(RecordKind.DATA, PAYLOAD))
     connection.deliver_records(connection.reader_tap.recv(RECORD_BYTES))
     with pytest.raises(RecordError, match="failed authentication"):
         connection.receive_payload()

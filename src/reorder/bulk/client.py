@@ -43,10 +43,10 @@ Target = tuple[Location | memoryview, int]
 
 
 class ReadWorkers(Protocol):
-    """Whatever runs the ReadingThreads. Each opened connection ends in one ConnectionEnded."""
+    """Whatever runs a ChunkReader. Each opened connection ends in one ConnectionEnded."""
 
     def open_connection(
-        self, connection_id: int, connection: socket.socket, access_key: bytes, timeout: float
+        self, connection_id: int, tcp_socket: socket.socket, access_key: bytes, timeout: float
     ) -> None: ...
 
     def read_chunk(self, connection_id: int, sources: list[LeasedRegion], targets: list[Target]) -> None: ...

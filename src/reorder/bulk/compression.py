@@ -12,7 +12,7 @@ CODEC_BYTES_PER_SECOND = 500e6
 RATE_DECAY = 0.9
 """Per record. A busy receiver lowers single samples of the rate, so the estimate is a decaying maximum."""
 MAX_RATIO = 0.9
-SKIPPED_RECORD_COUNT = 15
+SKIPPED_RECORD_COUNT = 3
 """After a record that did not shrink to MAX_RATIO, this many are sent as they are."""
 MAX_SHUFFLE_BYTES = 16
 

@@ -1,27 +1,24 @@
-"""A transfer process: maps its node's arenas, and runs one thread for each data connection.
+"""A transfer process: maps its node's arenas, and runs its share of the data connections on one thread.
 
-The cipher, the codec, the copies and the socket calls all release the GIL. The node sends one command per
-packet, with the socket of a new connection attached, and receives one ReadEvent per packet.
+The node sends one command per packet, with the socket of a new connection attached, and receives one
+ReadEvent per packet. journal/bulk-transfer.md has the measurements of a thread per connection.
 """
 
-import ctypes
+import asyncio
 import socket
-import threading
 from collections.abc import Iterator
 from functools import partial
 
 from msgspec import Struct, msgpack
 
-from reorder.bulk.reading import ConnectionEnded, ReadEvent, ReadingThread
-from reorder.bulk.requests import MAX_REQUEST_BYTES, RecordBudget
-from reorder.bulk.serving import serve_connection
+from reorder.bulk.reading import ChunkReader
+from reorder.bulk.requests import MAX_REQUEST_BYTES
+from reorder.bulk.serving import ChunkServer
 from reorder.protocol.bulk import LeasedRegion
 from reorder.protocol.messages import Location
 from reorder.storage.arena_mapping import ArenaMapping
 
 MINIMUM_HUGE_PART_BYTES = 64 << 10
-THREAD_STACK_BYTES = 1 << 20
-_M_ARENA_MAX = -8
 
 
 class ServeConnection(Struct, tag=True, array_like=True):
@@ -50,35 +47,41 @@ TransferCommand = ServeConnection | OpenConnection | ReadChunk | CloseConnection
 
 def run_transfer_process(channel: socket.socket, arena_descriptors: list[int], access_key: bytes) -> None:
     """Return when the node closes channel."""
-    ctypes.CDLL(None).mallopt(_M_ARENA_MAX, 1)  # Otherwise each thread's heap keeps its freed buffers.
-    threading.stack_size(THREAD_STACK_BYTES)
+    # libuv cannot make a new loop in the fork of a process that has one.
+    with asyncio.Runner(loop_factory=asyncio.SelectorEventLoop) as runner:
+        runner.run(_execute_commands(channel, arena_descriptors, access_key))
+
+
+async def _execute_commands(channel: socket.socket, arena_descriptors: list[int], access_key: bytes) -> None:
+    from numcodecs import blosc
+
+    blosc.use_threads = False
     arenas = {arena.token: arena for arena in map(partial(ArenaMapping, writable=True), arena_descriptors)}
-    serving_budget, reading_budget = RecordBudget(), RecordBudget()
-    threads: dict[int, ReadingThread] = {}
-    decode_command = msgpack.Decoder(TransferCommand).decode
-
-    def send_event(event: ReadEvent) -> None:
-        if isinstance(event, ConnectionEnded):
-            with registration_lock:
-                del threads[event.connection_id]
-        channel.send(msgpack.encode(event))
-
-    registration_lock = threading.Lock()
-    while (packet := socket.recv_fds(channel, MAX_REQUEST_BYTES, 1))[0]:
-        match command := decode_command(packet[0]):
+    server = ChunkServer(access_key, arenas)
+    reader = ChunkReader(lambda event: channel.sendall(msgpack.encode(event)))
+    decode_command, is_readable = msgpack.Decoder(TransferCommand).decode, asyncio.Event()
+    asyncio.get_running_loop().add_reader(channel, is_readable.set)
+    while True:
+        try:
+            packet, attachments, _, _ = channel.recvmsg(
+                MAX_REQUEST_BYTES, socket.CMSG_LEN(4), socket.MSG_DONTWAIT
+            )
+        except BlockingIOError:
+            is_readable.clear()
+            await is_readable.wait()
+            continue
+        if not packet:
+            return
+        sockets = [socket.socket(fileno=memoryview(data).cast("i")[0]) for _, _, data in attachments]
+        match command := decode_command(packet):
             case ServeConnection():
-                arguments = (socket.socket(fileno=packet[1][0]), access_key, arenas, serving_budget)
-                threading.Thread(target=serve_connection, args=arguments, daemon=True).start()
-            case OpenConnection(connection_id, peer_key, timeout):
-                connection = socket.socket(fileno=packet[1][0])
-                with registration_lock:
-                    threads[connection_id] = ReadingThread(
-                        connection_id, connection, peer_key, timeout, reading_budget, send_event
-                    )
-            case ReadChunk() if thread := threads.get(command.connection_id):
-                thread.add_chunk(command.sources, _iterate_targets(arenas, command))
-            case CloseConnection() if thread := threads.get(command.connection_id):
-                thread.close()
+                server.add_connection(sockets[0])
+            case OpenConnection():
+                reader.open_connection(command.connection_id, sockets[0], command.access_key, command.timeout)
+            case ReadChunk():
+                reader.add_chunk(command.connection_id, command.sources, _iterate_targets(arenas, command))
+            case CloseConnection():
+                reader.close_connection(command.connection_id)
 
 
 def _iterate_targets(arenas: dict[int, ArenaMapping], chunk: ReadChunk) -> Iterator[memoryview]:

@@ -1,4 +1,4 @@
-"""AES-GCM records on a blocking socket. docs/security.md specifies the format and the keys.
+"""AES-GCM records. docs/security.md specifies the format and the keys.
 
     owner -> reader    salt
     reader -> owner    salt
@@ -9,7 +9,6 @@ nonce is the number of the record and is never sent: a replayed, reordered or om
 """
 
 import secrets
-import socket
 import struct
 from enum import IntEnum
 
@@ -18,6 +17,8 @@ from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from cryptography.hazmat.primitives.hashes import SHA256
 from cryptography.hazmat.primitives.kdf.hkdf import HKDF, HKDFExpand
+
+from reorder.bulk.sockets import DataSocket
 
 KEY_BYTES = SALT_BYTES = 32
 TAG_BYTES = 16
@@ -41,7 +42,7 @@ class RecordKind(IntEnum):
 
 
 class RecordError(ConnectionError):
-    """The peer closed the connection, or sent bytes that are not its next authentic record."""
+    """The peer sent bytes that are not its next authentic record."""
 
 
 class ScratchBuffer:
@@ -78,44 +79,50 @@ class _Direction:
 
 
 class RecordStream:
-    """For one thread. After any exception, close the connection."""
+    """One task may call send_record while another receives. After any exception, close the connection."""
 
-    def __init__(self, connection: socket.socket, access_key: bytes, *, is_owner: bool) -> None:
-        """Exchange the salts. The peer is authenticated by its first record."""
-        self.connection = connection
-        self.received_bytes = 0
+    def __init__(self, socket: DataSocket, outgoing: _Direction, incoming: _Direction) -> None:
+        self.socket = socket
+        self._outgoing = outgoing
+        self._incoming = incoming
         self._header = b""
         self._prefix = b""
         """The first PREFIX_BYTES of the next record, if they have been received."""
         self._ciphertext = ScratchBuffer()
         self._unsent_records: list[memoryview] = []
+
+    @classmethod
+    async def open(cls, socket: DataSocket, access_key: bytes, *, is_owner: bool) -> "RecordStream":
+        """Exchange the salts. The peer is authenticated by its first record."""
         own_salt, peer_salt = secrets.token_bytes(SALT_BYTES), bytearray(SALT_BYTES)
         if is_owner:
-            connection.sendall(own_salt)
-        self._receive_exactly(memoryview(peer_salt))
+            await socket.send_all([memoryview(own_salt)])
+        await socket.receive_exactly(memoryview(peer_salt))
         if not is_owner:
-            connection.sendall(own_salt)
+            await socket.send_all([memoryview(own_salt)])
         salt = own_salt + peer_salt if is_owner else bytes(peer_salt) + own_salt
         from_owner, from_reader = (_Direction(access_key, salt, sender) for sender in (b"owner", b"reader"))
-        self._outgoing, self._incoming = (from_owner, from_reader) if is_owner else (from_reader, from_owner)
+        return cls(socket, from_owner, from_reader) if is_owner else cls(socket, from_reader, from_owner)
 
     def queue_record(self, kind: RecordKind, payload: bytes | memoryview) -> None:
-        """Encrypt a record, and leave it for the next call to send. Until then, receive nothing."""
-        self._send_queued_records()
+        """Encrypt payload now. Call flush or send_record before the next queue_record or receive_payload."""
         record = self._ciphertext.get_view(PREFIX_BYTES + len(payload))
         self._unsent_records.append(self._encrypt_record(kind, payload, record))
 
-    def send_record(self, kind: RecordKind, payload: bytes = b"") -> None:
+    async def flush(self) -> None:
+        await self.socket.send_all(self._unsent_records)
+
+    async def send_record(self, kind: RecordKind, payload: bytes = b"") -> None:
         """Send a short record, in one system call with the queued one."""
         record = memoryview(bytearray(PREFIX_BYTES + len(payload)))
         self._unsent_records.append(self._encrypt_record(kind, payload, record))
-        self._send_queued_records()
+        await self.flush()
 
-    def receive_header(self, max_payload_bytes: int) -> tuple[int, int]:
+    async def receive_header(self, max_payload_bytes: int) -> tuple[int, int]:
         """Return (kind, payload length). Both are unauthenticated until receive_payload has returned."""
         if not self._prefix:
             prefix = bytearray(PREFIX_BYTES)
-            self._receive_exactly(memoryview(prefix))
+            await self.socket.receive_exactly(memoryview(prefix))
             self._prefix = bytes(prefix)
         self._header = self._prefix[: HEADER.size]
         kind, payload_bytes = HEADER.unpack(self._header)
@@ -123,7 +130,7 @@ class RecordStream:
             raise RecordError(f"payload_bytes={payload_bytes} exceeds max_payload_bytes={max_payload_bytes}")
         return kind, payload_bytes
 
-    def receive_payload(self, target: memoryview, has_successor: bool = False) -> None:
+    async def receive_payload(self, target: memoryview, has_successor: bool = False) -> None:
         """Fill target, whose length is the payload's. After an exception its content is arbitrary.
 
         With has_successor, the same system call receives the header of the next record.
@@ -131,7 +138,7 @@ class RecordStream:
         ciphertext_bytes = len(target) + TAG_BYTES
         received = self._ciphertext.get_view(ciphertext_bytes + has_successor * PREFIX_BYTES)
         received[:TAG_BYTES] = self._prefix[HEADER.size :]
-        self._receive_exactly(received[TAG_BYTES:])
+        await self.socket.receive_exactly(received[TAG_BYTES:])
         self._prefix = bytes(received[ciphertext_bytes:])
         cipher, nonce = self._incoming.start_record(len(target))
         try:
@@ -149,19 +156,3 @@ class RecordStream:
         cipher, nonce = self._outgoing.start_record(len(payload))
         cipher.encrypt_into(nonce, payload, header, record[HEADER.size :])
         return record
-
-    def _send_queued_records(self) -> None:
-        records = self._unsent_records
-        while records:
-            byte_count = self.connection.sendmsg(records)
-            while records and byte_count >= len(records[0]):
-                byte_count -= len(records.pop(0))
-            if byte_count:
-                records[0] = records[0][byte_count:]
-
-    def _receive_exactly(self, view: memoryview) -> None:
-        self.received_bytes += len(view)
-        while view:
-            if not (byte_count := self.connection.recv_into(view, len(view), socket.MSG_WAITALL)):
-                raise RecordError(f"the connection ended with {len(view)} bytes of a record missing")
-            view = view[byte_count:]

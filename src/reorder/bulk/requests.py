@@ -13,7 +13,7 @@ MAX_REQUEST_BYTES = 1 << 17
 MIN_RECORD_BYTES = 32 << 10
 MAX_RECORD_BYTES = 512 << 10
 RECORD_BUDGET_BYTES = 4 << 20
-"""The active connections of one direction of a process divide this. Each holds up to three records."""
+"""The active connections of one direction of a process divide this. Each holds one record."""
 
 
 class ChunkRequest(Struct, frozen=True, array_like=True, gc=False):
@@ -24,7 +24,7 @@ class ChunkRequest(Struct, frozen=True, array_like=True, gc=False):
 
 
 class RecordBudget:
-    """Bounds the memory of a process however many peers it has. Any thread may use it."""
+    """Bounds the memory of a process however many peers it has."""
 
     def __init__(self) -> None:
         self.active_connections: set[object] = set()

@@ -9,7 +9,7 @@ from typing import Any, Protocol
 
 import uvloop
 
-from reorder.bulk.threads import ThreadWorkers
+from reorder.bulk.in_process import InProcessWorkers
 from reorder.driver.core.machine import DriverCore
 from reorder.driver.settings import Settings
 from reorder.errors import ClusterError
@@ -59,7 +59,7 @@ class ThreadBackend:
             self._handle_link_failure,
             identity.name,
         )
-        self._bulk = ThreadWorkers(self._endpoint, self._count_bytes, self._schedule_advance).client
+        self._bulk = InProcessWorkers(self._endpoint, self._count_bytes, self._schedule_advance).client
         self.core = DriverCore(identity, connection.coordinators, self._endpoint, self._bulk, settings)
         self._handle_tick()
 

@@ -30,8 +30,6 @@ from reorder.transport.endpoint import Endpoint
 
 logger = logging.getLogger(__name__)
 
-CORES_PER_PROCESS = 4
-"""The threads of one process share a GIL between their calls."""
 MAX_EVENT_BYTES = 1 << 12
 
 _decode_event = msgpack.Decoder(ReadEvent).decode
@@ -60,17 +58,17 @@ class TransferPool:
         self.client = BulkClient(endpoint, self, core_count, on_bytes_received, on_activity)
         self._loop = asyncio.get_running_loop()
         self._arena_descriptors = arena_descriptors
-        slots = range(-(-core_count // CORES_PER_PROCESS))
+        slots = range(core_count)
         self._reading_slots, self._serving_slots = cycle(slots), cycle(slots)
         self._processes: dict[int, _TransferProcess] = {}
         self._process_by_connection: dict[int, _TransferProcess] = {}
         endpoint.router.services[SERVICE_NAME] = self._serve_connection
 
     def open_connection(
-        self, connection_id: int, connection: socket.socket, access_key: bytes, timeout: float
+        self, connection_id: int, tcp_socket: socket.socket, access_key: bytes, timeout: float
     ) -> None:
         process = self._process_by_connection[connection_id] = self._get_process(next(self._reading_slots))
-        self._send_command(process, OpenConnection(connection_id, access_key, timeout), connection)
+        self._send_command(process, OpenConnection(connection_id, access_key, timeout), tcp_socket)
 
     def read_chunk(self, connection_id: int, sources: list[LeasedRegion], targets: list[Target]) -> None:
         command = ReadChunk(connection_id, sources, cast("list[tuple[Location, int]]", targets))
