@@ -172,7 +172,7 @@ def test_list_arrays_names_the_holders_of_storage(client):
     assert (published.bytes_stored, published.retained_by) == (800, "published as 'kept'")
     assert (small.bytes_stored, small.variable_names) == (80, ("results['small']",))
     with pytest.raises(ro.ClusterMemoryError, match=rf"8,000 bytes from .*:{lineno} \(corner\)"):
-        ro.random.default_rng(0).random((1 << 22, 1 << 22), chunks=1 << 14)
+        ro.random.default_rng(0).random((1 << 22, 1 << 22), chunks=1 << 14).persist()
     assert corner.tolist() + results["small"].tolist() == [1] * 12
 
 

@@ -49,3 +49,14 @@ def test_persist_is_refused_and_a_smaller_result_is_stored(arrays):
     with pytest.raises(ro.ClusterMemoryError):
         (arrays[1] + 1).persist()
     assert type((arrays[1][:500] + 1).get_expression()) is Stored
+
+
+@pytest.mark.usefixtures("arrays")
+def test_random_array_has_the_tiles_of_a_stored_one():
+    def draw_rows(row_count):
+        return ro.random.default_rng(3).normal(size=(row_count, 1000), chunks=(300, 400))
+
+    large, small = draw_rows(60_000), draw_rows(900)
+    assert type(small.get_expression()) is Stored
+    np.testing.assert_array_equal(large[250:700, 390:].compute(), small[250:700, 390:].compute())
+    assert abs(large.std().item() - 1) < 1e-3

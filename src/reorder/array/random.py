@@ -5,7 +5,7 @@ They are therefore the same on any cluster and in any replay, but differ from Nu
 
 import itertools
 import operator
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from functools import partial
 from math import prod
 from typing import Any
@@ -16,15 +16,19 @@ from numpy.typing import NDArray
 from reorder.array.core.array import Array
 from reorder.array.core.chunking import normalize_chunks
 from reorder.array.core.creation import asarray, normalize_shape
+from reorder.array.core.lazy_results import count_output_bytes, defer_kernel
 from reorder.array.core.lowering import convert_input, create_array, find_session, load_input
+from reorder.array.core.redistribution import get_policy
 from reorder.array.core.views import broadcast_expression, make_broadcast_view
 from reorder.driver.launch import OutputSpec
 from reorder.primitives.execution import TaskContext
+from reorder.primitives.expressions import BoxContext, Expression
 from reorder.primitives.payload import pack_importable
+from reorder.primitives.regions import slice_array
 from reorder.primitives.stage import Operand, make_identity_axes
 from reorder.primitives.strips import CALL_STRIP_ELEMENTS, iterate_strips
 from reorder.primitives.tiling import make_single_tile
-from reorder.protocol.grid import get_chunk_counts, get_region_shape, ravel_index
+from reorder.protocol.grid import get_chunk_counts, get_relative_slices, ravel_index, split_region
 
 _VECTOR_METHODS = ("choice", "dirichlet", "multinomial", "multivariate_hypergeometric", "multivariate_normal")
 """Their parameters describe one distribution, and do not broadcast against size."""
@@ -40,26 +44,34 @@ class _TileSampler:
         self._key, self._method, self._scalars, self._names = key, method, scalars, names
         self._generator: np.random.Generator | None = None
 
-    def __call__(self, context: TaskContext, *parameters: NDArray[Any]) -> Any:
+    def __call__(self, context: TaskContext, *parameters: NDArray[Any]) -> None:
+        index = ravel_index(context.tile_index, get_chunk_counts(context.stage.loop.tiles))
+        self._draw_tile(index, len(context.tile_ranges), parameters, context.outputs[0])
+
+    def draw_box(self, context: BoxContext) -> None:
+        """The kernel of a draw that stays an expression, and whose parameters are scalars."""
+        tiles, region = context.call.tiles, context.region
+        for index, tile in split_region(tiles, region):
+            self._draw_tile(
+                index, len(tiles), (), slice_array(context.outputs[0], get_relative_slices(tile, region))
+            )
+
+    def _draw_tile(
+        self, index: int, ndim: int, parameters: Sequence[NDArray[Any]], output: NDArray[Any]
+    ) -> None:
         if self._generator is None:
             self._generator = np.random.Generator(np.random.Philox(0))
             self._state: Any = self._generator.bit_generator.state
             self._state["state"]["key"] = self._key
-        self._state["state"]["counter"][2] = ravel_index(
-            context.tile_index, get_chunk_counts(context.stage.loop.tiles)
-        )
+        self._state["state"]["counter"][2] = index
         self._generator.bit_generator.state = self._state
-        draw, shape = (
-            partial(getattr(self._generator, self._method), **self._scalars),
-            get_region_shape(context.region),
-        )
+        draw, shape = partial(getattr(self._generator, self._method), **self._scalars), output.shape[:ndim]
         if prod(shape) <= 2 * CALL_STRIP_ELEMENTS or self._method in _WHOLE_TILE_METHODS:
-            return draw(size=shape, **dict(zip(self._names, parameters, strict=True)))
-        (output,) = context.outputs
+            output[...] = draw(size=shape, **dict(zip(self._names, parameters, strict=True)))
+            return
         for strip in iterate_strips(shape, CALL_STRIP_ELEMENTS):
             arrays = {name: values[strip] for name, values in zip(self._names, parameters, strict=True)}
             output[strip] = draw(size=output[strip].shape, **arrays)
-        return None
 
 
 def _define_distribution(method: str, *parameters: str) -> Callable[..., Array]:
@@ -127,19 +139,22 @@ class Generator:
         previous = next((a.tiles for a in arrays.values() if isinstance(a, Array) and a.shape == shape), None)
         tiles = normalize_chunks(chunks, shape, dtype, previous)
         key = self.get_seed_sequence().generate_state(2, np.uint64)
-        kernel = pack_importable(_TileSampler(key, method, scalars, list(arrays)))
+        sampler = _TileSampler(key, method, scalars, list(arrays))
         axes = make_identity_axes(len(shape))
         with find_session(arrays.values()).begin_launch(method, fallible=bool(arrays)) as launch:
             operands = [
                 Operand(broadcast_expression(load_input(launch, value).expression, shape), axes)
                 for value in arrays.values()
             ]
-            loop, output = (
-                launch.plan_loop(tiles, operands),
-                OutputSpec((*shape, *vector_shape), dtype, (*axes, *[None] * len(vector_shape))),
-            )
-            (stored,) = launch.add_stage(loop, kernel, operands, [output], per_tile=True, takes_context=True)
-            return create_array(launch, stored, (*tiles, *make_single_tile(vector_shape)))
+            outputs = [OutputSpec((*shape, *vector_shape), dtype, (*axes, *[None] * len(vector_shape)))]
+            results: Sequence[Expression] | None = None
+            if not get_policy(launch).can_store(count_output_bytes(outputs)):
+                kernel = pack_importable(sampler.draw_box)
+                results = defer_kernel(launch, kernel, tiles, operands, outputs, takes_context=True)
+            if results is None:
+                loop, kernel = launch.plan_loop(tiles, operands), pack_importable(sampler)
+                results = launch.add_stage(loop, kernel, operands, outputs, per_tile=True, takes_context=True)
+            return create_array(launch, results[0], (*tiles, *make_single_tile(vector_shape)))
 
     def choice(
         self,

@@ -109,11 +109,9 @@ def _add_stage(
     is_last: bool,
     lazy_operands: bool,
 ) -> list[Stored]:
-    tiles, maps = _plan_results(loop, plan.axes, plan.keepdims) if is_last else _plan_states(loop, plan.axes)
-    shape, axes = (*get_grid_shape(tiles), *plan.trailing_shape), (*maps, *[None] * len(plan.trailing_shape))
-    outputs = [
-        OutputSpec(shape, dtype, axes) for dtype in (plan.result_dtypes if is_last else plan.state_dtypes)
-    ]
+    dtypes = plan.result_dtypes if is_last else plan.state_dtypes
+    shape, axes = _plan_output(loop, plan.axes, plan.keepdims, plan.trailing_shape, is_last)
+    outputs = [OutputSpec(shape, dtype, axes) for dtype in dtypes]
     return launch.add_stage(loop, kernel, operands, outputs, takes_context=True, lazy_operands=lazy_operands)
 
 
@@ -133,6 +131,7 @@ def finish_state(reducer: StateReducer, state: State) -> State:
     return (reducer.finish(state), *state[1:])
 
 
+@lru_cache(maxsize=1024)
 def get_result_tiles(tiles: Grid, axes: AxisTuple, keepdims: bool) -> Grid:
     return tuple(
         ((1, 1),) if axis in axes else chunks
@@ -141,6 +140,7 @@ def get_result_tiles(tiles: Grid, axes: AxisTuple, keepdims: bool) -> Grid:
     )
 
 
+@lru_cache(maxsize=1024)
 def _is_last_loop(loop: Loop, axes: AxisTuple) -> bool:
     block_counts = get_chunk_counts(loop.blocks)
     return all(block_counts[axis] == 1 for axis in axes)
@@ -155,13 +155,18 @@ def _join_reduced_tiles(loop: Loop, axes: AxisTuple) -> Loop:
 
 
 @lru_cache(maxsize=1024)
-def _plan_results(loop: Loop, axes: AxisTuple, keepdims: bool) -> tuple[Grid, Axes]:
-    """Return the tiles and the axes of the results of a loop that does not split axes into blocks."""
-    result_axes = [axis for axis in range(len(loop.tiles)) if keepdims or axis not in axes]
-    return (
-        get_result_tiles(loop.tiles, axes, keepdims),
-        tuple(None if axis in axes else AxisMap(axis) for axis in result_axes),
-    )
+def _plan_output(
+    loop: Loop, axes: AxisTuple, keepdims: bool, trailing_shape: tuple[int, ...], is_last: bool
+) -> tuple[tuple[int, ...], Axes]:
+    """Return the shape and the axes of the results of loop if is_last, and otherwise of its states."""
+    if is_last:
+        tiles, result_axes = get_result_tiles(loop.tiles, axes, keepdims), range(len(loop.tiles))
+        maps = tuple(
+            None if axis in axes else AxisMap(axis) for axis in result_axes if keepdims or axis not in axes
+        )
+    else:
+        tiles, maps = _plan_states(loop, axes)
+    return (*get_grid_shape(tiles), *trailing_shape), (*maps, *[None] * len(trailing_shape))
 
 
 @lru_cache(maxsize=1024)
