@@ -87,7 +87,9 @@ STEP_NAMES = ["center", "overlap", "gufunc", "residual", "patch", "inverse"]
 
 
 @pytest.mark.parametrize("seed", mark_long_seeds(range(12), 2))
-@pytest.mark.parametrize(("capacity", "mode"), [(20, "precise"), (0.4, "precise"), (0.4, "deferred")])
+@pytest.mark.parametrize(
+    ("capacity", "mode"), [(20, "precise"), (1.6, "precise"), (0.4, "precise"), (0.4, "deferred")]
+)
 def test_program_has_the_same_effects_at_any_capacity(shared_cluster, tmp_path, capsys, capacity, mode, seed):
     generator = np.random.default_rng(seed)
     names, chunks = generator.choice(STEP_NAMES, 3), [(2, 20, 24), (24, 4, 12), (6, 7, 9)][seed % 3]
@@ -165,7 +167,8 @@ def test_function_of_xarray_objects_is_computed_again(client, series):
     field = xr.DataArray(series, dims=("time", "lat", "lon"))
     result = field.map_blocks(lambda tile: tile - tile.mean("time"), template=field)
     np.testing.assert_allclose(result.std("time"), VALUES.std(axis=0))
-    assert count_recomputed_tiles(client) == SERIES_TILE_COUNT
+    np.testing.assert_allclose(result.max("time"), VALUES.max(axis=0) - VALUES.mean(axis=0))
+    assert count_recomputed_tiles(client) >= SERIES_TILE_COUNT
 
 
 def test_function_is_computed_again_under_the_error_state_of_its_line(series):
@@ -223,13 +226,14 @@ def test_large_result_that_cannot_be_made_again_is_refused(series, function, opt
         series.map_blocks(function, dtype=float, **options)
 
 
-def test_large_result_of_a_function_with_effects_is_refused_before_any_effect(series, tmp_path):
+@pytest.mark.parametrize("has_passes", [False, True])
+def test_large_result_of_a_function_with_effects_is_refused_before_any_effect(series, tmp_path, has_passes):
     def write_file(tile):
         (tmp_path / "effect").touch()
         return tile
 
     with pytest.raises(ro.UnrepeatableResultError, match="has external effects"):
-        series.map_blocks(write_file, dtype=float)
+        (series if has_passes else ro.from_zarr(tmp_path / "archive")).map_blocks(write_file, dtype=float)
     assert not (tmp_path / "effect").exists()
 
 

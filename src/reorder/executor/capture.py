@@ -115,13 +115,22 @@ class OutputCapture:
         warnings.showwarning = self._record_warning
 
     @contextmanager
-    def replace_environment(self, environment: Environment) -> Iterator[None]:
-        """Run part of a task under the environment of an earlier launch, which has shown its output."""
-        with self.discard_output(), warnings.catch_warnings(), np.errstate(), ExitStack() as stack:
-            self._apply_environment(environment)
-            with suppress(OSError):
-                stack.enter_context(chdir(environment.working_directory))
-            yield
+    def separate_output(self, environment: Environment) -> Iterator[list[tuple[str, str]]]:
+        """Run part of a task under the environment of another launch. On exit, the list has its records."""
+        self._drain_descriptors()
+        state = self._records, self._seen_warnings, self._character_count, self._is_truncated
+        self._records, self._seen_warnings, self._character_count, self._is_truncated = [], set(), 0, False
+        records: list[tuple[str, str]] = []
+        try:
+            with warnings.catch_warnings(), np.errstate(), ExitStack() as stack:
+                self._apply_environment(environment)
+                with suppress(OSError):
+                    stack.enter_context(chdir(environment.working_directory))
+                yield records
+        finally:
+            records += self.finish()
+            self._records, self._seen_warnings, self._character_count, self._is_truncated = state
+            self._is_active = True
 
     def get_tile_output(self) -> str:
         """Return the text of the current tile, which is kept even if the task's records were truncated."""

@@ -1,4 +1,4 @@
-"""Runs the function of a result that keeps only digests again, inside the task of a consumer."""
+"""Runs the function of a result that keeps only digests inside the task of a consumer."""
 
 from msgspec.structs import replace
 
@@ -7,21 +7,36 @@ from reorder.executor.messages import TaskRequest
 from reorder.executor.user_tasks import UserTaskMonitor
 from reorder.primitives.execution import BlockRun, get_user_manifest
 from reorder.primitives.recomputation import (
+    FirstRun,
+    Outputs,
     RecordedCall,
     RestartRequired,
     run_in_process,
 )
+from reorder.protocol.messages import TaskProperties
 
 
-def run_call_again(
-    monitor: UserTaskMonitor, capture: OutputCapture, request: TaskRequest, call: RecordedCall, run: BlockRun
-) -> None:
-    """Run call inside the task of request, as its own launch did, but without output."""
-    with capture.replace_environment(call.environment):
+def run_recorded_call(
+    monitor: UserTaskMonitor,
+    capture: OutputCapture,
+    request: TaskRequest,
+    call: RecordedCall,
+    run: BlockRun,
+    first_run: FirstRun | None,
+) -> Outputs:
+    """Run call inside the task of request as its own launch would, and return its output."""
+    with capture.separate_output(call.environment) as outputs:
         if (manifest := get_user_manifest(call.stage)) is None:
             run_in_process(call, run)
-            return
-        request = replace(request, environment=call.environment, return_time=0.0)
+            return outputs
+        if first_run and not (monitor.is_confined or manifest.is_stateless):
+            raise RuntimeError("an unconfined executor would not detect an external effect of the function")
+        request = replace(
+            request, environment=call.environment, return_time=first_run.return_time if first_run else 0.0
+        )
         if monitor.is_executor_stale(request, call.stage, manifest):
             raise RestartRequired
         monitor.run_function(request, call.stage, manifest, run, None)
+        if first_run and first_run.is_predicted and TaskProperties.READS_FILES in monitor.properties:
+            raise RuntimeError("a predicted function has read a file, which may change before its line")
+    return outputs

@@ -215,7 +215,7 @@ class UserTaskMonitor:
             is_sampled = (
                 is_complete and stage.per_tile and stage.outputs and not (on_failure or run.first_tile)
             )
-            if stage.digested and len(stage.outputs) == 1:
+            if stage.digested:
                 if is_complete and not on_failure:
                     self._check_repeatable(stage, run, kernel)
             elif is_sampled and is_cheap and not is_suspect and digest not in self._is_random:

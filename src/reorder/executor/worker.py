@@ -31,7 +31,7 @@ from reorder.executor.messages import (
     TaskResult,
     TaskStatus,
 )
-from reorder.executor.recomputation import run_call_again
+from reorder.executor.recomputation import run_recorded_call
 from reorder.executor.user_tasks import UserTaskMonitor
 from reorder.linux import request_kill_on_parent_exit
 from reorder.primitives.decoded_cache import decoded_cache, get_cache_capacity
@@ -107,7 +107,7 @@ class TaskRunner:
         manifest = None if request.is_probe else get_user_manifest(stage)
         if monitor.is_executor_stale(request, stage, manifest):
             return TaskResult(TaskStatus.STALE_EXECUTOR, 0, b"", [])
-        call_runner.run_call = partial(run_call_again, monitor, self._capture, request)
+        call_runner.run_call = partial(run_recorded_call, monitor, self._capture, request)
         decoded_cache.can_read = get_user_manifest(stage) is None
         decoded_cache.can_add = decoded_cache.can_read and stage.lazy_operands
         network_access.can_move_task = monitor.is_confined and manifest is None
@@ -188,9 +188,9 @@ class TaskRunner:
         hasher = OutputHasher(outputs, request.block)
         self._capture.begin(request.environment)
         try:
-            if stage.digested and request.side_effects:
-                raise make_refusal(stage, "has external effects, such as writing a file")
             run = BlockRun(stage, request.block, reader, outputs, self._progress, hasher.get_consumer())
+            if stage.digested and request.side_effects and not (manifest and manifest.is_stateless):
+                raise make_refusal(stage, "has external effects, such as writing a file")
             if manifest is not None and self._monitor is not None:
                 is_complete = self._monitor.run_function(request, stage, manifest, run, on_failure)
             else:

@@ -19,13 +19,22 @@ def find_usable_session() -> Session | None:
 class WriteBarrier:
     """The sessions that one write depends on. A fork of the client writes without any."""
 
-    def __init__(self, sessions: Iterable[Session] = ()) -> None:
-        """Raise the error of an earlier launch, before any file is touched."""
+    def __init__(self, sessions: Iterable[Session] = (), is_transaction: bool = False) -> None:
+        """Raise the error of an earlier launch, before any file is touched.
+
+        A transaction leaves the launches that are held for forwarding to its own tasks.
+        """
         self._sessions = set(sessions)
         if (current := find_usable_session()) is not None:
             self._sessions.add(current)
         for session in self._sessions:
-            session.wait_until_observable()
+            session.wait_until_observable(except_held=is_transaction)
+
+    def check_held_launches(self) -> None:
+        """Call this when a transaction ends: the error of a launch that precedes it takes precedence."""
+        for session in self._sessions:
+            if session.forwarder.awaits_consumer:
+                session.wait_until_observable()
 
     def protect_readers(self, replaced_paths: Collection[str], changed_files: Collection[str] = ()) -> None:
         for session in self._sessions:
@@ -34,7 +43,8 @@ class WriteBarrier:
     def start_commits(self) -> None:
         """Begin the copies that commit_launches waits for, so that they overlap the write."""
         for session in self._sessions:
-            session.start_commit()
+            if not session.forwarder.awaits_consumer:
+                session.start_commit()
 
     def commit_launches(self) -> None:
         """Call this before publishing: a replay would read the changed files, or write to staged ones."""

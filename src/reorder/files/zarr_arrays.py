@@ -98,7 +98,7 @@ def to_zarr(
     array = asarray(array)
     if array.dtype.hasobject:
         raise TypeError(f"dtype={array.dtype} holds Python objects, which to_zarr cannot store")
-    with begin_transaction(location, WriteBarrier([array.session])) as transaction:
+    with begin_transaction(location, WriteBarrier([array.session], is_transaction=True)) as transaction:
         transaction.check_replaceable(node_path)
         if not overwrite and transaction.has_entries(node_path):
             raise FileExistsError(

@@ -225,6 +225,7 @@ async def _has_item(iterator: Any) -> bool:
 def begin_transaction(location: Location, barrier: WriteBarrier) -> Iterator[ZarrTransaction]:
     """Yield a new transaction. The store is unchanged unless the block calls its commit method."""
     with ExitStack() as stack:
+        stack.callback(barrier.check_held_launches)
         area: StagingArea
         if isinstance(location, str):
             area = stack.enter_context(begin_directory_staging(location))

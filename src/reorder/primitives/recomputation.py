@@ -5,15 +5,15 @@ The function travels in a stored array of bytes, so that it never becomes part o
 
 from collections import Counter
 from collections.abc import Callable, Sequence
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
-from msgspec import Struct
+from msgspec import Struct, msgpack
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from reorder.errors import RecomputationError, UnrepeatableResultError
-from reorder.primitives.execution import PROGRESS_BYTES, BlockRun, load_kernel
+from reorder.primitives.execution import PROGRESS_BYTES, BlockRun, load_kernel, sent_results
 from reorder.primitives.expressions import Blockwise, BoxContext, Expression, Stored
 from reorder.primitives.stage import (
     Axes,
@@ -27,11 +27,12 @@ from reorder.primitives.stage import (
     make_decoder,
 )
 from reorder.primitives.tiling import make_single_tile
-from reorder.protocol.grid import Grid, get_chunk_counts, get_region_shape
+from reorder.protocol.grid import Grid, Region, get_chunk_counts, get_region_shape
 from reorder.protocol.identifiers import VersionSerial
 from reorder.protocol.version import Placement, Version, encode_dtype
 
 DIGEST_DTYPE = np.dtype(np.uint64)
+RECORDED_CHANNEL = "recorded tiles"
 RECOMPUTED_PREFIX = "tiles_recomputed "
 """Precedes the label of a launch in the name of a statistic."""
 UNREPEATABLE_ADVICE = (
@@ -43,6 +44,9 @@ _MISMATCH_ADVICE = (
     "change. Make that launch again"
 )
 _SINGLE_BLOCK = Placement(1, 1, 0)
+
+Outputs = list[tuple[str, str]]
+"""(channel, text), as in TaskOutput."""
 
 
 class RecordedCall(Struct, array_like=True):
@@ -59,15 +63,34 @@ class RestartRequired(BaseException):
     """The executor holds state that could change the result of the function."""
 
 
-def run_in_process(call: RecordedCall, run: BlockRun) -> None:
-    run.run_kernel(load_kernel(call.stage))
+class FirstRun(NamedTuple):
+    """Describes a launch whose function runs for the first time inside a consumer."""
+
+    return_time: float
+    """As in a Dispatch."""
+    is_predicted: bool = False
+
+
+class RecordedTiles(Struct, array_like=True):
+    """What such a run sends to the driver, on RECORDED_CHANNEL."""
+
+    serial: int
+    """Of the version that will hold the digests."""
+    box: Region
+    digests: bytes
+    outputs: Outputs
+
+
+def run_in_process(call: RecordedCall, run: BlockRun, first_run: FirstRun | None = None) -> Outputs:
+    run.run_kernel(load_kernel(call.stage, run.get_current_tile))
+    return []
 
 
 class CallRunner:
-    """An executor replaces run_call, in order to isolate the function and to discard its output."""
+    """An executor replaces run_call, in order to isolate the function and to withhold its output."""
 
     def __init__(self) -> None:
-        self.run_call: Callable[[RecordedCall, BlockRun], None] = run_in_process
+        self.run_call: Callable[[RecordedCall, BlockRun, FirstRun | None], Outputs] = run_in_process
         self.tile_counts: Counter[str] = Counter()
         """Of the running task, by the label of the launch."""
 
@@ -120,23 +143,60 @@ def recompute_tiles(
     *inputs: NDArray[Any],
 ) -> None:
     """Fill the outputs of context. label names the launch. Stored descriptions refer to this function."""
-    call, box = _decode_call(encoded_call.tobytes()), context.tile_ranges
-    origin = tuple([start for start, _ in box])
-    call.stage.loop = Loop(
-        call.stage.loop.tiles, make_single_tile(get_region_shape(box)), _SINGLE_BLOCK, origin
-    )
-    digests, progress = np.empty_like(expected_digests), memoryview(bytearray(PROGRESS_BYTES)).cast("q")
-    run = BlockRun(
-        call.stage, 0, lambda version, _: inputs[version.serial], [digests, *context.outputs], progress
+    run = _prepare_run(
+        call := _decode_call(encoded_call.tobytes()),
+        context,
+        digests := np.empty_like(expected_digests),
+        inputs,
     )
     try:
-        call_runner.run_call(call, run)
+        call_runner.run_call(call, run, None)
     except Exception as error:
         raise RecomputationError(
             f"{label} raised {error!r} when it was run again. {_MISMATCH_ADVICE}"
         ) from error
     call_runner.tile_counts[label] += run.tile_count
-    verify_digests(label, origin, digests, expected_digests)
+    verify_digests(label, call.stage.loop.origin, digests, expected_digests)
+
+
+def record_tiles(
+    serial: int,
+    first_run: FirstRun,
+    context: BoxContext,
+    encoded_call: NDArray[np.uint8],
+    _: Any,
+    *inputs: NDArray[Any],
+) -> None:
+    """Replaces recompute_tiles while the digests are not known, and sends them to the driver."""
+    call, digests = (
+        _decode_call(encoded_call.tobytes()),
+        np.empty(get_region_shape(context.tile_ranges), DIGEST_DTYPE),
+    )
+    outputs = call_runner.run_call(call, _prepare_run(call, context, digests, inputs), first_run)
+    sent_results.append(
+        (
+            RECORDED_CHANNEL,
+            msgpack.encode(RecordedTiles(serial, context.tile_ranges, digests.tobytes(), outputs)),
+        )
+    )
+
+
+def discard_values(values: NDArray[Any]) -> None:
+    """The kernel of a stage that only evaluates its operand."""
+
+
+def _prepare_run(
+    call: RecordedCall, context: BoxContext, digests: NDArray[Any], inputs: Sequence[NDArray[Any]]
+) -> BlockRun:
+    """Make the tiles of context the one block of call."""
+    box, progress = context.tile_ranges, memoryview(bytearray(PROGRESS_BYTES)).cast("q")
+    origin = tuple([start for start, _ in box])
+    call.stage.loop = Loop(
+        call.stage.loop.tiles, make_single_tile(get_region_shape(box)), _SINGLE_BLOCK, origin
+    )
+    return BlockRun(
+        call.stage, 0, lambda version, _: inputs[version.serial], [digests, *context.outputs], progress
+    )
 
 
 def verify_digests(label: str, origin: Sequence[int], actual: NDArray[Any], expected: NDArray[Any]) -> None:

@@ -55,7 +55,9 @@ def choose_retention(launch: Launch, kernel: Payload, tiles: Grid, nbytes: int) 
         cause = "has side_effects=True" if launch.properties.has_side_effects else "is irreproducible"
         launch.refusal_reason = f"The function {cause}, so {UNREPEATABLE_ADVICE}"
         return Retention.VALUES
-    if session.admission.reclaim_storage(int(nbytes / MAX_STORED_FRACTION)):
+    if not session.forwarder.awaits_consumer and session.admission.reclaim_storage(
+        int(nbytes / MAX_STORED_FRACTION)
+    ):
         return Retention.VALUES
     if nbytes > session.get_free_bytes():
         return Retention.DIGESTS

@@ -33,6 +33,8 @@ class LogRecord(Struct, gc=False):
     properties: LaunchProperties = LaunchProperties()
     large_payloads: Sequence[bytes] = ()
     """The pickled functions, constants and indices above MAX_INLINE_BYTES, once per occurrence."""
+    entry: Entry | None = None
+    """Of a fallible launch that is held in a batch. It is submitted by itself."""
 
     def count_bytes_per_copy(self, replica_count: int) -> int:
         """Return the storage that the launch needs, in which a temporary counts less: it has no backup."""

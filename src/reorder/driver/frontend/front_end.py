@@ -27,6 +27,7 @@ from reorder.driver.frontend.batch import LogRecord, build_entry, make_log_recor
 from reorder.driver.frontend.block_policy import BlockPolicy, FunctionCost
 from reorder.driver.frontend.deferred import is_in_deferred_block
 from reorder.driver.frontend.faults import FaultHistory
+from reorder.driver.frontend.forwarding import Forwarder
 from reorder.driver.frontend.interrupts import add_tile_note
 from reorder.driver.frontend.passes import PassPlanner, count_shared_bytes
 from reorder.driver.frontend.registers import RegisterFile
@@ -63,6 +64,7 @@ class FrontEnd:
         self._launch_reference: Callable[[], object] = lambda: None
         self._wait_until_attached()
         self._serial = secrets.randbits(62 - SERIAL_BITS) << SERIAL_BITS
+        self._temporary_serial = self._serial + (1 << SERIAL_BITS)
         inherited = self.channel.get_committed_values()
         self._inherited_versions = {version for value in inherited.values() for version in value.versions}
         self.use_queue(LaunchQueue(backend, self.channel, lock, RegisterFile(self, inherited)))
@@ -88,6 +90,7 @@ class FrontEnd:
         self.registers = queue.registers
         self.waiter = Waiter(queue, self.faults)
         self.admission = Admission(queue, self.waiter, self.faults)
+        self.forwarder = Forwarder(self)
         self._block_policy = BlockPolicy(queue.stop_runahead)
 
     @property
@@ -135,6 +138,11 @@ class FrontEnd:
     def allocate_serial(self) -> VersionSerial:
         self._serial += 1
         return VersionSerial(self._serial)
+
+    def _allocate_temporary_serial(self) -> VersionSerial:
+        """A predicted launch has no passes, so their versions must not shift the serials of later ones."""
+        self._temporary_serial -= 1
+        return VersionSerial(self._temporary_serial)
 
     def track_view(self, register: Register, parent: Any, view: Any) -> None:
         self.queue.views.track_view(register, parent, view)
@@ -221,40 +229,51 @@ class FrontEnd:
             self.check_versions(value.versions)
         caller = capture_caller_state(launch.module_name, launch.origin.lineno) if launch.stages else None
         record = make_log_record(launch, caller)
-        if record.properties.reads_sources and self._add_passes(launch):
-            record = make_log_record(launch, caller)
         for stage in record.stages:
             self.check_versions(stage.inputs)
+        if caller is not None and record.properties.is_fallible:
+            if self.forwarder.submit_launch(launch, record, caller, self._is_deferred(record)):
+                return
+            if record.properties.reads_sources and self.add_passes(launch):
+                record = make_log_record(launch, caller)
         self.admission.admit_launch(launch.origin, record, launch.refusal_reason)
         if caller is not None and record.properties.is_fallible:
             self._run_fallible_launch(launch, record, caller)
         else:
             self.queue.add_safe_launch(launch.origin, launch.writes, record)
 
-    def _add_passes(self, launch: Launch) -> bool:
+    def add_passes(self, launch: Launch) -> bool:
         """Buffer the reads that the tasks of launch would repeat. Return whether there are any."""
         if not (shared_bytes := count_shared_bytes(launch.stages)):
             return False
         result_bytes = count_peak_bytes(launch.stages)
-        if shared_bytes > self.get_buffer_bytes(result_bytes):
+        if shared_bytes > self.get_buffer_bytes(result_bytes) and not self.forwarder.awaits_consumer:
             # What earlier launches and dropped arrays still hold would make the passes smaller.
             self.waiter.wait_for_level(SyncLevel.OBSERVABLE)
         buffer_bytes = self.get_buffer_bytes(result_bytes)
-        PassPlanner(launch, buffer_bytes).rewrite_launch()
+        PassPlanner(launch, buffer_bytes, self._allocate_temporary_serial).rewrite_launch()
         return True
+
+    def _is_deferred(self, record: LogRecord) -> bool:
+        return self.mode == "deferred" and not record.properties.is_synchronous
+
+    def create_entry(self, launch: Launch, record: LogRecord) -> Entry:
+        """Return the entry of a fallible launch."""
+        self.queue.last_fallible_index = launch.origin.launch_index
+        entry = build_entry([record])
+        entry.side_effects = record.properties.has_side_effects
+        entry.stages_files = record.properties.stages_files
+        entry.is_deferred = self._is_deferred(record)
+        if launch.cost is not None:
+            launch.cost.offer_sample(entry)
+        if launch.reports_arguments and not self.queue.is_predicting:
+            entry.context = capture_arguments(find_user_call()[1])
+        return entry
 
     def _run_fallible_launch(self, launch: Launch, record: LogRecord, caller: CallerState) -> None:
         queue = self.queue
         queue.flush_batch(wakes=False)
-        queue.last_fallible_index = launch.origin.launch_index
-        entry = build_entry([record])
-        entry.side_effects = record.properties.has_side_effects
-        entry.stages_files = record.properties.stages_files
-        entry.is_deferred = self.mode == "deferred" and not record.properties.is_synchronous
-        if launch.cost is not None:
-            launch.cost.offer_sample(entry)
-        if launch.reports_arguments and not queue.is_predicting:
-            entry.context = capture_arguments(find_user_call()[1])
+        entry = self.create_entry(launch, record)
         if entry.is_deferred or queue.is_predicting:
             queue.submit_returned_launch(launch, entry)
             return

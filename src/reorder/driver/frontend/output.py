@@ -27,6 +27,8 @@ class OutputRelease:
         shown: set[tuple[str, str]] = set()
         while self.outputs:
             record, output = self.outputs.popleft()
+            if record.warning_state is None:
+                continue  # The launches that a forwarded pass replaces show its output.
             if record.origin is not previous:
                 previous, shown = record.origin, set()
             if output.channel in STREAM_CHANNELS:
@@ -34,7 +36,7 @@ class OutputRelease:
             elif output.channel == RESULT_CHANNEL:
                 if record.origin is self.result_origin:
                     self.results.append(output.text)
-            elif record.warning_state is not None and (output.channel, output.text) not in shown:
+            elif (output.channel, output.text) not in shown:
                 shown.add((output.channel, output.text))
                 # The warning of a lazy expression has the channel category@lineno@filename.
                 category, *site = output.channel.split("@", 2)

@@ -6,13 +6,14 @@ and the release of the buffers. The buffers of the next pass wait for that barri
 of tiles, so the least (stage, tile) that fails is the least tile.
 """
 
-from collections.abc import Hashable, Sequence
+from collections.abc import Callable, Hashable, Sequence
 from itertools import product
 from math import prod
 
 import numpy as np
 from msgspec.structs import replace
 
+from reorder.driver.frontend.forwarding_plan import replace_versions
 from reorder.driver.launch import Launch, OutputSpec, Value
 from reorder.primitives.buffers import iterate_slabs, make_region_view, plan_buffer_loop
 from reorder.primitives.expressions import (
@@ -47,6 +48,7 @@ from reorder.protocol.grid import (
     group_chunks,
     select_chunks,
 )
+from reorder.protocol.identifiers import VersionSerial
 from reorder.protocol.version import Placement, Version, encode_dtype
 
 INNER_BUFFER_WEIGHT = 1.5
@@ -69,10 +71,13 @@ def count_shared_bytes(stages: Sequence[Stage]) -> int:
 class PassPlanner:
     """Replaces the stages of one launch. Their outputs keep their versions, unless those would not fit."""
 
-    def __init__(self, launch: Launch, buffer_bytes: int) -> None:
+    def __init__(
+        self, launch: Launch, buffer_bytes: int, allocate_serial: Callable[[], VersionSerial]
+    ) -> None:
         """An output of up to buffer_bytes is assembled from its passes. A larger one concatenates them."""
         self._launch = launch
         self._buffer_bytes = buffer_bytes
+        self._allocate_serial = allocate_serial
         self._barrier: Operand | None = None
         self._joined: dict[Version, Expression] = {}
 
@@ -103,11 +108,7 @@ class PassPlanner:
             ]
 
     def _replace_joined(self, node: Expression) -> Expression:
-        if type(node) is Stored:
-            return self._joined.get(node.version, node)
-        old = node.get_children()
-        new = tuple(map(self._replace_joined, old))
-        return node if new == old else node.replace_children(new)
+        return replace_versions(node, self._joined.get)
 
     def _add_stage(
         self,
@@ -217,7 +218,7 @@ class PassPlanner:
 
     def _make_output(self, loop: Loop, spec: OutputSpec) -> Output:
         blocks = get_output_blocks(loop, spec.axes, spec.shape)
-        serial = self._launch.session.allocate_serial()
+        serial = self._allocate_serial()
         return Output(Version(serial, encode_dtype(spec.dtype), blocks, loop.placement), spec.axes)
 
     def _add_marker(self, stage: Stage) -> Stage:

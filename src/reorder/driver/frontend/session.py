@@ -85,6 +85,7 @@ class Session(FrontEnd):
         self.begin_operation(operation)
         self.queue.flush_batch()
         self.queue.stop_runahead("sync point")
+        self.forwarder.discard_predictions()
 
     def sync(self, durable: bool = False) -> None:
         """Wait until every launch has committed."""
@@ -106,10 +107,18 @@ class Session(FrontEnd):
                     value = register.get_value()
                     launch.assign(register, launch.evaluate(value.expression, value.tiles))
 
-    def wait_until_observable(self) -> None:
-        """Wait until the results of every launch may reach the program, or raise the first error."""
+    def wait_until_observable(self, except_held: bool = False) -> None:
+        """Wait until the results of every launch may reach the program, or raise the first error.
+
+        With except_held, the launches that deferred mode holds for forwarding stay held.
+        """
         self.check_open()
         with self.lock:
+            if except_held and self.forwarder.awaits_consumer and not self.is_predicting:
+                self.wait_until(
+                    lambda: self.channel.retired_load.launches == self.queue.submitted_load.launches
+                )
+                return
             self.enter_sync_point()
             self.waiter.wait_for_level(SyncLevel.OBSERVABLE)
 
@@ -243,6 +252,7 @@ class Session(FrontEnd):
                 for name, count in counts.items()
                 if name.startswith(RECOMPUTED_PREFIX)
             },
+            "launches_forwarded": self.forwarder.forwarded_count,
             "bytes_stored": self.channel.stored_bytes,
             "bytes_gathered": self._bytes_gathered,
             "node_count": len(view.members) if view else 0,

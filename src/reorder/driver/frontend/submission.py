@@ -6,7 +6,7 @@ apply_steps. The only state that spans calls is an unconfirmed entry, which any 
 
 import time
 from _thread import RLock
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from typing import Any, Protocol
 
 from reorder.driver.backend import Backend
@@ -24,6 +24,8 @@ MAX_BATCH_STAGES = 128
 BATCH_IDLE_SECONDS = 0.001
 MAX_BATCH_SECONDS = 0.05
 MAX_PREDICTED_BATCH_SECONDS = 0.25
+MAX_HOLD_SECONDS = 1.0
+"""A deferred launch that keeps only digests waits this long for a consumer. See forwarding.py."""
 
 
 class Runahead(Protocol):
@@ -36,6 +38,12 @@ class Runahead(Protocol):
 
     def send_prediction(self, entry: Entry) -> None:
         """Called in the child for each entry that has stages."""
+
+    def look_ahead(self) -> list[bytes]:
+        """Fork, and return the messages of the child once it has ended. This also returns in the child."""
+
+    def send_message(self, data: bytes) -> None:
+        """Called in the child of look_ahead."""
 
     def stop(self, reason: str) -> None:
         """End the child and discard its predictions. Does not return in the child."""
@@ -64,7 +72,7 @@ class LaunchQueue:
         """submitted_load plus the load of batch."""
         self._withdrawal_steps: list[Step] = []
         self._batch_stage_count = 0
-        self._batch_start = self._batch_end = 0.0
+        self._batch_start = self._batch_end = self._hold_deadline = 0.0
         self._is_batch_timer_armed = False
 
     def _plan_command(self, command: CoreCall) -> Step:
@@ -125,19 +133,38 @@ class LaunchQueue:
     def flush_batch(self, wakes: bool = True) -> None:
         """Pass wakes=False if another command follows at once."""
         self.log_drops()
-        if self.batch:
-            self._submit_entry(build_entry(self.batch), [], wakes)
+        while self.batch:
+            if self._hold_deadline and (entry := self.batch[0].entry):
+                self._submit_entry(entry, [], wakes, self.batch[1:])
+            else:
+                held = (index for index, record in enumerate(self.batch) if record.entry)
+                count = next(held, len(self.batch)) if self._hold_deadline else len(self.batch)
+                self._submit_entry(build_entry(self.batch[:count]), [], wakes, self.batch[count:])
+        self._hold_deadline = 0.0
 
-    def submit_returned_launch(self, launch: Launch, entry: Entry) -> None:
-        """Submit a fallible launch whose call does not wait. The batch must be empty."""
+    def _record_return(self, launch: Launch, entry: Entry) -> None:
         for stage in () if self.is_predicting else launch.stages:
             if stage.kernel is not None:
                 wait_until_files_are_old(stage.kernel.get_manifest())
         entry.return_time = time.time()
+
+    def hold_launch(self, launch: Launch, record: LogRecord) -> None:
+        """Add a deferred fallible launch to the batch. Its tasks count only from the flush on."""
+        assert record.entry is not None
+        self._record_return(launch, record.entry)
+        steps = self._plan_writes(launch.origin, launch.writes)
+        steps += plan_assignments(
+            self, load=self.load.add(Load(1)), _hold_deadline=self.backend.get_time() + MAX_HOLD_SECONDS
+        )
+        apply_steps([*steps, (self.batch.append, record)])
+
+    def submit_returned_launch(self, launch: Launch, entry: Entry) -> None:
+        """Submit a fallible launch whose call does not wait. The batch must be empty."""
+        self._record_return(launch, entry)
         self._submit_entry(entry, self._plan_writes(launch.origin, launch.writes))
 
     def submit_unconfirmed_entry(self, entry: Entry) -> None:
-        """Submit an entry that cannot retire before confirm_launch. The batch must be empty.
+        """Submit an entry that cannot retire before confirm_launch. It precedes the batch.
 
         The caller's wait wakes the I/O thread.
         """
@@ -145,14 +172,15 @@ class LaunchQueue:
         withdrawal_steps = plan_assignments(
             self,
             submitted_load=self.submitted_load,
-            load=self.submitted_load,
+            load=self.load,
             _withdrawal_steps=[],
         )
         withdrawal_steps.append(self._plan_command(self.channel.make_cancellation(entry)))
-        self._submit_entry(entry, [(setattr, self, "_withdrawal_steps", withdrawal_steps)], wakes=False)
+        self._submit_entry(entry, [(setattr, self, "_withdrawal_steps", withdrawal_steps)], False, self.batch)
 
-    def confirm_launch(self, launch: Launch, entry: Entry) -> None:
+    def confirm_launch(self, launch: Launch, entry: Entry, is_counted: bool = True) -> None:
         steps = self._plan_writes(launch.origin, launch.writes)
+        steps += [] if is_counted else plan_assignments(self, launch_count=self.launch_count)
         steps += (setattr, entry, "is_confirmed", True), (setattr, self, "_withdrawal_steps", [])
         apply_steps(steps)
 
@@ -163,12 +191,14 @@ class LaunchQueue:
         self.channel.wake()
         return bool(steps)
 
-    def _submit_entry(self, entry: Entry, steps: list[Step], wakes: bool = True) -> None:
+    def _submit_entry(
+        self, entry: Entry, steps: list[Step], wakes: bool = True, remaining: Sequence[LogRecord] = ()
+    ) -> None:
         entry.ordinal = self.ordinal + bool(entry.records)
         entry.end_load = self.submitted_load.add(entry.load)
         steps += plan_assignments(
             self,
-            batch=[],
+            batch=list(remaining),
             _batch_stage_count=0,
             ordinal=entry.ordinal,
             submitted_load=entry.end_load,
@@ -224,7 +254,7 @@ class LaunchQueue:
             self._try_flush()
 
     def _try_flush(self) -> bool:
-        if not self.lock.acquire(blocking=False):
+        if self.backend.get_time() < self._hold_deadline or not self.lock.acquire(blocking=False):
             return False
         try:
             if not self.is_closed:

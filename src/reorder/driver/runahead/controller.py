@@ -20,8 +20,11 @@ from reorder.driver.runahead.loops import is_inside_for_loop
 from reorder.driver.runahead.policy import ForkPolicy
 from reorder.driver.runahead.predictor import (
     CHILD_TIMEOUT_SECONDS,
+    LOOKAHEAD_SECONDS,
     Predictor,
     exit_with_reason,
+    read_messages,
+    write_message,
     write_prediction,
 )
 from reorder.driver.runahead.repetition import RepetitionPredictor
@@ -91,6 +94,7 @@ class RunaheadController:
         """Set on the I/O thread after a misprediction or a squash."""
         self._unreaped: list[Predictor] = []
         self._child_descriptor = -1
+        self._is_looking_ahead = False
         self._fork_count = 0
         self._fork_seconds = 0.0
         self._stop_counts: Counter[str] = Counter()
@@ -261,7 +265,31 @@ class RunaheadController:
         self._stop_counts[reason] += 1
         self._last_stop = reason
 
+    def look_ahead(self) -> list[bytes]:
+        self.stop("forwarding")
+        if not self._is_confinable or _is_debugger_attached():
+            return []
+        self._backend.wait_until(lambda: True, WAIT_SLICE_SECONDS)
+        start = time.thread_time()
+        try:
+            fork = fork_confined(CHILD_MEMORY_BYTES, LOOKAHEAD_SECONDS)
+        except OSError:
+            self._record_stop("fork failed")
+            return []
+        if fork.pid == 0:
+            self.is_child = self._is_looking_ahead = self._front_end.is_predicting = True
+            self._child_descriptor = fork.descriptor
+            return []
+        self._fork_count += 1
+        self._fork_seconds += time.thread_time() - start
+        return read_messages(fork)
+
+    def send_message(self, data: bytes) -> None:
+        write_message(self._child_descriptor, data)
+
     def send_prediction(self, entry: Entry) -> None:
+        if self._is_looking_ahead:
+            return
         if entry.side_effects or self._core.kernels.has_effectful_kernel(entry):
             exit_with_reason("side effects")
         if self._core.kernels.has_file_reading_kernel(entry):

@@ -8,6 +8,7 @@ import struct
 import threading
 import time
 from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 from typing import NoReturn
 
@@ -19,6 +20,8 @@ from reorder.primitives.stage import encode_inline, make_decoder
 
 CHILD_TIMEOUT_SECONDS = 10.0
 """The fork ends if it computes for this long without a launch."""
+LOOKAHEAD_SECONDS = 2.0
+"""The longest that a launch is delayed while a fork looks for its consumer."""
 MAX_DEPTH = 64
 """Entries by which the predictions may lead the real driver."""
 MAX_PREDICTION_BYTES = 1 << 22
@@ -54,10 +57,38 @@ def write_prediction(descriptor: int, entry: Entry) -> None:
     if len(data) > MAX_PREDICTION_BYTES:
         exit_with_reason("large argument")
     set_child_timeout(0)
+    write_message(descriptor, data)
+    set_child_timeout(CHILD_TIMEOUT_SECONDS)
+
+
+def write_message(descriptor: int, data: bytes) -> None:
     remaining = memoryview(_LENGTH.pack(len(data)) + data)
     while remaining:
         remaining = remaining[os.write(descriptor, remaining) :]
-    set_child_timeout(CHILD_TIMEOUT_SECONDS)
+
+
+def read_messages(fork: ConfinedFork) -> list[bytes]:
+    """In the real driver: return what fork writes within LOOKAHEAD_SECONDS, and reap it."""
+    buffer, deadline, poller = bytearray(), time.monotonic() + LOOKAHEAD_SECONDS, select.poll()
+    try:
+        poller.register(fork.descriptor, select.POLLIN)
+        while poller.poll(1000 * max(0.0, deadline - time.monotonic())) and (
+            data := os.read(fork.descriptor, 1 << 16)
+        ):
+            buffer += data
+    finally:
+        fork.kill()
+        fork.reap()
+    return list(iter(partial(_take_message, buffer), None))
+
+
+def _take_message(buffer: bytearray) -> bytes | None:
+    """Remove and return the first message, if buffer has all of it."""
+    if len(buffer) < _LENGTH.size or len(buffer) < (end := _LENGTH.size + _LENGTH.unpack_from(buffer)[0]):
+        return None
+    data = bytes(buffer[_LENGTH.size : end])
+    del buffer[:end]
+    return data
 
 
 def _describe_exit_code(code: int) -> str:
@@ -128,11 +159,8 @@ class Predictor:
             self._check_page_faults()
             if self.predicted_ordinal - self.driver_ordinal >= MAX_DEPTH:
                 time.sleep(_MONITOR_INTERVAL_SECONDS / 4)
-            elif len(buffer) >= _LENGTH.size and len(buffer) >= (
-                end := _LENGTH.size + _LENGTH.unpack_from(buffer)[0]
-            ):
-                prediction = _decode_prediction(bytes(buffer[_LENGTH.size : end]))
-                del buffer[:end]
+            elif (message := _take_message(buffer)) is not None:
+                prediction = _decode_prediction(message)
                 self.predicted_ordinal, self.progress_time = prediction.ordinal, time.monotonic()
                 self._prediction_count += 1
                 self._on_prediction(self, prediction)

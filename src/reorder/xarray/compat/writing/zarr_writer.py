@@ -33,7 +33,7 @@ def write_zarr(write: Callable[..., Any], data: Tree, store: Any, options: dict[
     location, root_path = resolve_location(MemoryStore() if store is None else store, storage_options)
     group = join_key(root_path, (options.get("group") or "").strip("/"))
     is_computed, store_options = options.pop("compute", True), options.get("chunkmanager_store_kwargs")
-    barrier = WriteBarrier(get_sessions(data))
+    barrier = WriteBarrier(get_sessions(data), is_transaction=True)
     if all(isinstance(array, Array) for array in get_chunked_arrays(data)):
         # A task writes whole files, and concurrent writers of one file are detected.
         options.update(safe_chunks=False, align_chunks=False)

@@ -1,0 +1,386 @@
+"""Runs launches that keep only digests in the same pass as their consumer, so that each function runs once.
+
+The later launches are known because deferred mode has held the earlier ones back, or because a fork has
+predicted them. The pass is a launch of its own, which precedes them all and which the program cannot see. If
+it succeeds, each launch adopts its digests or results. If it fails or stalls, it is withdrawn, and they run
+one by one as if it had not existed. Every error therefore comes from an ordinary launch.
+See journal/recomputed-results.md.
+"""
+
+from collections import deque
+from collections.abc import Callable, Sequence
+from typing import Any, NamedTuple, Protocol
+
+import numpy as np
+from msgspec.structs import replace
+from numpy.typing import NDArray
+
+from reorder.driver.call_site import CallerState
+from reorder.driver.core.requests import SyncLevel
+from reorder.driver.entry import Entry, EntryState, Failure, Load, StageRecord
+from reorder.driver.frontend.batch import LogRecord, build_entry, make_log_record
+from reorder.driver.frontend.forwarding_plan import (
+    ForwardedPass,
+    ForwardingPlanner,
+    LaunchPlan,
+    assemble_producer_results,
+    make_launch_plan,
+    replace_versions,
+)
+from reorder.driver.frontend.submission import LaunchQueue
+from reorder.driver.frontend.waiting import Waiter
+from reorder.driver.launch import Launch, LaunchProperties, LaunchSink, Origin, Register, Value
+from reorder.primitives.expressions import Stored, get_versions
+from reorder.primitives.recomputation import RECORDED_CHANNEL, FirstRun
+from reorder.primitives.stage import Stage, count_peak_bytes, encode_inline, make_decoder
+from reorder.protocol.messages import FIRST_TASK_KEY, TaskFault, TaskOutput
+
+MAX_PRODUCERS = 16
+MAX_PAYLOAD_BYTES = 4 << 20
+"""Of the functions, constants and uploads of a launch that takes part."""
+
+STALL_SECONDS = 20.0
+"""A pass is withdrawn if no task finishes for this long, plus the time for which tasks have been finishing.
+
+A younger function that never returns must not hide the error of an older one.
+"""
+
+MAX_FAILED_PRODUCERS = 64
+
+_decode_plan = make_decoder(LaunchPlan)
+
+
+class ForwardingSession(LaunchSink, Protocol):
+    """The part of a session that a Forwarder uses."""
+
+    queue: LaunchQueue
+    waiter: Waiter
+
+    def get_free_bytes(self) -> int: ...
+
+    def add_passes(self, launch: Launch) -> bool: ...
+
+    def create_entry(self, launch: Launch, record: LogRecord) -> Entry: ...
+
+
+class _Result(NamedTuple):
+    """What a launch adopts."""
+
+    digests: NDArray[np.uint64] | None
+    registers: dict[int, Register]
+    """Of a consumer, by the serial of the version whose value each holds."""
+    outputs: list[tuple[str, Any]]
+
+
+class _HeldLaunch(NamedTuple):
+    record: LogRecord
+    plan: LaunchPlan
+
+
+class Forwarder:
+    def __init__(self, session: ForwardingSession) -> None:
+        self._session = session
+        self._held: list[_HeldLaunch] = []
+        """The producers that deferred mode has held back. Those that have left the batch no longer count."""
+        self._predicted: deque[tuple[bytes, _Result | None]] = deque()
+        """The key and the result of each launch that is expected next."""
+        self._failed_calls: deque[int] = deque(maxlen=MAX_FAILED_PRODUCERS)
+        """The retry of one of these runs alone, so that it adopts the tiles that had finished."""
+        self._lookahead_count = 0
+        """In the fork: the producers so far."""
+        self.forwarded_count = 0
+
+    @property
+    def awaits_consumer(self) -> bool:
+        """Whether a wait for earlier launches would prevent their forwarding."""
+        return bool(self._lookahead_count or self._get_held_launches())
+
+    def _get_held_launches(self) -> list[_HeldLaunch]:
+        if self._held and not any(record is self._held[0].record for record in self._session.queue.batch):
+            self._held = []
+        return self._held
+
+    def discard_predictions(self) -> None:
+        self._predicted.clear()
+
+    def submit_launch(
+        self, launch: Launch, record: LogRecord, caller: CallerState, is_deferred: bool
+    ) -> bool:
+        """Return whether the fallible launch has been dealt with. Otherwise it is unchanged."""
+        queue, is_producer = self._session.queue, any(stage.digested for stage in launch.stages)
+        if not (is_producer or self._predicted or self.awaits_consumer):
+            return False
+        if queue.is_predicting and not self._lookahead_count:
+            queue.stop_runahead("sync point")
+        nbytes = sum(map(len, set(record.large_payloads))) + sum(
+            item.nbytes for item in launch.uploads.values()
+        )
+        plan = None
+        if nbytes <= MAX_PAYLOAD_BYTES and not (
+            record.properties.has_side_effects or caller.has_error_handler
+        ):
+            plan = make_launch_plan(launch, [item.environment for item in record.stages])
+        if self._lookahead_count:
+            self._continue_lookahead(launch, None if record.properties.stages_files else plan)
+            return True
+        if self._predicted and (plan is None or self._predicted[0][0] != plan.compute_key()):
+            self.discard_predictions()
+        if is_producer and is_deferred and plan and not self._predicted and len(self._held) < MAX_PRODUCERS:
+            self._hold_launch(launch, plan, caller)
+            return True
+        if self._get_held_launches():
+            result = self._forward_held_launches(None if is_producer else plan, record.properties, caller)
+        else:
+            if is_producer and plan and not self._predicted and self._look_ahead(launch, plan, caller):
+                return True
+            result = self._predicted.popleft()[1] if self._predicted else None
+        if result is not None:
+            self._adopt_result(launch, record, result)
+        return result is not None
+
+    # Deferred mode
+
+    def _hold_launch(self, launch: Launch, plan: LaunchPlan, caller: CallerState) -> None:
+        session = self._session
+        if not self._get_held_launches():
+            session.queue.flush_batch()
+        session.add_passes(launch)
+        record = make_log_record(launch, caller)
+        record.entry = session.create_entry(launch, record)
+        session.queue.hold_launch(launch, record)
+        if [value.expression for _, value in launch.writes] == plan.results:
+            self._held.append(_HeldLaunch(record, plan))
+        else:
+            session.queue.flush_batch()
+
+    def _forward_held_launches(
+        self, consumer: LaunchPlan | None, properties: LaunchProperties, caller: CallerState
+    ) -> _Result | None:
+        """Submit the held launches, and return the result of consumer if they have been forwarded to it."""
+        queue, held = self._session.queue, self._held
+        records = [item.record for item in held]
+        plans = [*[item.plan for item in held], *([consumer] if consumer else [])]
+        first_runs = [FirstRun(record.entry.return_time if record.entry else 0.0) for record in records]
+        results = self._run_pass(
+            records[0].stages[0].origin, plans, first_runs, properties.stages_files, caller
+        )
+        # Output is shown after all of these launches, which would be out of order if one of them printed too.
+        if None in results[: len(held)] and any(item and item.outputs for item in results[: len(held)]):
+            results = [None] * len(plans)
+        adopted = {
+            id(item.record): (item, result) for item, result in zip(held, results, strict=False) if result
+        }
+        queue.batch = [
+            _make_adopted_record(record, adopted[id(record)][0].plan.stages, adopted[id(record)][1])
+            if id(record) in adopted
+            else record
+            for record in queue.batch
+        ]
+        queue.flush_batch()
+        self.forwarded_count += len(adopted)
+        self._show_outputs([(item.record.stages[0], result) for item, result in adopted.values()])
+        return results[-1] if consumer else None
+
+    # Precise mode
+
+    def _look_ahead(self, launch: Launch, plan: LaunchPlan, caller: CallerState) -> bool:
+        """Predict the launches after the producer launch, and run their pass. Return True in the fork."""
+        queue = self._session.queue
+        if queue.runahead is None or _identify_call(plan) in self._failed_calls:
+            return False
+        queue.flush_batch()
+        messages = queue.runahead.look_ahead()
+        if queue.is_predicting:
+            self._continue_lookahead(launch, plan)
+            return True
+        plans = [plan, *map(_decode_plan, messages[1:])]
+        first_runs = [FirstRun(0.0, index > 0) for index, item in enumerate(plans) if item.digest_stage]
+        keys = [item.compute_key() for item in plans]
+        results = self._run_pass(launch.origin, plans, first_runs, False, caller)
+        self._predicted = deque(zip(keys, results, strict=True) if any(results) else ())
+        return False
+
+    def _continue_lookahead(self, launch: Launch, plan: LaunchPlan | None) -> None:
+        """In the fork: send plan, and end unless a later launch may still consume it."""
+        queue = self._session.queue
+        assert queue.runahead is not None
+        if plan is not None:
+            queue.runahead.send_message(encode_inline(plan))
+        self._lookahead_count += 1
+        if plan is None or plan.digest_stage is None or self._lookahead_count == MAX_PRODUCERS:
+            queue.stop_runahead("sync point")
+        queue.add_safe_launch(launch.origin, launch.writes, LogRecord(launch.origin, (), ()))
+
+    # The pass
+
+    def _run_pass(
+        self,
+        origin: Origin,
+        plans: list[LaunchPlan],
+        first_runs: list[FirstRun],
+        is_writer: bool,
+        caller: CallerState,
+    ) -> list[_Result | None]:
+        """Return the result of each of plans that the pass has computed."""
+        session, results = self._session, list[_Result | None]([None] * len(plans))
+        if len(plans) > len(first_runs) and 2 * count_peak_bytes(plans[-1].stages) > session.get_free_bytes():
+            plans = plans[:-1]
+        pending = {
+            output.version
+            for item in session.queue.batch
+            for record in item.stages
+            for output in record.stage.outputs
+        }
+        live = {
+            version
+            for item in session.queue.registers.get_registers()
+            for version in item.get_value().versions
+        }
+        live.update(version for plan in plans[:1] for item in plan.results for version in get_versions(item))
+        live -= pending | {output.version for stage in plans[0].stages for output in stage.outputs}
+        forwarded = ForwardingPlanner(plans, first_runs, live).plan_pass(is_writer)
+        if forwarded is None or any(
+            _identify_call(plans[index]) in self._failed_calls for index in forwarded.producers.values()
+        ):
+            return results
+        launch, registers = self._describe_pass(origin, forwarded, is_writer and forwarded.has_results)
+        may_stall = len(first_runs) > 1 or any(stage.per_tile for stage in launch.stages)
+        session.add_passes(launch)
+        record = make_log_record(launch, caller)
+        environments = {
+            id(stage.kernel): item
+            for stage, item in zip(forwarded.consumer.stages, forwarded.consumer.environments, strict=True)
+        }
+        for item in record.stages:
+            item.environment = environments.get(id(item.stage.kernel), forwarded.consumer.environments[0])
+            item.warning_state = None
+        outputs = self._run_unseen_launch(launch, record, may_stall)
+        shapes = {
+            int(output.version.serial): output.version.shape
+            for plan in plans
+            if (stage := plan.digest_stage)
+            for output in stage.outputs
+            if output.version.serial in forwarded.producers
+        }
+        messages = [item.text for item in outputs if item.channel == RECORDED_CHANNEL]
+        if (producer_results := assemble_producer_results(shapes, messages)) is None or not outputs:
+            self._failed_calls.extend(_identify_call(plans[index]) for index in forwarded.producers.values())
+            return results
+        for serial, index in forwarded.producers.items():
+            results[index] = _Result(producer_results[serial].digests, {}, producer_results[serial].outputs)
+        own_outputs = [(item.channel, item.text) for item in outputs if item.channel != RECORDED_CHANNEL]
+        if forwarded.has_results:
+            results[-1] = _Result(None, registers, own_outputs)
+        elif last := results[len(first_runs) - 1]:
+            last.outputs.extend(own_outputs)
+        return results
+
+    def _describe_pass(
+        self, origin: Origin, forwarded: ForwardedPass, is_writer: bool
+    ) -> tuple[Launch, dict[int, Register]]:
+        """Return the launch of the pass, and a register for each version that the consumer keeps."""
+        plan, registers = forwarded.consumer, {}
+        launch = Launch(self._session, origin.operation, LaunchProperties(True, stages_files=is_writer))
+        launch.origin, launch.stages = origin, list(plan.stages)
+        kept = {version.serial for result in plan.results for version in get_versions(result)}
+        for version in [output.version for stage in plan.stages for output in stage.outputs]:
+            if (data := plan.uploads.get(version.serial)) is not None:
+                launch.uploads[version] = np.frombuffer(data, version.dtype).reshape(version.shape)
+            if version.serial in kept:
+                register = registers[int(version.serial)] = Register(
+                    self._session, f"forwarded/{version.serial}", None
+                )
+                launch.writes.append((register, Value(Stored(version), version.blocks, origin)))
+        return launch, registers
+
+    def _run_unseen_launch(self, launch: Launch, record: LogRecord, may_stall: bool) -> list[TaskOutput]:
+        """Run launch ahead of the batch, and return its outputs. There are none if it has been withdrawn."""
+        queue, entry = self._session.queue, build_entry([record])
+        entry.stages_files = launch.properties.stages_files
+        is_stalled = _watch_progress(entry, queue.backend.get_time) if may_stall else bool
+        outcomes: list[list[TaskOutput]] = []
+
+        def is_own_failure(failure: Failure) -> bool:
+            return failure.entry is entry and isinstance(failure.cause, TaskFault)
+
+        def collect_outcome() -> bool:
+            """Runs on the I/O thread, where no new epoch can reset entry meanwhile."""
+            if entry.state == EntryState.COMPLETE:
+                outcomes.append(sorted(entry.outputs, key=lambda output: output.key))
+            return bool(outcomes) or is_stalled()
+
+        try:
+            queue.submit_unconfirmed_entry(entry)
+            self._session.waiter.wait_until(collect_outcome, is_own_failure)
+            if outcomes:
+                queue.confirm_launch(launch, entry, is_counted=False)
+        finally:
+            queue.withdraw_entry()
+        return outcomes[0] if outcomes else []
+
+    # Adoption
+
+    def _adopt_result(self, launch: Launch, record: LogRecord, result: _Result) -> None:
+        def find_value(version: Any) -> Any:
+            return (register := result.registers.get(version.serial)) and register.get_value().expression
+
+        writes = [
+            (
+                register,
+                Value(replace_versions(value.expression, find_value), value.tiles, value.origin, value.views),
+            )
+            for register, value in launch.writes
+        ]
+        adopted = _make_adopted_record(record, launch.stages, result)
+        adopted.writes = tuple([(register.key, value) for register, value in writes])
+        self._session.queue.add_safe_launch(launch.origin, writes, adopted)
+        self.forwarded_count += result.digests is not None
+        self._show_outputs([(record.stages[0], result)])
+
+    def _show_outputs(self, results: Sequence[tuple[StageRecord, _Result]]) -> None:
+        if any(result.outputs for _, result in results):
+            self._session.waiter.wait_for_level(SyncLevel.OBSERVABLE)
+            release = self._session.queue.output_release
+            release.outputs.extend(
+                [
+                    (record, TaskOutput(FIRST_TASK_KEY, *item))
+                    for record, result in results
+                    for item in result.outputs
+                ]
+            )
+            release.release_outputs()
+
+
+def _identify_call(plan: LaunchPlan) -> int:
+    """The last upload of a producer has its function, settings and dtypes, but not its inputs."""
+    return hash(plan.uploads[plan.stages[-1].outputs[0].version.serial])
+
+
+def _make_adopted_record(record: LogRecord, stages: Sequence[Stage], result: _Result) -> LogRecord:
+    """Return the record of a launch that cannot fail. A producer uploads its digests."""
+    if result.digests is None:
+        return LogRecord(record.origin, (), record.writes, None, Load(1))
+    stages = [Stage(stage.loop, (), stage.outputs) for stage in stages]
+    uploads = record.uploads or {}
+    uploads = {
+        stage.outputs[0].version: uploads.get(stage.outputs[0].version, result.digests) for stage in stages
+    }
+    records = [replace(record.stages[0], stage=stage, inputs=(), reported_operands=()) for stage in stages]
+    load = Load(1, sum(stage.loop.tile_count for stage in stages), count_peak_bytes(stages))
+    return LogRecord(record.origin, tuple(records), record.writes, uploads, load)
+
+
+def _watch_progress(entry: Entry, get_time: Callable[[], float]) -> Callable[[], bool]:
+    """Return a function that says whether entry has stalled."""
+    tile_count, progress_time = 0, 0.0
+
+    def is_stalled() -> bool:
+        nonlocal tile_count, progress_time
+        if entry.summary.tile_count != tile_count or entry.state != EntryState.DISPATCHED:
+            tile_count, progress_time = entry.summary.tile_count, get_time()
+        if entry.state != EntryState.DISPATCHED:
+            return False
+        last_time = max(progress_time, entry.dispatch_time)
+        return get_time() - last_time > STALL_SECONDS + last_time - entry.dispatch_time
+
+    return is_stalled

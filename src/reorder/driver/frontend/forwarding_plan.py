@@ -1,0 +1,244 @@
+"""Plans the one pass in which a consumer runs the functions of its producers for the first time.
+
+A producer is a launch that keeps only digests. In the pass, its expression records those digests instead of
+verifying them, so its own stage need not run. Versions are named by serial, since a launch may be predicted.
+"""
+
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from functools import partial
+from hashlib import blake2b
+from typing import Any, NamedTuple
+
+import numpy as np
+from msgspec import Struct, msgpack
+from msgspec.structs import replace
+from numpy.typing import NDArray
+
+from reorder.driver.launch import Launch
+from reorder.primitives.execution import get_user_manifest
+from reorder.primitives.expressions import (
+    Blockwise,
+    Expression,
+    Literal,
+    Source,
+    Stored,
+    Strided,
+    iterate_leaves,
+)
+from reorder.primitives.payload import pack_importable
+from reorder.primitives.recomputation import (
+    DIGEST_DTYPE,
+    FirstRun,
+    RecordedTiles,
+    discard_values,
+    is_recomputed,
+    record_tiles,
+)
+from reorder.primitives.shared_reads import get_loop_box, has_kernel
+from reorder.primitives.stage import Environment, Operand, Stage, encode_with_digests
+from reorder.protocol.grid import get_region_shape, get_region_slices, is_empty_region
+from reorder.protocol.messages import STREAM_CHANNELS
+from reorder.protocol.version import NO_VERSION_ID, Version, encode_dtype
+
+
+class LaunchPlan(Struct, array_like=True):
+    """A launch before it is divided into passes."""
+
+    stages: list[Stage]
+    environments: list[Environment]
+    """One per stage."""
+    uploads: dict[int, bytes]
+    results: list[Expression]
+    """The values that it writes to registers."""
+
+    @property
+    def digest_stage(self) -> Stage | None:
+        return next((stage for stage in self.stages if stage.digested), None)
+
+    def compute_key(self) -> bytes:
+        """Equal keys imply equal results, provided that the serials of the inputs name the same values."""
+        stages = [
+            _replace_operands(stage, lambda node: replace_versions(node, _remove_id)) for stage in self.stages
+        ]
+        return blake2b(encode_with_digests((stages, self.environments, self.uploads), {})).digest()
+
+
+def make_launch_plan(launch: Launch, environments: Iterable[Environment]) -> LaunchPlan:
+    uploads = {int(version.serial): values.tobytes() for version, values in launch.uploads.items()}
+    results = [value.expression for _, value in launch.writes]
+    return LaunchPlan(list(launch.stages), list(environments), uploads, results)
+
+
+def _remove_id(version: Version) -> Expression:
+    return Stored(replace(version, id=NO_VERSION_ID))
+
+
+def replace_versions(node: Expression, get_replacement: Callable[[Version], Expression | None]) -> Expression:
+    if type(node) is Stored:
+        return get_replacement(node.version) or node
+    old = node.get_children()
+    new = tuple([replace_versions(child, get_replacement) for child in old])
+    return node if new == old else node.replace_children(new)
+
+
+def _replace_operands(stage: Stage, function: Callable[[Expression], Expression]) -> Stage:
+    return replace(
+        stage, operands=tuple([Operand(function(item.expression), item.axes) for item in stage.operands])
+    )
+
+
+def _get_digest_serial(node: Expression) -> int | None:
+    digests = node.get_children()[1] if is_recomputed(node) else None
+    return digests.version.serial if type(digests) is Stored else None
+
+
+def is_stateless(stage: Stage) -> bool:
+    return (manifest := get_user_manifest(stage)) is None or manifest.is_stateless
+
+
+class _MissingInputError(Exception):
+    """The pass would read a version that only one of the pending launches produces."""
+
+
+class ForwardedPass(NamedTuple):
+    consumer: LaunchPlan
+    """With the operands of the pass."""
+    has_results: bool
+    """consumer is the last of the launches, and not a stage that only evaluates the last producer."""
+    producers: dict[int, int]
+    """The index of each launch that the pass replaces, by the serial of its digests."""
+
+
+class ForwardingPlanner:
+    def __init__(
+        self, plans: Sequence[LaunchPlan], first_runs: Sequence[FirstRun], live_versions: Iterable[Version]
+    ) -> None:
+        """plans are producers, one for each of first_runs, followed by at most one consumer."""
+        self._plans = plans
+        self._first_runs = first_runs
+        self._versions = {int(version.serial): version for version in live_versions}
+        self._digest_stages = {
+            int(stage.outputs[0].version.serial): (index, stage)
+            for index, plan in enumerate(plans)
+            if (stage := plan.digest_stage)
+        }
+        self._uploads = {key: data for plan in plans[: len(first_runs)] for key, data in plan.uploads.items()}
+        # A predicted source has lost the type by which a remote one is recognized.
+        self._sources = {
+            leaf.source.data: leaf.source
+            for result in plans[0].results
+            for leaf in iterate_leaves(result)
+            if type(leaf) is Source
+        }
+
+    def plan_pass(self, is_unconfined: bool) -> ForwardedPass | None:
+        """Return the pass that saves the most runs, or None. is_unconfined says that the consumer is."""
+        producer_count = len(self._first_runs)
+        for consumer in self._plans[producer_count:]:
+            covered = self._find_covered_producers(consumer.stages)
+            # Nothing would detect an effect of a function inside a writer, or undo one of the consumer.
+            checked = [*consumer.stages, *[self._digest_stages[key][1] for key in covered if is_unconfined]]
+            if (
+                covered
+                and all(map(is_stateless, checked))
+                and (plan := self._rewrite_plan(consumer, covered))
+            ):
+                return ForwardedPass(plan, True, covered)
+        last = self._plans[producer_count - 1]
+        node, stage = last.results[0], last.digest_stage
+        assert stage is not None and stage.digested
+        stages = [
+            Stage(stage.loop, (Operand(node, stage.digested[0].axes),), (), pack_importable(discard_values))
+        ]
+        covered = self._find_covered_producers(stages)
+        consumer = LaunchPlan(
+            stages, [Environment(working_directory=last.environments[0].working_directory)], {}, []
+        )
+        if len(covered) > 1 and (plan := self._rewrite_plan(consumer, covered)):
+            return ForwardedPass(plan, False, covered)
+        return None
+
+    def _find_covered_producers(self, stages: Sequence[Stage]) -> dict[int, int]:
+        """Return the producers of which stages appear to evaluate every tile."""
+        masks = {
+            key: np.zeros(item.outputs[0].version.shape, bool)
+            for key, (_, item) in self._digest_stages.items()
+        }
+        stack = [
+            (operand.expression, operand.get_region(stage.loop, get_loop_box(stage.loop)))
+            for stage in stages
+            for operand in stage.operands
+        ]
+        while stack:
+            node, region = stack.pop()
+            if not is_empty_region(region) and has_kernel(node):
+                if type(node) is Blockwise and (mask := masks.get(_get_digest_serial(node) or 0)) is not None:
+                    mask[get_region_slices(node.call.find_tile_ranges(node.output_index, region))] = True
+                stack += node.get_child_regions(region)
+        return {key: self._digest_stages[key][0] for key, mask in masks.items() if mask.all()}
+
+    def _rewrite_plan(self, plan: LaunchPlan, covered: Mapping[int, int]) -> LaunchPlan | None:
+        versions = self._versions | {
+            int(output.version.serial): output.version for stage in plan.stages for output in stage.outputs
+        }
+        try:
+            stages = [
+                _replace_operands(stage, partial(self._rewrite_node, versions, covered))
+                for stage in plan.stages
+            ]
+        except _MissingInputError:
+            return None
+        return None if any(stage.base for stage in stages) else replace(plan, stages=stages)
+
+    def _rewrite_node(
+        self, versions: Mapping[int, Version], covered: Mapping[int, int], node: Expression
+    ) -> Expression:
+        if type(node) is Source:
+            return replace(node, source=self._sources.get(node.source.data, node.source))
+        if type(node) is Stored:
+            if (data := self._uploads.get(node.version.serial)) is not None:
+                values = np.frombuffer(data, node.dtype).reshape(node.shape)
+                return Literal(node.shape, node.version.dtype_code, pack_importable(values))
+            if node.version.serial not in versions:
+                raise _MissingInputError
+            return Stored(versions[node.version.serial])
+        children = list(node.get_children())
+        if type(node) is Blockwise and (serial := _get_digest_serial(node) or 0) in covered:
+            zero = Literal((), encode_dtype(DIGEST_DTYPE), pack_importable(np.zeros((), DIGEST_DTYPE)))
+            children[1] = Strided(zero, children[1].shape, (), ((),) * len(children[1].shape))
+            kernel = pack_importable(partial(record_tiles, serial, self._first_runs[covered[serial]]))
+            node = replace(node, call=replace(node.call, kernel=kernel))
+        return node.replace_children(
+            tuple([self._rewrite_node(versions, covered, child) for child in children])
+        )
+
+
+class ProducerResult(NamedTuple):
+    digests: NDArray[np.uint64]
+    outputs: list[tuple[str, Any]]
+    """(channel, text), in the order of the tiles."""
+
+
+def assemble_producer_results(
+    shapes: Mapping[int, tuple[int, ...]], messages: Iterable[bytes]
+) -> dict[int, ProducerResult] | None:
+    """Return the result of each producer, or None unless every tile has one digest and has printed once."""
+    results = {serial: ProducerResult(np.zeros(shape, DIGEST_DTYPE), []) for serial, shape in shapes.items()}
+    masks = {serial: np.zeros(shape, bool) for serial, shape in shapes.items()}
+    records = [msgpack.decode(data, type=RecordedTiles) for data in messages]
+    for record in sorted(records, key=lambda item: [start for start, _ in item.box]):
+        digests, outputs = results[record.serial]
+        key: Any = (*get_region_slices(record.box), ...)
+        values, is_known = (
+            np.frombuffer(record.digests, DIGEST_DTYPE).reshape(get_region_shape(record.box)),
+            masks[record.serial][key],
+        )
+        if (digests[key] != values)[is_known].any():
+            return None
+        if is_known.all():
+            continue
+        if is_known.any() and any(channel in STREAM_CHANNELS for channel, _ in record.outputs):
+            return None
+        digests[key], is_known[...] = values, True
+        outputs += record.outputs
+    return results if all(mask.all() for mask in masks.values()) else None
