@@ -59,6 +59,7 @@ def get_retained_state(node):
         "running tasks": list(node.executions),
         "pulls and leases": list(transfers._server._open_pulls),
         "reads": list(node.bulk.open_reads),
+        "leased buffers": list(node_scheduler._exchange._leased_buffers),
         "waiters": list(transfers._waiters._consumers),
         "transfers": list(transfers._fetcher._requests),
         "copies": list(transfers._copier._copies),

@@ -101,13 +101,6 @@ class ScriptedNode:
     def cancel_read(self, read):
         self.cancelled_reads.append(read)
 
-    def send_bulk(self, peer, messages, on_done):
-        for message in messages:
-            if hasattr(message, "data"):
-                message.data = memoryview(bytes(message.data))
-            self.sent.append(message)
-        on_done()
-
     def begin_epoch(self, driver="driver", holders=(0, 1)):
         if self.context is not None:
             self.context.is_current = False

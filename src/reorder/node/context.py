@@ -29,10 +29,6 @@ class NodeNetwork(EpochNetwork):
             self.required_peers.add(peer)
         super().send(peer, message)
 
-    def send_bulk(self, peer: str, messages: Iterator[Struct], on_done: Callable[[], None]) -> None:
-        self.required_peers.add(peer)
-        super().send_bulk(peer, messages, on_done)
-
 
 class EpochContext:
     def __init__(

@@ -14,8 +14,8 @@ from msgspec import Struct
 
 from reorder.protocol.cluster import Member
 from reorder.protocol.grid import Region, get_region_shape
-from reorder.protocol.identifiers import Epoch
-from reorder.protocol.messages import Lease, Location, make_pull
+from reorder.protocol.identifiers import Epoch, RequestId
+from reorder.protocol.messages import Lease, Location, Message, make_pull
 from reorder.protocol.version import Version
 
 MAX_STALL_COUNT = 2
@@ -40,6 +40,19 @@ class LeasedRegion(Struct, frozen=True, array_like=True, gc=False):
     @property
     def nbytes(self) -> int:
         return prod(get_region_shape(self.region)) * self.itemsize
+
+
+class BufferLease(Struct, frozen=True, array_like=True):
+    """Buffers without a block key. They stay pinned until ReleaseBuffers or the end of the epoch."""
+
+    request_id: RequestId
+    sources: list[Location | bytes]
+    """A small buffer is given as its bytes."""
+    access_key: bytes
+
+
+class ReleaseBuffers(Message):
+    request_id: RequestId
 
 
 @dataclass(eq=False, slots=True)

@@ -1,10 +1,11 @@
 """Messages by which the new primary of a shard takes over the results that the previous one has kept."""
 
+from reorder.protocol.bulk import BufferLease, ReleaseBuffers
 from reorder.protocol.messages import Message
 
 
 class ResultRequest(Message):
-    """The answer is one ResultHeader and its ResultFragments, in one stream, or ResultsExhausted."""
+    """The answer is one ResultHeader or ResultsExhausted."""
 
     shards: list[int]
 
@@ -12,19 +13,13 @@ class ResultRequest(Message):
 class ResultHeader(Message):
     record: bytes
     """An encoded node.scheduling.reuse.CachedResult."""
-    output_sizes: list[int]
+    outputs: BufferLease
     squash_count: int
     """The Squash commands that the sender has received. A receiver with another count drops the result."""
-
-
-class ResultFragment(Message):
-    output_index: int
-    offset: int
-    data: memoryview
 
 
 class ResultsExhausted(Message):
     pass
 
 
-ResultMessage = ResultRequest | ResultHeader | ResultFragment | ResultsExhausted
+ResultMessage = ResultRequest | ResultHeader | ResultsExhausted | ReleaseBuffers

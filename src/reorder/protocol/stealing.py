@@ -1,5 +1,6 @@
 """Messages by which an idle node, the thief, runs a subtask of a slow block for the block's primary."""
 
+from reorder.protocol.bulk import BufferLease
 from reorder.protocol.grid import Region
 from reorder.protocol.identifiers import RequestId
 from reorder.protocol.messages import Dispatch, Message
@@ -18,7 +19,7 @@ class WorkRefusal(Message):
 
 
 class WorkGrant(Message):
-    """The answer is one WorkResult, and the WorkOutputs that it announces."""
+    """The answer is one WorkResult."""
 
     request_id: RequestId
     launch: Dispatch
@@ -28,21 +29,14 @@ class WorkGrant(Message):
     """The Squash commands that the primary has received. A thief with another count returns the subtask."""
 
 
-class WorkOutput(Message):
-    request_id: RequestId
-    output_index: int
-    offset: int
-    data: memoryview
-
-
 class WorkResult(Message):
     request_id: RequestId
     result: bytes | None = None
     """An encoded executor.messages.TaskResult, or None if the primary has to run the subtask itself."""
     seconds: float = 0.0
-    output_bytes: int = 0
+    outputs: BufferLease | None = None
 
 
 NegotiationMessage = WorkOffer | WorkRequest | WorkRefusal
 """No task waits for one of these, so their loss needs no new epoch."""
-StealingMessage = NegotiationMessage | WorkGrant | WorkOutput | WorkResult
+StealingMessage = NegotiationMessage | WorkGrant | WorkResult

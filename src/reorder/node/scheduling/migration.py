@@ -4,11 +4,8 @@ The new primary requests one result at a time, and starts no task of the shard b
 message that is lost ends the epoch, and the results that had not moved are then computed again.
 """
 
-from collections.abc import Iterator
+from collections.abc import Callable
 from functools import partial
-
-import numpy as np
-from msgspec import Struct
 
 from reorder.node.context import EpochContext
 from reorder.node.scheduling.issue import IssueQueue
@@ -24,19 +21,21 @@ from reorder.node.scheduling.task import (
     Task,
     find_block_task,
 )
+from reorder.node.transfer.unnamed_buffers import BufferExchange
 from reorder.protocol.cluster import View
-from reorder.protocol.fragments import FragmentAssembler, iterate_fragments
-from reorder.protocol.result_transfer import ResultFragment, ResultHeader, ResultRequest, ResultsExhausted
+from reorder.protocol.messages import Location
+from reorder.protocol.result_transfer import ResultHeader, ResultRequest, ResultsExhausted
 from reorder.storage.interface import Buffer, StorageFullError
 
 
 class _OutgoingResult:
     def __init__(
-        self, peer: str, request: ResultRequest, header: ResultHeader, buffers: list[Buffer]
+        self, peer: str, request: ResultRequest, record: bytes, squash_count: int, buffers: list[Buffer]
     ) -> None:
         self.peer = peer
         self.request = request
-        self.header = header
+        self.record = record
+        self.squash_count = squash_count
         self.buffers = buffers
         self.memories: list[memoryview] = []
 
@@ -44,7 +43,10 @@ class _OutgoingResult:
 class ResultSender:
     """The previous primary's side, for one epoch."""
 
-    def __init__(self, context: EpochContext, issue: IssueQueue, cache: ResultCache) -> None:
+    def __init__(
+        self, context: EpochContext, exchange: BufferExchange, issue: IssueQueue, cache: ResultCache
+    ) -> None:
+        self._exchange = exchange
         self._context = context
         self._issue = issue
         self._cache = cache
@@ -68,9 +70,8 @@ class ResultSender:
                 self._context.network.send(peer, ResultsExhausted(request.epoch))
             else:
                 cached, buffers = taken
-                sizes = [buffer.nbytes for buffer in buffers]
-                header = ResultHeader(request.epoch, encode_cached_result(cached), sizes, squash_count)
-                self._open_next_buffer(_OutgoingResult(peer, request, header, buffers))
+                record = encode_cached_result(cached)
+                self._open_next_buffer(_OutgoingResult(peer, request, record, squash_count, buffers))
 
     def _open_next_buffer(self, outgoing: _OutgoingResult) -> None:
         context = self._context
@@ -78,8 +79,9 @@ class ResultSender:
             buffer = outgoing.buffers[len(outgoing.memories)]
             context.store.open_memory(buffer, partial(self._add_memory, outgoing))
         else:
-            on_done = partial(context.release_buffers, outgoing.buffers)
-            context.network.send_bulk(outgoing.peer, _iterate_messages(outgoing), on_done)
+            outputs = self._exchange.lease_buffers(outgoing.buffers, outgoing.memories)
+            header = ResultHeader(context.epoch, outgoing.record, outputs, outgoing.squash_count)
+            context.network.send(outgoing.peer, header)
 
     def _add_memory(self, outgoing: _OutgoingResult, memory: memoryview | None) -> None:
         if memory is None or not self._context.is_current:
@@ -90,34 +92,26 @@ class ResultSender:
             self._open_next_buffer(outgoing)
 
 
-def _iterate_messages(outgoing: _OutgoingResult) -> Iterator[Struct]:
-    yield outgoing.header
-    for index, memory in enumerate(outgoing.memories):
-        for offset, data in iterate_fragments(np.frombuffer(memory, np.uint8)) if len(memory) else ():
-            yield ResultFragment(outgoing.header.epoch, index, offset, data)
-
-
-class _IncomingResult:
-    def __init__(self, header: ResultHeader) -> None:
-        self.header = header
-        self.assembler = FragmentAssembler(sum(header.output_sizes))
-        self.buffers: list[Buffer] = []
-        """Empty if the store has no space for the result."""
-
-
 class ResultReceiver:
     """The new primary's side, for one epoch."""
 
     def __init__(
-        self, context: EpochContext, previous_view: View | None, table: TaskTable, cache: ResultCache
+        self,
+        context: EpochContext,
+        exchange: BufferExchange,
+        previous_view: View | None,
+        table: TaskTable,
+        cache: ResultCache,
+        get_squash_count: Callable[[], int],
     ) -> None:
+        self._exchange = exchange
+        self._get_squash_count = get_squash_count
         self._context = context
         self._table = table
         self._cache = cache
         self.shards_by_peer = _find_moved_shards(context, previous_view) if previous_view else {}
         """The previous primaries that may have further results."""
         self._waiting_tasks: dict[str, list[BlockTask]] = {}
-        self._incoming: dict[str, _IncomingResult] = {}
         self._idle_peers = list(self.shards_by_peer)
         self.request_results()
 
@@ -134,37 +128,28 @@ class ResultReceiver:
                 return True
         return False
 
-    def handle_answer(
-        self, peer: str, message: ResultHeader | ResultFragment | ResultsExhausted, squash_count: int
-    ) -> None:
+    def handle_answer(self, peer: str, message: ResultHeader | ResultsExhausted) -> None:
         if isinstance(message, ResultsExhausted):
             del self.shards_by_peer[peer]
             self._table.resolved += self._waiting_tasks.pop(peer, ())
             return
-        if isinstance(message, ResultHeader):
-            incoming = self._incoming[peer] = _IncomingResult(message)
-            self._allocate_buffers(incoming)
-        else:
-            incoming = self._incoming[peer]
-            buffers = incoming.buffers
-            memory = self._context.store.get_memory(buffers[message.output_index]) if buffers else None
-            incoming.assembler.add_fragment(memory, message.offset, message.data)
-        if not incoming.assembler.missing_bytes:
-            if incoming.buffers and incoming.header.squash_count == squash_count:
-                self._cache.insert_result(decode_cached_result(incoming.header.record), incoming.buffers)
-            self._context.release_buffers(self._incoming.pop(peer).buffers)
-            self._idle_peers.append(peer)
-
-    def _allocate_buffers(self, incoming: _IncomingResult) -> None:
+        buffers: list[Buffer] = []
+        finish_result = partial(self._finish_result, peer, message, buffers)
         try:
-            for nbytes in incoming.header.output_sizes:
-                incoming.buffers.append(self._context.store.allocate(nbytes))
+            for source in message.outputs.sources:
+                nbytes = source.nbytes if isinstance(source, Location) else len(source)
+                buffers.append(self._context.store.allocate(nbytes))
         except StorageFullError:
-            self._context.release_buffers(incoming.buffers)
+            self._exchange.release_lease(peer, message.outputs)
+            finish_result(False)
+        else:
+            self._exchange.fill_buffers(peer, message.outputs, buffers, finish_result)
 
-    def close(self) -> None:
-        for incoming in self._incoming.values():
-            self._context.release_buffers(incoming.buffers)
+    def _finish_result(self, peer: str, header: ResultHeader, buffers: list[Buffer], is_valid: bool) -> None:
+        if is_valid and buffers and header.squash_count == self._get_squash_count():
+            self._cache.insert_result(decode_cached_result(header.record), buffers)
+        self._context.release_buffers(buffers)
+        self._idle_peers.append(peer)
 
 
 def _find_moved_shards(context: EpochContext, previous_view: View) -> dict[str, list[int]]:

@@ -55,8 +55,10 @@ from reorder.node.scheduling.task import (
 from reorder.node.scheduling.uploads import UploadReceiver
 from reorder.node.transfer.events import InputResolved
 from reorder.node.transfer.resolver import BlockResolver
+from reorder.node.transfer.unnamed_buffers import BufferExchange
 from reorder.primitives.recomputation import RECOMPUTED_PREFIX
 from reorder.primitives.stage import group_reads
+from reorder.protocol.bulk import ReleaseBuffers
 from reorder.protocol.cluster import Member, View
 from reorder.protocol.grid import is_empty_region
 from reorder.protocol.messages import (
@@ -69,11 +71,10 @@ from reorder.protocol.messages import (
     TaskSummary,
     Upload,
 )
-from reorder.protocol.result_transfer import ResultFragment, ResultHeader, ResultRequest, ResultsExhausted
+from reorder.protocol.result_transfer import ResultHeader, ResultRequest, ResultsExhausted
 from reorder.protocol.stealing import (
     WorkGrant,
     WorkOffer,
-    WorkOutput,
     WorkRefusal,
     WorkRequest,
     WorkResult,
@@ -94,6 +95,7 @@ class Scheduler:
 
     _context: EpochContext
     _resolver: BlockResolver
+    _exchange: BufferExchange
     _owner: WorkOwner
     _thief: WorkThief
     _result_sender: ResultSender
@@ -120,16 +122,19 @@ class Scheduler:
         self._cache.begin_epoch(context.view)
         self._finished.begin_epoch()
         self._table.begin_epoch(context)
-        self._owner = WorkOwner(context, self.issue, self._table)
-        self._thief = WorkThief(context, resolver, self.issue, self._table)
-        self._result_sender = ResultSender(context, self.issue, self._cache)
-        self.result_receiver = ResultReceiver(context, self._view, self._table, self._cache)
+        exchange = self._exchange = BufferExchange(context)
+        self._owner = WorkOwner(context, exchange, self.issue, self._table, self._handle_result)
+        self._thief = WorkThief(context, exchange, resolver, self.issue, self._table)
+        self._result_sender = ResultSender(context, exchange, self.issue, self._cache)
+        self.result_receiver = ResultReceiver(
+            context, exchange, self._view, self._table, self._cache, lambda: self._squash_count
+        )
         self._view = context.view
 
     def end_epoch(self) -> list[Action]:
         self._table.end_epoch()
         self._payloads.clear()
-        self.result_receiver.close()
+        self._exchange.close()
         self._uploads.discard_blocks(lambda sequence: True)
         return self._take_actions()
 
@@ -210,13 +215,14 @@ class Scheduler:
             case WorkGrant():
                 if subtask := self._thief.handle_grant(peer, message, self._payloads, self._squash_count):
                     self._admit_task(subtask)
-            case WorkOutput() | WorkResult():
-                if answer := self._owner.handle_answer(peer, message):
-                    self._handle_result(*answer)
+            case WorkResult():
+                self._owner.handle_answer(peer, message)
+            case ReleaseBuffers():
+                self._exchange.handle_release(message)
             case ResultRequest():
                 self._result_sender.handle_request(peer, message)
-            case ResultHeader() | ResultFragment() | ResultsExhausted():
-                self.result_receiver.handle_answer(peer, message, self._squash_count)
+            case ResultHeader() | ResultsExhausted():
+                self.result_receiver.handle_answer(peer, message)
 
     # From admission to issue
 

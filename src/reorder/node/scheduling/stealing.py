@@ -1,14 +1,13 @@
 """Moves subtasks of slow blocks from a node whose executors are all busy to idle ones. See docs/reuse.md.
 
 A node offers work to a fixed set of peers, so that its connections stay few in a large cluster. A thief
-sends the outputs back and names nothing. A lost grant or result ends the epoch, and with it every grant.
+leases the outputs and names nothing. A lost grant or result ends the epoch, and with it every grant.
 """
 
-from collections.abc import Iterator
+from collections.abc import Callable
 from functools import partial
 
-import numpy as np
-from msgspec import Struct, msgpack
+from msgspec import msgpack
 
 from reorder.executor.messages import TaskResult
 from reorder.node.context import EpochContext
@@ -31,9 +30,9 @@ from reorder.node.scheduling.task import (
     Subtask,
 )
 from reorder.node.transfer.resolver import BlockResolver
-from reorder.protocol.fragments import FragmentAssembler, iterate_fragments
+from reorder.node.transfer.unnamed_buffers import BufferExchange
 from reorder.protocol.identifiers import RequestId
-from reorder.protocol.stealing import WorkGrant, WorkOffer, WorkOutput, WorkRefusal, WorkRequest, WorkResult
+from reorder.protocol.stealing import WorkGrant, WorkOffer, WorkRefusal, WorkRequest, WorkResult
 from reorder.storage.interface import Buffer, StorageFullError
 
 MAX_THIEVES = 32
@@ -41,17 +40,19 @@ MAX_THIEVES = 32
 _decode_result = msgpack.Decoder(TaskResult).decode
 
 
-class _RemoteSubtask:
-    def __init__(self, subtask: Subtask) -> None:
-        self.subtask = subtask
-        self.assembler = FragmentAssembler(sum(buffer.nbytes for buffer in subtask.output_buffers))
-        self.answer: WorkResult | None = None
-
-
 class WorkOwner:
-    """The primary's side, for one epoch."""
+    """The primary's side, for one epoch. on_result receives each subtask whose outputs have arrived."""
 
-    def __init__(self, context: EpochContext, issue: IssueQueue, table: TaskTable) -> None:
+    def __init__(
+        self,
+        context: EpochContext,
+        exchange: BufferExchange,
+        issue: IssueQueue,
+        table: TaskTable,
+        on_result: Callable[[Subtask, TaskResult], None],
+    ) -> None:
+        self._exchange = exchange
+        self._on_result = on_result
         self._context = context
         self._issue = issue
         self._table = table
@@ -65,7 +66,7 @@ class WorkOwner:
         }
         self._peers = set(self._unoffered_peers)
         """The relation is symmetric, so one connection serves the offers of both ends."""
-        self._remote_subtasks: dict[RequestId, _RemoteSubtask] = {}
+        self._remote_subtasks: dict[RequestId, Subtask] = {}
         self._last_request_id = 0
 
     def forget_peer(self, peer: str) -> bool:
@@ -74,9 +75,7 @@ class WorkOwner:
         return peer in self._peers
 
     def handle_tick(self) -> None:
-        for request_id in [
-            key for key, remote in self._remote_subtasks.items() if remote.subtask.is_cancelled
-        ]:
+        for request_id in [key for key, subtask in self._remote_subtasks.items() if subtask.is_cancelled]:
             del self._remote_subtasks[request_id]
         if not self._unoffered_peers or not (tasks := self._find_waiting_blocks()):
             return
@@ -97,7 +96,7 @@ class WorkOwner:
             return
         self._last_request_id += 1
         request_id = RequestId(self._last_request_id)
-        self._remote_subtasks[request_id] = _RemoteSubtask(subtask)
+        self._remote_subtasks[request_id] = subtask
         subtask.set_state(GRANTED)
         tile_ranges = subtask.stage.loop.get_tile_ranges(subtask.block)
         grant = WorkGrant(
@@ -105,30 +104,37 @@ class WorkOwner:
         )
         context.network.send(peer, grant)
 
-    def handle_answer(self, peer: str, message: WorkOutput | WorkResult) -> tuple[Subtask, TaskResult] | None:
-        """Return a subtask and its result once both have arrived."""
-        if isinstance(message, WorkResult) and message.result is None:
-            self._unoffered_peers[peer] = None
-        remote = self._remote_subtasks.get(message.request_id)
-        if remote is None or remote.subtask.is_cancelled:
-            return None
-        subtask = remote.subtask
-        if isinstance(message, WorkOutput):
-            memory = self._context.store.get_memory(subtask.output_buffers[message.output_index])
-            remote.assembler.add_fragment(memory, message.offset, message.data)
-        else:
-            remote.answer = message
-        if (answer := remote.answer) is None or (answer.output_bytes and remote.assembler.missing_bytes):
-            return None
-        del self._remote_subtasks[message.request_id]
-        subtask.set_state(WAITING)
+    def handle_answer(self, peer: str, answer: WorkResult) -> None:
         if answer.result is None:
+            self._unoffered_peers[peer] = None
+        subtask = self._remote_subtasks.pop(answer.request_id, None)
+        if subtask is None or subtask.is_cancelled:
+            if answer.outputs is not None:
+                self._exchange.release_lease(peer, answer.outputs)
+            return
+        # A cancellation of subtask must not release what another process still writes to.
+        buffers, subtask.output_buffers = subtask.output_buffers, []
+        finish_subtask = partial(self._finish_subtask, subtask, answer, buffers)
+        if answer.outputs is None:
+            finish_subtask(True)
+        else:
+            self._exchange.fill_buffers(peer, answer.outputs, buffers, finish_subtask)
+
+    def _finish_subtask(
+        self, subtask: Subtask, answer: WorkResult, buffers: list[Buffer], is_valid: bool
+    ) -> None:
+        if subtask.is_cancelled or not self._context.is_current:
+            self._context.release_buffers(buffers)
+            return
+        subtask.output_buffers = buffers
+        subtask.set_state(WAITING)
+        if answer.result is None or not is_valid:
             subtask.release_buffers()
             self._issue.add_task(subtask)
-            return None
-        subtask.seconds = answer.seconds
-        self._context.tree.statistics["tasks_stolen"] += subtask.tile_count
-        return subtask, _decode_result(answer.result)
+        else:
+            subtask.seconds = answer.seconds
+            self._context.tree.statistics["tasks_stolen"] += subtask.tile_count
+            self._on_result(subtask, _decode_result(answer.result))
 
     def _find_waiting_blocks(self) -> list[BlockTask]:
         return [
@@ -165,8 +171,14 @@ class WorkThief:
     """The idle node's side, for one epoch. It has at most one request open."""
 
     def __init__(
-        self, context: EpochContext, resolver: BlockResolver, issue: IssueQueue, table: TaskTable
+        self,
+        context: EpochContext,
+        exchange: BufferExchange,
+        resolver: BlockResolver,
+        issue: IssueQueue,
+        table: TaskTable,
     ) -> None:
+        self._exchange = exchange
         self._context = context
         self._resolver = resolver
         self._issue = issue
@@ -206,20 +218,11 @@ class WorkThief:
         return StolenTask(launch, grant.stage_index, grant.tile_ranges, peer, grant.request_id)
 
     def return_result(self, subtask: StolenTask, result: TaskResult) -> None:
-        context, peer, request_id = self._context, subtask.peer, subtask.request_id
-        buffers: list[Buffer] = []
+        context = self._context
+        answer = WorkResult(context.epoch, subtask.request_id, msgpack.encode(result), subtask.seconds)
         if has_finished_tiles(result):
             buffers, subtask.output_buffers = subtask.output_buffers, []
-        output_bytes = sum(buffer.nbytes for buffer in buffers)
-        answer = WorkResult(context.epoch, request_id, msgpack.encode(result), subtask.seconds, output_bytes)
+            memories = [context.store.get_memory(buffer) for buffer in buffers]
+            answer.outputs = self._exchange.lease_buffers(buffers, memories)
         self._table.end_task(subtask)
-        context.network.send_bulk(
-            peer, self._iterate_messages(answer, buffers), partial(context.release_buffers, buffers)
-        )
-
-    def _iterate_messages(self, answer: WorkResult, buffers: list[Buffer]) -> Iterator[Struct]:
-        for index, buffer in enumerate(buffers):
-            values = np.frombuffer(self._context.store.get_memory(buffer), np.uint8)
-            for offset, data in iterate_fragments(values) if buffer.nbytes else ():
-                yield WorkOutput(answer.epoch, answer.request_id, index, offset, data)
-        yield answer
+        context.network.send(subtask.peer, answer)
