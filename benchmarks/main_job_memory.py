@@ -8,13 +8,12 @@ from concurrent.futures import ProcessPoolExecutor
 from multiprocessing import get_context
 from pathlib import Path
 from tempfile import TemporaryDirectory
-from typing import Any
 
 import click
 import psutil
 
 import reorder as ro
-from benchmarks.harness import cluster
+from benchmarks.harness import cluster, faults
 from benchmarks.harness.cluster_archive import verify_in_cluster
 from benchmarks.harness.processes import MemorySampler
 from benchmarks.harness.report import output_option, print_line, write_report
@@ -26,10 +25,15 @@ BYTE_STATISTICS = ("bytes_read", "bytes_replicated", "bytes_transferred")
 
 
 def measure_job(
-    archive: GeneratedArchive, tile_shape: tuple[int, int], directory: Path, node_count: int, **options: Any
+    archive: GeneratedArchive,
+    tile_shape: tuple[int, int],
+    directory: Path,
+    node_count: int,
+    host_count: int | None,
 ) -> dict[str, float]:
     """Run the job once on a new cluster."""
     inputs = archive.make_inputs(tile_shape)
+    options = faults.prepare_separate_hosts(host_count) if host_count else {}
     with (
         cluster.open_cluster(None, node_count, **options) as (address, _),
         ro.connect(address, progress_bar=False) as client,
@@ -52,7 +56,7 @@ def measure_job(
 @click.command(help=__doc__)
 @click.option("--shape", type=int, nargs=3, default=(240, 511, 1020), show_default=True)
 @click.option("--tile-shape", type=click.IntRange(min=1), nargs=2, default=(16, 28), show_default=True)
-@click.option("--hosts", "host_count", type=click.IntRange(min=1), help="Host labels.  [default: one]")
+@click.option("--hosts", "host_count", type=click.IntRange(min=1), help="Needs root.  [default: one]")
 @click.option("--rounds", "round_count", type=click.IntRange(min=1), default=3, show_default=True)
 @click.option("--directory", type=click.Path(exists=True, file_okay=False), default="/dev/shm")
 @cluster.cores_option
@@ -76,7 +80,7 @@ def main(
     ):
         pool.submit(write_archive, archive, Path(path, "archive.zarr")).result()
         for _ in range(round_count):
-            future = pool.submit(measure_job, archive, tile_shape, Path(path), node_count, hosts=host_count)
+            future = pool.submit(measure_job, archive, tile_shape, Path(path), node_count, host_count)
             runs.append(future.result())
             print_line(" ".join(f"{name}={value:.2f}" for name, value in runs[-1].items()))
     write_report("main_job_memory M4", {"runs": runs}, output)

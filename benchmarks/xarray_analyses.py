@@ -1,7 +1,7 @@
 """B1: ordinary xarray analyses beside Dask with flox and frisky, from compressed files to a result.
 
 Each run opens its files, and ends when its result is in the client or in a file. Every result is compared
-with NumPy-backed xarray. Each node of reorder counts as a separate host, so its data moves through sockets.
+with NumPy-backed xarray. Each node of reorder is a separate host with encrypted links, which needs root.
 frisky runs with dask.array, and as frisky-expressions with the dask-array package. A peer's failed run
 is reported and left out of the ratio. Only reorder has a memory limit in reduce_beyond_memory.
 
@@ -30,7 +30,7 @@ import xarray as xr
 
 import reorder as ro
 from benchmarks import xarray_workloads
-from benchmarks.harness import cluster, comparison
+from benchmarks.harness import cluster, comparison, faults
 from benchmarks.harness.comparison import Run
 from benchmarks.harness.processes import get_process_tree
 from benchmarks.harness.report import print_line, write_report
@@ -89,13 +89,14 @@ def serve_reorder(
             return run_analysis(directory, variant, slow_pids=slow_pids)
         memory_limit = LONG_STORE_BYTES[size] // (4 * node_count)
         with (
-            ro.LocalCluster(nodes=node_count, hosts=node_count, memory_limit=memory_limit) as limited,
+            ro.LocalCluster(nodes=node_count, memory_limit=memory_limit, **host_options) as limited,
             ro.connect(limited.address),
         ):
             return run_analysis(directory, variant)
 
     warnings.simplefilter("ignore")
-    with cluster.open_cluster(address, node_count, hosts=node_count) as (address, local), ro.connect(address):
+    host_options = {} if address else faults.prepare_separate_hosts(node_count)
+    with cluster.open_cluster(address, node_count, **host_options) as (address, local), ro.connect(address):
         yield run_variant
 
 

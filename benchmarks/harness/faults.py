@@ -4,6 +4,7 @@ import ctypes
 import subprocess
 import time
 from collections.abc import Callable
+from typing import Any
 
 import reorder as ro
 from reorder.protocol.coordination import ClusterStatus
@@ -24,6 +25,12 @@ def enter_private_network() -> None:
         "tc qdisc add dev lo clsact",
     ):
         subprocess.run(command.split(), check=True)
+
+
+def prepare_separate_hosts(host_count: int) -> dict[str, Any]:
+    """Enter a private network, and return the options of a LocalCluster whose control links use TLS too."""
+    enter_private_network()
+    return {"hosts": host_count, "advertised_host": PRIVATE_HOST}
 
 
 def block_inbound_packets(cluster: ro.LocalCluster, index: int) -> None:
