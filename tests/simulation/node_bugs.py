@@ -5,7 +5,7 @@ from unittest.mock import patch
 
 from reorder.node import machine
 from reorder.node.scheduling import results, reuse, stealing
-from reorder.node.transfer import engine, repair, replication, resolver, serving
+from reorder.node.transfer import engine, fetch, repair, replication, resolver, serving
 from reorder.protocol import messages
 from reorder.protocol.cluster import Catalog
 from tests.simulation.block_stores import SimulatedMapper, SimulatedStore
@@ -36,6 +36,24 @@ def omit_epoch_check_in_node():
 
 def omit_epoch_check_of_lease():
     return patch.object(SimulatedMapper, "check_epoch", lambda mapper, epoch: None)
+
+
+def recycle_target_of_cancelled_read():
+    def release_at_once(fetcher, transfer, *arguments):
+        release_transfer(fetcher, transfer, *arguments)
+        if not transfer.consumers:
+            fetcher._release_buffer(transfer)
+
+    release_transfer = fetch.BlockFetcher.release_transfer
+    return patch.object(fetch.BlockFetcher, "release_transfer", release_at_once)
+
+
+def accept_failed_read():
+    def finish_without_error(fetcher, transfer, buffer, error):
+        finish_read(fetcher, transfer, buffer, None)
+
+    finish_read = fetch.BlockFetcher._finish_read
+    return patch.object(fetch.BlockFetcher, "_finish_read", finish_without_error)
 
 
 def ignore_release_of_lease():
@@ -105,6 +123,8 @@ PLANTED_BUGS = {
     commit_with_one_copy: None,
     omit_epoch_check_in_node: "staggered_epoch",
     omit_epoch_check_of_lease: "staggered_epoch",
+    recycle_target_of_cancelled_read: None,
+    accept_failed_read: None,
     ignore_release_of_lease: None,
     ignore_corruption_found_by_write: "corrupt_segment",
     repair_into_memory_only: "moving_shards",

@@ -59,7 +59,8 @@ class ThreadBackend:
             self._handle_link_failure,
             identity.name,
         )
-        self._bulk = InProcessWorkers(self._endpoint, self._count_bytes, self._schedule_advance).client
+        self._bulk_workers = InProcessWorkers(self._endpoint, self._count_bytes, self._schedule_advance)
+        self._bulk = self._bulk_workers.client
         self.core = DriverCore(identity, connection.coordinators, self._endpoint, self._bulk, settings)
         self._handle_tick()
 
@@ -100,6 +101,7 @@ class ThreadBackend:
         self.core.link.detach()
         await asyncio.sleep(0.002)
         self._bulk.close()
+        await self._bulk_workers.wait_until_closed()
         self._endpoint.close()
         await asyncio.sleep(0)
 

@@ -11,6 +11,8 @@ HEAP_DIVISOR = 6
 """Between tasks, the executors together keep private memory of this fraction of the arena."""
 PROCESS_BYTES = 20 << 20
 """Private memory of the node's process and of each executor."""
+MEMORY_PER_TRANSFER_PROCESS = 256 << 20
+"""Of memory_limit. A transfer process takes about 16 MiB, and only once it has been needed."""
 
 
 @dataclass(frozen=True)
@@ -32,3 +34,7 @@ class NodeConfig:
     def arena_bytes(self) -> int:
         usable_bytes = self.memory_limit - PROCESS_BYTES * (1 + self.executor_count)
         return max(self.memory_limit // 4, int(usable_bytes * ARENA_FRACTION))
+
+    @property
+    def max_transfer_processes(self) -> int:
+        return max(1, min(self.executor_count, self.memory_limit // MEMORY_PER_TRANSFER_PROCESS))

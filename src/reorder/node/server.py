@@ -57,7 +57,7 @@ class NodeServer:
         self._transfer_pool = TransferPool(
             self._endpoint,
             self._store.get_arena_descriptors(),
-            config.executor_count,
+            config.max_transfer_processes,
             lambda peer, byte_count: self._machine.traffic.add_bytes(peer, byte_count),
             self._schedule_advance,
         )

@@ -51,14 +51,14 @@ class TransferPool:
         self,
         endpoint: Endpoint,
         arena_descriptors: list[int],
-        core_count: int,
+        process_count: int,
         on_bytes_received: Callable[[str, int], None],
         on_activity: Callable[[], None],
     ) -> None:
-        self.client = BulkClient(endpoint, self, core_count, on_bytes_received, on_activity)
+        self.client = BulkClient(endpoint, self, process_count, on_bytes_received, on_activity)
         self._loop = asyncio.get_running_loop()
         self._arena_descriptors = arena_descriptors
-        slots = range(core_count)
+        slots = range(process_count)
         self._reading_slots, self._serving_slots = cycle(slots), cycle(slots)
         self._processes: dict[int, _TransferProcess] = {}
         self._process_by_connection: dict[int, _TransferProcess] = {}
