@@ -32,7 +32,9 @@ def split_by_latitude(data: xr.DataArray) -> xr.DataArray:
 
 
 def count_hot_spells(xclim: Any, data: xr.DataArray) -> Any:
-    return xclim.atmos.hot_spell_frequency(tasmax=data, thresh="284 K", freq="YS")
+    """xclim 1.0 returns a Dataset, and earlier releases a DataArray."""
+    result = xclim.atmos.hot_spell_frequency(tasmax=data, thresh="284 K", freq="YS")
+    return xr.merge([result]).to_dataarray()
 
 
 def adjust_quantiles(xsdba: Any, data: xr.DataArray) -> Any:

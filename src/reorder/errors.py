@@ -1,5 +1,10 @@
 """Exceptions that the runtime itself raises. A task's own exception keeps its type and is not listed here."""
 
+SHUTDOWN_MESSAGE = (
+    "the cluster has been shut down, and this client's arrays cannot move to another; connect to a running "
+    "cluster, and open their files again"
+)
+
 
 class ClusterError(RuntimeError):
     """The cluster failed, as opposed to a task. The message says where the program now stands."""

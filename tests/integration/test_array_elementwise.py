@@ -159,8 +159,9 @@ def test_conversion_to_numpy(client):
     assert (float(array[1, 2, 3]), array.item(7), len(array)) == (expected[1, 2, 3], expected.item(7), 7)
     assert f"{array[0, 0, 0]:.2f}" == f"{expected[0, 0, 0]:.2f}"
     assert not hasattr(array, "__array_namespace__") and not hasattr(array, "__dask_graph__")
-    with pytest.raises(TypeError, match="cannot be pickled"):
-        pickle.dumps(array)
+    np.testing.assert_array_equal(pickle.loads(pickle.dumps(array)), expected, strict=True)
+    with pytest.raises(TypeError, match="captured by a task function"):
+        array.map_blocks(lambda tile: tile + array.size)
     with pytest.raises(TypeError, match="packbits is not implemented"):
         np.packbits(array)
     client.max_gather_bytes = 100

@@ -1,5 +1,6 @@
 """Cases of xarray that the seeded properties do not draw: limits of dtypes, rollbacks and rejections."""
 
+import pickle
 import time
 
 import numpy as np
@@ -134,3 +135,46 @@ def test_backend_that_returns_chunked_variables_gathers_nothing(shared_cluster, 
     xr.Dataset({"t": (("x", "y"), np.ones((400, 400)))}).to_zarr(tmp_path, consolidated=False)
     with ro.connect(shared_cluster.address, max_gather_bytes=1 << 16):
         assert float(xr.open_dataset(tmp_path, engine=ChunkingBackend, chunks={"x": 100}).t.sum()) == 160_000
+
+
+def test_pickle_of_a_dataset_holds_its_values(client):
+    local = xr.Dataset({"t": ("x", np.arange(4.0), {"units": "K"})}, {"x": list("abcd")})
+    restored = pickle.loads(pickle.dumps(local.chunk(x=3)))
+    assert type(restored.t.data) is np.ndarray
+    xr.testing.assert_identical(restored, local)
+    client.max_gather_bytes = 8
+    with pytest.raises(MemoryError, match="max_gather_bytes"):
+        pickle.dumps(local.chunk())
+
+
+def test_variable_that_map_blocks_makes_a_coordinate_raises(client):
+    dataset = xr.Dataset({"t": ("x", np.arange(4.0)), "u": ("x", np.ones(4))}).chunk(x=2)
+    with pytest.raises(ValueError, match=r"whether \{'u'\} are coordinates"):
+        xr.map_blocks(lambda tile: tile.set_coords("u"), dataset, template=dataset)
+
+
+def test_structured_dtype_with_field_metadata_is_chunked(client):
+    dtype = np.dtype([("height", "f4"), ("name", np.dtype("S8", metadata={"h5py_encoding": "ascii"}))])
+    sensors = xr.DataArray(np.array([(2, b"north"), (10, b"south")], dtype)).chunk(1)
+    assert sensors.values.tolist() == [(2, b"north"), (10, b"south")]
+
+
+def test_reader_without_array_protocol_is_read_by_indexing(client):
+    class Reader:
+        shape, dtype = (2, 3), np.dtype(int)
+
+        def __getitem__(self, key):
+            return np.arange(6).reshape(2, 3)[key]
+
+    assert ro.asarray(Reader(), chunks=2).tolist() == [[0, 1, 2], [3, 4, 5]]
+
+
+def test_sparse_tiles_are_stored_dense(client):
+    sparse = pytest.importorskip("scipy.sparse")
+    weights = ro.asarray(np.eye(4), chunks=2).map_blocks(sparse.coo_array)
+    np.testing.assert_array_equal(weights.compute(), np.eye(4), strict=True)
+
+
+def test_flags_can_be_indexed_by_name(client):
+    flags = ro.ones(3)[1:].flags
+    assert (flags["C_CONTIGUOUS"], flags["WRITEABLE"], flags["OWNDATA"]) == (True, True, False)

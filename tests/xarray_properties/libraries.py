@@ -2,6 +2,7 @@
 
 import numpy as np
 import xarray as xr
+import zarr
 
 from tests.xarray_properties.drawing import register_property
 
@@ -59,8 +60,7 @@ def call_dask_functions(draw):
     import dask
     import dask.array
 
-    local = draw.draw_array(["f8", "i4"])
-    array = dask.array.from_array(local.values, 2) if draw.is_reference else draw.distribute(local).data
+    array = draw_chunked_array(draw)
     axis = draw.draw_integer(-3, 2)
     result = draw.choose(
         lambda: getattr(dask.array, draw.choose("nansum", "max", "nanmean", "cumsum", "flip"))(array, axis),
@@ -87,6 +87,43 @@ def write_to_icechunk(draw):
         icechunk.xarray.to_icechunk(data, session, append_dim="time", **options)
     session.commit("Write the data")
     return xr.open_zarr(repository.readonly_session("main").store, chunks=None, consolidated=False, **options)
+
+
+@register_property("store_in_session", seed_count=4, required_module="icechunk.dask")
+def store_in_icechunk(draw):
+    import icechunk.dask
+
+    repository = icechunk.Repository.create(icechunk.local_filesystem_storage(str(draw.make_path())))
+    session, array = repository.writable_session("main"), draw_chunked_array(draw)
+    shape = tuple(length + 2 for length in array.shape)
+    zarr.create_array(session.store, name="a", shape=shape, chunks=(2, 2, 2), dtype=array.dtype)
+    session.commit("Create the array")
+    session = repository.writable_session("main")
+    target = zarr.open_array(session.fork().store, path="a")
+    session.merge(
+        icechunk.dask.store_dask(sources=[array], targets=[target], regions=[(slice(2, None),) * 3])
+    )
+    session.commit("Write the data")
+    return zarr.open_array(repository.readonly_session("main").store, path="a", mode="r")[...]
+
+
+@register_property(seed_count=8, required_module="dask.array")
+def write_with_dask_to_zarr(draw):
+    import dask.array
+
+    array, path = draw_chunked_array(draw), str(draw.make_path())
+    dask.array.to_zarr(array, path, component="group/a")
+    target = zarr.open_array(path, path="group/a", mode="r+")
+    region = draw.choose(None, (slice(1, None),), (slice(None), slice(1)))
+    dask.array.to_zarr((array * 2)[region or ...], target, region=region)
+    return target[...]
+
+
+def draw_chunked_array(draw):
+    import dask.array
+
+    local = draw.draw_array(["f8", "i4"])
+    return dask.array.from_array(local.values, 2) if draw.is_reference else draw.distribute(local).data
 
 
 @register_property(seed_count=6, required_module="sparse")

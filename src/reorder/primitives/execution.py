@@ -516,4 +516,5 @@ def _convert_result(value: Any) -> NDArray[Any]:
         raise TypeError(
             "the function returned masked elements, which an array cannot hold; use .filled(np.nan)"
         )
-    return np.asarray(value)
+    # Tiles are dense. A sparse array refuses np.asarray, or becomes one Python object.
+    return np.asarray(value.todense() if hasattr(value, "todense") else value)

@@ -25,7 +25,8 @@ def encode_dtype(dtype: np.dtype[Any]) -> str:
         if dtype != np.dtype("T"):
             raise TypeError(f"dtype={dtype} is not supported; use StringDType() without options, or object")
         return "T"
-    return repr(dtype.descr) if dtype.names else dtype.str
+    # h5py gives string fields metadata, which descr_to_dtype cannot parse.
+    return repr(np.lib.format.drop_metadata(dtype).descr) if dtype.names else dtype.str
 
 
 @lru_cache(maxsize=256)

@@ -30,6 +30,7 @@ from cloudpickle.cloudpickle import (
 )
 
 from reorder.user_code import code_loading
+from reorder.user_code.captures import check_capturable
 from reorder.user_code.classification import Classifier, CodeManifest
 from reorder.user_code.code_facts import CodeFacts, analyze_code, get_function_state
 from reorder.user_code.module_state import MAX_MODULE_STATE_BYTES, capture_modules, restore_modules
@@ -151,6 +152,7 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
             return self._reduce_class(value)
         if issubclass(value_type, ModuleType):
             return self._reduce_module(value)
+        check_capturable(value)
         if value_type is _PendingAttributes:
             return self._reduce_pending_attributes()
         if value_type is _CACHED_FUNCTION_TYPE and self._is_cache_captured(value):

@@ -17,6 +17,8 @@ from typing import Any
 import cloudpickle
 import numpy as np
 
+from reorder.user_code.captures import check_capturable
+
 GENERATOR_TYPES = (np.random.RandomState, np.random.BitGenerator, random.Random)
 """The state of an np.random.Generator is that of its BitGenerator."""
 Generators = list[tuple[Any, int]]
@@ -68,6 +70,7 @@ def set_generator_state(generator: Any, state_and_seed: tuple[Any, int]) -> None
 
 class _StreamPickler(cloudpickle.Pickler):  # type: ignore[misc]
     def reducer_override(self, value: Any) -> Any:
+        check_capturable(value)
         if issubclass(type(value), GENERATOR_TYPES):
             return reduce_generator(value)
         return super().reducer_override(value)

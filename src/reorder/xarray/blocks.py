@@ -260,9 +260,9 @@ def _infer_template(
 
 
 def _convert_template(template: Labelled, input_chunks: Mapping[Hashable, Chunks]) -> Template:
-    if not isinstance(template, Labelled) or all(
-        item.chunks is None for item in get_variables(template).values()
-    ):
+    if not isinstance(template, Labelled):
+        raise TypeError(f"template must be a DataArray or Dataset, not {type(template).__name__}")
+    if all(item.chunks is None for item in get_variables(template).values()):
         raise ValueError("template must be a chunked Dataset or DataArray; call .chunk() on it")
     template = template.unify_chunks()
     variables = get_variables(template)
@@ -296,6 +296,7 @@ class TileKernel:
     """A Dataset with those of the template that are neither computed nor distributed."""
     distributed_coordinates: dict[Hashable, int | None]
     """Those that are distributed and not computed, with the index of the argument that has them, if any."""
+    coordinate_names: tuple[Hashable, ...]
 
     def __call__(self, context: TaskContext, *arrays: NDArray[Any]) -> Any:
         result = self.call.run(context, arrays)
@@ -310,6 +311,10 @@ class TileKernel:
         known_names = {*self.output_dimensions, *coordinates.coords, *self.distributed_coordinates}
         if extra_names := set(variables) - known_names:
             raise ValueError(f"the function returned variables that the template lacks: {extra_names}")
+        if moved_names := (set(variables) & set(self.coordinate_names)) ^ set(result.coords):
+            raise ValueError(
+                f"the function and the template disagree on whether {moved_names} are coordinates"
+            )
         slices = {name: slice(*span) for name, span in ranges.items()}
         expected_coordinates = {
             name: item.isel(slices, missing_dims="ignore") for name, item in coordinates.variables.items()
@@ -376,8 +381,14 @@ def _launch_tiles(
     distributed = {
         name: template.inherited.get(name) for name, item in rest.variables.items() if item.chunks is not None
     }
+    whole = template.partial_object
     kernel = TileKernel(
-        call, output_dimensions, template.chunks, pack_object(rest.drop_vars(distributed)), distributed
+        call,
+        output_dimensions,
+        template.chunks,
+        pack_object(rest.drop_vars(distributed)),
+        distributed,
+        tuple(name for name in whole.names if name in whole.coordinate_names),
     )
     arrays = launch_stage(
         partial(find_session(item.data for item in variables).begin_launch, "map_blocks", fallible=True),

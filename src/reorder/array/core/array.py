@@ -1,9 +1,11 @@
 """The Array class: metadata, conversion to NumPy, and dispatch of every operation to the registry."""
 
 import operator
+import uuid
 from collections.abc import Callable, Collection, Iterator
+from dataclasses import dataclass
 from math import prod
-from typing import Any, NamedTuple, NoReturn, Self
+from typing import Any, NoReturn, Self, SupportsIndex
 
 import numpy as np
 from numpy.lib.mixins import NDArrayOperatorsMixin
@@ -35,9 +37,15 @@ _POWER_SHORTCUTS: dict[tuple[type, float], tuple[np.ufunc, str]] = {
 }
 
 
-class Flags(NamedTuple):
+@dataclass(frozen=True)
+class Flags:
     writeable: bool
     owndata: bool
+    c_contiguous: bool = True
+    """That is the order of a gathered array."""
+
+    def __getitem__(self, name: str) -> bool:
+        return bool(vars(self)[name.lower()])
 
 
 def _forward(key: Any) -> Callable[..., Any]:
@@ -291,11 +299,20 @@ class Array(NDArrayOperatorsMixin):
     def _repr_inline_(self, max_width: int) -> str:
         return f"reorder.Array<chunksize={self.chunksize}>"
 
-    def __reduce__(self) -> NoReturn:
+    def __reduce_ex__(self, protocol: SupportsIndex) -> Any:
+        """Gather. The pickle loads as a NumPy array, so it outlives the client."""
+        return np.asarray, (self.compute(),)
+
+    def __reject_capture__(self) -> NoReturn:
+        """Called in place of __reduce_ex__ for a task function, which would carry the values to each task."""
         raise TypeError(
             "a reorder.Array cannot be pickled or captured by a task function; pass it as an argument of "
             "map_blocks or apply_gufunc, or use its .compute() result"
         )
+
+    def __dask_tokenize__(self) -> str:
+        """An Array is mutable, so no two tokens are equal. Without this method, Dask would pickle it."""
+        return uuid.uuid4().hex
 
     def __copy__(self) -> "Array":
         return self.copy()  # type: ignore[no-any-return]

@@ -46,7 +46,7 @@ def apply_order(array: Array, order: str | None) -> Array:
 
 def asarray(values: Any, dtype: Any = None, *, chunks: Any = None, copy: bool | None = None) -> Array:
     """Return values as an Array. Anything but an Array is copied to the cluster."""
-    source = convert_input(values, dtype)
+    source = convert_input(_read_indexable(values), dtype)
     if not isinstance(source, Array):
         if copy is False:
             raise ValueError(f"a {type(values).__name__} cannot be converted to an Array with copy=False")
@@ -62,6 +62,15 @@ def asarray(values: Any, dtype: Any = None, *, chunks: Any = None, copy: bool | 
     if copy is False and result is not values:
         raise ValueError(f"dtype={dtype} and chunks={chunks} require a copy, but copy=False")
     return copy_array(result) if copy and result is values else result
+
+
+def _read_indexable(values: Any) -> Any:
+    """Read a reader that has only shape, dtype and indexing. NumPy would make it one Python object."""
+    if hasattr(values, "__array__") or not all(
+        hasattr(values, name) for name in ("shape", "dtype", "__getitem__")
+    ):
+        return values
+    return values[(slice(None),) * len(values.shape)]
 
 
 @implements(np.copy)

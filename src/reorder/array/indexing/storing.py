@@ -27,7 +27,7 @@ def store(sources: Any, targets: Any, regions: Any = None, *, lock: Any = None) 
         isinstance(item, Array) for item in sources
     ):
         raise ValueError("sources must be Arrays, and there must be as many targets and regions as sources")
-    selections = list(map(_select_ranges, sources, targets, regions))
+    selections = list(map(select_ranges, sources, targets, regions))
     for source, target, ranges in zip(sources, targets, selections, strict=True):
         for box in iterate_slabs(source.tiles, SLAB_BYTES // max(1, source.itemsize)):
             slices = get_region_slices(get_box_region(source.tiles, box))
@@ -38,7 +38,7 @@ def store(sources: Any, targets: Any, regions: Any = None, *, lock: Any = None) 
                 target[key] = values
 
 
-def _select_ranges(source: Array, target: Any, region: tuple[slice, ...] | None) -> list[range]:
+def select_ranges(source: Array, target: Any, region: tuple[slice, ...] | None) -> list[range]:
     slices = [*(region or ()), *[slice(None)] * (len(target.shape) - len(region or ()))]
     ranges = [range(length)[entry] for length, entry in zip(target.shape, slices, strict=True)]
     if tuple(map(len, ranges)) != source.shape:

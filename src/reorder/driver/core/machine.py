@@ -23,6 +23,7 @@ from reorder.driver.core.window import Window
 from reorder.driver.entry import Entry, EntryState, Failure, Load, Prediction, TimelineEvent
 from reorder.driver.settings import Settings
 from reorder.errors import (
+    SHUTDOWN_MESSAGE,
     ClusterError,
     DataLostError,
     LaunchCancelledError,
@@ -179,7 +180,7 @@ class DriverCore:
         elif isinstance(notice, Rejected):
             self.fatal_error = ClusterError(notice.reason)
         elif isinstance(notice, Shutdown):
-            self.fatal_error = ClusterError("the cluster has been shut down")
+            self.fatal_error = ClusterError(SHUTDOWN_MESSAGE)
 
     def _install_view(self, view: View) -> None:
         is_growth = self.view is not None and set(self.view.members) < set(view.members)

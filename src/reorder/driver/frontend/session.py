@@ -20,7 +20,7 @@ from reorder.driver.frontend.failed_launch import FailedLaunch
 from reorder.driver.frontend.faults import ArrayFactory, Fault, FaultHistory, label_registers
 from reorder.driver.frontend.front_end import FrontEnd
 from reorder.driver.launch import Register
-from reorder.errors import ClusterError, LaunchCancelledError
+from reorder.errors import SHUTDOWN_MESSAGE, ClusterError, LaunchCancelledError
 from reorder.primitives.expressions import (
     Expression,
     Reader,
@@ -320,7 +320,7 @@ def notify_shutdown(coordinators: list[str]) -> None:
     """Spare the sessions of a cluster that this process has stopped the wait for its coordinators."""
     for session in _open_sessions:
         if session.channel.coordinators == coordinators:
-            session.channel.stop(ClusterError("the cluster has been shut down"))
+            session.channel.stop(ClusterError(SHUTDOWN_MESSAGE))
 
 
 def get_session() -> Session:

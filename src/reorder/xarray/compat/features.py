@@ -11,6 +11,7 @@ FEATURES = (
     Feature("reorder.xarray.interop.flox_reductions", "flox's own functions", patched_module="flox"),
     Feature(f"{_PACKAGE}.writing.rasters", "overwriting opened raster files", patched_module="rasterio"),
     Feature("reorder.xarray.interop.icechunk_writes", "to_icechunk", patched_module="icechunk.xarray"),
+    Feature("reorder.xarray.interop.icechunk_arrays", "store_dask", patched_module="icechunk.dask"),
     Feature(f"{_PACKAGE}.apply_ufunc", "apply_ufunc with split core dimensions"),
     Feature(f"{_PACKAGE}.arguments", "fault.indexers of groupby, rolling, coarsen and weighted"),
     Feature(f"{_PACKAGE}.comparisons", "errors of tasks in equals, identical and merge"),

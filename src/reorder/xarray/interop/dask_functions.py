@@ -12,6 +12,7 @@ from reorder.array.core.array import Array
 from reorder.array.mapping.blocks import map_blocks
 from reorder.xarray.compat.patching import Original
 from reorder.xarray.foreign_operands import compute_foreign_operands, list_operands
+from reorder.xarray.interop.zarr_writes import write_like_dask
 from reorder.xarray.objects import is_distributed
 
 _GRAPH_OPTIONS = {
@@ -147,4 +148,5 @@ _ADAPTERS: dict[str, Callable[..., Any]] = {
     "svd": _compute_svd,
     "from_array": _convert_array,
     "rechunk": Array.rechunk,
+    "to_zarr": write_like_dask,
 }

@@ -29,6 +29,8 @@ from reorder.xarray.storing import ArrayWrite, PendingWrite, handle_writes, writ
 def write_zarr(write: Callable[..., Any], data: Tree, store: Any, options: dict[str, Any]) -> Any:
     """write is xarray's implementation of data.to_zarr, and options are its arguments."""
     check_writable(store)
+    if isinstance(data, xr.DataTree) and (paths := set(options.get("encoding") or ()) - set(data.groups)):
+        raise ValueError(f"unexpected encoding group name(s) provided: {paths}")
     storage_options = options.pop("storage_options", None)
     location, root_path = resolve_location(MemoryStore() if store is None else store, storage_options)
     group = join_key(root_path, (options.get("group") or "").strip("/"))
