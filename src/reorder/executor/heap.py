@@ -5,6 +5,8 @@ import gc
 import mmap
 import os
 
+MAX_UNCHECKED_SECONDS = 0.002
+"""Tasks that have run this long in total can have touched only a few MB of new memory."""
 _M_TRIM_THRESHOLD, _M_MMAP_MAX = -1, -4
 _MAX_C_INT = 2**31 - 1
 
@@ -15,12 +17,17 @@ class ExecutorHeap:
         self._libc.mallopt(_M_MMAP_MAX, 0)
         self._libc.mallopt(_M_TRIM_THRESHOLD, _MAX_C_INT)
         self._retained_bytes = retained_bytes
+        self._unchecked_seconds = 0.0
         self._statistics_descriptor = os.open("/proc/self/statm", os.O_RDONLY)
         self._used_bytes = self._measure_private_bytes()
         """The private memory at the last time that none of it was free."""
 
-    def release_excess(self) -> None:
+    def release_excess(self, task_seconds: float) -> None:
         """Call this between tasks. During a task, malloc returns no memory to the system."""
+        self._unchecked_seconds += task_seconds
+        if self._unchecked_seconds < MAX_UNCHECKED_SECONDS:
+            return
+        self._unchecked_seconds = 0.0
         # A function and its globals form a cycle, which can hold large arrays.
         gc.collect(1)
         if self._measure_private_bytes() > self._used_bytes + self._retained_bytes:

@@ -5,6 +5,7 @@ import logging
 import os
 import socket
 import sys
+import time
 import traceback
 from collections import Counter
 from functools import partial
@@ -108,7 +109,7 @@ class TaskRunner:
         if monitor.is_executor_stale(request, stage, manifest):
             return TaskResult(TaskStatus.STALE_EXECUTOR, 0, b"", [])
         call_runner.run_call = partial(run_recorded_call, monitor, self._capture, request)
-        decoded_cache.can_read = get_user_manifest(stage) is None
+        decoded_cache.can_read = (manifest or get_user_manifest(stage)) is None
         decoded_cache.can_add = decoded_cache.can_read and stage.lazy_operands
         network_access.can_move_task = monitor.is_confined and manifest is None
         blocks: list[ref[NDArray[Any]]] = []
@@ -123,9 +124,9 @@ class TaskRunner:
             result.summary = TaskSummary(
                 result.summary.digest, result.summary.properties | TaskProperties.READS_FILES
             )
-        if manifest is not None:
-            if not manifest.is_stateless:
-                monitor.check_tiles_released(blocks)
+        if manifest is not None and not manifest.is_stateless:
+            monitor.check_tiles_released(blocks)
+        if manifest is not None and monitor.properties is not TaskProperties.NONE:
             if request.is_predicted and monitor.properties & TaskProperties.READS_FILES:
                 return TaskResult(TaskStatus.PREMATURE_READ, 0, b"", [])
             result.summary = TaskSummary(
@@ -289,6 +290,7 @@ def run_executor(config: ExecutorConfig) -> None:
         elif frame == TRIM_HEAP_FRAME[FRAME_HEADER.size :]:
             heap.release_free_memory()
         else:
+            start = time.perf_counter()
             result = encode_result(runner.run_task(decode_request(frame)))
             connection.sendall(FRAME_HEADER.pack(len(result)) + result)
-            heap.release_excess()
+            heap.release_excess(time.perf_counter() - start)

@@ -13,6 +13,7 @@ from reorder.primitives.stored_names import register_stored_names
 from reorder.user_code.classification import CodeManifest
 from reorder.user_code.code_pickling import pickle_with_modules
 from reorder.user_code.function_keys import make_function_key
+from reorder.user_code.number_arguments import bind_numbers, split_numbers
 
 MAX_INLINE_BYTES = 4096
 MAX_PACKED_FUNCTIONS = 256
@@ -42,8 +43,7 @@ class Payload:
         """Return None unless pack_object made this payload. Its data must not be an unresolved digest."""
         if not self.data.endswith(_MANIFEST_MARKER):
             return None
-        end = len(self.data) - _TRAILER.size
-        return _decode_manifest(self.data[end - _TRAILER.unpack_from(self.data, end)[0] : end])
+        return _decode_manifest(self.data[_find_manifest_offset(self.data) : -_TRAILER.size])
 
     def load(self) -> Any:
         """Return the object. It is shared between callers and must not be mutated."""
@@ -58,8 +58,28 @@ _load_large = lru_cache(maxsize=8)(pickle.loads)
 
 def pack_object(value: object) -> Payload:
     """Capture any object, including a lambda or a function of a notebook or of the user's own modules."""
-    if (key := make_function_key(value)) is None:
-        return _pickle_object(value)
+    key = make_function_key(value)
+    return _pickle_object(value) if key is None else _pack_cached(key, value)
+
+
+def pack_kernel(kernel: object) -> Payload:
+    """Like pack_object, but reuse the pickle of a kernel that differs only in its numeric arguments."""
+    template, numbers = split_numbers(kernel)
+    if not numbers:
+        return pack_object(kernel)
+    if (key := make_function_key(template)) is None:
+        return _pickle_object(kernel)
+    data = _pack_cached(key, template).data
+    offset = _find_manifest_offset(data)
+    return Payload(bind_numbers(data[:offset], numbers) + data[offset:])
+
+
+def _find_manifest_offset(data: bytes) -> int:
+    end = len(data) - _TRAILER.size
+    return end - int(_TRAILER.unpack_from(data, end)[0])
+
+
+def _pack_cached(key: Hashable, value: object) -> Payload:
     if (payload := _packed_functions.get(key)) is None:
         if len(_packed_functions) >= MAX_PACKED_FUNCTIONS:
             _packed_functions.clear()

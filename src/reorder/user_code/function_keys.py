@@ -9,10 +9,13 @@ import numpy as np
 from cloudpickle.cloudpickle import _should_pickle_by_reference
 
 from reorder.user_code.code_facts import analyze_code, get_function_state
+from reorder.user_code.purity import list_runtime_members
 from reorder.user_code.user_modules import find_imported_names, is_user_module
 
 MAX_KEYED_OBJECTS = 256
 MAX_KEYED_STRING_LENGTH = 1024
+_NUMPY_NUMBER_TYPES = frozenset(np.dtype(code).type for code in "?bBhHiIlLqQefdFD")
+NUMBER_TYPES = _NUMPY_NUMBER_TYPES | {bool, int, float}
 
 
 class _NoKeyError(Exception):
@@ -45,12 +48,16 @@ class _KeyBuilder:
             return value_type, value
         if value_type is float:
             return value_type, value.hex()
+        if value_type in _NUMPY_NUMBER_TYPES:
+            return value_type, value.tobytes()
         if value_type is tuple:
             return value_type, *map(self.make_key, value)
         if value_type is ModuleType and value.__spec__ is not None and not is_user_module(value.__name__):
             return value_type, value
         if value_type is BuiltinFunctionType and isinstance(value.__self__, ModuleType):
             return value_type, value
+        if (members := list_runtime_members(value)) is not None:
+            return value_type, *map(self.make_key, members)
         if value_type not in (FunctionType, partial):
             raise _NoKeyError
         if id(value) in self._mutable_indices:

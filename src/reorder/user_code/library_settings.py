@@ -53,7 +53,7 @@ def _read_pandas_defaults(module: Any) -> Options:
 
 
 def _read_decimal_options(context: Any) -> Options:
-    traps = frozenset(signal for signal, is_trapped in context.traps.items() if is_trapped)
+    traps = frozenset(signal for signal, is_trapped in context.traps.copy().items() if is_trapped)
     return {"traps": traps, **{name: getattr(context, name) for name in _DECIMAL_OPTIONS}}
 
 

@@ -8,7 +8,6 @@ import builtins
 import dis
 import math
 import time
-from dataclasses import fields
 from functools import lru_cache, partial
 from types import CodeType, EllipsisType, FunctionType, NoneType
 from typing import Any
@@ -20,7 +19,7 @@ from reorder.user_code.user_modules import is_installed_module, iterate_code
 
 MAX_EXAMINED_OBJECTS = 512
 ADAPTER_ATTRIBUTE = "is_stateless_adapter"
-"""Marks a dataclass of the runtime that only passes its fields, or the items of its lists, to a function."""
+"""Marks a frozen dataclass of the runtime that only calls its field function with tiles and arguments."""
 
 _ARRAY_NAMES = """
     T abs all allclose amax amin any append arange argmax argmin argsort around array array_equal asarray
@@ -82,18 +81,23 @@ def _list_parts(value: Any) -> list[Any] | None:
         value, np.number | np.bool_ | np.dtype
     ):
         return []
-    is_runtime_type = str(value_type.__module__).startswith("reorder.")
-    if value_type is tuple or (is_runtime_type and isinstance(value, tuple)):
+    if value_type is tuple:
         return list(value)
     if value_type is partial:
         # A ufunc leaves the elements uninitialized that the keyword "where" excludes.
         return None if "where" in value.keywords else [value.func, *value.args, *value.keywords.values()]
     if value_type is FunctionType:
         return _list_function_parts(value)
-    if is_runtime_type and getattr(value_type, ADAPTER_ATTRIBUTE, False):
-        members = [getattr(value, item.name) for item in fields(value)]
-        return [part for member in members for part in (member if type(member) is list else [member])]
-    return None
+    return list_runtime_members(value)
+
+
+def list_runtime_members(value: Any) -> list[Any] | None:
+    """Return the fields of an adapter or a named tuple of the runtime, and None for any other value."""
+    if not str(type(value).__module__).startswith("reorder."):
+        return None
+    if isinstance(value, tuple):
+        return list(value)
+    return list(vars(value).values()) if getattr(type(value), ADAPTER_ATTRIBUTE, False) else None
 
 
 def _list_function_parts(function: FunctionType) -> list[Any] | None:

@@ -47,12 +47,12 @@ class _TileFunction:
     """Adapts a user's function to a kernel: inserts the other arguments and trims the halo."""
 
     function: Callable[..., Any]
-    arguments: Sequence[Any]
-    positions: Sequence[int]
+    arguments: tuple[Any, ...]
+    positions: tuple[int, ...]
     """Where the tiles go in arguments."""
     keywords: tuple[str, ...]
     """Those of block_id and block_info that function accepts."""
-    trimmed: Sequence[_Halo]
+    trimmed: tuple[_Halo, ...]
     """One per axis of the result, or empty."""
     result: tuple[Axes, tuple[int, ...]] | None
     """(axes, shape) for block_info. The output of the stage is only a part of it in a pass."""
@@ -297,10 +297,10 @@ def _map_tiles(
     kernel = partial(function, **kwargs) if kwargs else function
     takes_context = bool(keywords or trimmed or is_padded or len(arrays) < len(arguments))
     if takes_context:
-        others = [None if isinstance(value, Array) else value for value in arguments]
+        others = tuple([None if isinstance(value, Array) else value for value in arguments])
         result = (output_axes, shape) if "block_info" in keywords else None
         kernel = _TileFunction(
-            kernel, others, positions, tuple(sorted(keywords)), trimmed, result, int(is_padded)
+            kernel, others, tuple(positions), tuple(sorted(keywords)), tuple(trimmed), result, int(is_padded)
         )
     dtype = getattr(meta, "dtype", None) if dtype is None else dtype
     call = UserCall(

@@ -19,7 +19,7 @@ from reorder.driver.frontend.faults import Fault
 from reorder.driver.frontend.session import Session
 from reorder.driver.launch import Launch, OutputSpec
 from reorder.primitives.execution import DtypeMismatchError
-from reorder.primitives.payload import Payload, pack_object
+from reorder.primitives.payload import Payload, pack_kernel, pack_object
 from reorder.primitives.stage import Axes, Operand
 from reorder.primitives.tiling import merge_runs
 from reorder.primitives.time_casts import find_changed_times
@@ -56,7 +56,7 @@ class UserCall(NamedTuple):
 
 def launch_user_function(call: UserCall, dtypes: Sequence[Any] | None) -> list[Array]:
     """Launch call. Without dtypes, predict them, and launch again if a tile returns others."""
-    kernel = pack_object(call.kernel)
+    kernel = pack_kernel(call.kernel)
     if dtypes is not None:
         declared = tuple(map(np.dtype, dtypes))
         if all(dtype.itemsize for dtype in declared):

@@ -1,0 +1,60 @@
+"""Separates the numbers among a function's arguments, so that a loop which varies them pickles it once.
+
+A number has no identity and no part in a CodeManifest, so the function is the same with any other number.
+"""
+
+import pickle
+from collections.abc import Callable
+from functools import partial
+from typing import Any
+
+from reorder.user_code.function_keys import NUMBER_TYPES
+from reorder.user_code.purity import ADAPTER_ATTRIBUTE
+
+
+class _NumberBinding:
+    """Pickles as a call of _load_with_numbers."""
+
+    def __init__(self, data: bytes, numbers: list[Any]) -> None:
+        self._arguments = (data, numbers)
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return _load_with_numbers, self._arguments
+
+
+def split_numbers(function: object) -> tuple[object, list[Any]]:
+    """Return a copy of function with 0 for each number that a partial or adapter binds, and those numbers."""
+    numbers: list[Any] = []
+
+    def take_number(number: Any) -> int:
+        numbers.append(number)
+        return 0
+
+    return _replace_numbers(function, take_number), numbers
+
+
+def bind_numbers(data: bytes, numbers: list[Any]) -> bytes:
+    """Return the pickle of the argument of split_numbers, given the pickle of its first result."""
+    return pickle.dumps(_NumberBinding(data, numbers), protocol=5)
+
+
+def _load_with_numbers(data: bytes, numbers: list[Any]) -> object:
+    return _replace_numbers(pickle.loads(data), partial(next, iter(numbers)))
+
+
+def _replace_numbers(function: Any, replace_number: Callable[[Any], Any]) -> Any:
+    if type(function) is partial and not vars(function):
+        values = _replace_items(tuple(function.keywords.values()), replace_number)
+        keywords = dict(zip(function.keywords, values, strict=True))
+        return partial(function.func, *_replace_items(function.args, replace_number), **keywords)
+    if hasattr(type(function), ADAPTER_ATTRIBUTE):
+        changes = {
+            "function": _replace_numbers(function.function, replace_number),
+            "arguments": _replace_items(function.arguments, replace_number),
+        }
+        return type(function)(**vars(function) | changes)
+    return function
+
+
+def _replace_items(items: tuple[Any, ...], replace_number: Callable[[Any], Any]) -> tuple[Any, ...]:
+    return tuple([replace_number(item) if type(item) in NUMBER_TYPES else item for item in items])
