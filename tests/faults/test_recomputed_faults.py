@@ -131,3 +131,14 @@ def test_skipped_digest_check_is_detected(tmp_path):
         pytest.raises(AssertionError, match="has changed"),
     ):
         check_rare_difference_is_reported(tmp_path)
+
+
+def test_consumer_of_a_function_of_stored_data_raises_at_its_line(cluster, tmp_path):
+    (path := tmp_path / "offset").write_text("0")
+    with connect_with_capacity(cluster, 1.5):
+        result = ro.asarray(VALUES, chunks=SERIES_CHUNKS).map_blocks(
+            lambda tile: tile + float(path.read_text()), dtype=float
+        )
+        path.write_text("1")
+        with pytest.raises(ro.RecomputationError):
+            result.sum()

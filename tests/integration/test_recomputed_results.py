@@ -242,3 +242,9 @@ def test_irreproducible_result_that_just_fits_is_stored(shared_cluster, tmp_path
         result = open_archive(tmp_path).map_blocks(add_noise, dtype=float)
         assert get_stored_bytes(client) == VALUES.nbytes
         assert_same(result, result.compute())
+
+
+def test_selection_of_points_runs_the_function_once_for_each_of_their_tiles(client, series):
+    key = np.s_[:, [19, 0, 1, 19, 0, 9], [3, 23, 22, 3, 23, 9]]
+    assert_same(series.map_blocks(center_series)[key], center_series(VALUES)[key], 1e-12)
+    assert count_recomputed_tiles(client) == 3

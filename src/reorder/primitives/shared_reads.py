@@ -130,9 +130,10 @@ class SharedReads:
         loop = self._loop
         costs: dict[Hashable, tuple[int, int]] = {}
         block_count = loop.placement.block_count
-        for block in {
-            (2 * index + 1) * block_count // (2 * SAMPLE_BLOCK_COUNT) for index in range(SAMPLE_BLOCK_COUNT)
-        }:
+        positions = range(1, 2 * SAMPLE_BLOCK_COUNT, 2)
+        samples = {position * block_count // (2 * SAMPLE_BLOCK_COUNT) for position in positions}
+        read_count = loop.tile_count if is_streaming else block_count
+        for block in samples:
             box = loop.get_tile_ranges(block)
             if is_streaming:
                 box = tuple([((start + stop - 1) // 2, (start + stop + 1) // 2) for start, stop in box])
@@ -149,8 +150,9 @@ class SharedReads:
                 merged, (work, size) = _merge_nearby_regions(regions), costs[key]
                 least_work = sum(_count_work(node, region) for region in merged)
                 limit = MAX_KERNEL_AMPLIFICATION if type(node) is Blockwise else MAX_READ_AMPLIFICATION
-                is_read_once = block_count == 1 and not is_streaming and type(node) is not Blockwise
-                if work * sum(map(_count_elements, merged)) > limit * least_work * size and not is_read_once:
+                # The first factor is too high for sparse reads, the second for a node that few blocks read.
+                total_work = work * min(sum(map(_count_elements, merged)) / size, read_count / len(samples))
+                if total_work > limit * least_work:
                     self.nodes[key] = node
 
     def find_regions(self, box: Region) -> dict[Hashable, list[Region]]:

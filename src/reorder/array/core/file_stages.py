@@ -35,7 +35,7 @@ def launch_stage(
         with begin_launch() as launch:
             plan = plan_stage(launch)
             if launch.fallible:
-                retention = choose_retention(launch, kernel, plan[0], count_output_bytes(plan[2]))
+                retention = choose_retention(launch, kernel, plan[0], plan[1], count_output_bytes(plan[2]))
             return _add_stage(launch, plan, kernel, retention, stage_options)
     except UnrepeatableResultError:
         if retention is not Retention.DIGESTS_IF_POSSIBLE:

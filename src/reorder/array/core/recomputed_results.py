@@ -13,7 +13,7 @@ from reorder.array.core.redistribution import get_policy
 from reorder.driver.call_site import capture_caller_state, get_working_directory
 from reorder.driver.frontend.session import Session
 from reorder.driver.launch import Launch, OutputSpec
-from reorder.primitives.expressions import Blockwise
+from reorder.primitives.expressions import Blockwise, has_source
 from reorder.primitives.payload import Payload
 from reorder.primitives.recomputation import (
     DIGEST_DTYPE,
@@ -28,7 +28,7 @@ from reorder.primitives.tiling import count_tiles, make_single_tile
 from reorder.protocol.grid import Grid
 
 MAX_STORED_FRACTION = 0.9
-"""Of the free storage. The rest is for the results that follow, and for the buffers of passes."""
+"""Of the free storage, for a function of a file. The rest is for later results and the buffers of passes."""
 
 MIN_RESULT_DIGESTS = 16
 """A result must be this many times as large as its digests, or they save too little."""
@@ -43,7 +43,9 @@ class Retention(Enum):
     """The values would just fit, so they are stored if the function proves not to be reproducible."""
 
 
-def choose_retention(launch: Launch, kernel: Payload, tiles: Grid, nbytes: int) -> Retention:
+def choose_retention(
+    launch: Launch, kernel: Payload, tiles: Grid, operands: Sequence[Operand], nbytes: int
+) -> Retention:
     """Decide for results of nbytes. This may wait until earlier launches have freed their storage."""
     session = cast(Session, launch.session)
     if nbytes <= MAX_STORED_FRACTION * session.get_free_bytes():
@@ -55,9 +57,9 @@ def choose_retention(launch: Launch, kernel: Payload, tiles: Grid, nbytes: int) 
         cause = "has side_effects=True" if launch.properties.has_side_effects else "is irreproducible"
         launch.refusal_reason = f"The function {cause}, so {UNREPEATABLE_ADVICE}"
         return Retention.VALUES
-    if not session.forwarder.awaits_consumer and session.admission.reclaim_storage(
-        int(nbytes / MAX_STORED_FRACTION)
-    ):
+    # An expression would keep stored operands alive, which x = f(x) frees.
+    fraction = MAX_STORED_FRACTION if any(has_source(item.expression) for item in operands) else 1
+    if not session.forwarder.awaits_consumer and session.admission.reclaim_storage(int(nbytes / fraction)):
         return Retention.VALUES
     if nbytes > session.get_free_bytes():
         return Retention.DIGESTS

@@ -25,7 +25,7 @@ from reorder.primitives.expressions import (
     iterate_leaves,
 )
 from reorder.primitives.planning import ClusterShape, plan_loop
-from reorder.primitives.shared_reads import SharedReads
+from reorder.primitives.shared_reads import SharedReads, get_loop_box
 from reorder.primitives.stage import Loop, Operand
 from reorder.primitives.tiling import count_tiles, get_tile_elements, subdivide_tiles
 from reorder.protocol.grid import (
@@ -136,8 +136,8 @@ def plan_streaming_loop(
     cluster = launch.session.cluster_shape
     tiles = limit_state_size(cluster, tiles, reduced_axes, state_bytes)
     loop = launch.plan_loop(tiles, operands)
-    if SharedReads(loop, operands, is_streaming=True).nodes:
-        return loop  # It runs in passes, each of which holds the inputs of a few blocks.
+    if (shared := SharedReads(loop, operands, is_streaming=True)).nodes:
+        return _plan_buffered_loop(launch, loop, reduced_axes, shared.count_bytes(get_loop_box(loop)))
     if loop.placement.block_count <= cluster.executor_count:
         return _rotate_by_source(cluster, loop, operands)
     kept_tiles = tuple(((1, 1),) if axis in reduced_axes else chunks for axis, chunks in enumerate(tiles))
@@ -162,6 +162,19 @@ def plan_streaming_loop(
         if _count_stored_bytes(candidate, operands) <= read_limit:
             return candidate
         split_count *= 2
+
+
+def _plan_buffered_loop(launch: Launch, loop: Loop, reduced_axes: Collection[int], shared_bytes: int) -> Loop:
+    """Return a loop whose blocks read buffers, in passes. Long blocks leave few partial states."""
+    cluster, counts = launch.session.cluster_shape, list(get_chunk_counts(loop.tiles))
+    # The free storage must not matter: the order of a sum would depend on it.
+    block_bytes = min(shared_bytes / cluster.executor_count, get_task_budget(cluster) / 2)
+    remaining = int(loop.tile_count * block_bytes / max(1, shared_bytes))
+    blocks = list(loop.blocks)
+    for axis in sorted(range(len(counts)), key=lambda axis: (axis not in reduced_axes, -axis)):
+        size = max(1, min(counts[axis], remaining))
+        blocks[axis], remaining = make_regular_chunks(counts[axis], size), remaining // size
+    return Loop(loop.tiles, tuple(blocks), Placement(count_tiles(tuple(blocks)), cluster.shard_count, 0))
 
 
 def _rotate_by_source(cluster: ClusterShape, loop: Loop, operands: Sequence[Operand]) -> Loop:

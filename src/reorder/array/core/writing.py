@@ -133,7 +133,8 @@ def write_deferred(launch: Launch, target: Array, value: Expression) -> None:
 def _store_assignment(launch: Launch, target: Array, result: Expression, region: Region | None) -> None:
     target.is_opened_variable, current = False, target.register.get_value()
     if target.views or type(result) is not Stored:
-        unstored = keep_unstored(launch, result, current.tiles) if region is None else None
+        shares_blocks = region is not None and type(current.expression) is Stored
+        unstored = None if shares_blocks else keep_unstored(launch, result, current.tiles)
         result = unstored or store_expression(
             launch, result, current.tiles, written_region=region, base=current.expression
         )

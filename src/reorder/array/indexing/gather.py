@@ -18,7 +18,7 @@ from reorder.array.core.lowering import (
     make_array,
     pack_cached,
 )
-from reorder.array.core.materialization import MaterializationPolicy
+from reorder.array.core.materialization import MaterializationPolicy, get_nbytes
 from reorder.array.core.redistribution import get_policy
 from reorder.array.core.views import (
     Shape,
@@ -29,9 +29,17 @@ from reorder.array.core.views import (
     transpose_expression,
 )
 from reorder.driver.launch import Launch, OutputSpec
-from reorder.primitives.expressions import Expression, Gather, get_versions, has_source
+from reorder.primitives.expressions import (
+    Expression,
+    Gather,
+    get_read_grid,
+    get_versions,
+    has_source,
+    iterate_nodes,
+)
 from reorder.primitives.layout import find_layout
 from reorder.primitives.planning import get_output_blocks, plan_tile_loop
+from reorder.primitives.recomputation import is_recomputed
 from reorder.primitives.regions import Key
 from reorder.primitives.stage import AxisMap, Operand, make_identity_axes
 from reorder.primitives.tiling import count_tiles, fit_tiles, get_tile_elements, merge_runs
@@ -254,7 +262,7 @@ def _gather_host_indices(array: Array, indices: HostIndices, point_shape: Shape,
         expression = transpose_expression(reshape_expression(expression, shape), order)
         is_stored = get_policy(launch).should_store_selection(expression, array.get_expression())
         return make_array(
-            launch, expression, tiles, is_stored or (spans is None and not has_source(expression))
+            launch, expression, tiles, is_stored or (spans is None and not has_source(array.get_expression()))
         )
 
 
@@ -289,6 +297,8 @@ def _select_points(
         return (*rest[:point_axis], replacement, *rest[point_axis:])
 
     shape = replace_axes(array.shape, point_count)
+    if 0 not in shape and any(map(is_recomputed, iterate_nodes(source))):
+        return _select_recomputed_points(launch, source, axes, points)
     if 0 in shape or array.dtype.hasobject or has_source(source) or not is_split(array, axes):
         return gather_expression_points(source, tuple(axes), points)
     if not get_policy(launch).can_store(2 * prod(shape) * array.itemsize):
@@ -297,11 +307,7 @@ def _select_points(
     layout = find_layout(source)
     grid: Grid = layout.blocks if layout else array.tiles
     cells = tuple(grid[axis] for axis in axes)
-    positions = [
-        np.searchsorted(get_bounds(chunks), row, "right") - 1
-        for chunks, row in zip(cells, points, strict=True)
-    ]
-    cell_indices = np.ravel_multi_index(positions, get_chunk_counts(cells))
+    cell_indices = _find_cell_indices(cells, points)
 
     point_tiles = fit_tiles([point_count], get_tile_elements(array.tiles[axis] for axis in axes))
     receivers = launch.plan_loop(replace_axes(array.tiles, point_tiles[0]), ())
@@ -311,11 +317,7 @@ def _select_points(
     keys = np.vstack(
         [cell_indices, np.searchsorted(receiver_bounds, np.arange(point_count), "right"), points]
     )
-    order = np.lexsort(keys[::-1])
-    is_distinct = np.concatenate([[True], np.diff(keys[:, order]).any(axis=0)])
-    distinct = order[is_distinct]
-    inverse = np.empty(point_count, np.int64)
-    inverse[order] = np.cumsum(is_distinct) - 1
+    distinct, inverse = _find_distinct_columns(keys)
 
     packed = Gather(
         source, replace_axes(array.shape, len(distinct)), tuple(axes), points[:, distinct].tobytes(), cells
@@ -330,3 +332,42 @@ def _select_points(
         output = OutputSpec(packed.shape, packed.dtype, maps)
         (stored,) = launch.add_stage(loop, None, [Operand(packed, maps)], [output])
     return take_expression(stored, point_axis, inverse)
+
+
+def _find_cell_indices(cells: Grid, points: NDArray[np.int64]) -> Any:
+    positions = [
+        np.searchsorted(get_bounds(chunks), row, "right") - 1
+        for chunks, row in zip(cells, points, strict=True)
+    ]
+    return np.ravel_multi_index(positions, get_chunk_counts(cells))
+
+
+def _find_distinct_columns(keys: NDArray[Any]) -> tuple[NDArray[Any], NDArray[Any]]:
+    """Return the index of each distinct column in sorted order, and the rank of every column among those."""
+    order = np.lexsort(keys[::-1])
+    is_distinct = np.concatenate([[True], np.diff(keys[:, order]).any(axis=0)])
+    distinct = order[is_distinct]
+    inverse = np.empty(len(order), np.int64)
+    inverse[order] = np.cumsum(is_distinct) - 1
+    return distinct, inverse
+
+
+def _select_recomputed_points(
+    launch: Launch, source: Expression, axes: Sequence[int], points: NDArray[np.int64]
+) -> Expression:
+    """Store the distinct points tile by tile, so that the user's function runs once for each tile."""
+    grid = get_read_grid(source)
+    cell_indices = _find_cell_indices(tuple(grid[axis] for axis in axes), points)
+    distinct, inverse = _find_distinct_columns(np.vstack([cell_indices, points]))
+    packed = gather_expression_points(source, tuple(axes), points[:, distinct])
+    if get_policy(launch).should_store_result(get_nbytes(packed)):
+        tiles = [chunks for axis, chunks in enumerate(grid) if axis not in axes]
+        tiles.insert(
+            axes[0], encode_chunks(np.unique(cell_indices[distinct], return_counts=True)[1].tolist())
+        )
+        loop = plan_tile_loop(tuple(tiles), launch.session.cluster_shape.shard_count)
+        maps = make_identity_axes(len(tiles))
+        (packed,) = launch.add_stage(
+            loop, None, [Operand(packed, maps)], [OutputSpec(packed.shape, packed.dtype, maps)]
+        )
+    return take_expression(packed, axes[0], inverse)

@@ -5,7 +5,7 @@ import gc
 from reorder.driver.core.requests import SyncLevel
 from reorder.driver.entry import Load
 from reorder.driver.frontend.atomic import apply_steps
-from reorder.driver.frontend.batch import LogRecord, continues_chain
+from reorder.driver.frontend.batch import LogRecord, continues_chain, count_bytes_per_copy
 from reorder.driver.frontend.faults import FaultHistory, make_fault
 from reorder.driver.frontend.inventory import describe_largest_arrays
 from reorder.driver.frontend.registers import Retention
@@ -108,7 +108,11 @@ class Admission:
     def _require_storage(self, origin: Origin, record: LogRecord, refusal_reason: str) -> None:
         """Raise ClusterMemoryError if the launch does not fit."""
         queue, channel = self._queue, self._queue.channel
-        nbytes = record.count_bytes_per_copy(channel.limits.replica_count)
+        nbytes = count_bytes_per_copy(
+            [item.stage for item in record.stages],
+            [value for _, value in record.writes],
+            channel.limits.replica_count,
+        )
         if self.reclaim_storage(nbytes):
             return
         gc.collect()  # A traceback in a reference cycle keeps the temporaries of its frames alive.

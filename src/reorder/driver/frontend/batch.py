@@ -1,6 +1,6 @@
 """Turns launches into reorder-buffer entries."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from functools import partial
 from typing import Any
 
@@ -13,7 +13,8 @@ from reorder.driver.frontend.fusion import fuse_stages
 from reorder.driver.launch import Launch, LaunchProperties, Origin, Value
 from reorder.primitives.expressions import Expression, Literal, Source, Stored
 from reorder.primitives.payload import MAX_INLINE_BYTES
-from reorder.primitives.stage import count_peak_bytes
+from reorder.primitives.recomputation import is_recomputed
+from reorder.primitives.stage import Stage, count_peak_bytes
 from reorder.protocol.version import Version
 
 MAX_CHAIN_LAUNCHES = 8
@@ -36,13 +37,13 @@ class LogRecord(Struct, gc=False):
     entry: Entry | None = None
     """Of a fallible launch that is held in a batch. It is submitted by itself."""
 
-    def count_bytes_per_copy(self, replica_count: int) -> int:
-        """Return the storage that the launch needs, in which a temporary counts less: it has no backup."""
-        kept = {version for _, value in self.writes if value for version in value.versions}
-        stages = [record.stage for record in self.stages]
-        results = [stage for stage in stages if not kept.isdisjoint(item.version for item in stage.outputs)]
-        result_bytes = sum(stage.get_allocated_bytes() for stage in results)
-        return result_bytes + (self.load.nbytes - result_bytes) // replica_count
+
+def count_bytes_per_copy(stages: Sequence[Stage], values: Iterable[Value | None], replica_count: int) -> int:
+    """Return the storage of stages. An output that none of values keeps counts less: it has no backup."""
+    kept = {version for value in values if value for version in value.versions}
+    results = [stage for stage in stages if not kept.isdisjoint(item.version for item in stage.outputs)]
+    result_bytes = sum(stage.get_allocated_bytes() for stage in results)
+    return result_bytes + (count_peak_bytes(stages) - result_bytes) // replica_count
 
 
 def make_write_record(key: str, value: Value | None) -> LogRecord:
@@ -90,14 +91,14 @@ def make_log_record(launch: Launch, caller: CallerState | None) -> LogRecord:
 
 
 def _scan_expressions(nodes: list[Expression], versions: list[Version], payloads: list[bytes]) -> bool:
-    """Append what nodes and their descendants refer to. Return whether that includes a Source."""
+    """Append what nodes and their descendants refer to. Return whether reading any of it can fail."""
     has_source = False
     for node in nodes:
         if type(node) is Stored:
             versions.append(node.version)
             continue
         payloads += node.get_payloads()
-        has_source |= type(node) is Source
+        has_source |= type(node) is Source or is_recomputed(node)
         nodes += node.get_children()
     return has_source
 

@@ -23,7 +23,7 @@ from reorder.driver.core.requests import SyncLevel
 from reorder.driver.entry import Entry
 from reorder.driver.frontend.admission import Admission
 from reorder.driver.frontend.arguments import capture_arguments
-from reorder.driver.frontend.batch import LogRecord, build_entry, make_log_record
+from reorder.driver.frontend.batch import LogRecord, build_entry, count_bytes_per_copy, make_log_record
 from reorder.driver.frontend.block_policy import BlockPolicy, FunctionCost
 from reorder.driver.frontend.deferred import is_in_deferred_block
 from reorder.driver.frontend.faults import FaultHistory
@@ -37,7 +37,6 @@ from reorder.driver.launch import Launch, LaunchProperties, Origin, Register
 from reorder.driver.settings import Mode
 from reorder.errors import ClusterError
 from reorder.primitives.planning import ClusterShape
-from reorder.primitives.stage import count_peak_bytes
 from reorder.protocol.identifiers import VersionSerial
 from reorder.protocol.version import Version
 
@@ -246,7 +245,9 @@ class FrontEnd:
         """Buffer the reads that the tasks of launch would repeat. Return whether there are any."""
         if not (shared_bytes := count_shared_bytes(launch.stages)):
             return False
-        result_bytes = count_peak_bytes(launch.stages)
+        result_bytes = count_bytes_per_copy(
+            launch.stages, [value for _, value in launch.writes], self.channel.limits.replica_count
+        )
         if shared_bytes > self.get_buffer_bytes(result_bytes) and not self.forwarder.awaits_consumer:
             # What earlier launches and dropped arrays still hold would make the passes smaller.
             self.waiter.wait_for_level(SyncLevel.OBSERVABLE)
