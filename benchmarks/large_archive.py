@@ -155,8 +155,8 @@ def add_dates(field: xr.DataArray) -> xr.DataArray:
 
 
 def add_gaps(field: xr.DataArray) -> xr.DataArray:
-    """Remove one value in 32."""
-    return field.where(field * 16 % 32 != 0)
+    """Remove about one value in 32."""
+    return field.where(abs(field - 293) > 0.25)
 
 
 def interpolate_steps(field: xr.DataArray, method: Any) -> xr.DataArray:

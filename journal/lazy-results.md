@@ -66,7 +66,8 @@ A kernel's operands stay trees, so a program that uses the previous line both di
 ## Not solved
 
 xclim's run lengths use one cumulative sum twice and reduce the result three times, line by line. Its dry spells read the
-archive 14 to 21 times. Sharing equal kernels within a piece, and forwarding one piece to consecutive reductions, would cut that.
+archive 14 to 21 times. Equal kernels within a piece now run once, which cuts the CPU time of one piece of a run length from
+0.23 to 0.16 s, but not the reads. Forwarding one piece to consecutive reductions would.
 
 ## One planner, one elementwise node
 

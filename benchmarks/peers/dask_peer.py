@@ -41,6 +41,9 @@ def start_peer(core_count: int, memory_limit: int = 0, disk_limit: int = 0) -> I
     environment = (
         os.environ | SETTINGS | {"DASK_DISTRIBUTED__WORKER__MEMORY__MAX_SPILL": str(disk_limit or False)}
     )
+    if memory_limit:  # As under Dask's nanny. Memory that glibc keeps would count against the limit.
+        environment.pop("MALLOC_MMAP_THRESHOLD_", None)
+        environment["MALLOC_TRIM_THRESHOLD_"] = str(1 << 16)
     with ExitStack() as stack:
         directory = stack.enter_context(TemporaryDirectory())
         scheduler_file = f"{directory}/scheduler.json"

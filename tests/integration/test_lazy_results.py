@@ -9,7 +9,17 @@ import xarray as xr
 
 import reorder as ro
 from reorder.driver.frontend.session import Session
-from reorder.primitives.expressions import get_read_grid, get_versions, has_source, measure_expression
+from reorder.primitives.execution import PartReader
+from reorder.primitives.expressions import (
+    Expression,
+    evaluate_region,
+    get_read_grid,
+    get_versions,
+    has_source,
+    measure_expression,
+    nodes,
+)
+from reorder.primitives.stage import encode_inline, make_decoder
 from tests.support import get_next_lineno
 from tests.xarray_support import disable_flox  # noqa: F401
 
@@ -263,3 +273,14 @@ def test_reduction_of_whole_lanes_names_the_corrupt_chunk(tmp_path):
     with pytest.raises(Exception, match=r"(?i)zstd|decod|decompress") as caught:
         xr.open_zarr(tmp_path / "store", consolidated=False).t.mean("time").compute()
     assert ro.get_fault(caught.value).tile_slices == (slice(80, 160), slice(3, 4), slice(0, 2))
+
+
+def test_equal_kernels_run_once_for_a_piece(open_field, monkeypatch):
+    totals = open_field("series").data.cumsum(0)
+    expression = make_decoder(Expression)(encode_inline((totals - np.sort(totals, 0)).get_expression()))
+    calls, evaluate_call = [], nodes.evaluate_call
+    monkeypatch.setattr(nodes, "evaluate_call", lambda *args: calls.append(evaluate_call(*args)))
+    actual = evaluate_region(expression, ((0, 240), (0, 2), (3, 6)), PartReader({}))
+    expected = make_field().values[:, :2, 3:6].cumsum(0)
+    np.testing.assert_array_equal(actual, expected - np.sort(expected, 0))
+    assert len(calls) == 2

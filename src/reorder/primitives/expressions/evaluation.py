@@ -2,21 +2,23 @@
 
 from collections.abc import Sequence
 from dataclasses import dataclass
+from hashlib import blake2b
 from math import prod
 from typing import Any
 
 import numpy as np
+from msgspec import msgpack
 from numpy.typing import NDArray
 
 from reorder.primitives.expressions.file_reads import (
     MAX_PIECE_ELEMENTS,
-    collect_source_reads,
     count_decoded_elements,
     split_file_region,
 )
-from reorder.primitives.expressions.nodes import Expression, Reader, Source
-from reorder.primitives.expressions.task_memo import get_task_reader
+from reorder.primitives.expressions.nodes import Expression, KernelNode, Reader, Source
+from reorder.primitives.expressions.task_memo import get_task_memo, get_task_reader
 from reorder.primitives.expressions.traversal import has_source
+from reorder.primitives.payload import Payload
 from reorder.primitives.regions import slice_array
 from reorder.protocol.grid import (
     Region,
@@ -42,11 +44,34 @@ class _SharedRead:
 
 
 class _SharingReader:
-    """A Reader that serves the reads of a source which decode the same chunks from one read."""
+    """A Reader for one piece. Reads of a source that decode the same chunks are one read, and equal kernels
+    run once."""
 
-    def __init__(self, reader: Reader, reads: Sequence[tuple[Source, Region]]) -> None:
+    def __init__(self, reader: Reader, items: Sequence[tuple[Expression, Region]]) -> None:
         self.task_reader: Reader = get_task_reader(reader)
         self._shared: dict[tuple[bytes, Region], _SharedRead] = {}
+        self._results: dict[tuple[bytes, Region], _SharedRead] = {}
+        reads, stack = [], [item for item in items if not is_empty_region(item[1])]
+        while stack:
+            node, region = stack.pop()
+            if type(node) is Source:
+                reads.append((node, region))
+            elif isinstance(node, KernelNode) and (key := (self._get_digest(node), region)) in self._results:
+                self._results[key].use_count += 1
+            else:
+                if isinstance(node, KernelNode):
+                    self._results[key] = _SharedRead(region, 0)
+                stack += node.get_continued_regions(region)
+        self.is_useful = len(reads) > 1 or any(item.use_count > 1 for item in self._results.values())
+        self._merge_reads(reads)
+
+    def _get_digest(self, node: KernelNode) -> bytes:
+        digests = get_task_memo(self.task_reader).node_digests
+        if node not in digests:
+            digests[node] = blake2b(msgpack.encode(node, enc_hook=Payload.get_digest)).digest()
+        return digests[node]
+
+    def _merge_reads(self, reads: Sequence[tuple[Source, Region]]) -> None:
         by_source: dict[bytes, list[_SharedRead]] = {}
         for source, region in reads:
             key, candidates = (source.source.data, region), by_source.setdefault(source.source.data, [])
@@ -78,6 +103,18 @@ class _SharingReader:
         shared.values = values if shared.use_count else None
         return slice_array(values, get_relative_slices(region, shared.region))
 
+    def get_shared_result(self, node: KernelNode, region: Region) -> NDArray[Any] | None:
+        """Return the values of region, or None if no equal node needs them."""
+        shared = self._results.get((self._get_digest(node), region))
+        if shared is None or (shared.values is None and shared.use_count <= 1):
+            return None
+        if (values := shared.values) is None:
+            node.compute_into(region, self, values := np.empty(get_region_shape(region), node.dtype))
+            values.flags.writeable = False
+        shared.use_count -= 1
+        shared.values = values if shared.use_count else None
+        return values
+
 
 def _should_merge(source: Source, shared: _SharedRead, region: Region) -> bool:
     if contains_region(shared.region, region):
@@ -91,8 +128,8 @@ def _should_merge(source: Source, shared: _SharedRead, region: Region) -> bool:
 
 
 def _share_reads(reader: Reader, items: Sequence[tuple[Expression, Region]]) -> Reader:
-    reads = [read for item in items for read in collect_source_reads(*item)]
-    return _SharingReader(reader, reads) if len(reads) > 1 else reader
+    sharing_reader = _SharingReader(reader, items)
+    return sharing_reader if sharing_reader.is_useful else reader
 
 
 def _split_region(expression: Expression, region: Region) -> list[Region]:

@@ -502,7 +502,29 @@ class Overlay(_Variadic):
             child.evaluate_into(part, reader, slice_array(out, slices))
 
 
-class Blockwise(_Variadic):
+class KernelNode(_Variadic):
+    """The result of a kernel. Equal nodes that one piece reads in the same region are computed once."""
+
+    def compute_into(self, region: Region, reader: Reader, out: NDArray[Any]) -> None:
+        raise NotImplementedError
+
+    def _get_shared_result(self, region: Region, reader: Reader) -> NDArray[Any] | None:
+        get_result = getattr(reader, "get_shared_result", None)
+        return get_result(self, region) if get_result else None
+
+    def evaluate(self, region: Region, reader: Reader) -> NDArray[Any]:
+        if (values := self._get_shared_result(region, reader)) is None:
+            self.compute_into(region, reader, values := np.empty(get_region_shape(region), self.dtype))
+        return values
+
+    def evaluate_into(self, region: Region, reader: Reader, out: NDArray[Any]) -> None:
+        if (values := self._get_shared_result(region, reader)) is None:
+            self.compute_into(region, reader, out)
+        else:
+            out[...] = values
+
+
+class Blockwise(KernelNode):
     """One output of a kernel over aligned regions of operands, with halos and whole axes as in a Stage."""
 
     call: KernelCall
@@ -523,15 +545,11 @@ class Blockwise(_Variadic):
         )
         return [pair for pair in zip(self.operands, parts, strict=True) if not is_empty_region(pair[1])]
 
-    def evaluate(self, region: Region, reader: Reader) -> NDArray[Any]:
-        self.evaluate_into(region, reader, out := np.empty(get_region_shape(region), self.dtype))
-        return out
-
-    def evaluate_into(self, region: Region, reader: Reader, out: NDArray[Any]) -> None:
+    def compute_into(self, region: Region, reader: Reader, out: NDArray[Any]) -> None:
         evaluate_call(self.call, self.operands, self.output_index, region, reader, out)
 
 
-class Scan(_Variadic):
+class Scan(KernelNode):
     """The running result of a kernel along an axis of operands[0]. The other operands are stored carries."""
 
     rule: ScanRule
@@ -550,11 +568,7 @@ class Scan(_Variadic):
     def get_continued_regions(self, region: Region) -> list[tuple["Expression", Region]]:
         return [(self.operands[0], region)]
 
-    def evaluate(self, region: Region, reader: Reader) -> NDArray[Any]:
-        self.evaluate_into(region, reader, out := np.empty(get_region_shape(region), self.dtype))
-        return out
-
-    def evaluate_into(self, region: Region, reader: Reader, out: NDArray[Any]) -> None:
+    def compute_into(self, region: Region, reader: Reader, out: NDArray[Any]) -> None:
         evaluate_scan(self.rule, self.operands, region, reader, out)
 
 

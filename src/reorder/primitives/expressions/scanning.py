@@ -68,9 +68,8 @@ def evaluate_scan(
             carry = rule.kernel.load()(block, step[axis][0], carry)[1]
         memo.add_arrays(_make_key(rule, region, step[axis][1]), carry, rule.max_bytes)
     memo.pop_arrays(_make_key(rule, region, start))
-    for step in rule.iterate_steps(
-        region, itemsize, divisor=1
-    ):  # One step shares its reads with other nodes.
+    # A region that is one step shares its reads with other nodes.
+    for step in rule.iterate_steps(region, itemsize, divisor=1):
         low, high = step[axis]
         block = values.evaluate(step, reader)
         with attribute_warnings(rule.site):

@@ -18,6 +18,8 @@ class TaskMemo:
     def __init__(self) -> None:
         self._entries: dict[Hashable, Arrays] = {}
         self._used_bytes = 0
+        self.node_digests: dict[Any, bytes] = {}
+        """Equal for the copies of a node that decoding has made."""
 
     def get_arrays(self, key: Hashable) -> Arrays | None:
         return self._entries.get(key)
