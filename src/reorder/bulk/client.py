@@ -20,7 +20,6 @@ from reorder.bulk.reading import ChunkEnded, ReadEvent
 from reorder.bulk.records import KEY_BYTES
 from reorder.bulk.requests import MAX_CHUNK_REGIONS, divide_region
 from reorder.bulk.routes import RouteWatch
-from reorder.bulk.sockets import DataSocket
 from reorder.protocol.bulk import BulkRead, LeasedRegion
 from reorder.protocol.messages import Location
 from reorder.transport.endpoint import Endpoint
@@ -110,7 +109,6 @@ class BulkClient:
         self.access_key = secrets.token_bytes(KEY_BYTES)
         self._loop = asyncio.get_running_loop()
         self._endpoint = endpoint
-        DataSocket.credentials = endpoint.credentials
         self._workers = workers
         self._stream_count = stream_count
         self._on_bytes_received = on_bytes_received

@@ -49,6 +49,8 @@ class ChunkReader:
         self._on_event = on_event
         self._connections: dict[int, _Connection] = {}
         self._budget = RecordBudget()
+        self._compressed = ScratchBuffer()
+        """Nothing awaits between the decryption into it and its use, so all connections share it."""
 
     def open_connection(
         self, connection_id: int, tcp_socket: socket.socket, access_key: bytes, timeout: float
@@ -113,18 +115,18 @@ class ChunkReader:
             await asyncio.sleep(0)  # A connection that never has to wait must not starve the others.
 
     async def _receive_chunk(self, stream: RecordStream, targets: Iterator[memoryview]) -> bool:
-        target, compressed = next(targets), ScratchBuffer()
+        target = next(targets)
         while True:
             kind, payload_bytes = await stream.receive_header(len(target))
             if kind == RecordKind.DATA:
                 await stream.receive_payload(target[:payload_bytes], has_successor=True)
                 target = target[payload_bytes:]
             elif kind == RecordKind.COMPRESSED_DATA:
-                payload = compressed.get_view(payload_bytes)
+                payload = self._compressed.get_view(payload_bytes)
                 await stream.receive_payload(payload, has_successor=True)
                 target = target[decompress_record(payload, target) :]
             else:
-                await stream.receive_payload(compressed.get_view(payload_bytes))
+                await stream.receive_payload(self._compressed.get_view(payload_bytes))
                 if kind == RecordKind.UNAVAILABLE or (kind == RecordKind.END and not target):
                     return kind == RecordKind.END
                 raise RecordError(f"record kind={kind} arrived with {len(target)} bytes missing")

@@ -5,13 +5,9 @@ A transport of the loop would copy each record once more, and wake its process f
 
 import asyncio
 import socket
-import ssl
 import struct
 from collections.abc import Callable
 from contextlib import suppress
-
-from reorder.transport.credentials import Credentials
-from reorder.transport.tls import _get_context
 
 UNSENT_BYTES = 1 << 20
 """A send waits at this backlog in the kernel."""
@@ -25,8 +21,6 @@ _DELIVERY_RATE = struct.Struct("160xQ")
 class DataSocket:
     """One task may send while another receives. timeout seconds without a byte raise TimeoutError."""
 
-    credentials: Credentials
-
     def __init__(self, connection: socket.socket, timeout: float) -> None:
         self.received_bytes = 0
         self._socket = connection
@@ -39,40 +33,36 @@ class DataSocket:
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         connection.setsockopt(socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, UNSENT_BYTES)
 
-    async def start_tls(self, is_client: bool) -> None:
-        context = _get_context(self.credentials, not is_client)
-        tls = self._socket = context.wrap_socket(
-            self._socket.dup(), server_side=not is_client, do_handshake_on_connect=False
-        )
-        while True:
-            try:
-                return tls.do_handshake()
-            except ssl.SSLWantReadError:
-                self._check_timeout(await self._wait_for_socket(self._loop.add_reader, self._loop.remove_reader))
-
-    def send_available(self, buffers: list[memoryview]) -> None:
-        with suppress(ssl.SSLWantWriteError):
-            while buffers:
-                buffers[0] = buffers[0][self._socket.send(buffers[0]) :]
-                if not buffers[0]:
-                    del buffers[0]
-
     async def send_all(self, buffers: list[memoryview]) -> None:
-        self.send_available(buffers)
+        """Empty buffers."""
+        is_ready = True
         while buffers:
-            self._check_timeout(await self._wait_for_socket(self._loop.add_writer, self._loop.remove_writer))
-            self.send_available(buffers)
+            try:
+                byte_count = self._socket.sendmsg(buffers)
+            except BlockingIOError:
+                self._check_timeout(is_ready)
+                byte_count = 0
+            while buffers and byte_count >= len(buffers[0]):
+                byte_count -= len(buffers.pop(0))
+            if buffers:
+                buffers[0] = buffers[0][byte_count:]
+                is_ready = await self._wait_for_socket(self._loop.add_writer, self._loop.remove_writer)
 
     async def receive_exactly(self, view: memoryview) -> None:
         self.received_bytes += len(view)
+        is_ready = True
         while view:
             try:
                 if not (byte_count := self._socket.recv_into(view)):
                     raise ConnectionError(f"the connection ended with {len(view)} bytes of a record missing")
                 view = view[byte_count:]
-            except ssl.SSLWantReadError:
-                self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, max(1, len(view) - (16 << 10)))
-                self._check_timeout(await self._wait_for_socket(self._loop.add_reader, self._loop.remove_reader))
+            except BlockingIOError:
+                self._check_timeout(is_ready)
+            if view:
+                if self._wakeup_bytes != len(view):
+                    self._wakeup_bytes = len(view)
+                    self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, len(view))
+                is_ready = await self._wait_for_socket(self._loop.add_reader, self._loop.remove_reader)
 
     def get_delivery_rate(self) -> int:
         """Return the bytes per second at which the network last delivered a burst of sent data."""
