@@ -46,23 +46,24 @@ def double_slowly(tile, block_id):
     return 2 * tile
 
 
+def kill_during_launch(cluster, client):
+    wait_until(
+        lambda: client.session.inspect_core(
+            lambda core: any(item.summary.tile_count > 30 for item in core.window.running)
+        )
+    )
+    cluster.kill_node(0)
+
+
 @pytest.mark.parametrize("moment", ["launch", "between", "consumer"])
 def test_loss_of_a_node_costs_no_value_and_repeats_no_output(cluster, client, series, capsys, moment):
-    def kill_during_launch():
-        wait_until(
-            lambda: client.session.inspect_core(
-                lambda core: any(item.summary.tile_count > 30 for item in core.window.running)
-            )
-        )
-        cluster.kill_node(0)
-
     with ThreadPoolExecutor() as pool:
-        kill = pool.submit(kill_during_launch) if moment == "launch" else None
+        kill = pool.submit(kill_during_launch, cluster, client) if moment == "launch" else None
         result = series.map_blocks(double_slowly, dtype=float)
         client.sync()
         if moment == "between":
             cluster.kill_node(0)
-        kill = pool.submit(kill_during_launch) if moment == "consumer" else kill
+        kill = pool.submit(kill_during_launch, cluster, client) if moment == "consumer" else kill
         assert_same(result.sum(axis=0), 2 * VALUES.sum(axis=0), 1e-9)
         assert kill is None or kill.result() is None
     assert client.get_stats()["recoveries"] > 0
@@ -142,3 +143,45 @@ def test_consumer_of_a_function_of_stored_data_raises_at_its_line(cluster, tmp_p
         path.write_text("1")
         with pytest.raises(ro.RecomputationError):
             result.sum()
+
+
+def test_loss_of_a_node_during_a_forwarded_pass(cluster, client, series, capsys):
+    with ThreadPoolExecutor() as pool, ro.deferred():
+        kill = pool.submit(kill_during_launch, cluster, client)
+        result = series.map_blocks(double_slowly, dtype=float)
+        total = result.sum(axis=0)
+    kill.result()
+    assert_same(total, 2 * VALUES.sum(axis=0), 1e-9)
+    assert_same(result, 2 * VALUES)
+    assert client.get_stats()["recoveries"] > 0
+    assert capsys.readouterr().out.splitlines() == [f"0 {i} {j}" for i, j in np.ndindex(5, 5)]
+    cluster.restart_node(0, wipe=True)
+
+
+def test_retry_adopts_the_finished_tiles_of_every_pass(client, series):
+    def check_slowly(tile):
+        time.sleep(0.15)
+        if np.isnan(tile).any():
+            raise KeyError("missing value")
+        return tile + 1
+
+    series[0, -1, -1] = np.nan
+    with pytest.raises(KeyError):
+        series.map_blocks(check_slowly, dtype=float)
+    series[0, -1, -1] = VALUES[0, -1, -1]
+    result = series.map_blocks(check_slowly, dtype=float)
+    client.sync()
+    assert client.get_stats()["tasks_reused"] >= 15
+    assert_same(result[:, ::10, 0], VALUES[:, ::10, 0] + 1)
+
+
+def test_idle_nodes_steal_the_slow_tiles_of_a_pass(cluster, tmp_path):
+    def sum_slowly(tile, block_id):
+        time.sleep(0.2 if block_id[0] == 0 and block_id[1] < 12 else 0)
+        return tile.sum(axis=0)
+
+    with connect_with_capacity(cluster, 0.4) as client:
+        series = open_archive(tmp_path).rechunk((-1, 1, 1))
+        assert_same(series.map_blocks(sum_slowly, drop_axis=0, dtype=float), VALUES.sum(axis=0), 1e-12)
+        client.sync()
+        assert client.get_stats()["tasks_stolen"] > 0

@@ -248,3 +248,29 @@ def test_selection_of_points_runs_the_function_once_for_each_of_their_tiles(clie
     key = np.s_[:, [19, 0, 1, 19, 0, 9], [3, 23, 22, 3, 23, 9]]
     assert_same(series.map_blocks(center_series)[key], center_series(VALUES)[key], 1e-12)
     assert count_recomputed_tiles(client) == 3
+
+
+@pytest.mark.parametrize("subscripts", ["tyx,xk->tyk", "tyx,st->syx", "tyx,x->txy"])
+def test_product_with_a_small_matrix_is_computed_again(client, tmp_path, subscripts):
+    matrix = VALUES[:, 0, :] if "k" in subscripts or "s" in subscripts else VALUES[0, 0]
+    result = np.einsum(subscripts, open_archive(tmp_path), matrix)
+    assert_same(result.max(axis=1), np.einsum(subscripts, VALUES, matrix).max(axis=1), 1e-9, 1e-9)
+
+
+@pytest.mark.parametrize(("capacity", "is_stored"), [(0.4, False), (1.5, True)])
+def test_arithmetic_that_can_fail_is_checked_at_its_line(shared_cluster, tmp_path, capacity, is_stored):
+    with connect_with_capacity(shared_cluster, capacity):
+        array = (
+            ro.asarray(VALUES, chunks=SERIES_CHUNKS)
+            if is_stored
+            else open_archive(tmp_path).rechunk(SERIES_CHUNKS)
+        )
+        array[3, 9, 21] = 0
+        with np.errstate(all="raise"):
+            with pytest.raises(FloatingPointError) as caught:
+                1 / array
+            assert ro.get_fault(caught.value).tile_index == (0, 2, 4)
+            array[3, 9, 21] = VALUES[3, 9, 21]
+            result = 1 / array
+            result *= 2
+        assert_same(result, 2 / VALUES, 1e-12)

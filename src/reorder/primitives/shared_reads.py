@@ -13,6 +13,7 @@ from reorder.primitives.expressions import (
     get_read_amplification,
     get_structure_key,
     has_source,
+    is_map,
     iterate_nodes,
 )
 from reorder.primitives.expressions.file_reads import count_decoded_elements
@@ -97,7 +98,10 @@ class SharedReads:
 
     def _scan_node(self, node: Expression, is_user_input: bool) -> None:
         """Find the nodes above the candidates, and select the remote files that user code would read."""
-        if has_kernel(node) or (has_source(node) and 0 < 2 * count_leaf_elements(node) <= prod(node.shape)):
+        # The error of a map belongs to a tile of this stage, and not to a chunk of a buffer.
+        if has_kernel(node) or (
+            has_source(node) and (is_map(node) or 0 < 2 * count_leaf_elements(node) <= prod(node.shape))
+        ):
             self._interior_ids.add(id(node))
             for child in node.get_children():
                 self._scan_node(child, is_user_input or is_recomputed(node))

@@ -20,6 +20,8 @@ from reorder.driver.frontend.session import Session, get_session
 from reorder.driver.launch import Launch
 from reorder.primitives.expressions import Expression, Literal, Source, Stored, has_source
 from reorder.primitives.payload import Payload, pack_importable, pack_object
+from reorder.primitives.recomputation import discard_values
+from reorder.primitives.stage import Operand, make_identity_axes
 from reorder.primitives.tiling import count_tiles, fit_tiles, make_single_tile
 from reorder.protocol.grid import Grid
 from reorder.protocol.version import encode_dtype
@@ -130,6 +132,22 @@ def keep_unstored(launch: Launch, expression: Expression, tiles: Grid) -> Expres
     if policy.can_store(get_nbytes(expression)) or not can_defer_functions(expression):
         return None
     return replace(fold_expression(defer_functions(expression, launch.origin)), cells=tiles)
+
+
+def check_unstored(launch: Launch, expression: Expression, tiles: Grid) -> Expression | None:
+    """If built-in functions that can fail do not fit, have launch run them, and return a silent formula."""
+    if not (launch.fallible or not can_defer_functions(expression)) or get_policy(launch).can_store(
+        get_nbytes(expression)
+    ):
+        return None
+    with np.errstate(all="ignore"):
+        formula = compact_expression(launch, expression)
+    if get_policy(launch).is_oversized(formula):
+        return None
+    operands = [Operand(expression, make_identity_axes(len(tiles)))]
+    launch.add_stage(launch.plan_loop(tiles, operands), pack_cached(discard_values), operands, ())
+    launch.regrouped_stage = launch.stages[-1]
+    return formula if has_source(formula) else replace(fold_expression(formula), cells=tiles)
 
 
 def store_expression(launch: Launch, expression: Expression, tiles: Grid, **partial_write: Any) -> Expression:

@@ -13,6 +13,7 @@ from reorder.array.core.dispatch import implements
 from reorder.array.core.lowering import (
     Input,
     call_on_driver,
+    check_unstored,
     convert_input,
     create_array,
     defer_expression,
@@ -25,7 +26,7 @@ from reorder.array.core.lowering import (
 from reorder.array.core.redistribution import choose_read_tiles, get_policy, plan_blocks, store_tiles
 from reorder.array.core.safety import are_numeric, is_safe_cast
 from reorder.array.core.views import ComponentView, Shape, broadcast_shapes
-from reorder.array.core.writing import cast_expression, check_writeable, write_expression
+from reorder.array.core.writing import cast_expression, check_writeable, write_deferred, write_expression
 from reorder.driver.launch import Launch
 from reorder.primitives.expressions import (
     Expression,
@@ -131,13 +132,19 @@ def apply_elementwise(
     with session.begin_launch(operation, fallible=fallible) as launch:
         shape, tiles = (shape, choose_tiles(values, shape)) if out is None else (out.shape, out.tiles)
         children = tuple([load_operand(launch, value, shape, tiles) for value in values])
-        expression = make_map(
+        function_node = make_map(
             shape, encode_dtype(dtype), _buffer_misaligned(launch, children, shape, tiles), function
         )
-        if out is not None:
-            write_expression(launch, out, cast_expression(expression, out.dtype))
+        expression = function_node if out is None else cast_expression(function_node, out.dtype)
+        if not function.get_manifest() and (checked := check_unstored(launch, expression, tiles)):
+            if out is None:
+                return create_array(launch, checked, tiles)
+            write_deferred(launch, out, checked)
             return out
-        if get_policy(launch).can_defer_function(expression) and (
+        if out is not None:
+            write_expression(launch, out, expression)
+            return out
+        if get_policy(launch).can_defer_function(function_node) and (
             formula := defer_expression(launch, expression)
         ):
             return create_array(launch, formula, tiles)

@@ -8,7 +8,7 @@ from typing import Any
 import numpy as np
 
 from reorder.array.core.array import Array
-from reorder.array.core.blockwise import Labels, get_label_sizes, make_operands
+from reorder.array.core.blockwise import Labels, apply_blockwise, get_label_sizes, make_operands
 from reorder.array.core.creation import zeros
 from reorder.array.core.lowering import (
     Input,
@@ -18,8 +18,9 @@ from reorder.array.core.lowering import (
     evaluate_array,
     find_session,
     load_input,
+    pack_kernel,
 )
-from reorder.array.core.materialization import get_nbytes
+from reorder.array.core.materialization import MaterializationPolicy, get_nbytes
 from reorder.array.core.partial_sums import add_block_sum
 from reorder.array.core.redistribution import get_policy, store_file_chunks
 from reorder.array.core.safety import are_numeric
@@ -217,8 +218,19 @@ def contract_arrays(
         return zeros([sizes[label] for label in output_labels], dtype)
     if dtype.hasobject:
         return call_on_driver(evaluate_einsum, subscripts, output, dtype, *values)  # type: ignore[no-any-return]
+    session, operand_sizes = find_session(values), sorted(value.size for value in values)
+    has_one_large_operand = max(operand_sizes[:-1], default=0) <= max(
+        NEGLIGIBLE_ELEMENTS, session.cluster_shape.max_block_elements
+    )
+    nbytes = _count_elements(output_labels, sizes) * dtype.itemsize
+    if has_one_large_operand and not MaterializationPolicy(session).can_store(nbytes):
+        # BLAS rounds by the shape of its operands, so the result is computed again in the same tiles.
+        kernel = pack_kernel(evaluate_einsum, tuple(subscripts), output, dtype)
+        return apply_blockwise(
+            operation, kernel, list(zip(values, subscripts, strict=True)), [(output, dtype)], per_tile=True
+        )[0]
     fallible = not are_numeric(value.dtype for value in values)
-    with find_session(values).begin_launch(operation, fallible=fallible) as launch:
+    with session.begin_launch(operation, fallible=fallible) as launch:
         loaded = [
             (load_input(launch, value), labels) for value, labels in zip(values, subscripts, strict=True)
         ]

@@ -11,13 +11,17 @@ from msgspec import msgpack
 from msgspec.structs import replace
 
 from reorder.driver.entry import Entry
+from reorder.primitives.expressions import iterate_nodes
 from reorder.primitives.payload import Payload
+from reorder.primitives.recomputation import is_recomputed
 from reorder.primitives.stage import Stage
 from reorder.protocol.version import Version
 
 
 def _has_user_code(stage: Stage) -> bool:
-    if stage.per_tile:
+    if stage.per_tile or any(
+        is_recomputed(node) for item in stage.operands for node in iterate_nodes(item.expression)
+    ):
         return True
     payloads: list[Payload] = []
     msgpack.encode(stage, enc_hook=payloads.append)

@@ -27,9 +27,11 @@ class _ArrayReference(ref[Any]):
     register: ref[Register]
 
     def find_live_ancestor(self) -> "_ArrayReference | None":
-        while self.parent is not None and self.parent() is None:
-            self.parent = self.parent.parent
-        return self.parent
+        ancestor = self.parent  # The I/O thread may shorten the same chain meanwhile.
+        while ancestor is not None and ancestor() is None:
+            ancestor = ancestor.parent
+        self.parent = ancestor
+        return ancestor
 
 
 class ViewTracker:

@@ -15,7 +15,7 @@ from reorder.protocol.version import Placement
 
 
 def can_split_block(stage: Stage, tile_count: int) -> bool:
-    if not has_tile_keys(stage, tile_count) or stage.base is not None or stage.loop.origin:
+    if not has_tile_keys(stage, tile_count) or stage.base is not None:
         return False
     split_axes = {axis for axis, count in enumerate(get_chunk_counts(stage.loop.tiles)) if count > 1}
     return all(split_axes <= {axis.loop_axis for axis in item.axes if axis} for item in stage.outputs)
