@@ -27,6 +27,7 @@ import zarr
 import reorder as ro
 from reorder.errors import CorruptSourceError, SourceChangedError
 from reorder.files import zarr_transaction
+from reorder.files.locations import add_s3_variables
 from reorder.files.object_store import clients, publication, snapshots, staging
 from reorder.files.object_store.event_loop import wait_for
 from reorder.files.object_store.fsspec_clients import S3Client
@@ -571,3 +572,53 @@ def test_write_completes_after_a_node_is_killed(cluster, url, options):
     assert not request_hooks
     np.testing.assert_array_equal(zarr.open_array(url, mode="r", storage_options=options), -VALUES)
     np.testing.assert_array_equal(array.compute(), -VALUES)
+
+
+def test_threads_that_write_parts_of_one_icechunk_chunk_lose_nothing(tmp_path):
+    icechunk = pytest.importorskip("icechunk")
+    session = icechunk.Repository.create(icechunk.local_filesystem_storage(str(tmp_path))).writable_session(
+        "main"
+    )
+    dataset = xr.Dataset({"t": (("time", "x"), VALUES)})
+    (dataset * 0).chunk().to_zarr(session.store, consolidated=False)
+
+    def write_rows(start):
+        region = {"time": slice(start, start + 2)}
+        dataset.isel(region).chunk().to_zarr(session.store, region=region, consolidated=False)
+
+    with ThreadPoolExecutor(4) as pool:
+        list(pool.map(write_rows, range(0, 8, 2)))
+    np.testing.assert_array_equal(zarr.open_array(session.store, path="t")[:], VALUES)
+
+
+def test_array_in_a_local_obstore_is_replaced_with_one_of_lower_rank(tmp_path):
+    store = zarr.storage.ObjectStore(pytest.importorskip("obstore.store").LocalStore(tmp_path))
+    for values in (VALUES, VALUES[0]):
+        ro.to_zarr(ro.asarray(values, chunks=2), store, overwrite=True)
+        np.testing.assert_array_equal(zarr.open_array(store)[:], values)
+
+
+@pytest.mark.parametrize("is_url", [True, False])
+def test_variables_set_after_the_start_of_the_nodes_reach_the_tasks(
+    client, url, options, monkeypatch, is_url
+):
+    monkeypatch.setenv("AWS_ACCESS_KEY_ID", options["key"])
+    monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", SECRET)
+    # The explicit endpoint keeps every request on this host, whatever the nodes receive.
+    endpoint = {"endpoint_url": options["endpoint_url"]}
+    store = url if is_url else s3fs.S3FileSystem(**endpoint, skip_instance_cache=True).get_mapper(url)
+    keywords = {"storage_options": endpoint} if is_url else {}
+    ro.to_zarr(ro.asarray(VALUES, chunks=(4, 3)), store, **keywords)
+    array = ro.from_zarr(store, **keywords)
+    assert array.sum().item() == VALUES.sum()
+    assert SECRET.encode() not in array.get_expression().source.public_payload.data
+
+
+def test_explicit_options_outrank_variables(monkeypatch):
+    monkeypatch.setenv("AWS_ACCESS_KEY_ID", "variable")
+    monkeypatch.setenv("AWS_PROFILE", "variable")
+    monkeypatch.setenv("AWS_ENDPOINT_URL", "http://127.0.0.1:1")
+    assert add_s3_variables({"anon": True}) == {"anon": True, "endpoint_url": "http://127.0.0.1:1"}
+    explicit = {"client_kwargs": {"aws_access_key_id": "explicit", "endpoint_url": "http://127.0.0.1:2"}}
+    assert add_s3_variables(explicit) == explicit
+    assert "profile" not in add_s3_variables({})

@@ -2,6 +2,7 @@
 
 import os
 import time
+import zipfile
 
 import numpy as np
 import pytest
@@ -26,11 +27,11 @@ def open_binary():
             support = indexing.IndexingSupport.BASIC
             return indexing.explicit_indexing_adapter(key, self.shape, support, values.__getitem__)
 
-    def open_binary(path, hides_path=False, **options):
+    def open_binary(path, hides_path=False, parts=None, **options):
         class BinaryBackend(xr.backends.BackendEntrypoint):
             def open_dataset(self, filename_or_obj, *, drop_variables=None):
-                parts = [f"{path}"[:-1], f"{path}"[-1]] if hides_path else [str(path)]
-                return xr.Dataset({"v": ("x", indexing.LazilyIndexedArray(BinaryArray(parts)))})
+                names = parts or ([f"{path}"[:-1], f"{path}"[-1]] if hides_path else [str(path)])
+                return xr.Dataset({"v": ("x", indexing.LazilyIndexedArray(BinaryArray(names)))})
 
         return xr.open_dataset(path, engine=BinaryBackend, **options).v
 
@@ -120,3 +121,35 @@ def test_saved_selection_outlasts_its_file_and_a_whole_variable_does_not(client,
         client.unpublish(name)
     del opened, view, indexed
     client.sync(durable=True)
+
+
+def test_change_of_a_file_below_a_named_directory_is_detected(client, open_binary, tmp_path):
+    np.ones(6).tofile(path := tmp_path / "v.bin")
+    variable = open_binary(tmp_path, parts=[str(tmp_path), "/v.bin"], chunks={"x": 2})
+    (tmp_path / "unrelated.txt").write_text("new")
+    assert variable.sum().item() == 6
+    np.zeros(6).tofile(path)
+    with pytest.raises(SourceChangedError, match=r"v\.bin was modified"):
+        variable.max().item()
+
+
+@pytest.mark.parametrize("name", ["inner.vrt", "outer.vrt", "zip://{}/a.zip!a.tif", "/vsizip/a.zip/a.tif"])
+def test_change_of_a_file_behind_a_raster_is_detected(client, tmp_path, monkeypatch, name):
+    rioxarray, raster_files = pytest.importorskip("rioxarray"), pytest.importorskip("rasterio.shutil")
+    monkeypatch.chdir(tmp_path)
+
+    def write_raster(value):
+        coordinates = {"y": np.arange(4.0), "x": np.arange(4.0)}
+        xr.DataArray(np.full((4, 4), value), coordinates).rio.to_raster("new.tif")
+        os.replace("new.tif", "a.tif")
+        with zipfile.ZipFile("a.zip", "w") as archive:
+            archive.write("a.tif")
+
+    write_raster(1.0)
+    raster_files.copy("a.tif", "inner.vrt", driver="VRT")
+    (tmp_path / "outer.vrt").write_text((tmp_path / "inner.vrt").read_text().replace("a.tif", "inner.vrt"))
+    raster = rioxarray.open_rasterio(name.format(tmp_path), chunks=2)
+    assert raster.sum().item() == 16
+    write_raster(2.0)
+    with pytest.raises(SourceChangedError, match=r"a\.(tif|zip) was modified"):
+        raster.max().item()

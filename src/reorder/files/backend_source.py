@@ -3,9 +3,14 @@
 import contextlib
 import io
 import os
+import re
 import secrets
-from collections.abc import Iterator
+import sys
+from collections.abc import Iterable, Iterator
+from contextvars import ContextVar
 from dataclasses import dataclass
+from functools import cache
+from pathlib import Path
 from typing import Any, NamedTuple
 
 import cloudpickle
@@ -13,10 +18,20 @@ import numpy as np
 from numpy.typing import NDArray
 
 from reorder.errors import SourceChangedError
-from reorder.files.posix.fingerprints import FileFingerprint, combine_clock_waits, take_fingerprint
+from reorder.files.posix.fingerprints import (
+    FileFingerprint,
+    combine_clock_waits,
+    get_change_threshold,
+    make_change_error,
+    take_fingerprint,
+)
 from reorder.primitives.source_io import read_counter
 
 _MAX_PATH_LENGTH = 4096
+_PATH_SEPARATORS = re.compile(r'://|/vsi[a-z0-9]+/|[:!"{}]')
+"""They surround a path in names such as zip://a.zip!b.tif and NETCDF:"a.nc":t."""
+
+_opened_paths: ContextVar[set[str] | None] = ContextVar("reorder_opened_paths", default=None)
 
 
 class ReaderIdentity(NamedTuple):
@@ -30,6 +45,8 @@ class ReaderIdentity(NamedTuple):
     """The resolved paths of those files."""
     directory: str | None
     """The working directory, if the reader has a name that is relative to it."""
+    change_thresholds: tuple[tuple[str, int], ...] = ()
+    """For each directory that the reader names, the ctime after which a file below it counts as changed."""
 
     @contextlib.contextmanager
     def check_read(self) -> Iterator[None]:
@@ -45,7 +62,29 @@ class ReaderIdentity(NamedTuple):
                         "was removed or is not visible on this host; open the file again"
                     )
                 stack.enter_context(contextlib.chdir(self.directory))
+            if self.change_thresholds:
+                _install_audit_hook()
+                stack.callback(self._check_opened_files, opened_paths := set[str]())
+                stack.callback(_opened_paths.reset, _opened_paths.set(opened_paths))
             yield
+
+    def _check_opened_files(self, paths: Iterable[str]) -> None:
+        for path in filter(os.path.isfile, paths):
+            for directory, threshold in self.change_thresholds:
+                if path.startswith(directory + os.sep) and os.stat(path).st_ctime_ns > threshold:
+                    raise make_change_error(path, exists=True)
+
+
+@cache
+def _install_audit_hook() -> None:
+    def record_opening(event: str, arguments: tuple[Any, ...]) -> None:
+        if event == "open" and (paths := _opened_paths.get()) is not None:
+            path, _, flags = arguments
+            if not isinstance(path, int) and not flags & os.O_ACCMODE:
+                name = os.path.abspath(os.fsdecode(path))
+                paths.update(() if name.endswith((".py", ".pyc")) else [name])
+
+    sys.addaudithook(record_opening)
 
 
 class _NameCollector(cloudpickle.Pickler):  # type: ignore[misc]
@@ -63,16 +102,40 @@ class _NameCollector(cloudpickle.Pickler):  # type: ignore[misc]
         return 0 if isinstance(value, type | np.ndarray) else None
 
 
+def _find_paths(name: str) -> list[str]:
+    """Return the existing path that name is, or else the files that it embeds, such as an archive."""
+    if os.path.exists(path := os.path.expanduser(name)):
+        return [path]
+    parts = _PATH_SEPARATORS.split(name)
+    paths = [Path(part) for part in parts if len(parts) > 1 and "." in part]
+    return [str(item) for path in paths for item in (path, *path.parents) if os.path.isfile(item)]
+
+
+def _list_raster_files(dataset: Any, visited: set[str]) -> set[str]:
+    """Return the files that GDAL reads for a dataset of rasterio: sidecars, and the sources of a VRT."""
+    names = set(dataset.files) - visited
+    visited |= names
+    for name in names:
+        if name.lower().endswith(".vrt") and name != dataset.name:
+            with contextlib.suppress(OSError), sys.modules["rasterio"].open(name) as source:
+                _list_raster_files(source, visited)
+    return visited
+
+
 def identify_reader(reader: object) -> ReaderIdentity:
     """Fingerprint every file whose path is part of the state of reader, which must be picklable."""
     (collector := _NameCollector()).dump(reader)
-    names = sorted(name for name in collector.names if os.path.exists(name))
-    files = [os.path.abspath(name) for name in names if os.path.isfile(name)]
+    if type(reader).__module__.startswith("rioxarray."):
+        collector.names |= _list_raster_files(vars(reader)["manager"].acquire(), set())
+    names = sorted({path for name in collector.names for path in _find_paths(name)})
+    files = list(dict.fromkeys(os.path.abspath(name) for name in names if os.path.isfile(name)))
+    directories = {os.path.abspath(name) for name in names if os.path.isdir(name)} - {os.sep}
     with combine_clock_waits():
         fingerprints = tuple(map(take_fingerprint, files))
+        thresholds = tuple((path, get_change_threshold(path)) for path in sorted(directories))
     directory = None if all(map(os.path.isabs, names)) else os.getcwd()
     paths = tuple(map(os.path.realpath, files))
-    return ReaderIdentity(secrets.token_bytes(16), fingerprints, paths, directory)
+    return ReaderIdentity(secrets.token_bytes(16), fingerprints, paths, directory, thresholds)
 
 
 @dataclass(frozen=True)

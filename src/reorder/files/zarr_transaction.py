@@ -5,6 +5,7 @@ Until publication the target is only read. A write task is therefore idempotent,
 
 import json
 import tempfile
+import threading
 from collections.abc import Callable, Collection, Iterator, Sequence
 from contextlib import ExitStack, contextmanager
 from functools import partial
@@ -44,6 +45,9 @@ from reorder.primitives.expressions import Source
 from reorder.primitives.payload import pack_object
 from reorder.protocol.grid import Region, get_region_shape
 from reorder.protocol.version import encode_dtype
+
+_client_store_lock = threading.RLock()
+"""Held for a whole write to a store that has neither locks nor versions, such as an Icechunk session."""
 
 
 class StagingArea(Protocol):
@@ -232,6 +236,7 @@ def begin_transaction(location: Location, barrier: WriteBarrier) -> Iterator[Zar
         elif (client := make_client(location)).is_writable_by_tasks:
             area = stack.enter_context(begin_object_staging(client))
         else:
+            stack.enter_context(_client_store_lock)
             stack.callback(remove_tree, directory := tempfile.mkdtemp(prefix="reorder-staging-"))
             if (
                 isinstance(client, IcechunkClient)

@@ -7,6 +7,7 @@ from typing import Any, NoReturn
 import cloudpickle
 from zarr.abc.store import Store
 
+from reorder.files.locations import add_s3_variables
 from reorder.primitives.payload import Payload
 from reorder.primitives.public_pickles import MISSING_SOURCE_PICKLE, make_public_pickle, raise_missing_source
 from reorder.primitives.remote import PrivatePayload, RemotePayload, RemoteSourcePickle
@@ -23,6 +24,9 @@ class _SourcePickler(cloudpickle.Pickler):  # type: ignore[misc]
 
     def reducer_override(self, value: Any) -> Any:
         self.is_remote |= is_store_or_file_system(value)
+        if type(value).__module__ == "s3fs.core" and is_store_or_file_system(value):
+            function, (*arguments, options) = value.__reduce__()
+            return function, (*arguments, add_s3_variables(options))
         return super().reducer_override(value)
 
 

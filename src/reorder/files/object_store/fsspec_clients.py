@@ -12,7 +12,7 @@ from typing import Any
 from zarr.abc.store import ByteRequest, OffsetByteRequest, RangeByteRequest, SuffixByteRequest
 from zarr.storage import FsspecStore
 
-from reorder.files.locations import get_protocols, join_key
+from reorder.files.locations import add_s3_variables, get_protocols, join_key
 from reorder.files.object_store.event_loop import MAX_CONCURRENT_COPIES, run_concurrently
 from reorder.files.object_store.store_client import ObjectInfo, StoreClient, Upload, make_object_info
 from reorder.primitives.public_pickles import remove_credentials
@@ -157,6 +157,13 @@ class S3Client(FsspecClient):
     """Makes one request per operation. s3fs precedes each read and copy with a HEAD request."""
 
     has_uploads = True
+
+    def __getstate__(self) -> dict[str, Any]:
+        file_system = self.store.fs
+        if (options := add_s3_variables(file_system.storage_options)) == file_system.storage_options:
+            return vars(self)
+        file_system = type(file_system)(*file_system.storage_args, **options)
+        return {"store": FsspecStore(file_system, self.store.read_only, self.store.path)}
 
     async def _call_object(self, method: str, key: str, **options: Any) -> Any:
         """s3fs adds those of s3_additional_kwargs that method accepts."""
