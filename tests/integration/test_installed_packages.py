@@ -11,6 +11,7 @@ import numpy as np
 import pytest
 
 import reorder as ro
+from reorder.user_code import client_settings, installed_code
 from tests.integration.test_user_modules import get_values
 
 TILE_COUNT = 4
@@ -86,9 +87,24 @@ def test_a_retry_adopts_no_tile_after_an_indirect_dependency_changed(client, ins
     assert factors == {2} and client.get_stats()["tasks_reused"] == 0
 
 
+@pytest.mark.parametrize("is_lazy", [False, True])
+def test_a_retry_adopts_no_tile_after_an_imported_constant_changed(client, install_module, is_lazy):
+    install_module(name := f"constant_{is_lazy}", "_factor = 10")
+    statement = f"from {name} import _factor"
+    source = (
+        f"def get_factor(): {statement}; return _factor"
+        if is_lazy
+        else f"{statement}\nget_factor = lambda: _factor"
+    )
+    outer = install_module(f"importer_{is_lazy}", source + "\ndef call(): return get_factor()")
+    assert name in installed_code._find_imported_packages(outer.__name__, id(outer.__spec__))
+    assert retry_after_repair(outer.call, lambda _: install_module(name, "_factor = 2")) == {2}
+    assert client.get_stats()["tasks_reused"] == 0
+
+
 CACHING_SOURCES = {
     "cache": "import functools\n@functools.cache\ndef get_factor(): return float(open({path!r}).read())",
-    "import": "FACTOR = float(open({path!r}).read())\ndef get_factor(): return FACTOR",
+    "import": "_factor = float(open({path!r}).read())\ndef get_factor(): return _factor",
 }
 
 
@@ -235,3 +251,99 @@ def test_no_variable_is_stored_on_a_coordinator(client, root, monkeypatch):
     assert lengths.max() == len(token)
     logs = [path.read_bytes() for path in get_data_directory(root).glob("coordinator-*/*") if path.is_file()]
     assert any(b"lengths" in data for data in logs) and not any(token.encode() in data for data in logs)
+
+
+CONFIGURATION_SOURCE = """
+    import dataclasses, math, os
+    SCALE = 0
+    LOWER, UPPER = 0, 0
+    ANGLE = 0 * math.pi
+    OPTIONS = {"levels": {"surface": 0}}
+    WEIGHTS = [0]
+    @dataclasses.dataclass
+    class Settings:
+        level: int = 0
+    class Model:
+        level = 0
+    settings = Settings()
+    def get_offset():
+        return 0
+    def get_total(options=OPTIONS):
+        total = SCALE + UPPER + ANGLE + options["levels"]["surface"] + sum(WEIGHTS)
+        return total + settings.level + Model.level + get_offset()
+"""
+ASSIGNMENTS = {
+    "constant": lambda module, value: setattr(module, "SCALE", value),
+    "unpacked": lambda module, value: setattr(module, "UPPER", value),
+    "computed": lambda module, value: setattr(module, "ANGLE", value),
+    "dictionary": lambda module, value: module.OPTIONS["levels"].update(surface=value),
+    "list": lambda module, value: module.WEIGHTS.append(value - sum(module.WEIGHTS)),
+    "object": lambda module, value: setattr(module.settings, "level", value),
+    "class": lambda module, value: setattr(module.Model, "level", value),
+    "function": lambda module, value: setattr(module, "get_offset", lambda: value),
+}
+
+
+def install_package(root, name, source):
+    """Return a package whose function calls the function get_total of its submodule config."""
+    (directory := root / "site-packages" / name).mkdir()
+    (directory / "config.py").write_text(textwrap.dedent(source))
+    (directory / "__init__.py").write_text(
+        "from . import config\ndef add_total(tile): return tile + config.get_total()"
+    )
+    importlib.invalidate_caches()
+    return importlib.import_module(name)
+
+
+@pytest.mark.parametrize("name", ASSIGNMENTS)
+def test_a_setting_of_a_module_that_the_function_does_not_name_applies(client, root, name):
+    package = install_package(root, f"configured_{name}", CONFIGURATION_SOURCE)
+    for value in (0, 3, 0):
+        ASSIGNMENTS[name](package.config, value)
+        assert get_values(package.add_total) == {value}
+
+
+def test_a_generator_and_a_global_seed_of_a_submodule_give_distinct_draws(client, root):
+    for name, draw in [("own", "generator.random()"), ("global", "numpy.random.random()")]:
+        source = f"""
+            import numpy
+            numpy.random.seed(0)
+            generator = numpy.random.default_rng(0)
+            def get_total(): return {draw}
+        """
+        assert len(get_values(install_package(root, f"seeded_{name}", source).add_total)) == 12
+
+
+@pytest.mark.parametrize("owner", ["STATE", "vars(state)"])
+def test_no_part_of_a_lazily_built_object_is_sent(client, root, owner):
+    source = f"""
+        import types
+        STATE, state = {{"length": 0, "table": None}}, types.SimpleNamespace(length=0, table=None)
+        def get_total():
+            if not {owner}["length"]:
+                {owner}.update(length=7, table=range(7))
+            return len({owner}["table"])
+    """
+    package = install_package(root, f"lazy_{len(owner)}", source)
+    assert package.config.get_total() == 7
+    assert get_values(package.add_total) == {7}
+
+
+def test_an_inherited_variable_that_a_package_reads_is_sent(client, root, monkeypatch):
+    source = "import os\ndef get_total(): return int(os.environ.get('REORDER_TEST_LEVEL', 0))"
+    package = install_package(root, "inherited", source)
+    monkeypatch.setenv("REORDER_TEST_LEVEL", "4")
+    client_settings.record_changed_variables()
+    client_settings._changed_names.remove(b"REORDER_TEST_LEVEL")
+    assert get_values(package.add_total) == {4}
+
+
+@pytest.mark.parametrize("directory", ["site-packages", ".hidden"])
+def test_an_executor_is_replaced_when_a_file_that_an_import_read_changes(install_module, root, directory):
+    (path := root / directory / "table.txt").parent.mkdir(exist_ok=True)
+    path.write_text("1")
+    source = f"_text = open({str(path)!r}).read()\ndef add_entry(tile): return tile + int(_text)"
+    module = install_module(f"table_{len(directory)}", source)
+    assert get_values(module.add_entry) == {1}
+    path.write_text("2")
+    assert get_values(module.add_entry) == {2}

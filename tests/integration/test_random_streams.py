@@ -89,3 +89,67 @@ def test_rerun_task_repeats_the_draws_of_the_tile(client):
     with pytest.raises(ValueError) as second:
         ro.get_fault(first.value).rerun_task()
     assert second.value.args == first.value.args
+
+
+def test_a_seed_at_the_top_level_of_a_source_module_repeats_no_draws(client, write_module):
+    source = """
+        import numpy, random
+        numpy.random.seed(0)
+        random.seed(0)
+        def draw(tile, name):
+            return tile + eval(name).random()
+    """
+    module = write_module("own_seeded", source)
+    for name in ("numpy.random", "random"):
+        assert count_distinct_draws(module.draw, name) == 2 * TILE_COUNT
+
+
+KEPT_GENERATOR_SOURCES = {
+    "global": """
+        generator = None
+        def get_generator():
+            global generator
+            generator = generator or numpy.random.default_rng(SEED)
+            return generator
+    """,
+    "cache": """
+        @functools.cache
+        def get_generator():
+            return numpy.random.default_rng(SEED)
+    """,
+    "counter": """
+        seeds = []
+        def get_generator():
+            seeds.append(len(seeds))
+            return numpy.random.default_rng(None if SEED is None else seeds)
+    """,
+}
+
+
+@pytest.mark.parametrize("name", KEPT_GENERATOR_SOURCES)
+@pytest.mark.parametrize("seed", [0, None])
+def test_a_generator_that_a_task_seeds_and_keeps_is_rejected(client, write_module, name, seed):
+    source = f"""
+        import functools, numpy, time
+        SEED = {seed}
+        {KEPT_GENERATOR_SOURCES[name]}
+        def draw_{name}_{seed}(tile):
+            time.sleep(0.025)  # Too slow for the ordinary check of reproducibility.
+            return tile + get_generator().random()
+    """
+    draw = getattr(write_module("own_kept", source), f"draw_{name}_{seed}")
+    if seed is None:
+        assert len(np.unique(draw_values(draw))) == TILE_COUNT
+    else:
+        with pytest.raises(RuntimeError, match="all blocks would draw the same numbers"):
+            draw_values(draw)
+
+
+def test_a_function_may_store_a_generator_that_it_seeds_in_each_call(client):
+    state = {}
+
+    def draw(tile):
+        state["generator"] = np.random.default_rng(0)
+        return tile + state["generator"].random()
+
+    assert set(draw_values(draw)) == {np.random.default_rng(0).random()}

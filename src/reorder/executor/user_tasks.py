@@ -35,8 +35,9 @@ from reorder.user_code.assigned_globals import AssignedGlobals
 from reorder.user_code.cached_files import CachedFiles
 from reorder.user_code.classification import CodeManifest
 from reorder.user_code.client_settings import ClientSettings, decode_settings
-from reorder.user_code.code_loading import isolate_modules
+from reorder.user_code.code_loading import create_cached_function, isolate_modules
 from reorder.user_code.file_reads import FileAccesses, FileReadDetector
+from reorder.user_code.import_seeds import preserve_global_generators
 from reorder.user_code.installed_code import compute_existence_digest
 from reorder.user_code.library_settings import LibrarySettings
 from reorder.user_code.process_state import ProcessState
@@ -84,7 +85,9 @@ class UserTaskMonitor:
         self._capture = capture
         self._library_settings = LibrarySettings()
         self._library_state = LibraryState()
-        self._file_reads = FileReadDetector(self._accept_import)
+        self._file_reads = FileReadDetector(
+            self._accept_import, self._library_state.installed_code.record_data_file
+        )
         self._process_state = ProcessState(lambda: self._file_reads.pause_depth > 0)
         self._cached_files = CachedFiles()
         self._assigned_globals = AssignedGlobals()
@@ -104,10 +107,15 @@ class UserTaskMonitor:
     @contextmanager
     def _accept_import(self) -> Iterator[None]:
         try:
-            with self._library_settings.accept_changes(), self._library_state.variables.accept_changes():
+            with (
+                self._library_settings.accept_changes(),
+                self._library_state.variables.accept_changes(),
+                preserve_global_generators(),
+            ):
                 yield
         finally:
             self._library_state.installed_code.record_imports()
+            self._assigned_globals.assign_pending_globals()
 
     def is_executor_stale(self, request: TaskRequest, stage: Stage, manifest: CodeManifest | None) -> bool:
         """Return whether an earlier task may have left something that would give this one a wrong value.
@@ -218,8 +226,17 @@ class UserTaskMonitor:
             if stage.digested:
                 if is_complete and not on_failure:
                     self._check_repeatable(stage, run, kernel)
-            elif is_sampled and is_cheap and not is_suspect and digest not in self._is_random:
-                self._is_random[digest] = not self._is_rerun_equal(run, kernel)
+            elif is_sampled and not is_suspect and digest not in self._is_random:
+                can_keep_generator = manifest.can_seed_generator and (
+                    bool(manifest.sources)
+                    or create_cached_function.__name__.encode() in data
+                    or (initial_state is not None and initial_state != self._capture_state(kernel))
+                )
+                if is_cheap or can_keep_generator:
+                    is_random = not self._is_rerun_equal(run, kernel)
+                    if is_random and can_keep_generator:
+                        self._reject_kept_generator(run, data, manifest)
+                    self._is_random[digest] = is_random
             return is_complete
         finally:
             is_suspect |= self._process_state.finish_task()
@@ -230,6 +247,16 @@ class UserTaskMonitor:
                 )
             if is_suspect or self._is_stateful.get(data_hash) or self._is_random.get(digest):
                 self.properties |= TaskProperties.IRREPRODUCIBLE
+
+    def _reject_kept_generator(self, run: BlockRun, data: bytes, manifest: CodeManifest) -> None:
+        """A second call gave another result. Raise if a new copy of the function repeats the first one."""
+        with isolate_modules(manifest.sources):
+            if self._is_rerun_equal(run, pickle.loads(data)):
+                raise RuntimeError(
+                    "the function seeds a random generator and keeps it, or its seed, for its next call. "
+                    "Each task starts from the state of the launching line, so all blocks would draw the "
+                    "same numbers. Create the generator outside the function, as a global or an argument"
+                )
 
     def _check_repeatable(self, stage: Stage, run: BlockRun, kernel: Any) -> None:
         """A change of state proves nothing, since it may be a cache. Digests catch what this misses."""

@@ -48,8 +48,9 @@ _IRREPRODUCIBLE_ATTRIBUTE = "__reorder_irreproducible__"
 _IRREPRODUCIBLE_NAMES = frozenset(
     ["getpid", "getppid", "gethostname", "getfqdn", "uname", "get_ident", "now", "today", "utcnow"]
 )
+_SEEDING_NAMES = frozenset(["default_rng", "Generator", "Random", "RandomState", "seed"])
 _MUTATION_NAMES = frozenset(["setattr", "vars", "__dict__", "modules"])
-_ENVIRONMENT_NAMES = frozenset(["environ", "getenv"])
+ENVIRONMENT_NAMES = frozenset(["environ", "getenv"])
 _POSSIBLE_PATH = re.compile(r"[^\0\n\ud800-\udc7f\udd00-\udfff]{1,4095}")
 
 
@@ -74,6 +75,7 @@ class CodeManifest(Struct, frozen=True, array_like=True, gc=False):
     """The installed modules that it names, and those that define what it uses of them, except NumPy's."""
     named_variables: tuple[str, ...] = ()
     """Its strings that could name an environment variable, if it reads any."""
+    can_seed_generator: bool = False
 
     @property
     def packages(self) -> set[str]:
@@ -181,10 +183,11 @@ class Classifier:
             not sources and is_stateless(function),
             self._list_library_modules(),
             self._list_named_variables(),
+            not self.names.isdisjoint(_SEEDING_NAMES),
         )
 
     def _list_named_variables(self) -> tuple[str, ...]:
-        if self.names.isdisjoint(_ENVIRONMENT_NAMES):
+        if self.names.isdisjoint(ENVIRONMENT_NAMES):
             return ()
         names = [name for name in self._identifiers if name.isupper() or name in os.environ]
         return tuple(names[:MAX_NAMED_VARIABLES])

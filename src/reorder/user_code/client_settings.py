@@ -12,7 +12,7 @@ from functools import cache, lru_cache
 import psutil
 from msgspec import Struct, msgpack
 
-from reorder.user_code.assigned_globals import pickle_assigned_globals
+from reorder.user_code.assigned_globals import list_package_variables, pickle_assigned_globals
 from reorder.user_code.classification import CodeManifest
 from reorder.user_code.code_pickling import pickle_with_modules
 from reorder.user_code.library_settings import (
@@ -62,6 +62,12 @@ def record_changed_variables() -> dict[bytes, bytes]:
     return posix.environ
 
 
+def get_changed_variable_names() -> set[str]:
+    """Return the names of the variables that this process has set or removed since it started."""
+    record_changed_variables()
+    return set(map(os.fsdecode, _changed_names))
+
+
 @cache
 def _read_initial_variables() -> dict[bytes, bytes]:
     """Return the variables with which this process started, before the program could change any."""
@@ -71,7 +77,8 @@ def _read_initial_variables() -> dict[bytes, bytes]:
 def capture_settings(manifest: CodeManifest) -> bytes:
     """Return the encoded ClientSettings for a function at this moment. Equal settings give equal bytes."""
     variables = record_changed_variables()
-    named = {name for name in map(os.fsencode, manifest.named_variables) if name in variables}
+    strings = list_package_variables(manifest.library_modules).union(manifest.named_variables)
+    named = {name for name in map(os.fsencode, strings) if name in variables}
     names = _changed_names.union(name for name in named if not _HOST_VARIABLES.fullmatch(name))
     settings = ClientSettings(
         {name: variables.get(name) for name in sorted(names) if _is_sent(name, variables.get(name, b""))},

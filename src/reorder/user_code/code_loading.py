@@ -20,6 +20,7 @@ from weakref import WeakKeyDictionary, WeakSet
 
 from cloudpickle.cloudpickle import _class_setstate
 
+from reorder.user_code.import_seeds import preserve_global_generators
 from reorder.user_code.user_modules import (
     ModuleSource,
     compile_source,
@@ -46,7 +47,12 @@ class _SourceFinder(MetaPathFinder, Loader):
         return spec
 
     def exec_module(self, module: ModuleType) -> None:
-        exec(compile_source(self.sources[module.__name__]), vars(module))
+        _execute_source(self.sources[module.__name__], vars(module))
+
+
+def _execute_source(source: ModuleSource, namespace: dict[str, Any]) -> None:
+    with preserve_global_generators():
+        exec(compile_source(source), namespace)
 
 
 _active_finders: list[_SourceFinder] = []
@@ -107,7 +113,7 @@ def _get_missing_attribute(module: ModuleType, namespace: dict[str, Any], name: 
         namespace.update(__name__=module.__name__, __package__=module.__package__)
         if (source := sources.get(module.__name__) or read_source(get_filename(module))) is not None:
             namespace["__file__"] = source.filename
-            exec(compile_source(source), namespace)
+            _execute_source(source, namespace)
     if name not in namespace:
         raise AttributeError(f"module {module.__name__!r} has no attribute {name!r}")
     return namespace[name]
@@ -117,7 +123,7 @@ def _get_missing_attribute(module: ModuleType, namespace: dict[str, Any], name: 
 def run_registrations(name: str, package: str | None, source: ModuleSource) -> None:
     """Execute a module once in an executor, for the sake of its decorators such as register_accessor."""
     if _active_finders:
-        exec(compile_source(source), {"__name__": name, "__package__": package, "__file__": source.filename})
+        _execute_source(source, {"__name__": name, "__package__": package, "__file__": source.filename})
 
 
 def set_module_attributes(attributes: list[tuple[ModuleType, str, Any]], *_later_results: None) -> None:

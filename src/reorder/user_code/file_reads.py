@@ -7,6 +7,7 @@ code has read something, and the strings of the function then stand in for the p
 import importlib._bootstrap
 import os
 import posix
+import re
 import sys
 import time
 from collections.abc import Callable, Collection, Iterator
@@ -38,6 +39,7 @@ _SYSTEM_PREFIXES = (
     "/dev/null/",
     f"{sys.prefix}/share/",
 )
+_VOLATILE_OR_CODE_PATH = re.compile(r"^/(proc|sys|dev)/|/\.cache/|/__pycache__/|-info/|\.pyc?$")
 _TASK_MODULES = ("reorder.primitives.execution", "reorder.executor.user_tasks")
 """The frames above theirs belong to the executor."""
 
@@ -110,7 +112,13 @@ class FileAccesses:
 class FileReadDetector:
     """There must be only one per process, because its hooks cannot be removed."""
 
-    def __init__(self, enter_import: Callable[[], AbstractContextManager[None]]) -> None:
+    def __init__(
+        self,
+        enter_import: Callable[[], AbstractContextManager[None]],
+        record_data_file: Callable[[str], None],
+    ) -> None:
+        """record_data_file receives the files of a package or of a hidden directory that an import reads."""
+        self._record_data_file = record_data_file
         self._enter_import = enter_import
         self.counters = IoCounterReader()
         self._accesses: FileAccesses | None = None
@@ -205,12 +213,23 @@ class FileReadDetector:
 
         return import_unwatched
 
+    def _record_import_read(self, accesses: FileAccesses, argument: object) -> None:
+        """A module keeps what it reads on import. Hidden directories also hold the libraries' own caches."""
+        path = _make_absolute_path(argument)
+        if not path or _VOLATILE_OR_CODE_PATH.search(path) or not os.path.isfile(path):
+            return
+        if _is_system_path(path) or "/." in path or path.startswith(sys.prefix + os.sep):
+            self._record_data_file(path)
+        else:
+            accesses.read_paths.setdefault(path, False)
+            accesses.library_paths.add(path)
+
     def _handle_audit_event(self, event: str, arguments: tuple[Any, ...]) -> None:
         if event not in _WATCHED_EVENTS or (accesses := self._accesses) is None:
             return
         if self.pause_depth:
             if self._is_importing and event == "open" and not arguments[2] & os.O_ACCMODE:
-                _record_import_read(accesses, arguments[0])
+                self._record_import_read(accesses, arguments[0])
             return
         if event in _WRITE_EVENTS or (event == "open" and arguments[2] & (os.O_ACCMODE | os.O_CREAT)):
             accesses.written_paths.update(filter(None, map(_make_absolute_path, arguments[:2])))
@@ -240,15 +259,6 @@ def _record_read(accesses: FileAccesses, argument: object, is_listed: bool) -> b
         accesses.library_paths.add(path)
     accesses.read_paths[path] = is_listed or accesses.read_paths.get(path, False)
     return True
-
-
-def _record_import_read(accesses: FileAccesses, argument: object) -> None:
-    """A module keeps what it reads on import. Hidden directories hold the libraries' own caches."""
-    path = _make_absolute_path(argument)
-    is_data = path and not (_is_system_path(path) or "/." in path or path.endswith((".py", ".pyc")))
-    if path and is_data and not path.startswith(("/dev/", sys.prefix + os.sep)) and os.path.isfile(path):
-        accesses.read_paths.setdefault(path, False)
-        accesses.library_paths.add(path)
 
 
 def _make_absolute_path(argument: object) -> str | None:

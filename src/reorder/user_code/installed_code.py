@@ -17,7 +17,13 @@ from xxhash import xxh3_128
 
 from reorder.user_code.classification import STATELESS_PACKAGES, CodeManifest
 from reorder.user_code.file_times import MAX_LISTED_FILES, find_change_time, read_file_signature
-from reorder.user_code.user_modules import get_filename, get_package_name, is_installed_module
+from reorder.user_code.package_settings import list_package_modules, load_module_code
+from reorder.user_code.user_modules import (
+    find_imported_names,
+    get_filename,
+    get_package_name,
+    is_installed_module,
+)
 
 _FILE_NAME = re.compile(rb"\S*\.[A-Za-z][A-Za-z0-9]{0,4}")
 _METADATA_SUFFIXES = (".dist-info", ".egg-info")
@@ -43,7 +49,12 @@ def _find_imported_packages(package_name: str, _spec_id: int) -> frozenset[str]:
         for value in list(getattr(module, "__dict__", {}).values())
         if type(value) is ModuleType or issubclass(type(value), FunctionType | type)
     }
-    packages = map(get_package_name, filter(is_installed_module, names))
+    names = set(filter(is_installed_module, names))
+    # The globals show neither the import of a constant nor one inside a function.
+    for name in list_package_modules([package_name]):
+        if code := load_module_code(name):
+            names.update(find_imported_names(code, sys.modules[name].__package__))
+    packages = map(get_package_name, names)
     return frozenset(packages) - STATELESS_PACKAGES - sys.stdlib_module_names
 
 
@@ -69,6 +80,10 @@ class InstalledCode:
                 self._known_names.add(name)
                 if type(module := sys.modules[name]) is ModuleType and (path := get_filename(module)):
                     self._signatures[path] = read_file_signature(path)
+
+    def record_data_file(self, path: str) -> None:
+        """Call this before an import reads path, whose contents the module may keep."""
+        self._signatures.setdefault(path, read_file_signature(path))
 
     def has_changed(self) -> bool:
         return any(read_file_signature(path) != known for path, known in self._signatures.items())
