@@ -96,6 +96,12 @@ class RoutedCluster:
             namespace, [*f"tc filter add dev {device} ingress protocol ip bpf da bytecode".split(), program]
         )
 
+    def restore_links(self) -> None:
+        """Undo every drop_packets."""
+        for index in range(len(self.node_processes)):
+            for namespace, device in ((None, f"node{index}"), (index, "uplink")):
+                self._run_command(namespace, f"tc filter del dev {device} ingress".split())
+
     def limit_rate(self, rate: str) -> None:
         """Limit what each node receives, with a queue of 200 ms that drops the excess."""
         for index in range(len(self.node_processes)):

@@ -53,7 +53,9 @@ def run_remote_trial(arguments, mode):
     directory = arguments.output / f"{mode}-{arguments.seed}"
     directory.mkdir()
     history_path, generator = directory / "history.jsonl", random.Random(arguments.seed)
-    names = ["address", "seed", "size", "profile"] + ["shared_directory"] * bool(arguments.shared_directory)
+    names = ["address", "seed", "size", "profile", "options"] + ["shared_directory"] * bool(
+        arguments.shared_directory
+    )
     options = [f"--{name.replace('_', '-')}={getattr(arguments, name)}" for name in names]
     driver = DriverProcess(history_path, [*options, f"--mode={mode}"])
     with contextlib.closing(HistoryWriter(history_path)) as history:
@@ -89,6 +91,7 @@ def parse_arguments():
     remote.add_argument("--address", type=lambda path: Path(path).absolute(), help="connection file")
     remote.add_argument("--size", type=int, default=800, help="array rows and columns; a multiple of 100")
     remote.add_argument("--profile", choices=PROFILES, default="mixed")
+    remote.add_argument("--options", default="{}", help="JSON keywords of reorder.connect")
     remote.add_argument("--driver-kills", type=int, default=0)
     remote.add_argument("--shared-directory", help="enables to_zarr; must be the same on every node")
     add_checker_arguments(remote)

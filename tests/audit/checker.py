@@ -324,8 +324,12 @@ class Checker:
             "tasks_reused",
             "tasks_recomputed",
             "tasks_stolen",
+            "replays_restricted",
+            "replays_full",
+            "stale_reissues",
         ):
             self.report.counts[name] += self.statistics.get(name, 0)
+        self.report.counts["tiles_recomputed"] += sum(self.statistics.get("tiles_recomputed", {}).values())
         self.statistics = {}
 
     def check_fault(self, event):

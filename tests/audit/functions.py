@@ -2,6 +2,7 @@
 
 import builtins
 import functools
+import importlib
 import os
 import sys
 import time
@@ -14,6 +15,10 @@ import zarr
 NOISE_GRID = 4
 INVALID_VALUE = 0x5EED_0BAD_5EED
 FILE_ROUTES = ("read", "size", "listing", "memory_map", "memoized")
+PACKAGE_DIRECTORY_NAME = "site-packages"
+LAYER_COUNT = 32
+CAPACITY_LAYER_COUNT = 28
+"""In profiles with results that do not fit, the driver plans as if the cluster held this many layers."""
 
 
 def compute_digest(values):
@@ -110,6 +115,44 @@ def read_parameter(directory, route):
 def add_parameter(tile, directory, route, delay=0.0):
     time.sleep(delay)
     return tile + read_parameter(directory, route)
+
+
+def install_package(directory, name, value):
+    """Create or upgrade a package whose get_offset returns value, from a module that it imports."""
+    os.makedirs(directory, exist_ok=True)
+    sources = {
+        f"{name}_constants": f"OFFSET = {' + '.join('1' * value)}\n",
+        name: f"import {name}_constants\ndef get_offset(): return {name}_constants.OFFSET\n",
+    }
+    if directory not in sys.path:
+        sys.path.append(directory)
+    for module_name, source in sources.items():
+        path = f"{directory}/{module_name}.py"
+        if module_name != name or not os.path.exists(path):
+            with open(path, "w") as file:
+                file.write(source)
+        importlib.invalidate_caches()
+        importlib.reload(importlib.import_module(module_name))
+
+
+def find_offset_function(name):
+    return sys.modules[name].get_offset
+
+
+def check_offset_tile(tile, label, delay, get_offset, *arguments, block_id=None):
+    return check_tile(tile, label, delay, block_id) + get_offset(*arguments)
+
+
+def stack_layers(values, array_module):
+    """Return LAYER_COUNT different layers. They take more than the capacity of the cluster."""
+    options = {} if array_module is np else {"chunks": 4}
+    return values[None] + array_module.arange(LAYER_COUNT, **options)[:, None, None]
+
+
+def fail_layer(tile, lineno, first_layer_index, block_id=None):
+    if block_id[0] >= first_layer_index:
+        raise ValueError(f"line {lineno} tile {block_id}")
+    return tile
 
 
 def set_executor_state(tile, lineno, failing_tile, block_id=None):

@@ -1,7 +1,9 @@
 """Faults on a LocalCluster and its driver. Each one is recorded in the history."""
 
 import contextlib
+import itertools
 import random
+import re
 import shutil
 import signal
 import time
@@ -9,6 +11,7 @@ import time
 import psutil
 
 import reorder as ro
+from benchmarks.harness.routed_network import DRIVER, LARGE_PACKET_BYTES
 from tests.audit.driver_process import PROGRESS_TIMEOUT, HangError
 from tests.support import wait_until
 
@@ -172,6 +175,44 @@ class Injector:
         index = self.choose_node()
         executors = psutil.Process(self.cluster.node_pids[index]).children(recursive=True)
         return (index, self.random.choice(executors)) if executors else None
+
+    def choose_transfer_process(self):
+        """Return None if the chosen node has none. A node starts one when a connection needs it."""
+        index = self.choose_node()
+        log = (self.get_directory("node", index) / "process.log").read_text()
+        pids = set(map(int, re.findall(r"Transfer process pid=(\d+) started", log)))
+        children = [
+            item for item in psutil.Process(self.cluster.node_pids[index]).children() if item.pid in pids
+        ]
+        return (index, self.random.choice(children)) if children else None
+
+    def signal_transfer_processes(self):
+        """A pause of more than about 4 s ends with the node killing the process."""
+        for _ in range(4):
+            index, process = wait_until(self.choose_transfer_process, PROGRESS_TIMEOUT)
+            with contextlib.suppress(psutil.NoSuchProcess):
+                if self.random.random() < 0.7:
+                    self.record_fault("kill_transfer_process", index)
+                    process.kill()
+                else:
+                    self.record_fault("pause_transfer_process", index)
+                    process.suspend()
+                    self.sleep_up_to(self.random.choice([1, 5]))
+                    process.resume()
+            self.sleep_up_to(0.2)
+
+    def break_links(self, count):
+        """Drop all packets or the large ones, in one direction or in both, on count links."""
+        links = list(itertools.combinations([*range(self.cluster.node_count), DRIVER], 2))
+        for link in self.random.sample(links, count):
+            min_bytes = self.random.choice([0, LARGE_PACKET_BYTES])
+            for ends in self.random.sample([link, link[::-1]], self.random.randint(1, 2)):
+                self.record_fault("drop_packets", [*ends, min_bytes])
+                self.cluster.routed.drop_packets(*ends, min_bytes)
+
+    def restore_links(self):
+        self.record_fault("restore_links")
+        self.cluster.routed.restore_links()
 
     def kill_driver(self):
         self.driver.kill()

@@ -2,6 +2,7 @@
 
 Variables: a0 and a1 are only written in place, also through their views v0 and v1. b0 and b1 are also
 rebound. noise comes from a non-deterministic function. constant is never written after a durable sync.
+large does not fit in the cluster, and exists only in profiles with such results.
 Registers are the values outside the variables: published arrays and Zarr stores.
 """
 
@@ -9,7 +10,8 @@ import random
 import re
 from dataclasses import dataclass, field
 
-from tests.audit.functions import FILE_ROUTES, NOISE_GRID
+from tests.audit.functions import FILE_ROUTES, LAYER_COUNT, NOISE_GRID, PACKAGE_DIRECTORY_NAME
+from tests.audit.main_job import OUTPUT_COUNT
 
 FILENAME = "<audit>"
 MUTABLE_VARIABLES = ("a0", "a1", "b0", "b1")
@@ -35,6 +37,11 @@ MIXED_WEIGHTS = {
 PROFILES = {
     "mixed": MIXED_WEIGHTS,
     "complete": MIXED_WEIGHTS | {"mixed": 8, "slow_chain": 1.5, "slow_retry": 1.5, "dataset": 1.5},
+    "large": MIXED_WEIGHTS | {"mixed": 6, "main_job": 4, "unfit": 6, "uncommitted": 3, "slow_retry": 1},
+    "main_job": {"main_job": 1},
+    "unfit": {"unfit": 1},
+    "uncommitted": {"uncommitted": 1},
+    "changed_retry": {"changed_retry": 1},
     "observation": {"observation": 2, "hidden_noise": 1, "changing_source": 1},
     "user_file": {"user_file": 1},
     "retry": {"retry": 1},
@@ -84,6 +91,7 @@ class PendingRetry:
     failing_tiles: list
     grid_size: int
     delay: float
+    dependency: str | None  # A route to a file, "module" or "package". It changes before the retry.
 
 
 class ProgramGenerator:
@@ -96,7 +104,7 @@ class ProgramGenerator:
         self.profile = {
             kind: weight
             for kind, weight in PROFILES[profile].items()
-            if shared_directory or kind not in ("user_file", "changing_source", "dataset")
+            if shared_directory or kind not in ("user_file", "changing_source", "dataset", "changed_retry")
         }
         self.registers = registers
         self.shared_directory = shared_directory
@@ -168,7 +176,7 @@ class ProgramGenerator:
         variable = self.choose_variable()
         kind, name = register.split(":", 1)
         if name.endswith(DATASET_SUFFIX):
-            self.add_dataset_write(register, is_region=False)
+            self.add_dataset_write(register, "replace")
             return
         source = {
             "publish": f"client.publish({name!r}, {variable})",
@@ -179,11 +187,14 @@ class ProgramGenerator:
             kind, source, model, target=register, is_sync_point=True, is_commit_point=kind == "publish"
         )
 
-    def add_dataset_write(self, register, is_region):
-        """Write a box of tiles, or replace the store."""
+    def add_dataset_write(self, register, operation):
+        """operation is "replace", "append", or "region" for a box of tiles."""
         x, name, tile_size = self.choose_variable(), register.removeprefix("to_zarr:"), self.size // 4
         options, box, model = "mode='w'", "...", f"stores[{name!r}] = {x}.copy()"
-        if is_region:
+        if operation == "append":
+            options, box = "append_dim='y'", f":{self.random.randint(1, 2 * tile_size)}"
+            model = f"stores[{name!r}] = np.concatenate([stores[{name!r}], {x}[{box}]])"
+        elif operation == "region":
             bounds = range(0, self.size + 1, tile_size)
             rows, columns = (slice(*sorted(self.random.sample(bounds, 2))) for _ in range(2))
             options, box = f"region={{'y': {rows}, 'x': {columns}}}", f"{rows}, {columns}"
@@ -239,6 +250,8 @@ class ProgramGenerator:
         """Later statements patch the result, and overwrite the store that it reads."""
         path, x = self.registers[-1].removeprefix("to_zarr:"), self.choose_variable()
         template = self.random.choice(["{} * 3 + 1", "{}.T - 5", "{}[::-1] * 2 + " + x])
+        if path.endswith(DATASET_SUFFIX):  # Appends have added rows.
+            template = template.format(f"{{}}[-{self.size}:]")
         self.add_binding(
             "file_expression",
             template.format(f"ro.from_zarr({path!r})"),
@@ -281,10 +294,29 @@ class ProgramGenerator:
             self.add_safe_write()
             self.add_read("b0")
 
-    def add_checked_map(self, target, label, grid_size, delay):
-        source = f"ro.map_blocks(check_tile, b0, {label}, {delay}, dtype='int64')"
+    def add_dependency(self, dependency, label, value):
+        """Set the offset that the function adds. Return the arguments of check_offset_tile that get it."""
+        if dependency in FILE_ROUTES:
+            directory = f"{self.shared_directory}/parameter-{label}"
+            self.add_statement("file_write", f"write_parameter({directory!r}, {value})", "pass")
+            return f"read_parameter, {directory!r}, {dependency!r}"
+        directory = (
+            f"{self.shared_directory}/{PACKAGE_DIRECTORY_NAME if dependency == 'package' else 'modules'}"
+        )
+        self.add_statement("file_write", f"install_package({directory!r}, 'audit_{label}', {value})", "pass")
+        return f"find_offset_function('audit_{label}')"
+
+    def make_checked_source(self, label, delay, dependency, offset):
+        if dependency is None:
+            return f"ro.map_blocks(check_tile, b0, {label}, {delay}, dtype='int64')"
+        arguments = self.add_dependency(dependency, label, offset)
+        return f"ro.map_blocks(check_offset_tile, b0, {label}, {delay}, {arguments}, dtype='int64')"
+
+    def add_checked_map(self, target, label, grid_size, delay, dependency=None):
+        source = self.make_checked_source(label, delay, dependency, 2)
+        model = f"mix_values(b0, {label}) + {2 if dependency else 0}"
         output = [f"output {label} task {divmod(index, grid_size)}" for index in range(grid_size**2)]
-        self.add_binding("task_output", source, f"mix_values(b0, {label})", target, output=output)
+        self.add_binding("task_output", source, model, target, output=output)
 
     def add_slow_chain(self):
         """Launches that are slow enough to be split, stolen by other nodes, and adopted by a replay."""
@@ -296,7 +328,7 @@ class ProgramGenerator:
         self.add_statement("in_place", "b0 += noise", target="b0")
         self.add_read("b0")
 
-    def add_repairable_failure(self, grid_size, delay):
+    def add_repairable_failure(self, grid_size, delay, dependency=None):
         """The next batch repairs b0 and repeats the launch, because a deferred error ends this one."""
         tile_size, label = self.size // grid_size, self.lineno
         points = [self.random.choices(range(self.size), k=2) for _ in range(self.random.randint(1, 3))]
@@ -304,12 +336,12 @@ class ProgramGenerator:
         self.add_upload("b0", (tile_size, tile_size))
         for row, column in points:
             self.add_statement("partial_write", f"b0[{row}, {column}] = INVALID_VALUE", target="b0")
-        source = f"ro.map_blocks(check_tile, b0, {label}, {delay}, dtype='int64')"
+        source = self.make_checked_source(label, delay, dependency, 1)
         error = {"type": "ValueError", "message": f"line {label} tile {tiles[0]}", "tile_index": [*tiles[0]]}
         self.add_binding("tile_failure", source, target="b1", error=error)
         self.add_read("b0")
         indices = [self.random.choice([f"{row}, {column}", row, f":, {column}"]) for row, column in points]
-        self.pending_retry = PendingRetry(label, indices, tiles, grid_size, delay)
+        self.pending_retry = PendingRetry(label, indices, tiles, grid_size, delay, dependency)
 
     def record_rollback(self, lineno):
         """An older deferred error has discarded the array that the pending retry would repair."""
@@ -323,8 +355,74 @@ class ProgramGenerator:
             self.add_read(tiles, "find_failures", str(retry.failing_tiles))
         for index in retry.indices:
             self.add_statement("partial_write", f"b0[{index}] = {retry.label}", target="b0")
-        self.add_checked_map("b1", retry.label, retry.grid_size, retry.delay)
+        self.add_checked_map("b1", retry.label, retry.grid_size, retry.delay, retry.dependency)
         self.add_read("b1")
+
+    def add_main_job(self):
+        """The read raises any earlier error, which the job's handlers would otherwise catch."""
+        self.add_read("constant[0]")
+        directory = self.random.choice([None, self.shared_directory])
+        arguments = self.random.randrange(2), self.size, not self.is_deferred, directory
+        self.add_read(f"check_main_job{arguments}", "main_job", f"[True] * {OUTPUT_COUNT}")
+
+    def add_unfit_binding(self, can_read_file=True):
+        """Bind large to the result of a user function, which each of its consumers runs again."""
+        operand = model = self.choose_variable()
+        if can_read_file and self.shared_directory and self.random.random() < 0.4:
+            path = self.registers[-1].removeprefix("to_zarr:")
+            operand, model = f"ro.from_zarr({path!r})", f"stores[{path!r}]"
+        operand, model = f"stack_layers({operand}, ro)", f"stack_layers({model}, np)"
+        for _ in range(self.random.randint(1, 2)):
+            constant = self.random.getrandbits(40)
+            operand = f"ro.map_blocks(mix_tile, {operand}, {constant}, dtype='int64')"
+            model = f"mix_values({model}, {constant})"
+        self.add_binding("unfit_result", operand, model, "large")
+
+    def add_unfit_consumer(self):
+        index, constant = self.random.randrange(LAYER_COUNT), self.random.getrandbits(40)
+        mapped = f"ro.map_blocks(mix_tile, large, {constant}, dtype='int64').max(axis=0)"
+        series = f"large.rechunk((-1, {self.size // 4}, {self.size // 5}))"
+        source, model = self.random.choice(
+            [
+                ("large.sum(axis=0)", None),
+                (f"large[{index}] * 3", None),
+                (f"np.cumsum(large, axis=0)[{index}] + 1", None),
+                ("(large[1:] * large[:-1]).sum(axis=0)", None),
+                (mapped, f"mix_values(large, {constant}).max(axis=0)"),
+                (
+                    f"ro.map_blocks(np.sort, {series}, axis=0, dtype='int64')[{index}] + 1",
+                    f"np.sort(large, axis=0)[{index}] + 1",
+                ),
+            ]
+        )
+        suffix = self.random.choice(["", ".persist()"])
+        self.add_binding("unfit_consumer", f"({source}){suffix}", model or source)
+
+    def add_unfit_failure(self):
+        tile = (self.random.randrange(LAYER_COUNT // 4), 0, 0)
+        source = f"ro.map_blocks(fail_layer, large, {self.lineno}, {tile[0]}, dtype='int64')"
+        error = {"type": "ValueError", "message": f"line {self.lineno} tile {tile}", "tile_index": [*tile]}
+        self.add_binding("tile_failure", source, target="large", error=error)
+
+    def add_unfit_launches(self):
+        """The operands of large are written and its file is replaced, which must not change its value."""
+        self.add_unfit_binding()
+        adders = [self.add_safe_write, self.add_unfit_consumer, self.add_unfit_failure, self.add_observation]
+        for add in self.random.choices(adders, [4, 4, 0.7, 2], k=4):
+            add()
+        self.add_read(self.random.choice(["large.sum(axis=(0, 1))", "large[:, 5]", "b0", "b1"]))
+
+    def add_uncommitted_launches(self):
+        """A chain that is slow enough for a restricted replay, in which nothing forces a commit."""
+        for _ in range(4):
+            self.add_map_blocks(self.choose_variable(), delay=0.05)
+            for add in self.random.choices(
+                [self.add_safe_write, self.add_safe_binding, self.add_fallible], k=3
+            ):
+                add()
+        self.add_read(self.choose_variable())
+        if self.random.random() < 0.3:
+            self.add_sync()
 
     def add_discarded_state(self):
         """The inspection that follows the error reads the state of the executors."""
@@ -428,7 +526,8 @@ class ProgramGenerator:
         elif kind == "register":
             self.add_register_read(register)
         else:
-            self.add_sync(is_durable=kind == "durable")
+            # A durable sync would have to store the values of large.
+            self.add_sync(is_durable=kind == "durable" and "unfit" not in self.profile)
 
     def add_launches(self, count):
         adders = [self.add_safe_write, self.add_safe_binding, self.add_fallible, self.add_upload]
@@ -446,6 +545,9 @@ class ProgramGenerator:
         for register in self.registers:
             self.add_register_write(register)
         self.add_sync(is_durable=True)
+        if "unfit" in self.profile:
+            self.add_unfit_binding(can_read_file=False)
+            self.add_sync()
         return self.finish_batch("initial")
 
     def make_inspection_batch(self, is_complete=False):
@@ -456,6 +558,8 @@ class ProgramGenerator:
             self.add_read(variable)
         if is_complete:
             self.add_read("constant")
+            if "unfit" in self.profile:
+                self.add_read("large")
             for register in self.registers:
                 self.add_register_read(register)
         return self.finish_batch("inspection")
@@ -470,7 +574,7 @@ class ProgramGenerator:
         self.is_deferred |= has_deferred_block
         if self.pending_retry is not None:
             self.add_retry()
-        if self.random.random() < 0.4:
+        if self.random.random() < (0.1 if kind == "uncommitted" else 0.4):
             # The model learns the noise from a read, so every noise array is read before it is dropped.
             self.add_read("noise", "noise_read")
             self.add_noise()
@@ -493,6 +597,16 @@ class ProgramGenerator:
             self.add_repairable_failure(2, 0.02)
         elif kind == "slow_retry":
             self.add_repairable_failure(SLOW_GRID, SLOW_TILE_SECONDS)
+        elif kind == "changed_retry":
+            self.add_repairable_failure(
+                4, 0.12, self.random.choice([*FILE_ROUTES, *["module", "package"] * 3])
+            )
+        elif kind == "main_job":
+            self.add_main_job()
+        elif kind == "unfit":
+            self.add_unfit_launches()
+        elif kind == "uncommitted":
+            self.add_uncommitted_launches()
         elif kind == "slow_chain":
             self.add_slow_chain()
         elif kind == "executor_state":
@@ -501,7 +615,8 @@ class ProgramGenerator:
             self.add_file_expression()
             self.add_launches(2)
             for _ in range(self.random.randint(1, 3)):
-                self.add_dataset_write(self.registers[-1], is_region=self.random.random() < 0.9)
+                operation = self.random.choices(["region", "append", "replace"], [6, 3, 2])[0]
+                self.add_dataset_write(self.registers[-1], operation)
             self.add_observation()
         elif kind == "user_file":
             self.add_user_file_read()

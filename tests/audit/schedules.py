@@ -5,6 +5,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from tests.audit.checker import Tolerance
+from tests.audit.environments import open_breakable_cluster, open_local_cluster, open_object_store_cluster
 
 
 @dataclass
@@ -16,6 +17,12 @@ class Schedule:
     memory_limit: int = 512 * 2**20
     requires_hosts: bool = False
     options: dict = field(default_factory=dict)
+    size: int = 800
+    open_cluster: Callable = open_local_cluster
+
+    @property
+    def requires_namespace(self):
+        return self.open_cluster is not open_local_cluster
 
 
 def inject_single_failure(injector):
@@ -187,6 +194,33 @@ def kill_at_random(injector):
         injector.sleep_up_to(0.5)
 
 
+def break_links(injector):
+    """Every node keeps a working path to every other process."""
+    injector.break_links(injector.random.randint(1, 2))
+    for _ in range(2):
+        injector.driver.wait_for_batch()
+    injector.restore_links()
+
+
+def break_links_and_pause_node(injector):
+    """Any links, so that the network may be partitioned, and a pause of a node that may be a relay."""
+    injector.break_links(injector.random.randint(3, 7))
+    injector.sleep_up_to(4)
+    index = injector.choose_node()
+    injector.signal_server("pause", "node", index)
+    injector.sleep_up_to(5)
+    injector.signal_server("resume", "node", index)
+    injector.sleep_up_to(4)
+    injector.restore_links()
+
+
+def crash_nodes_during_job(injector):
+    injector.driver.wait_for_batch("main_job")
+    injector.sleep_up_to(2)
+    injector.random.choice([injector.crash_node] * 4 + [injector.signal_executor, injector.pause_node])()
+
+
+SMALL_BLOCKS = {"min_block_elements": 4096}
 RARE_COMMITS = {"commit_interval": 30}
 SMALL_WINDOW = {"max_window_launches": 8, "max_window_bytes": 32 * 2**20}
 SCHEDULES = {
@@ -209,6 +243,31 @@ SCHEDULES = {
         make_sweep_round("dataset", 0.25, ["driver", "driver", "node", "executor"]), "dataset"
     ),
     "complete": Schedule(inject_single_failure, "complete"),
+    "main_job": Schedule(crash_nodes_during_job, "main_job", options=RARE_COMMITS | SMALL_BLOCKS, size=400),
+    "unfit_results": Schedule(inject_single_failure, "unfit", options=SMALL_BLOCKS, size=400),
+    "unfit_replays": Schedule(
+        make_sweep_round("unfit", 1, ["node"]), "unfit", options=RARE_COMMITS | SMALL_BLOCKS, size=400
+    ),
+    "restricted_replays": Schedule(
+        make_sweep_round(None, 1, ["node"]), "uncommitted", nodes=5, options=RARE_COMMITS | SMALL_BLOCKS
+    ),
+    "changed_dependencies": Schedule(
+        make_sweep_round("changed_retry", 1.5, ["node", "executor"]), "changed_retry", size=400
+    ),
+    "object_stores": Schedule(
+        make_sweep_round("dataset", 1.5, ["driver", "driver", "node", "executor"]),
+        "dataset",
+        size=100,
+        nodes=3,
+        open_cluster=open_object_store_cluster,
+    ),
+    "transfer_processes": Schedule(
+        make_random_round("signal_transfer_processes"), "commit", requires_hosts=True
+    ),
+    "broken_links": Schedule(break_links, open_cluster=open_breakable_cluster),
+    "partitions": Schedule(
+        break_links_and_pause_node, tolerance=Tolerance.ERRORS, open_cluster=open_breakable_cluster
+    ),
     "retries": Schedule(make_sweep_round("retry", 0.3), "retry"),
     "slow_launches": Schedule(
         make_random_round("crash_node", "crash_node", "slow_down_node", "signal_executor"), "slow"

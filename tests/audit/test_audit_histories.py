@@ -5,6 +5,7 @@ import pytest
 from tests.audit import planted_bugs
 from tests.audit.schedules import SCHEDULES
 from tests.audit.trial import run_trial
+from tests.integration.network_namespaces import require_namespaces
 
 pytestmark = pytest.mark.long
 
@@ -38,6 +39,8 @@ OTHER_TRIALS = [
 
 @pytest.mark.parametrize(("schedule_name", "mode", "has_hosts", "duration"), CHOSEN_TRIALS + OTHER_TRIALS)
 def test_history_keeps_every_promise(tmp_path, schedule_name, mode, has_hosts, duration):
+    if SCHEDULES[schedule_name].requires_namespace:
+        require_namespaces()
     report = run_trial(tmp_path, schedule_name, mode, has_hosts, seed=0, duration=duration)
     assert report.violations == [], f"the history and the logs are in {tmp_path}"
     assert report.counts["verified_reads"] > 0

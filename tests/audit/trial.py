@@ -2,8 +2,10 @@
 
 import contextlib
 import json
+import multiprocessing
 import time
 import traceback
+from concurrent.futures import ProcessPoolExecutor
 
 import reorder as ro
 from tests.audit.checker import Tolerance, check_history
@@ -27,19 +29,21 @@ def run_schedule(injector, schedule, duration):
 
 def run_trial(directory, schedule_name, mode, has_hosts, seed, duration):
     """Run rounds of the schedule for duration seconds, at least one. Logs and history stay in directory."""
+    arguments = directory, schedule_name, mode, has_hosts, seed, duration
+    if SCHEDULES[schedule_name].requires_namespace:
+        with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as pool:
+            pool.submit(record_history, *arguments).result()
+    else:
+        record_history(*arguments)
+    return check_history(read_history(directory / "history.jsonl"), SCHEDULES[schedule_name].tolerance)
+
+
+def record_history(directory, schedule_name, mode, has_hosts, seed, duration):
     schedule, history_path = SCHEDULES[schedule_name], directory / "history.jsonl"
-    hosts = min(3, schedule.nodes) if has_hosts or schedule.requires_hosts else None
     retry_timeout = 10 if schedule.tolerance >= Tolerance.VOLATILE_LOSS else 90
     with (
         contextlib.closing(HistoryWriter(history_path)) as history,
-        ro.LocalCluster(
-            schedule.nodes,
-            schedule.memory_limit,
-            disk_limit="2GiB",
-            executors_per_node=1 + seed % 2,
-            hosts=hosts,
-            preload=["tests.audit.planted_bugs"],
-        ) as cluster,
+        schedule.open_cluster(schedule, directory, has_hosts, seed) as (cluster, store_location),
     ):
         arguments = {
             "address": cluster.address,
@@ -47,7 +51,9 @@ def run_trial(directory, schedule_name, mode, has_hosts, seed, duration):
             "seed": seed,
             "profile": schedule.profile,
             "options": json.dumps(schedule.options),
+            "size": schedule.size,
             "shared-directory": directory,
+            "store-location": store_location,
             "retry-timeout": retry_timeout,
         }
         driver = DriverProcess(history_path, [f"--{name}={value}" for name, value in arguments.items()])
@@ -61,4 +67,3 @@ def run_trial(directory, schedule_name, mode, has_hosts, seed, duration):
         finally:
             driver.kill()
             injector.save_logs()
-    return check_history(read_history(history_path), schedule.tolerance)

@@ -18,15 +18,17 @@ import time
 import traceback
 import uuid
 import warnings
-from functools import partial
+from unittest.mock import patch
 
 import cloudpickle
 import numpy as np
 import zarr
 
 import reorder as ro
+from reorder.driver.core import machine
 from tests.audit import functions, planted_bugs  # noqa: F401
 from tests.audit.history import HistoryWriter, read_history
+from tests.audit.main_job import check_main_job
 from tests.audit.program import DATASET_SUFFIX, FILENAME, PROFILES, ProgramGenerator
 
 LINES_PER_SESSION = 1_000_000
@@ -67,6 +69,25 @@ def is_cluster_failure(error):
 def list_by_lineno(labelled_arrays):
     matches = ((re.match(rf"{FILENAME}:(\d+)", label), array) for label, array in labelled_arrays.items())
     return [(int(match[1]), array) for match, array in matches if match]
+
+
+def open_store(path):
+    """Read as another tool does. Opening the root of an object store first completes an interrupted write."""
+    if "://" in path:
+        import xarray
+
+        xarray.open_zarr(path.removesuffix("/v"), consolidated=False)
+    return zarr.open_array(path, mode="r")
+
+
+def limit_capacity(capacity_bytes):
+    """Make the driver plan and admit launches as on a cluster that can store capacity_bytes."""
+    compute_limits = machine.compute_limits
+    patch.object(
+        machine,
+        "compute_limits",
+        lambda *arguments: compute_limits(*arguments)._replace(capacity_bytes=capacity_bytes),
+    ).start()
 
 
 class Session:
@@ -179,10 +200,11 @@ class Session:
             values.append((lineno, self.describe_with_retries(lambda array=array: array, deadline)))
         for register in self.generator.registers:
             kind, name = register.split(":", 1)
-            read = self.client.get_published if kind == "publish" else partial(zarr.open_array, mode="r")
+            read = self.client.get_published if kind == "publish" else open_store
             values.append((register, self.describe_with_retries(lambda r=read, n=name: r(n), deadline)))
         self.history.write_event("snapshot", values=[(key, value) for key, value in values if value])
         self.namespace = {**vars(functions), "np": np, "ro": ro, "client": self.client}
+        self.namespace["check_main_job"] = check_main_job
         self.bindings = []
 
     def collect_arrays_after_failure(self, errors):
@@ -250,6 +272,9 @@ def parse_arguments():
     parser.add_argument("--size", type=int, default=800, help="rows and columns; a multiple of 100")
     parser.add_argument("--profile", choices=PROFILES, default="mixed")
     parser.add_argument("--shared-directory", help="enables to_zarr; must be the same on every node")
+    parser.add_argument(
+        "--store-location", help="directory or URL of the Zarr store; by default the shared one"
+    )
     parser.add_argument("--retry-timeout", type=float, default=90, help="seconds until an array is lost")
     parser.add_argument("--options", type=json.loads, default={}, help="JSON keywords of reorder.connect")
     parser.add_argument("--ending", choices=["close", "durable"], default="close")
@@ -277,7 +302,7 @@ def run_session():
     registers = [f"publish:{name}-0", f"publish:{name}-1"]
     if arguments.shared_directory:
         suffix = DATASET_SUFFIX if "dataset" in PROFILES[arguments.profile] else ".zarr"
-        registers.append(f"to_zarr:{arguments.shared_directory}/{name}{suffix}")
+        registers.append(f"to_zarr:{arguments.store_location or arguments.shared_directory}/{name}{suffix}")
     registers = sessions[0]["registers"] if sessions else registers
     is_history_shared = os.path.dirname(arguments.history) == arguments.shared_directory
     effect_path = arguments.history if is_history_shared else None
@@ -293,6 +318,8 @@ def run_session():
         effect_path,
     )
     history.write_event("session", registers=registers, size=arguments.size, options=arguments.options)
+    if "unfit" in PROFILES[arguments.profile]:
+        limit_capacity(functions.CAPACITY_LAYER_COUNT * 8 * arguments.size**2)
     try:
         client = connect_with_retries(arguments, history)
         deadline = time.monotonic() + arguments.duration
