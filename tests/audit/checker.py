@@ -327,6 +327,7 @@ class Checker:
             "replays_restricted",
             "replays_full",
             "stale_reissues",
+            "launches_forwarded",
         ):
             self.report.counts[name] += self.statistics.get(name, 0)
         self.report.counts["tiles_recomputed"] += sum(self.statistics.get("tiles_recomputed", {}).values())

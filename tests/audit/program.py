@@ -10,6 +10,8 @@ import random
 import re
 from dataclasses import dataclass, field
 
+import numpy as np
+
 from tests.audit.functions import FILE_ROUTES, LAYER_COUNT, NOISE_GRID, PACKAGE_DIRECTORY_NAME
 from tests.audit.main_job import OUTPUT_COUNT
 
@@ -371,12 +373,21 @@ class ProgramGenerator:
         if can_read_file and self.shared_directory and self.random.random() < 0.4:
             path = self.registers[-1].removeprefix("to_zarr:")
             operand, model = f"ro.from_zarr({path!r})", f"stores[{path!r}]"
-        operand, model = f"stack_layers({operand}, ro)", f"stack_layers({model}, np)"
+        source = f"stack_layers({operand}.rechunk({self.size // 2}), ro)"
+        model = f"stack_layers({model}, np)"
+        if self.random.random() < 0.3:
+            source, model = (
+                f"ro.map_blocks(print_tile, {source}, {self.lineno}, dtype='int64')",
+                f"({model} + 1)",
+            )
+            output = [f"output {self.lineno} task {tile}" for tile in np.ndindex(LAYER_COUNT // 4, 2, 2)]
+            self.add_binding("task_output", source, model, "large", output=output)
+            source = model = "large"
         for _ in range(self.random.randint(1, 2)):
             constant = self.random.getrandbits(40)
-            operand = f"ro.map_blocks(mix_tile, {operand}, {constant}, dtype='int64')"
+            source = f"ro.map_blocks(mix_tile, {source}, {constant}, dtype='int64')"
             model = f"mix_values({model}, {constant})"
-        self.add_binding("unfit_result", operand, model, "large")
+        self.add_binding("unfit_result", source, model, "large")
 
     def add_unfit_consumer(self):
         index, constant = self.random.randrange(LAYER_COUNT), self.random.getrandbits(40)
@@ -407,6 +418,8 @@ class ProgramGenerator:
     def add_unfit_launches(self):
         """The operands of large are written and its file is replaced, which must not change its value."""
         self.add_unfit_binding()
+        if self.random.random() < 0.5:  # The tiles are forwarded to a consumer that follows at once.
+            self.add_unfit_consumer()
         adders = [self.add_safe_write, self.add_unfit_consumer, self.add_unfit_failure, self.add_observation]
         for add in self.random.choices(adders, [4, 4, 0.7, 2], k=4):
             add()

@@ -56,6 +56,8 @@ def make_sweep_round(batch_kind, max_delay, victims=("node", "node", "leader", "
             injector.crash_server("coordinator", leader_index, "current")
         elif victim == "driver":
             injector.crash_driver()
+        elif victim == "statement":
+            injector.interrupt_driver()
         else:
             injector.signal_executor()
 
@@ -248,6 +250,9 @@ SCHEDULES = {
     "unfit_replays": Schedule(
         make_sweep_round("unfit", 1, ["node"]), "unfit", options=RARE_COMMITS | SMALL_BLOCKS, size=400
     ),
+    "unfit_interrupts": Schedule(
+        make_random_round("interrupt_driver"), "unfit", options=SMALL_BLOCKS, size=400
+    ),
     "restricted_replays": Schedule(
         make_sweep_round(None, 1, ["node"]), "uncommitted", nodes=5, options=RARE_COMMITS | SMALL_BLOCKS
     ),
@@ -255,7 +260,7 @@ SCHEDULES = {
         make_sweep_round("changed_retry", 1.5, ["node", "executor"]), "changed_retry", size=400
     ),
     "object_stores": Schedule(
-        make_sweep_round("dataset", 1.5, ["driver", "driver", "node", "executor"]),
+        make_sweep_round("dataset", 1.5, ["driver", "driver", "statement", "node", "executor"]),
         "dataset",
         size=100,
         nodes=3,
