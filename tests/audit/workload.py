@@ -9,6 +9,7 @@ import argparse
 import ast
 import contextlib
 import faulthandler
+import gc
 import json
 import os
 import re
@@ -235,6 +236,7 @@ class Session:
         generator = self.generator
         self.record_snapshot(list_by_lineno(self.client.recover_arrays()))
         while True:
+            gc.collect()  # A traceback's cycle may hold an array that a durable sync could not store.
             try:
                 self.execute_batch(generator.make_initial_batch())
                 while not should_stop():
