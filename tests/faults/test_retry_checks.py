@@ -41,13 +41,13 @@ def map_tiles(function, values):
 
 
 @pytest.mark.parametrize("apply", [map_tiles, ro.map])
-@pytest.mark.parametrize("tile_count", [3, 12])
-def test_retry_runs_in_full_if_a_kept_tile_is_stale(client, tmp_path, apply, tile_count):
+@pytest.mark.parametrize(("tile_count", "failing_index"), [(3, 2), (12, 11), (36, 7)])
+def test_retry_runs_in_full_if_a_kept_tile_is_stale(client, tmp_path, apply, tile_count, failing_index):
     path = tmp_path / "switch"
     path.touch(0o600)
     function, values = make_function(path), list(range(tile_count))
     with pytest.raises(ValueError, match="negative"):
-        apply(function, [*values[:-1], -1])
+        apply(function, [-1 if value == failing_index else value for value in values])
     path.chmod(0o700)
     assert apply(function, values) == [value + 100 for value in values]
     assert client.get_stats()["stale_reissues"] == 1

@@ -104,14 +104,13 @@ class ResultAdopter:
             self._issue.add_task(task)
 
     def _admit_check(self, task: BlockTask, cached: CachedResult, matches: NDArray[np.bool_]) -> bool:
-        """Return whether task runs tiles that it could reuse: one block per executor that would be idle."""
-        launch = task.launch
-        if not (cached.has_launch_failed and task.stage.per_tile):
+        """Return whether task runs tiles that it could reuse. One block per executor always does."""
+        launch, match_count = task.launch, int(np.count_nonzero(matches))
+        if not (cached.has_launch_failed and task.stage.per_tile and match_count):
             return False
-        if not matches.all():
-            return int(np.count_nonzero(matches)) >= MIN_REUSED_PER_CHECK
         launch.checked_count += 1
-        return launch.checked_count <= launch.context.member.executor_count
+        is_cheap = MIN_REUSED_PER_CHECK <= match_count < len(matches)
+        return is_cheap or launch.checked_count <= launch.context.member.executor_count
 
     def _adopt_block(self, task: BlockTask, cached: CachedResult) -> None:
         if not self._table.verify_digest(task, cached.result.digest):

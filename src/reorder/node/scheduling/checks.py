@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 from reorder.node.scheduling.results import BlockResult
 
 MIN_REUSED_PER_CHECK = 8
-"""A block that has other tiles to run is checked if it reuses this many, which bounds the added time."""
+"""Every block that has other tiles to run is checked if it reuses this many, as that adds little time."""
 
 
 class ReuseCheck(NamedTuple):

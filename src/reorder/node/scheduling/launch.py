@@ -52,7 +52,7 @@ class NodeLaunch:
         self.costs: dict[int, StageCost] = {}
         """By stage index: the latest measurement of a per-tile stage that has proved slow."""
         self.checked_count = 0
-        """Blocks that could have been reused whole, and that run again in part as a check."""
+        """Blocks that have found results of a failed launch. The first ones check a tile."""
         self.scratch_bytes: dict[int, int] = {}
         self._stage_bytes: dict[int, bytes] = {}
         self._signatures: dict[int, bytes] = {}
