@@ -140,3 +140,11 @@ def test_store_holds_the_lock_while_it_writes():
 
     ro.store(ro.arange(4), Target(), lock=lock)
     assert states == [True]
+
+
+def test_map_overlap_splits_at_the_bounds_of_every_operand():
+    first, second = ro.ones(12, chunks=((8, 4),)), ro.ones(12, chunks=((4, 8),))
+    lengths = ro.map_overlap(
+        lambda tile, _: np.array([len(tile)]), first, second, depth=1, boundary=0, trim=False, chunks=(1,)
+    )
+    assert lengths.tolist() == [6, 6, 6]

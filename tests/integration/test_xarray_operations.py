@@ -263,12 +263,13 @@ def raise_type_error(values):
     raise TypeError("from a task")
 
 
-def test_error_that_xarray_suppresses_stays_on_record(client):
+def test_pending_error_is_raised_by_equals_and_stays_on_record(client):
     t = distribute(make_dataset().t)
     other = t + 0
     with ro.deferred():
         xr.apply_ufunc(raise_type_error, t, dask="parallelized", output_dtypes=[float])
-        assert not t.equals(other)
+        with pytest.raises(TypeError, match="from a task"):
+            t.equals(other)
     assert [fault.message for fault in client.get_faults()] == ["from a task"]
     assert t.equals(other)
 

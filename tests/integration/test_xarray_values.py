@@ -178,3 +178,26 @@ def test_sparse_tiles_are_stored_dense(client):
 def test_flags_can_be_indexed_by_name(client):
     flags = ro.ones(3)[1:].flags
     assert (flags["C_CONTIGUOUS"], flags["WRITEABLE"], flags["OWNDATA"]) == (True, True, False)
+
+
+@pytest.mark.parametrize("mode", ["precise", "deferred"])
+@pytest.mark.parametrize("has_template", [False, True])
+@pytest.mark.parametrize(("dtype", "offset"), [("f4", np.float64(1e9)), ("i4", np.int64(2**40)), ("i4", 0.5)])
+def test_map_blocks_keeps_the_precision_of_every_tile(shared_cluster, mode, has_template, dtype, offset):
+    def shift_later_tiles(tile):
+        return tile + offset if tile.x[0] else tile
+
+    with ro.connect(shared_cluster.address, mode=mode):
+        values = xr.DataArray(np.arange(4, dtype=dtype), {"x": range(4)}).chunk(2)
+        result = xr.map_blocks(shift_later_tiles, values, template=values if has_template else None)
+        np.testing.assert_array_equal(result.values, np.array([0, 1, 2 + offset, 3 + offset]), strict=True)
+
+
+def test_bins_beside_another_grouper_are_intervals_as_with_flox(client):
+    pytest.importorskip("flox")
+    local = xr.DataArray(np.arange(4.0), {"x": range(4), "kind": ("x", list("abab"))}, "x")
+    groupers = {"x": xr.groupers.BinGrouper([-1, 1, 3]), "kind": xr.groupers.UniqueGrouper()}
+    with xr.set_options(use_flox=True):
+        actual, expected = (item.groupby(groupers).sum() for item in (local.chunk(2), local))
+    xr.testing.assert_identical(actual.compute(), expected)
+    assert actual.x_bins.dtype == expected.x_bins.dtype

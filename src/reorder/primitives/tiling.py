@@ -6,7 +6,15 @@ from itertools import pairwise
 from math import prod
 
 from reorder.primitives.regions import pair_reshape_axes
-from reorder.protocol.grid import Chunks, Grid, Region, get_bounds, get_chunk_counts, make_regular_chunks
+from reorder.protocol.grid import (
+    Chunks,
+    Grid,
+    Region,
+    encode_chunks,
+    get_bounds,
+    get_chunk_counts,
+    make_regular_chunks,
+)
 
 
 def make_single_tile(shape: Sequence[int]) -> Grid:
@@ -29,6 +37,12 @@ def merge_runs(runs: Iterable[tuple[int, int]]) -> Chunks:
         if size and count:
             merged.append((size, count + merged.pop()[1] if merged and merged[-1][0] == size else count))
     return tuple(merged) or ((0, 1),)
+
+
+def unify_tiles(axes: Iterable[Chunks]) -> Chunks:
+    """Split an axis at every bound that any of axes has. They must have one length."""
+    bounds = sorted({bound for chunks in axes for bound in get_bounds(chunks)})
+    return encode_chunks([stop - start for start, stop in pairwise(bounds)] or [0])
 
 
 def fill_auto_axes(

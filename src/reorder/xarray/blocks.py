@@ -349,9 +349,8 @@ class TileKernel:
 
 
 def _widen_dtype(declared: np.dtype[Any], values: NDArray[Any]) -> np.dtype[Any]:
-    """Numbers of the declared kind are cast. A longer string or a finer unit of time widens the result."""
-    is_cast = np.can_cast(values.dtype, declared, "safe" if declared.kind in "SUmM" else "same_kind")
-    return declared if is_cast else np.promote_types(values.dtype, declared)
+    """A template is not a request to cast: a result that its dtype would round or truncate widens it."""
+    return declared if np.can_cast(values.dtype, declared) else np.promote_types(values.dtype, declared)
 
 
 def _launch_tiles(
@@ -390,8 +389,11 @@ def _launch_tiles(
         distributed,
         tuple(name for name in whole.names if name in whole.coordinate_names),
     )
+    session = find_session(item.data for item in variables)
+    # Only a launch that waits can be repeated with wider dtypes. No real number widens float64.
+    may_widen = not all(np.can_cast(float, dtype) and dtype.kind in "fc" for dtype in template.dtypes)
     arrays = launch_stage(
-        partial(find_session(item.data for item in variables).begin_launch, "map_blocks", fallible=True),
+        partial(session.begin_launch, "map_blocks", fallible=True, wait=may_widen),
         lambda _: (tuple(input_chunks.values()), _make_operands(call, variables), outputs, output_tiles),
         pack_object(kernel),
         per_tile=True,

@@ -22,7 +22,8 @@ from reorder.files.object_store.credentials import pack_source
 from reorder.files.posix.fingerprints import combine_clock_waits
 from reorder.primitives.expressions import Source
 from reorder.primitives.payload import pack_object
-from reorder.protocol.grid import decode_chunks, get_bounds
+from reorder.primitives.tiling import unify_tiles
+from reorder.protocol.grid import Chunks, decode_chunks
 from reorder.protocol.version import encode_dtype
 from reorder.xarray.compat.readers import is_file_reader, make_reader_source
 from reorder.xarray.storing import ArrayWrite, PendingWrite, write_through_client
@@ -87,14 +88,11 @@ def rechunk_array(data: Array, chunks: Any) -> Array:
 def unify_chunks(*args: Any) -> tuple[dict[Any, Any], list[Array]]:
     """Split every dimension at each bound that any array has. args alternates arrays and dimensions."""
     pairs = list(zip(args[::2], args[1::2], strict=True))
-    bounds: dict[Any, set[int]] = {}
+    axes: dict[Any, set[Chunks]] = {}
     for array, dimensions in pairs:
         for dimension, chunks in zip(dimensions, array.tiles, strict=True):
-            bounds.setdefault(dimension, set()).update(get_bounds(chunks))
-    sizes = {
-        dimension: tuple(stop - start for start, stop in pairwise(sorted(points))) or (0,)
-        for dimension, points in bounds.items()
-    }
+            axes.setdefault(dimension, set()).add(chunks)
+    sizes = {dimension: decode_chunks(unify_tiles(items)) for dimension, items in axes.items()}
     return sizes, [creation.asarray(array, chunks=[sizes[name] for name in names]) for array, names in pairs]
 
 

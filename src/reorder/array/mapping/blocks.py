@@ -21,7 +21,7 @@ from reorder.array.mapping.user_launch import UserCall, launch_user_function
 from reorder.primitives.execution import TaskContext
 from reorder.primitives.expressions import has_source
 from reorder.primitives.stage import Axes, AxisMap, Operand, map_tile_ranges
-from reorder.primitives.tiling import count_tiles
+from reorder.primitives.tiling import count_tiles, unify_tiles
 from reorder.protocol.grid import (
     Chunks,
     Grid,
@@ -138,7 +138,8 @@ def _match_tiles(arrays: Sequence[Array], align: bool) -> tuple[list[Chunks], li
         reference = max(
             (array for array, _ in members), key=lambda a: (a.numblocks[axis] > 1, a.shape[axis] != 1)
         )
-        tiles.append(reference.tiles[axis])
+        grids = {array.tiles[axis] for array, _ in members if array.shape[axis] == reference.shape[axis]}
+        tiles.append(unify_tiles(grids) if align and len(grids) > 1 else reference.tiles[axis])
         for array, maps in members:
             count = array.numblocks[axis]
             if array.shape[axis] == reference.shape[axis] and (

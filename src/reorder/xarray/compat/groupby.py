@@ -7,14 +7,16 @@ from math import prod
 from typing import Any, NamedTuple
 
 import numpy as np
+import pandas as pd  # type: ignore[import-untyped]
 import xarray as xr
 from numpy.typing import NDArray
 from xarray.core import _aggregations, duck_array_ops, groupby
 from xarray.core.common import _is_numeric_aggregatable_dtype
-from xarray.core.options import _get_keep_attrs
+from xarray.core.options import OPTIONS, _get_keep_attrs
 from xarray.core.resample import Resample
 from xarray.groupers import RESAMPLE_DIM, EncodedGroups
 from xarray.namedarray.parallelcompat import guess_chunkmanager
+from xarray.namedarray.utils import module_available
 
 from reorder.array.core.array import Array
 from reorder.array.core.creation import asarray
@@ -200,6 +202,14 @@ def _reduce_along_dimension(grouped: Any, name: str, dim: Any, options: Mapping[
 def _label_groups(grouped: Any, combined: Any) -> Any:
     """Add the coordinates of the groups, and the groups that have no elements."""
     combined = grouped._maybe_reindex(grouped._maybe_unstack(combined.assign_coords(grouped.encoded.coords)))
+    if OPTIONS["use_flox"] and module_available("flox"):
+        # Unstacking several groupers turns intervals into Python objects. xarray's path for flox does not.
+        for grouper in grouped.groupers:
+            if grouper.full_index.inferred_type == "interval" and grouper.name in combined.dims:
+                labels = combined.coords[grouper.name].variable
+                if labels.dtype == object:
+                    intervals = xr.Variable(labels.dims, pd.IntervalIndex(labels.values), labels.attrs)
+                    combined = combined.assign_coords({grouper.name: intervals})
     if isinstance(grouped, Resample):
         combined = combined.drop_vars([grouped._dim], errors="ignore").rename({RESAMPLE_DIM: grouped._dim})
     return combined
