@@ -11,7 +11,7 @@ import sys
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 from importlib import import_module
 from pathlib import Path
 from tempfile import TemporaryDirectory
@@ -179,6 +179,24 @@ def compute_indicator(name: str, field: xr.DataArray, **options: Any) -> xr.Data
     return result if isinstance(result, xr.DataArray) else next(iter(result.values()))
 
 
+def remove_trend(series: np.ndarray) -> np.ndarray:
+    times = np.arange(series.shape[-1], dtype="f4") - np.float32((series.shape[-1] - 1) / 2)
+    return series - ((series - series[..., :1]) @ (times / (times @ times)))[..., None] * times
+
+
+def write_detrended(field: xr.DataArray, output: Path | None, is_deferred: bool) -> xr.DataArray | Path:
+    options = {"input_core_dims": [["time"]], "output_core_dims": [["time"]], "output_dtypes": ["f4"]}
+    with ro.deferred() if is_deferred and isinstance(field.data, ro.Array) else nullcontext():
+        residuals = xr.apply_ufunc(remove_trend, rechunk_to_series(field), dask="parallelized", **options)
+        return write_field(residuals.transpose(*DIMENSIONS), output)
+
+
+def average_function(field: xr.DataArray, _: Path | None) -> xr.DataArray:
+    return xr.apply_ufunc(derive_vapor_pressure, field, dask="parallelized", output_dtypes=["f4"]).mean(
+        "time"
+    )
+
+
 ANALYSES: dict[str, Callable[[xr.DataArray, Path | None], xr.DataArray | Path]] = {
     "selection": lambda field, _: derive_vapor_pressure(field).isel(time=5),
     "stations": lambda field, _: derive_vapor_pressure(field).sel(STATIONS),
@@ -200,6 +218,10 @@ ANALYSES: dict[str, Callable[[xr.DataArray, Path | None], xr.DataArray | Path]] 
     "resample": lambda field, _: add_dates(field).resample(time="2D").mean().max("time"),
     "rfft": average_spectrum,
     "digitize": average_classes,
+    "apply-ufunc": average_function,
+    "map-blocks": lambda field, _: field.map_blocks(derive_vapor_pressure, template=field).mean("time"),
+    "detrend": lambda field, output: write_detrended(field, output, False),
+    "detrend-deferred": lambda field, output: write_detrended(field, output, True),
     "five-day-rain": lambda field, _: compute_indicator("max_n_day_precipitation_amount", field, window=5),
     "dry-spells": lambda field, _: compute_indicator("maximum_consecutive_dry_days", field, thresh="10 mm/d"),
 }

@@ -44,3 +44,15 @@ def test_recovery_benchmark_kills_a_node_of_its_own_cluster():
     )
     assert process.returncode == 0, process.stderr
     assert json.loads(process.stdout)["disturbed"][0]["errors"]
+
+
+@pytest.mark.long
+def test_small_cluster_benchmark_verifies_both_versions():
+    command = "-m benchmarks.small_cluster --shape 24 25 31 --tile-shape 6 7 --capacity 8000"
+    command += f" --systems reorder {ONE_RUN}"
+    process = subprocess.run(
+        [sys.executable, *command.split()], cwd=REPOSITORY, capture_output=True, text=True
+    )
+    assert process.returncode == 0, process.stderr
+    runs = json.loads(process.stdout)["runs"]
+    assert runs["reorder 8000 array"][0]["errors"] and runs["reorder 8000 xarray"][0]["errors"]

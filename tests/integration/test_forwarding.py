@@ -169,3 +169,12 @@ def test_deferred_dataset_writer_runs_each_function_once(client, series, tmp_pat
         xr.Dataset(fields).to_zarr(tmp_path / "result", consolidated=False)
     np.testing.assert_array_equal(zarr.open_array(tmp_path / "result/second")[...], VALUES + 2)
     assert (count_forwarded_launches(client), count_recomputed_tiles(client)) == (2, 0)
+
+
+def test_consumer_runs_by_itself_after_a_pass_that_cannot_be_adopted(client, series, capsys):
+    """The first launch prints, and the second, which the consumer does not read, could print too."""
+    first = series.map_blocks(lambda tile: print("tile") or tile, dtype=float)
+    second = series.map_blocks(add_constant, 1, dtype=float)
+    assert_same(first.max(axis=0), VALUES.max(axis=0))
+    assert_same(second, VALUES + 1)
+    assert capsys.readouterr().out.split() == ["tile"] * SERIES_TILE_COUNT

@@ -33,6 +33,7 @@ from reorder.driver.launch import Launch, LaunchProperties, LaunchSink, Origin, 
 from reorder.primitives.expressions import Stored, get_versions
 from reorder.primitives.recomputation import RECORDED_CHANNEL, FirstRun
 from reorder.primitives.stage import Stage, count_peak_bytes, encode_inline, make_decoder
+from reorder.protocol.identifiers import VersionSerial
 from reorder.protocol.messages import FIRST_TASK_KEY, TaskFault, TaskOutput
 
 MAX_PRODUCERS = 16
@@ -57,6 +58,8 @@ class ForwardingSession(LaunchSink, Protocol):
     waiter: Waiter
 
     def get_free_bytes(self) -> int: ...
+
+    def allocate_temporary_serial(self) -> VersionSerial: ...
 
     def add_passes(self, launch: Launch) -> bool: ...
 
@@ -238,7 +241,9 @@ class Forwarder:
         }
         live.update(version for plan in plans[:1] for item in plan.results for version in get_versions(item))
         live -= pending | {output.version for stage in plans[0].stages for output in stage.outputs}
-        forwarded = ForwardingPlanner(plans, first_runs, live).plan_pass(is_writer)
+        forwarded = ForwardingPlanner(plans, first_runs, live, session.allocate_temporary_serial).plan_pass(
+            is_writer
+        )
         if forwarded is None or any(
             _identify_call(plans[index]) in self._failed_calls for index in forwarded.producers.values()
         ):
@@ -283,13 +288,11 @@ class Forwarder:
         launch = Launch(self._session, origin.operation, LaunchProperties(True, stages_files=is_writer))
         launch.origin, launch.stages = origin, list(plan.stages)
         kept = {version.serial for result in plan.results for version in get_versions(result)}
-        for version in [output.version for stage in plan.stages for output in stage.outputs]:
-            if (data := plan.uploads.get(version.serial)) is not None:
+        for serial, version in forwarded.versions.items():
+            if (data := plan.uploads.get(serial)) is not None:
                 launch.uploads[version] = np.frombuffer(data, version.dtype).reshape(version.shape)
-            if version.serial in kept:
-                register = registers[int(version.serial)] = Register(
-                    self._session, f"forwarded/{version.serial}", None
-                )
+            if serial in kept:
+                register = registers[serial] = Register(self._session, f"forwarded/{version.serial}", None)
                 launch.writes.append((register, Value(Stored(version), version.blocks, origin)))
         return launch, registers
 

@@ -35,8 +35,9 @@ from reorder.primitives.recomputation import (
     record_tiles,
 )
 from reorder.primitives.shared_reads import get_loop_box, has_kernel
-from reorder.primitives.stage import Environment, Operand, Stage, encode_with_digests
+from reorder.primitives.stage import Environment, Operand, Output, Stage, encode_with_digests
 from reorder.protocol.grid import get_region_shape, get_region_slices, is_empty_region
+from reorder.protocol.identifiers import VersionSerial
 from reorder.protocol.messages import STREAM_CHANNELS
 from reorder.protocol.version import NO_VERSION_ID, Version, encode_dtype
 
@@ -102,7 +103,9 @@ class _MissingInputError(Exception):
 
 class ForwardedPass(NamedTuple):
     consumer: LaunchPlan
-    """With the operands of the pass."""
+    """With the operands and outputs of the pass."""
+    versions: dict[int, Version]
+    """Those outputs, by the serial of the version that each replaces. The launch may still run by itself."""
     has_results: bool
     """consumer is the last of the launches, and not a stage that only evaluates the last producer."""
     producers: dict[int, int]
@@ -111,10 +114,15 @@ class ForwardedPass(NamedTuple):
 
 class ForwardingPlanner:
     def __init__(
-        self, plans: Sequence[LaunchPlan], first_runs: Sequence[FirstRun], live_versions: Iterable[Version]
+        self,
+        plans: Sequence[LaunchPlan],
+        first_runs: Sequence[FirstRun],
+        live_versions: Iterable[Version],
+        allocate_serial: Callable[[], VersionSerial],
     ) -> None:
         """plans are producers, one for each of first_runs, followed by at most one consumer."""
         self._plans = plans
+        self._allocate_serial = allocate_serial
         self._first_runs = first_runs
         self._versions = {int(version.serial): version for version in live_versions}
         self._digest_stages = {
@@ -143,7 +151,7 @@ class ForwardingPlanner:
                 and all(map(is_stateless, checked))
                 and (plan := self._rewrite_plan(consumer, covered))
             ):
-                return ForwardedPass(plan, True, covered)
+                return ForwardedPass(*plan, True, covered)
         last = self._plans[producer_count - 1]
         node, stage = last.results[0], last.digest_stage
         assert stage is not None and stage.digested
@@ -155,7 +163,7 @@ class ForwardingPlanner:
             stages, [Environment(working_directory=last.environments[0].working_directory)], {}, []
         )
         if len(covered) > 1 and (plan := self._rewrite_plan(consumer, covered)):
-            return ForwardedPass(plan, False, covered)
+            return ForwardedPass(*plan, False, covered)
         return None
 
     def _find_covered_producers(self, stages: Sequence[Stage]) -> dict[int, int]:
@@ -177,18 +185,24 @@ class ForwardingPlanner:
                 stack += node.get_child_regions(region)
         return {key: self._digest_stages[key][0] for key, mask in masks.items() if mask.all()}
 
-    def _rewrite_plan(self, plan: LaunchPlan, covered: Mapping[int, int]) -> LaunchPlan | None:
-        versions = self._versions | {
-            int(output.version.serial): output.version for stage in plan.stages for output in stage.outputs
+    def _rewrite_plan(
+        self, plan: LaunchPlan, covered: Mapping[int, int]
+    ) -> tuple[LaunchPlan, dict[int, Version]] | None:
+        if any(stage.base for stage in plan.stages):
+            return None
+        copies = {
+            int(output.version.serial): replace(output.version, serial=self._allocate_serial())
+            for stage in plan.stages
+            for output in stage.outputs
         }
+        rewrite_node = partial(self._rewrite_node, self._versions | copies, covered)
         try:
-            stages = [
-                _replace_operands(stage, partial(self._rewrite_node, versions, covered))
-                for stage in plan.stages
-            ]
+            stages = [_replace_operands(stage, rewrite_node) for stage in plan.stages]
         except _MissingInputError:
             return None
-        return None if any(stage.base for stage in stages) else replace(plan, stages=stages)
+        for stage in stages:
+            stage.outputs = tuple([Output(copies[item.version.serial], item.axes) for item in stage.outputs])
+        return replace(plan, stages=stages), copies
 
     def _rewrite_node(
         self, versions: Mapping[int, Version], covered: Mapping[int, int], node: Expression

@@ -138,7 +138,7 @@ class FrontEnd:
         self._serial += 1
         return VersionSerial(self._serial)
 
-    def _allocate_temporary_serial(self) -> VersionSerial:
+    def allocate_temporary_serial(self) -> VersionSerial:
         """A predicted launch has no passes, so their versions must not shift the serials of later ones."""
         self._temporary_serial -= 1
         return VersionSerial(self._temporary_serial)
@@ -252,7 +252,7 @@ class FrontEnd:
             # What earlier launches and dropped arrays still hold would make the passes smaller.
             self.waiter.wait_for_level(SyncLevel.OBSERVABLE)
         buffer_bytes = self.get_buffer_bytes(result_bytes)
-        PassPlanner(launch, buffer_bytes, self._allocate_temporary_serial).rewrite_launch()
+        PassPlanner(launch, buffer_bytes, self.allocate_temporary_serial).rewrite_launch()
         return True
 
     def _is_deferred(self, record: LogRecord) -> bool:
