@@ -129,9 +129,11 @@ def test_effects_wait_for_the_lease_of_an_evicted_node_unless_it_has_exited(clus
         cluster.nodes[0].link.report_suspect(driver.view.epoch, node.name)
     cluster.scheduler.run_until(lambda: node.identity not in driver.view.members)
     assert cluster.scheduler.now < node.link.lease_deadline
-    assert driver.link.have_former_leases_expired == is_killed
-    cluster.scheduler.run_until(lambda: driver.link.have_former_leases_expired)
+    assert driver.link.have_former_leases_expired(is_writer=True) == is_killed
+    cluster.scheduler.run_until(lambda: driver.link.have_former_leases_expired(is_writer=True))
     assert is_killed or cluster.scheduler.now >= node.link.lease_deadline
+    cluster.scheduler.run_until(lambda: driver.link.have_former_leases_expired(is_writer=False))
+    assert cluster.scheduler.now >= node.link.lease_deadline  # A firewall can refuse for a running node.
 
 
 def test_late_report_from_the_other_end_evicts_nobody(cluster):

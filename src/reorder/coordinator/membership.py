@@ -145,7 +145,7 @@ class Membership:
         self.driver_slot.mark_lost(peer, "its connection closed")
         if peer in self._probed_addresses:
             self._mark_failed(peer, "connection closed", now)
-            self.leases.handle_exit(peer)
+            self.leases.handle_refusal(peer)
         elif peer in self._member_ids:
             self._probe_member(peer)  # This dials again, and a dead process refuses at once.
 

@@ -69,7 +69,7 @@ class ViewSender:
         self._unconfirmed_epochs[peer] = self._record.epoch
         if peer == self._record.driver:
             message = encode_view(self._record.make_view(has_bindings=True))
-            self._network.send(peer, replace(message, fence_seconds=self._leases.get_fence_seconds(now)))
+            self._network.send(peer, replace(message, fence=self._leases.get_fence(now)))
         else:
             self._network.send(peer, self._get_node_view())
 

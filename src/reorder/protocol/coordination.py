@@ -115,6 +115,13 @@ class CommitRequest(ControlMessage):
     cut: Cut
 
 
+class Fence(Struct, frozen=True, array_like=True):
+    """For how long a launch must wait, because a former member may still run a task of its kind."""
+
+    effect_seconds: float = 0.0
+    writer_seconds: float = 0.0
+
+
 class EncodedView(ControlMessage):
     """A view that is encoded and compressed once for all of its receivers."""
 
@@ -122,8 +129,8 @@ class EncodedView(ControlMessage):
     data: bytes
     fan_out: int = 0
     """If not 0, the receiver forwards the message to its children in the tree with this fan-out."""
-    fence_seconds: float = 0.0
-    """For the driver: the time until the lease of every former member has expired."""
+    fence: Fence = Fence()
+    """For the driver."""
 
 
 def encode_view(view: View) -> EncodedView:

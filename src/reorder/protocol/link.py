@@ -79,7 +79,7 @@ class CoordinatorLink:
         """Kept current by the driver. While it is true, primaries move only if they must."""
         self.lease_deadline = -inf
         """Until this time, the node may run tasks with external effects."""
-        self._fence_deadline = -inf
+        self._effect_deadline = self._writer_deadline = -inf
         self._coordinators = tuple(coordinators)
         self._known_coordinators = set(coordinators)
         self._connected_coordinators: set[str] = set()
@@ -118,10 +118,9 @@ class CoordinatorLink:
             or self._now >= self._stop_deadline
         )
 
-    @property
-    def have_former_leases_expired(self) -> bool:
-        """For the driver: whether no evicted node can still run a task with external effects."""
-        return self._now >= self._fence_deadline
+    def have_former_leases_expired(self, is_writer: bool) -> bool:
+        """For the driver: whether no evicted node can still disturb a file writer, or a user's effects."""
+        return self._now >= (self._writer_deadline if is_writer else self._effect_deadline)
 
     def is_coordinator(self, peer: str) -> bool:
         return peer in self._known_coordinators
@@ -293,7 +292,8 @@ class CoordinatorLink:
                 return None
             self._binding_sizes = {key: len(binding.value) for key, binding in view.catalog.bindings.items()}
             self._binding_bytes = sum(self._binding_sizes.values())
-            self._fence_deadline = max(self._fence_deadline, self._now + message.fence_seconds)
+            self._effect_deadline = max(self._effect_deadline, self._now + message.fence.effect_seconds)
+            self._writer_deadline = max(self._writer_deadline, self._now + message.fence.writer_seconds)
         else:
             index = view.members.index(self._identity) if self._identity in view.members else -1
             if index < 0:

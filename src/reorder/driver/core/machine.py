@@ -382,7 +382,9 @@ class DriverCore:
     def _admit_effects(self, entry: Entry) -> bool:
         if self._replay.is_restoring:
             return False
-        if not (self._can_run_effects(entry) and self.link.have_former_leases_expired):
+        if not (
+            self._can_run_effects(entry) and self.link.have_former_leases_expired(not entry.side_effects)
+        ):
             return False
         self._observe_state_before(entry)
         return True
