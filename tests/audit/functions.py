@@ -16,6 +16,11 @@ NOISE_GRID = 4
 INVALID_VALUE = 0x5EED_0BAD_5EED
 FILE_ROUTES = ("read", "size", "listing", "memory_map", "memoized")
 PACKAGE_DIRECTORY_NAME = "site-packages"
+PACKAGE_SOURCES = (
+    "import {0}\ndef get_offset(): return {0}.OFFSET\n",
+    "from {0} import OFFSET\ndef get_offset(): return OFFSET\n",
+    "def get_offset():\n    import {0}\n    return {0}.OFFSET\n",
+)
 LAYER_COUNT = 32
 CAPACITY_LAYER_COUNT = 28
 """In profiles with results that do not fit, the driver plans as if the cluster held this many layers."""
@@ -117,12 +122,12 @@ def add_parameter(tile, directory, route, delay=0.0):
     return tile + read_parameter(directory, route)
 
 
-def install_package(directory, name, value):
+def install_package(directory, name, value, import_index):
     """Create or upgrade a package whose get_offset returns value, from a module that it imports."""
     os.makedirs(directory, exist_ok=True)
     sources = {
         f"{name}_constants": f"OFFSET = {' + '.join('1' * value)}\n",
-        name: f"import {name}_constants\ndef get_offset(): return {name}_constants.OFFSET\n",
+        name: PACKAGE_SOURCES[import_index % len(PACKAGE_SOURCES)].format(f"{name}_constants"),
     }
     if directory not in sys.path:
         sys.path.append(directory)

@@ -305,7 +305,9 @@ class ProgramGenerator:
         directory = (
             f"{self.shared_directory}/{PACKAGE_DIRECTORY_NAME if dependency == 'package' else 'modules'}"
         )
-        self.add_statement("file_write", f"install_package({directory!r}, 'audit_{label}', {value})", "pass")
+        self.add_statement(
+            "file_write", f"install_package({directory!r}, 'audit_{label}', {value}, {label})", "pass"
+        )
         return f"find_offset_function('audit_{label}')"
 
     def make_checked_source(self, label, delay, dependency, offset):
