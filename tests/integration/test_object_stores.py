@@ -622,3 +622,38 @@ def test_explicit_options_outrank_variables(monkeypatch):
     explicit = {"client_kwargs": {"aws_access_key_id": "explicit", "endpoint_url": "http://127.0.0.1:2"}}
     assert add_s3_variables(explicit) == explicit
     assert "profile" not in add_s3_variables({})
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("is_reply_lost", [False, True])
+def test_append_that_raises_because_of_one_request_has_changed_nothing(
+    url, options, monkeypatch, is_reply_lost
+):
+    dataset = xr.Dataset({"t": (("time", "x"), VALUES[:1])})
+    dataset.to_zarr(url, storage_options=options)
+    call_service, state = s3fs.S3FileSystem._call_s3, types.SimpleNamespace(remaining_count=-1)
+
+    async def call_or_fail(file_system, method, *arguments, **keywords):
+        is_change = not method.startswith(("get", "head", "list"))
+        state.remaining_count -= is_change
+        is_failing = is_change and state.remaining_count == 0
+        if is_failing and not is_reply_lost:
+            raise ConnectionError
+        response = await call_service(file_system, method, *arguments, **keywords)
+        if is_failing:
+            raise ConnectionError
+        return response
+
+    monkeypatch.setattr(s3fs.S3FileSystem, "_call_s3", call_or_fail)
+    length = 1
+    for index in itertools.count(1):
+        state.remaining_count = index
+        with contextlib.suppress(ConnectionError):
+            dataset.chunk().to_zarr(url, append_dim="time", storage_options=options)
+            length += 1
+        has_failed, state.remaining_count = state.remaining_count <= 0, -1
+        stored = zarr.open_array(url, path="t", storage_options=options)
+        np.testing.assert_array_equal(stored[:], VALUES[[0] * length])
+        if not has_failed:
+            break
+    assert 1 < length <= index

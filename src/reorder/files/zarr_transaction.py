@@ -26,7 +26,6 @@ from reorder.files.object_store.credentials import pack_source
 from reorder.files.object_store.event_loop import wait_for, wait_for_all
 from reorder.files.object_store.icechunk_staging import IcechunkStagingArea
 from reorder.files.object_store.staging import begin_object_staging
-from reorder.files.object_store.store_client import has_root_entries
 from reorder.files.patching import surround_patch
 from reorder.files.posix.filesystem import remove_tree
 from reorder.files.posix.staging import StagedFileWriter
@@ -206,7 +205,7 @@ class ZarrTransaction:
 
     def _check_conflicts(self) -> None:
         """Raise if another writer has changed a file from which the staged files were derived."""
-        if self.is_new and wait_for(has_root_entries(self._area.target)):
+        if self.is_new and wait_for(make_client(self._area.target).has_root_entries()):
             raise make_conflict_error(self.get_path())
         if changed_keys := wait_for(self.store.find_changed_reads()):
             raise make_conflict_error(self.get_path(min(changed_keys)))

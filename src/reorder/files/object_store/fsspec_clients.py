@@ -232,16 +232,23 @@ class S3Client(FsspecClient):
         await run_concurrently(delete_batch, range(0, len(objects), _MAX_S3_DELETE_COUNT), limit=4)
 
     async def list_objects(self, prefix: str) -> dict[str, ObjectInfo]:
+        entries = await self._list_entries(prefix)
+        return {name: make_object_info(item) for name, item in entries.items() if name and name[-1] != "/"}
+
+    async def list_root_names(self) -> list[str]:
+        """s3fs would follow an empty listing with one of the parent."""
+        return [name.rstrip("/") for name in await self._list_entries("", Delimiter="/") if name]
+
+    async def _list_entries(self, prefix: str, **options: Any) -> dict[str, Any]:
         bucket, root, _ = self.store.fs.split_path(self._get_path(prefix))
         file_system, root = _widen_connection_pool(self.store.fs), root and root + "/"
-        objects, options = {}, {"Bucket": bucket, "Prefix": root, **file_system.req_kw}
+        entries, options = {}, {"Bucket": bucket, "Prefix": root, **file_system.req_kw, **options}
         while True:
             page = await file_system._call_s3("list_objects_v2", **options)
-            for item in page.get("Contents", ()):
-                if not item["Key"].endswith("/"):
-                    objects[item["Key"].removeprefix(root)] = make_object_info(item)
+            for item in (*page.get("Contents", ()), *page.get("CommonPrefixes", ())):
+                entries[(item.get("Key") or item["Prefix"]).removeprefix(root)] = item
             if not page.get("IsTruncated"):
-                return objects
+                return entries
             options["ContinuationToken"] = page["NextContinuationToken"]
 
     async def copy_object(self, source_key: str, destination_key: str) -> None:

@@ -2,7 +2,8 @@
 
 import time
 from collections.abc import Callable, Collection, Iterator, Sequence
-from contextlib import contextmanager
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
 from itertools import count
 
 from msgspec import json
@@ -14,7 +15,7 @@ from reorder.files.locations import join_key
 from reorder.files.object_store import publication
 from reorder.files.object_store.event_loop import wait_for, wait_for_all
 from reorder.files.object_store.publication import LOCK_FORMAT, PLACEHOLDER, STAGING_ROOT, Lock, Plan
-from reorder.files.object_store.store_client import ObjectInfo, StoreClient, has_root_entries
+from reorder.files.object_store.store_client import ObjectInfo, StoreClient
 from reorder.files.object_store.writers import CopyWriter, UploadWriter, WriteReport, abort_uploads
 from reorder.files.owners import STAGING_IDLE_TIMEOUT, has_owner_ended, make_owner_name
 from reorder.files.zarr_keys import NODE_METADATA_NAMES, is_foreign_entry, is_metadata_key
@@ -63,7 +64,7 @@ class ObjectStagingArea:
         objects, lock, has_entries, _ = wait_for_all(
             client.list_objects(STAGING_ROOT),
             publication.read_lock(client),
-            has_root_entries(self.target),
+            client.has_root_entries(),
             client.write_object(self._marker_key, PLACEHOLDER),
         )
         self._check_service()
@@ -82,12 +83,21 @@ class ObjectStagingArea:
     def _check_service(self) -> None:
         """Make each kind of request that a plan needs, so that a refusal comes before any change."""
         client = self._client
-        marker, _, _ = wait_for_all(
-            client.create_or_read(self._marker_key, b"overwritten"),
+
+        async def is_creation_refused() -> bool:
+            with suppress(OSError):
+                try:
+                    await client.create_object(self._marker_key, b"overwritten")
+                except FileExistsError:
+                    return True
+            return await client.create_or_read(self._marker_key, b"overwritten") == PLACEHOLDER
+
+        is_refused, _, _ = wait_for_all(
+            is_creation_refused(),
             client.copy_object(self._marker_key, self._lock.placeholder_key),
             client.delete_objects([f"{self._prefix}/absent"]),
         )
-        if marker != PLACEHOLDER:
+        if not is_refused:
             raise NotImplementedError(
                 f"the service of {client.get_url()} ignores conditional writes (If-None-Match), without "
                 "which a write cannot be published safely"
@@ -102,22 +112,35 @@ class ObjectStagingArea:
             while not wait_for(publication.acquire_lock(client, self._lock)):
                 publication.wait_for_publication(client)
             client.invalidate_cache()
-            validate()
-            objects, plan = self._make_plan(replaced, reports)
-            try:
-                if wait_for(publication.settle_publication(client, self._lock, plan)):
-                    break
-            except Exception as error:
-                error.add_note(
-                    f"The update of {client.get_url()} may have committed. If so, it is completed now or by "
-                    "the next reorder program that opens the store."
-                )
-                raise
+            with ThreadPoolExecutor(1) as pool:
+                planning = pool.submit(self._make_plan, replaced, reports)
+                validate()
+            objects, plan = planning.result()
+            if self._settle_publication(plan):
+                break
         keys = {join_key(self._prefix, name) for name in objects if not name.startswith("staged/")}
         used_keys = {key for report in reports for key in report.manifest_keys}
         self._unused_manifest_keys = set(filter(_is_manifest_key, keys)) - used_keys
         removals = {join_key(self._prefix, name) for name, info in objects.items() if info.size == 0}
         self._remaining_keys = keys | used_keys | removals | {self._lock.decision_key}
+
+    def _settle_publication(self, plan: Plan) -> bool:
+        """Return whether plan was applied. After an error the caller would repeat an applied append."""
+        client = self._client
+        try:
+            return wait_for(publication.settle_publication(client, self._lock, plan))
+        except Exception as error:
+            with suppress(Exception):
+                wait_for(publication.settle_for_owner(client, self._lock))
+            with suppress(Exception):
+                outcome = wait_for(publication.read_plan(client, self._lock))
+                if outcome is not None and outcome.state == "applied":
+                    return True
+            error.add_note(
+                f"The update of {client.get_url()} may have committed. If so, it is completed by the next "
+                "reorder program that opens the store. Check the store before you repeat the write."
+            )
+            raise
 
     def _make_plan(
         self, replaced: Collection[str], reports: Sequence[WriteReport]
@@ -174,8 +197,10 @@ class ObjectStagingArea:
         """Settle a publication that was interrupted, and remove the objects of this attempt."""
         client = self._client
         if self._remaining_keys is not None:
-            wait_for(abort_uploads(client, self._unused_manifest_keys))
-            wait_for(client.delete_objects(self._remaining_keys))
+            # The update is complete, and a later write removes what remains of this attempt.
+            with suppress(Exception):
+                wait_for(abort_uploads(client, self._unused_manifest_keys))
+                wait_for(client.delete_objects(self._remaining_keys))
             return
         if wait_for(publication.read_lock(client)) == self._lock:
             wait_for(publication.settle_for_owner(client, self._lock))

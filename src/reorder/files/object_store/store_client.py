@@ -43,16 +43,6 @@ def make_object_info(fields: Any) -> ObjectInfo:
     return ObjectInfo(fields.get("size", fields.get("Size")), version)
 
 
-async def has_root_entries(store: Store) -> bool:
-    """An empty listing alone does not prove that there is no store."""
-
-    async def is_listed() -> bool:
-        return any([not is_foreign_entry(name) async for name in store.list_dir("")])
-
-    reads = [StoreClient(store).read_object(name) for name in NODE_METADATA_NAMES]
-    return any(await asyncio.gather(is_listed(), *reads))
-
-
 class StoreClient:
     """For any store. Only the presence of an object is known, and other processes may not write."""
 
@@ -101,6 +91,17 @@ class StoreClient:
         return {
             key.removeprefix(prefix): ObjectInfo(None, "") async for key in self.store.list_prefix(prefix)
         }
+
+    async def list_root_names(self) -> list[str]:
+        return [name async for name in self.store.list_dir("")]
+
+    async def has_root_entries(self) -> bool:
+        """An empty listing alone does not prove that there is no store."""
+
+        async def is_listed() -> bool:
+            return not all(map(is_foreign_entry, await self.list_root_names()))
+
+        return any(await asyncio.gather(is_listed(), *map(self.read_object, NODE_METADATA_NAMES)))
 
     async def read_version(self, key: str) -> str:
         """Raise FileNotFoundError if the store reports that the object is absent."""
