@@ -114,6 +114,23 @@ def test_raster_can_replace_its_own_source(tmp_path):
     np.testing.assert_array_equal(rioxarray.open_rasterio(path)[0], VALUES + 1)
 
 
+@pytest.mark.parametrize(("name", "driver"), [("a.tif", "GTiff"), ("a.tif", "COG"), ("a.img", "ENVI")])
+def test_failed_raster_write_keeps_the_old_files(tmp_path, name, driver):
+    rioxarray = pytest.importorskip("rioxarray")
+    raster = xr.DataArray(VALUES, {"y": np.arange(8.0)[::-1], "x": np.arange(6.0)}, ("y", "x"))
+    raster.to_dataset(name="t").chunk(y=4).to_zarr(source := tmp_path / "source.zarr")
+    (source / "t/c/1/0").write_bytes(b"garbage")
+    (directory := tmp_path / "rasters").mkdir()
+    raster.rio.to_raster(path := directory / name, driver=driver)
+    old_files = {item: item.read_bytes() for item in directory.iterdir()}
+    with pytest.raises(OSError, match="c/1/0"):
+        xr.open_zarr(source).t.rio.to_raster(path, driver=driver)
+    assert {item: item.read_bytes() for item in directory.iterdir()} == old_files
+    (raster[:4] + 1).chunk().rio.to_raster(path, driver=driver)
+    assert set(directory.iterdir()) == old_files.keys()
+    np.testing.assert_array_equal(rioxarray.open_rasterio(path)[0], VALUES[:4] + 1)
+
+
 @pytest.mark.parametrize("offset_seconds", [-600, 600])
 def test_change_is_detected_whatever_the_clock_of_a_file_server(tmp_path, monkeypatch, offset_seconds):
     offset = offset_seconds * 10**9
