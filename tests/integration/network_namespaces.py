@@ -37,8 +37,8 @@ class NetworkNamespace:
 
 def require_namespaces():
     probe = ["unshare", "--net", "ip", "link", "add", "type", "veth"]
-    if not all(map(shutil.which, ["unshare", "nsenter", "ip"])) or subprocess.run(probe).returncode:
-        pytest.skip("creating network namespaces is not permitted")
+    if not all(map(shutil.which, ["unshare", "nsenter", "ip", "nft"])) or subprocess.run(probe).returncode:
+        pytest.skip("needs ip, nft and the permission to create network namespaces")
 
 
 @pytest.fixture
