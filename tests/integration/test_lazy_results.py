@@ -284,3 +284,12 @@ def test_equal_kernels_run_once_for_a_piece(open_field, monkeypatch):
     expected = make_field().values[:, :2, 3:6].cumsum(0)
     np.testing.assert_array_equal(actual, expected - np.sort(expected, 0))
     assert len(calls) == 2
+
+
+@pytest.mark.parametrize("limit", [None, 2])
+@pytest.mark.parametrize("dtype", ["f2", "f4", "f8"])
+def test_fill_of_wide_rows(shared_cluster, dtype, limit):
+    field = xr.DataArray(make_field().values.reshape(12, 1600).astype(dtype), dims=("time", "x"))
+    with ro.connect(shared_cluster.address):
+        actual = field.chunk(time=5).ffill("time", limit).values
+    np.testing.assert_array_equal(actual, fill_forward(field.astype(float), "time", limit).values)

@@ -10,14 +10,14 @@ from numpy.typing import NDArray
 
 from reorder.array.core.array import Array
 from reorder.array.core.blockwise import apply_blockwise
-from reorder.array.core.core_axes import apply_to_axes
+from reorder.array.core.core_axes import check_task_size
 from reorder.array.core.lowering import pack_cached, pack_kernel
 from reorder.array.elementwise.functions import apply_elementwise
 from reorder.array.reductions.lazy_scans import defer_scan
 from reorder.array.reductions.scans import MIN_VECTOR_ELEMENTS, accumulate_values
 from reorder.primitives.execution import TaskContext
 from reorder.primitives.expressions import has_source
-from reorder.primitives.strips import CACHE_STRIP_ELEMENTS, iterate_series
+from reorder.primitives.strips import CACHE_STRIP_ELEMENTS, CALL_STRIP_ELEMENTS, iterate_series
 
 
 def fill_forward(array: Array, axis: int, limit: int | None) -> Array:
@@ -30,12 +30,27 @@ def fill_forward(array: Array, axis: int, limit: int | None) -> Array:
     carry_dtypes = [array.dtype] if limit is None else [array.dtype, np.dtype(np.intp)]
     if (deferred := defer_scan("ffill", continuation, array, axis, array.dtype, carry_dtypes)) is not None:
         return deferred
-    kernel = pack_kernel(_fill_block, axis, limit)
-    return apply_to_axes("ffill", kernel, array, [axis], array.shape, array.dtype, fallible=False)
+    check_task_size(array.session, "ffill", array.shape[axis] * array.itemsize)
+    kernel, labels = pack_kernel(_fill_block, axis, limit), range(array.ndim)
+    return apply_blockwise(
+        "ffill",
+        kernel,
+        [(array, labels)],
+        [(labels, array.dtype)],
+        fallible=False,
+        whole=[axis],
+        takes_context=True,
+    )[0]
 
 
-def _fill_block(axis: int, limit: int | None, values: NDArray[Any]) -> NDArray[Any]:
-    return _continue_fill(axis, limit, values, 0, ())[0]
+def _fill_block(axis: int, limit: int | None, context: TaskContext, values: NDArray[Any]) -> None:
+    (output,) = context.outputs
+    if limit is None and prod(values.shape[axis + 1 :]) >= MIN_VECTOR_ELEMENTS:
+        output[...] = values
+        _fill_rows(axis, output)
+    elif values.size:
+        for key in iterate_series(values.shape, [axis], CALL_STRIP_ELEMENTS):
+            output[key] = _continue_fill(axis, limit, values[key], 0, ())[0]
 
 
 def _continue_fill(
@@ -58,16 +73,21 @@ def _continue_fill(
 def _propagate_valid(axis: int, values: NDArray[Any]) -> NDArray[Any]:
     """Return values filled without a limit. values may be overwritten."""
     if prod(values.shape[axis + 1 :]) >= MIN_VECTOR_ELEMENTS:
-        for previous, row in pairwise(np.moveaxis(values, axis, 0)):
-            if row.itemsize in (4, 8):  # Unlike a masked copy, arithmetic on the bits has no branch.
-                bits, previous_bits = row.view(f"u{row.itemsize}"), previous.view(f"u{row.itemsize}")
-                bits ^= (bits ^ previous_bits) * np.isnan(row)
-            else:
-                np.copyto(row, previous, where=np.isnan(row))
+        _fill_rows(axis, values)
         return values
     positions = np.arange(values.shape[axis]).reshape(-1, *[1] * (values.ndim - 1 - axis))
     last_valid = np.maximum.accumulate(np.where(np.isnan(values), 0, positions), axis)
     return np.take_along_axis(values, last_valid, axis)
+
+
+def _fill_rows(axis: int, values: NDArray[Any]) -> None:
+    """Fill values in place, one index of axis at a time."""
+    for previous, row in pairwise(np.moveaxis(values, axis, 0)):
+        if row.itemsize in (4, 8):  # Unlike a masked copy, arithmetic on the bits has no branch.
+            bits, previous_bits = row.view(f"u{row.itemsize}"), previous.view(f"u{row.itemsize}")
+            bits ^= (bits ^ previous_bits) * np.isnan(row)
+        else:
+            np.copyto(row, previous, where=np.isnan(row))
 
 
 def select_nearest(array: Array, axis: int, known: NDArray[Any], targets: NDArray[Any]) -> Array:
