@@ -75,9 +75,15 @@ def test_halo_reads_forwarded_tiles(client, series):
     assert_same(first, VALUES + 1)
 
 
-def test_deferred_writer_runs_the_function_once(client, series, tmp_path):
+def add_after_sleep(tile, constant):
+    time.sleep(0)  # The function is not provably stateless, so it must run confined.
+    return tile + constant
+
+
+@pytest.mark.parametrize("function", [add_constant, add_after_sleep])
+def test_deferred_writer_runs_the_function_once(client, series, tmp_path, function):
     with ro.deferred():
-        ro.to_zarr(series.map_blocks(add_constant, 1, dtype=float), tmp_path / "result")
+        ro.to_zarr(series.map_blocks(function, 1, dtype=float), tmp_path / "result")
     np.testing.assert_array_equal(zarr.open_array(tmp_path / "result")[...], VALUES + 1)
     assert (count_forwarded_launches(client), count_recomputed_tiles(client)) == (1, 0)
 
@@ -137,15 +143,15 @@ def test_wrong_prediction_is_not_adopted(client, series):
     )
 
 
-def test_forwarded_function_with_an_effect_is_refused_without_it(client, series, tmp_path):
+@pytest.mark.parametrize("is_written", [False, True])
+def test_forwarded_function_with_an_effect_is_refused_without_it(client, series, tmp_path, is_written):
     def write_file(tile):
         (tmp_path / "effect").touch()
         return tile
 
     with pytest.raises(ro.UnrepeatableResultError):
-        series.map_blocks(write_file, dtype=float).sum().compute()
-    with pytest.raises(ro.UnrepeatableResultError):
-        ro.to_zarr(series.map_blocks(write_file, dtype=float), tmp_path / "result")
+        result = series.map_blocks(write_file, dtype=float)
+        ro.to_zarr(result, tmp_path / "result") if is_written else result.sum().compute()
     assert sorted(path.name for path in tmp_path.iterdir()) == ["archive"]
 
 

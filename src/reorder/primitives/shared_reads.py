@@ -62,6 +62,10 @@ def has_kernel(expression: Expression) -> bool:
     return any(type(node) is Blockwise for node in iterate_nodes(expression))
 
 
+def needs_confinement(node: Expression) -> bool:
+    return type(node) is Blockwise and node.call.needs_confinement
+
+
 class SharedReads:
     """The subexpressions of the operands of one loop that an earlier stage should store.
 
@@ -70,7 +74,12 @@ class SharedReads:
     """
 
     def __init__(
-        self, loop: Loop, operands: Sequence[Operand], per_tile: bool = False, is_streaming: bool = False
+        self,
+        loop: Loop,
+        operands: Sequence[Operand],
+        per_tile: bool = False,
+        is_streaming: bool = False,
+        is_confined: bool = False,
     ) -> None:
         """A streaming task reads one tile at a time. User code, per_tile or recomputed, has no network."""
         self._loop = loop
@@ -79,13 +88,13 @@ class SharedReads:
         self._interior_ids: set[int] = set()
         self.nodes: dict[Hashable, Expression] = {}
         """By structure key. One may lie inside another."""
-        self.remote_keys: set[Hashable] = set()
+        self.required_keys: set[Hashable] = set()
         """Those of nodes that must be stored."""
         for operand in operands:
             expression = operand.expression
             is_amplified = not is_streaming and is_operand_amplified(loop, operand)
             if is_amplified or per_tile or has_kernel(expression):
-                self._scan_node(expression, per_tile)
+                self._scan_node(expression, per_tile, is_confined)
             if is_amplified and id(expression) not in self._interior_ids:
                 self.nodes[self.get_key(expression)] = expression
         if self._interior_ids and loop.tile_count:
@@ -96,18 +105,24 @@ class SharedReads:
             self._keys[id(node)] = get_structure_key(node)
         return self._keys[id(node)]
 
-    def _scan_node(self, node: Expression, is_user_input: bool) -> None:
-        """Find the nodes above the candidates, and select the remote files that user code would read."""
+    def _scan_node(self, node: Expression, is_user_input: bool, is_confined: bool) -> None:
+        """Find the nodes above the candidates, and select those that this stage must not evaluate."""
+        if needs_confinement(node) and not is_confined:
+            self._require_node(node)
+            is_confined = True
         # The error of a map belongs to a tile of this stage, and not to a chunk of a buffer.
         if has_kernel(node) or (
             has_source(node) and (is_map(node) or 0 < 2 * count_leaf_elements(node) <= prod(node.shape))
         ):
             self._interior_ids.add(id(node))
             for child in node.get_children():
-                self._scan_node(child, is_user_input or is_recomputed(node))
+                self._scan_node(child, is_user_input or is_recomputed(node), is_confined)
         elif is_user_input and reads_remote_source(node):
-            self.nodes[self.get_key(node)] = node
-            self.remote_keys.add(self.get_key(node))
+            self._require_node(node)
+
+    def _require_node(self, node: Expression) -> None:
+        self.nodes[self.get_key(node)] = node
+        self.required_keys.add(self.get_key(node))
 
     def _walk_candidates(
         self, box: Region, stop_keys: Collection[Hashable] = ()

@@ -100,6 +100,8 @@ class Stage(Struct, array_like=True, gc=False):
     """The outputs as kernel sees them, if they are not stored. Output 0 is then one digest per tile."""
     released: Version | None = None
     """A temporary with the placement of loop. Once its operands exist, each task frees its block of it."""
+    is_confined: bool = False
+    """Run confined even in a launch that may have effects."""
 
     @property
     def is_upload(self) -> bool:

@@ -144,12 +144,11 @@ class ForwardingPlanner:
         producer_count = len(self._first_runs)
         for consumer in self._plans[producer_count:]:
             covered = self._find_covered_producers(consumer.stages)
-            # Nothing would detect an effect of a function inside a writer, or undo one of the consumer.
-            checked = [*consumer.stages, *[self._digest_stages[key][1] for key in covered if is_unconfined]]
+            # An effect of the consumer could not be undone if a producer then failed.
             if (
                 covered
-                and all(map(is_stateless, checked))
-                and (plan := self._rewrite_plan(consumer, covered))
+                and all(map(is_stateless, consumer.stages))
+                and (plan := self._rewrite_plan(consumer, covered, is_unconfined))
             ):
                 return ForwardedPass(*plan, True, covered)
         last = self._plans[producer_count - 1]
@@ -162,7 +161,7 @@ class ForwardingPlanner:
         consumer = LaunchPlan(
             stages, [Environment(working_directory=last.environments[0].working_directory)], {}, []
         )
-        if len(covered) > 1 and (plan := self._rewrite_plan(consumer, covered)):
+        if len(covered) > 1 and (plan := self._rewrite_plan(consumer, covered, False)):
             return ForwardedPass(*plan, False, covered)
         return None
 
@@ -186,7 +185,7 @@ class ForwardingPlanner:
         return {key: self._digest_stages[key][0] for key, mask in masks.items() if mask.all()}
 
     def _rewrite_plan(
-        self, plan: LaunchPlan, covered: Mapping[int, int]
+        self, plan: LaunchPlan, covered: Mapping[int, int], is_unconfined: bool
     ) -> tuple[LaunchPlan, dict[int, Version]] | None:
         if any(stage.base for stage in plan.stages):
             return None
@@ -195,7 +194,7 @@ class ForwardingPlanner:
             for stage in plan.stages
             for output in stage.outputs
         }
-        rewrite_node = partial(self._rewrite_node, self._versions | copies, covered)
+        rewrite_node = partial(self._rewrite_node, self._versions | copies, covered, is_unconfined)
         try:
             stages = [_replace_operands(stage, rewrite_node) for stage in plan.stages]
         except _MissingInputError:
@@ -205,7 +204,11 @@ class ForwardingPlanner:
         return replace(plan, stages=stages), copies
 
     def _rewrite_node(
-        self, versions: Mapping[int, Version], covered: Mapping[int, int], node: Expression
+        self,
+        versions: Mapping[int, Version],
+        covered: Mapping[int, int],
+        is_unconfined: bool,
+        node: Expression,
     ) -> Expression:
         if type(node) is Source:
             return replace(node, source=self._sources.get(node.source.data, node.source))
@@ -221,9 +224,10 @@ class ForwardingPlanner:
             zero = Literal((), encode_dtype(DIGEST_DTYPE), pack_importable(np.zeros((), DIGEST_DTYPE)))
             children[1] = Strided(zero, children[1].shape, (), ((),) * len(children[1].shape))
             kernel = pack_importable(partial(record_tiles, serial, self._first_runs[covered[serial]]))
-            node = replace(node, call=replace(node.call, kernel=kernel))
+            needs_confinement = is_unconfined and not is_stateless(self._digest_stages[serial][1])
+            node = replace(node, call=replace(node.call, kernel=kernel, needs_confinement=needs_confinement))
         return node.replace_children(
-            tuple([self._rewrite_node(versions, covered, child) for child in children])
+            tuple([self._rewrite_node(versions, covered, is_unconfined, child) for child in children])
         )
 
 

@@ -26,7 +26,7 @@ from reorder.primitives.expressions import (
 )
 from reorder.primitives.planning import get_output_blocks, plan_tile_loop
 from reorder.primitives.recomputation import get_digest_layout
-from reorder.primitives.shared_reads import SharedReads, get_loop_box
+from reorder.primitives.shared_reads import SharedReads, get_loop_box, needs_confinement
 from reorder.primitives.stage import (
     AxisMap,
     Loop,
@@ -56,7 +56,7 @@ INNER_BUFFER_WEIGHT = 1.5
 
 
 def find_shared_reads(stage: Stage) -> SharedReads:
-    return SharedReads(stage.loop, stage.operands, stage.per_tile, stage.lazy_operands)
+    return SharedReads(stage.loop, stage.operands, stage.per_tile, stage.lazy_operands, stage.is_confined)
 
 
 def count_shared_bytes(stages: Sequence[Stage]) -> int:
@@ -171,9 +171,9 @@ class PassPlanner:
             units = tuple([((1, count),) for _, count in whole]) if can_regroup else loop.blocks
             boxes = _find_slabs(shared, loop.tiles, units, own_budget)
             is_useful = len(boxes) == 1 or len(boxes) < loop.placement.block_count
-            if boxes and (is_useful or shared.remote_keys):
+            if boxes and (is_useful or shared.required_keys):
                 return boxes, budget - max(map(shared.count_bytes, boxes))
-            if not (optional := [key for key in regions if key not in shared.remote_keys]):
+            if not (optional := [key for key in regions if key not in shared.required_keys]):
                 return _find_slabs(shared, loop.tiles, units, None), 0
             first = shared.find_regions(loop.get_tile_ranges(0))
             del shared.nodes[
@@ -201,6 +201,7 @@ class PassPlanner:
                 )
                 output = self._make_output(loop, OutputSpec(values.shape, node.dtype, axes))
                 buffer_stage = Stage(loop, (Operand(values, axes),), (output,))
+                buffer_stage.is_confined = stage.is_confined or needs_confinement(node)
                 patches += self._add_stage(buffer_stage, None, budget, False, True)
                 buffers += get_versions(patches[-1])
             starts = tuple([start for region in regions for start, _ in region])

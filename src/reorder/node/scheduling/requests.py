@@ -39,7 +39,7 @@ def build_request(task: Task, inputs: list[InputPart]) -> TaskRequest:
         task.block,
         inputs,
         [buffer.location for buffer in task.output_buffers],
-        launch.command.side_effects,
+        launch.command.side_effects and not task.stage.is_confined,
         launch.command.is_predicted,
         launch.payloads,
         return_time=launch.command.return_time,

@@ -70,6 +70,8 @@ class KernelCall(Struct, array_like=True, eq=False, gc=False):
     site: WarningSite | None = None
     is_verified: bool = False
     """kernel is recomputation.recompute_tiles, whose first operands are a function and its digests."""
+    needs_confinement: bool = False
+    """Only a confined stage may evaluate it, because the function is not yet known to have no effects."""
 
     def get_output_cells(self, output_index: int) -> Grid:
         """Return cells in the elements of an output."""
