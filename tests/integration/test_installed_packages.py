@@ -260,6 +260,12 @@ CONFIGURATION_SOURCE = """
     ANGLE = 0 * math.pi
     OPTIONS = {"levels": {"surface": 0}}
     WEIGHTS = [0]
+    OFFSETS = {"a": 3}
+    IS_SHIFTED = "REORDER_TEST_SHIFT" in os.environ
+    _table = None
+    def set_table(table):
+        global _table
+        _table = table
     @dataclasses.dataclass
     class Settings:
         level: int = 0
@@ -270,6 +276,7 @@ CONFIGURATION_SOURCE = """
         return 0
     def get_total(options=OPTIONS):
         total = SCALE + UPPER + ANGLE + options["levels"]["surface"] + sum(WEIGHTS)
+        total += 3 - sum(OFFSETS.values()) + 3 * IS_SHIFTED + (0 if _table is None else _table.max())
         return total + settings.level + Model.level + get_offset()
 """
 ASSIGNMENTS = {
@@ -280,6 +287,9 @@ ASSIGNMENTS = {
     "list": lambda module, value: module.WEIGHTS.append(value - sum(module.WEIGHTS)),
     "object": lambda module, value: setattr(module.settings, "level", value),
     "class": lambda module, value: setattr(module.Model, "level", value),
+    "cleared": lambda module, value: module.OFFSETS.clear() if value else module.OFFSETS.update(a=3),
+    "flag": lambda module, value: setattr(module, "IS_SHIFTED", bool(value)),
+    "array": lambda module, value: module.set_table(np.full(10_000, value) if value else None),
     "function": lambda module, value: setattr(module, "get_offset", lambda: value),
 }
 
@@ -304,14 +314,20 @@ def test_a_setting_of_a_module_that_the_function_does_not_name_applies(client, r
 
 
 def test_a_generator_and_a_global_seed_of_a_submodule_give_distinct_draws(client, root):
-    for name, draw in [("own", "generator.random()"), ("global", "numpy.random.random()")]:
+    for index, expression in enumerate(
+        ["generator", "numpy.random", "default", "Model.rng", "model.own_rng"]
+    ):
         source = f"""
             import numpy
             numpy.random.seed(0)
             generator = numpy.random.default_rng(0)
-            def get_total(): return {draw}
+            class Model:
+                rng = numpy.random.default_rng(1)
+            model = Model()
+            model.own_rng = numpy.random.default_rng(2)
+            def get_total(default=numpy.random.default_rng(3)): return {expression}.random()
         """
-        assert len(get_values(install_package(root, f"seeded_{name}", source).add_total)) == 12
+        assert len(get_values(install_package(root, f"seeded_{index}", source).add_total)) == 12
 
 
 @pytest.mark.parametrize("owner", ["STATE", "vars(state)"])

@@ -134,7 +134,7 @@ def test_a_generator_that_a_task_seeds_and_keeps_is_rejected(client, write_modul
         SEED = {seed}
         {KEPT_GENERATOR_SOURCES[name]}
         def draw_{name}_{seed}(tile):
-            time.sleep(0.025)  # Too slow for the ordinary check of reproducibility.
+            time.sleep({0 if name == "counter" else 0.025})  # Too slow for the check of reproducibility.
             return tile + get_generator().random()
     """
     draw = getattr(write_module("own_kept", source), f"draw_{name}_{seed}")
@@ -153,3 +153,26 @@ def test_a_function_may_store_a_generator_that_it_seeds_in_each_call(client):
         return tile + state["generator"].random()
 
     assert set(draw_values(draw)) == {np.random.default_rng(0).random()}
+
+
+def test_a_kept_generator_of_map_is_rejected(client, write_module):
+    source = f"""
+        import functools, numpy
+        SEED = 0
+        {KEPT_GENERATOR_SOURCES["cache"]}
+        def draw(item):
+            return get_generator().random()
+    """
+    with pytest.raises(RuntimeError, match="all blocks would draw the same numbers"):
+        ro.map(write_module("own_items", source).draw, range(TILE_COUNT))
+
+
+def test_a_quasi_random_sequence_is_rejected_unless_each_tile_selects_its_part(client):
+    engine = scipy.stats.qmc.Halton(1, scramble=False)
+    with pytest.raises(RuntimeError, match="all blocks would draw the same numbers"):
+        draw_values(lambda tile: engine.random(1)[0])
+    indices = ro.arange(TILE_COUNT, chunks=1)
+    points = ro.map_blocks(
+        lambda tile: engine.reset().fast_forward(int(tile[0])).random(1)[0], indices, dtype=float
+    )
+    np.testing.assert_array_equal(points, engine.random(TILE_COUNT)[:, 0])

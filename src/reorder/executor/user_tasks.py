@@ -23,6 +23,7 @@ from xxhash import xxh3_64_intdigest
 from reorder.errors import SourceChangedError
 from reorder.executor.capture import OutputCapture
 from reorder.executor.digests import compute_digest
+from reorder.executor.kept_generators import has_generator, reject_kept_generator
 from reorder.executor.library_state import LibraryState
 from reorder.executor.messages import TaskRequest
 from reorder.primitives.execution import BlockRun, FailureHandler, get_user_manifest
@@ -35,7 +36,7 @@ from reorder.user_code.assigned_globals import AssignedGlobals
 from reorder.user_code.cached_files import CachedFiles
 from reorder.user_code.classification import CodeManifest
 from reorder.user_code.client_settings import ClientSettings, decode_settings
-from reorder.user_code.code_loading import create_cached_function, isolate_modules
+from reorder.user_code.code_loading import isolate_modules
 from reorder.user_code.file_reads import FileAccesses, FileReadDetector
 from reorder.user_code.import_seeds import preserve_global_generators
 from reorder.user_code.installed_code import compute_existence_digest
@@ -98,6 +99,7 @@ class UserTaskMonitor:
         """By code digest, for the functions that have been checked."""
         self._is_repeatable: dict[bytes, bool] = {}
         """By digest of the kernel: whether a tile of a stage that keeps only digests was equal twice."""
+        self._stream_checked_digests: set[int] = set()
         self._has_retained_tile = False
         self._start_time = 0.0
         """Of the last user task."""
@@ -201,6 +203,7 @@ class UserTaskMonitor:
         if len(self._is_stateful) > MAX_KNOWN_FUNCTIONS:
             self._is_stateful.clear()
             self._is_random.clear()
+            self._stream_checked_digests.clear()
             self._is_repeatable.clear()
         is_suspect = manifest.is_irreproducible or not self._can_verify
         checks_state = not is_suspect and data_hash not in self._is_stateful
@@ -226,17 +229,17 @@ class UserTaskMonitor:
             if stage.digested:
                 if is_complete and not on_failure:
                     self._check_repeatable(stage, run, kernel)
-            elif is_sampled and not is_suspect and digest not in self._is_random:
-                can_keep_generator = manifest.can_seed_generator and (
-                    bool(manifest.sources)
-                    or create_cached_function.__name__.encode() in data
-                    or (initial_state is not None and initial_state != self._capture_state(kernel))
-                )
-                if is_cheap or can_keep_generator:
-                    is_random = not self._is_rerun_equal(run, kernel)
-                    if is_random and can_keep_generator:
-                        self._reject_kept_generator(run, data, manifest)
-                    self._is_random[digest] = is_random
+            elif is_sampled and is_cheap and not is_suspect and digest not in self._is_random:
+                self._is_random[digest] = not self._is_rerun_equal(run, kernel)
+            if is_sampled and self._can_verify and digest not in self._stream_checked_digests:
+                if manifest.can_keep_generator or (
+                    manifest.can_seed_generator
+                    and initial_state is not None
+                    and (state := self._capture_state(kernel)) is not None
+                    and (has_generator(state) or (is_cheap and (manifest.sources or state != initial_state)))
+                ):
+                    reject_kept_generator(run, data, manifest, self._capture)
+                self._stream_checked_digests.add(digest)
             return is_complete
         finally:
             is_suspect |= self._process_state.finish_task()
@@ -247,16 +250,6 @@ class UserTaskMonitor:
                 )
             if is_suspect or self._is_stateful.get(data_hash) or self._is_random.get(digest):
                 self.properties |= TaskProperties.IRREPRODUCIBLE
-
-    def _reject_kept_generator(self, run: BlockRun, data: bytes, manifest: CodeManifest) -> None:
-        """A second call gave another result. Raise if a new copy of the function repeats the first one."""
-        with isolate_modules(manifest.sources):
-            if self._is_rerun_equal(run, pickle.loads(data)):
-                raise RuntimeError(
-                    "the function seeds a random generator and keeps it, or its seed, for its next call. "
-                    "Each task starts from the state of the launching line, so all blocks would draw the "
-                    "same numbers. Create the generator outside the function, as a global or an argument"
-                )
 
     def _check_repeatable(self, stage: Stage, run: BlockRun, kernel: Any) -> None:
         """A change of state proves nothing, since it may be a cache. Digests catch what this misses."""

@@ -12,7 +12,7 @@ from collections.abc import Callable, Iterable
 from functools import lru_cache, partial
 from itertools import pairwise
 from pathlib import PurePath
-from types import CodeType, NoneType
+from types import CodeType, FunctionType, NoneType
 from typing import Any
 
 import numpy as np
@@ -21,8 +21,11 @@ from reorder.user_code.classification import ENVIRONMENT_NAMES, STATELESS_PACKAG
 from reorder.user_code.code_pickling import pickle_with_modules
 from reorder.user_code.package_settings import (
     Path,
+    is_configuration_name,
+    is_empty_container,
     is_plain,
     is_user_function,
+    iterate_generators,
     iterate_settings,
     list_package_modules,
     load_module_code,
@@ -30,7 +33,8 @@ from reorder.user_code.package_settings import (
 from reorder.user_code.random_streams import GENERATOR_TYPES, is_global_generator, pickle_with_streams
 from reorder.user_code.user_modules import get_package_name, iterate_code
 
-_SENT_TYPES = (NoneType, int, float, complex, str, bytes, PurePath, np.number)
+_SENT_TYPES = (NoneType, int, float, complex, str, bytes, PurePath, np.number, np.ndarray)
+_DISPLAY_OPERATIONS = ("BUILD_", "DICT_UPDATE", "LIST_EXTEND", "SET_UPDATE")
 _ABSENT = object()
 _STORE_GLOBAL = dis.opmap["STORE_GLOBAL"]
 _GENERATOR_TYPES = (np.random.Generator, *GENERATOR_TYPES)
@@ -52,17 +56,16 @@ def pickle_assigned_globals(module_names: Iterable[str]) -> bytes:
             if (
                 (value := namespace.get(name, constant)) is not constant
                 and _is_sendable(value)
-                and (type(value) is not type(constant) or value != constant)
+                and (type(value) is not type(constant) or repr(value) != repr(constant))
                 and _is_setting(module_name, spec_id, name)
             ):
                 assignments[module_name, (name,)] = value
         for path, value in iterate_settings(module_name) if module_name in small_module_names else ():
-            is_covered = len(path) == 1 and path[0] in constants and _is_sendable(value)
-            if not is_covered and path[0] not in _find_computed_names(module_name, spec_id):
+            if _is_assignable(module_name, spec_id, path, value):
                 assignments[module_name, path] = value
-        for name in _find_generator_names(module_name, spec_id):
-            if name in namespace:
-                assignments[module_name, (name,)] = namespace[name]
+        for path in _find_generator_paths(module_name, spec_id):
+            if (value := _get_value(module_name, path)) is not None:
+                assignments[module_name, path] = value
     if any(map(is_user_function, assignments.values())):
         return pickle_with_modules(assignments)[0]
     return pickle_with_streams(assignments) if assignments else b""
@@ -100,18 +103,50 @@ def _find_variable_names(module_name: str, _spec_id: int) -> list[str]:
     ]
 
 
-def _is_sendable(value: object) -> bool:
-    return all(map(_is_sendable, value)) if type(value) is tuple else isinstance(value, _SENT_TYPES)
+def _is_sendable(value: Any) -> bool:
+    """Return whether value is data, as opposed to a handle."""
+    if type(value) in (dict, list, tuple):
+        return all(map(_is_sendable, value.values() if type(value) is dict else value))
+    is_labeled = get_package_name(type(value).__module__) in ("pandas", "xarray") and hasattr(value, "ndim")
+    return is_labeled or isinstance(value, _SENT_TYPES)
+
+
+def _is_assignable(module_name: str, spec_id: int, path: Path, value: object) -> bool:
+    """Return False for a result of iterate_settings that the module's source shows to be no setting."""
+    if len(path) == 1 and path[0] in _find_constants(module_name, spec_id) and not is_user_function(value):
+        return False
+    if is_empty_container(value):
+        return path[0] in _find_filled_containers(module_name, spec_id)
+    is_option_table = type(value) is dict and is_configuration_name(path[0])
+    return is_option_table or path[0] not in _find_computed_names(module_name, spec_id)
 
 
 @lru_cache(maxsize=256)
-def _find_generator_names(module_name: str, _spec_id: int) -> list[str]:
+def _find_filled_containers(module_name: str, _spec_id: int) -> set[str]:
+    """Return the globals that the module's top level assigns a display with items."""
+    code = load_module_code(module_name)
+    stores = _list_stores(code, ("STORE_NAME", "STORE_GLOBAL")) if code else ()
+    return {name for load, name in stores if load.opname.startswith(_DISPLAY_OPERATIONS) and load.arg}
+
+
+def _is_generator(value: object) -> bool:
+    return issubclass(type(value), _GENERATOR_TYPES) and not is_global_generator(value)
+
+
+@lru_cache(maxsize=256)
+def _find_generator_paths(module_name: str, _spec_id: int) -> list[Path]:
     """A reload changes _spec_id."""
-    return [
-        name
-        for name, value in list(vars(sys.modules[module_name]).items())
-        if issubclass(type(value), _GENERATOR_TYPES) and not is_global_generator(value)
-    ]
+    names = [name for name, value in list(vars(sys.modules[module_name]).items()) if _is_generator(value)]
+    is_small = module_name in list_package_modules([module_name])
+    return [*zip(names), *(iterate_generators(module_name, _is_generator) if is_small else ())]
+
+
+def _get_value(module_name: str, path: Path) -> Any:
+    """Return None if the module has no value at path."""
+    value: Any = sys.modules[module_name]
+    for name in path:
+        value = _get_members(value).get(name)
+    return value
 
 
 def _list_stores(code: CodeType, opnames: tuple[str, ...]) -> list[tuple[dis.Instruction, str]]:
@@ -157,12 +192,14 @@ def _find_stored_names(module_name: str, _spec_id: int) -> dict[str, bool]:
 
 
 def _get_members(owner: Any) -> Any:
+    if type(owner) is FunctionType:
+        return {"__defaults__": owner.__defaults__}
     return owner if isinstance(owner, dict) else getattr(owner, "__dict__", {})
 
 
 def _set_member(owner: Any, key: Any, value: Any) -> None:
     """Bypass the __setattr__ of an instance, which may be frozen or may have effects."""
-    if isinstance(owner, type):
+    if isinstance(owner, type | FunctionType):
         delattr(owner, key) if value is _ABSENT else setattr(owner, key, value)
     elif value is _ABSENT:
         _get_members(owner).pop(key, None)
@@ -196,11 +233,8 @@ class AssignedGlobals:
     def assign_pending_globals(self) -> None:
         """Call this after each import."""
         for module_name, path in [item for item in self._pending if item[0] in sys.modules]:
-            owner: Any = sys.modules[module_name]
-            for name in path[:-1]:
-                owner = _get_members(owner).get(name)
             value = self._pending.pop((module_name, path))
-            if owner is not None:
+            if (owner := _get_value(module_name, path[:-1])) is not None:
                 self._assign_member(owner, path[-1], value)
 
     def _assign_member(self, owner: Any, key: Any, value: Any) -> None:

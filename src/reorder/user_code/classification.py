@@ -76,6 +76,8 @@ class CodeManifest(Struct, frozen=True, array_like=True, gc=False):
     named_variables: tuple[str, ...] = ()
     """Its strings that could name an environment variable, if it reads any."""
     can_seed_generator: bool = False
+    can_keep_generator: bool = False
+    """It caches a function that can seed a generator, or uses a quasi-random sequence of SciPy."""
 
     @property
     def packages(self) -> set[str]:
@@ -113,7 +115,7 @@ class Classifier:
         self._defining_module_names: set[str] = set()
         """Of the functions and classes that are pickled by name."""
         self._has_user_code = self._has_uninstalled_code = False
-        self._has_attribute_store = self._is_irreproducible = False
+        self._has_attribute_store = self._is_irreproducible = self._can_cache_generator = False
 
     def record_string(self, text: str) -> None:
         if "/" in text or "." in text:
@@ -125,6 +127,10 @@ class Classifier:
     def record_generator(self, generator: object) -> None:
         """Every distribution of SciPy holds a global generator, whose real use an executor detects."""
         self._is_irreproducible |= not is_global_generator(generator)
+
+    def record_cached_function(self, function: object) -> None:
+        if type(function) is FunctionType:
+            self._can_cache_generator |= not _SEEDING_NAMES.isdisjoint(function.__code__.co_names)
 
     def record_modules(self, names: Iterable[str]) -> None:
         self._module_names.update(dict.fromkeys(names))
@@ -184,6 +190,7 @@ class Classifier:
             self._list_library_modules(),
             self._list_named_variables(),
             not self.names.isdisjoint(_SEEDING_NAMES),
+            self._can_cache_generator or "scipy.stats._qmc" in self._defining_module_names,
         )
 
     def _list_named_variables(self) -> tuple[str, ...]:

@@ -156,6 +156,7 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         if value_type is _PendingAttributes:
             return self._reduce_pending_attributes()
         if value_type is _CACHED_FUNCTION_TYPE and self._is_cache_captured(value):
+            self._classifier.record_cached_function(value.__wrapped__)
             return code_loading.create_cached_function, (value.__wrapped__, value.cache_parameters())
         if value_type in _LOCK_CONSTRUCTORS and self.user_module_names and self._captures_modules:
             return _LOCK_CONSTRUCTORS[value_type], ()

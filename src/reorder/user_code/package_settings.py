@@ -6,7 +6,7 @@ executor assigns those that differ from its own.
 
 import re
 import sys
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from enum import Enum
 from functools import lru_cache
 from pathlib import PurePath
@@ -33,6 +33,7 @@ Path = tuple[Any, ...]
 
 _SCALAR_TYPES = (NoneType, int, float, complex, np.number, Enum)
 _CONFIGURATION_NAME = re.compile(r"conf|default|option|param|setting", re.IGNORECASE)
+_IMPORT_FLAG_NAME = re.compile(r"has_|have_|available|installed", re.IGNORECASE)
 _PROCESS_NAME = re.compile(
     r"cache|thread|cpu|(?<!s)core|n_?proc|worker|version|(?<![a-z])(pid|host)|te?mp_?dir"
     r"|loaded|ready|initiali[sz]ed|started|opened",
@@ -80,18 +81,37 @@ def is_plain(value: Any, depth: int = 0) -> bool:
     return issubclass(value_type, _SCALAR_TYPES)
 
 
+def is_configuration_name(name: object) -> bool:
+    return _CONFIGURATION_NAME.search(str(name)) is not None
+
+
 def is_user_function(value: object) -> bool:
     if type(value) is not FunctionType:
         return False
     return (name := value.__globals__.get("__name__")) == "__main__" or is_user_module(name)
 
 
+def is_empty_container(value: Any) -> bool:
+    """The tasks may fill one as their cache."""
+    return type(value) in (dict, list, set) and not value
+
+
+def iterate_generators(module_name: str, is_generator: Callable[[object], bool]) -> Iterator[Path]:
+    """Yield the paths of the generators that the module's objects, classes and default arguments hold."""
+    for name, value in list(vars(sys.modules[module_name]).items()):
+        if type(value) is FunctionType:
+            if value.__module__ == module_name and any(map(is_generator, value.__defaults__ or ())):
+                yield name, "__defaults__"
+        elif not name.startswith("__"):
+            members = _get_own_members(value, get_package_name(module_name))
+            yield from ((name, key) for key, member in members.items() if is_generator(member))
+
+
 def iterate_settings(module_name: str) -> Iterator[tuple[Path, Any]]:
     """Yield the plain values of a module, and the user's functions that replace some of its own."""
     for name, value in list(vars(sys.modules[module_name]).items()):
         is_imported_class = issubclass(type(value), type) and value.__module__ != module_name
-        # A computed flag usually tells what this process could import.
-        if not (is_imported_class or value is None or type(value) is bool):
+        if not (is_imported_class or (type(value) is bool and _IMPORT_FLAG_NAME.search(name))):
             yield from _iterate_values((name,), value, get_package_name(module_name))
 
 
@@ -100,7 +120,7 @@ def _iterate_values(path: Path, value: Any, package_name: str) -> Iterator[tuple
         yield path, value
         return
     value_type, name = type(value), str(path[-1])
-    is_configuration = _CONFIGURATION_NAME.search(name) is not None
+    is_configuration = is_configuration_name(name)
     is_private = name.startswith("__") or (name.startswith("_") and len(path) == 1 and not is_configuration)
     if value_type is FunctionType or is_private or _PROCESS_NAME.search(name):
         return
@@ -109,8 +129,7 @@ def _iterate_values(path: Path, value: Any, package_name: str) -> Iterator[tuple
         return
     has_process_state = any(_PROCESS_NAME.search(key) for key in members if type(key) is str)
     if is_plain(value) and not has_process_state:
-        # The tasks may fill an empty container as their cache.
-        if value_type not in (dict, list, set) or value:
+        if len(path) == 1 or not is_empty_container(value):
             yield path, value
     elif len(path) < MAX_DEPTH and members:
         # A part of an object's state could contradict the rest, as a length does without its buffer.
@@ -119,7 +138,12 @@ def _iterate_values(path: Path, value: Any, package_name: str) -> Iterator[tuple
             for key, member in members.items()
         )
         for key, member in members.items():
-            if type(key) in (str, int) and (is_complete or is_configuration or is_user_function(member)):
+            # An object that a class holds is usually the state that its instances share.
+            is_shared_state = issubclass(value_type, type) and not (
+                is_plain(member) or is_configuration_name(key)
+            )
+            is_sent = (is_complete or is_configuration) and not is_shared_state
+            if type(key) in (str, int) and (is_sent or is_user_function(member)):
                 yield from _iterate_values((*path, key), member, package_name)
 
 
