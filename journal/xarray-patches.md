@@ -79,4 +79,32 @@ Best of 30 calls in milliseconds, in three rounds, on a store of 10 small variab
 | Read one-chunk coordinates of a local Zarr store directly | `open_zarr` 24 to 32 | 36 to 52 | Deleted: a second decoder, for about 15 ms per opening |
 | Wrap a reduction's result without the protocol check, which evaluates `.imag` on Python 3.11 | `mean` 3.7 to 4.7 | 3.4 to 6.4 | Deleted: within the noise |
 | Test `Variable._data` instead of `chunks` | `apply_ufunc` 4.1 to 6.1 | 3.7 to 6.0 | Kept: `chunks` lists every tile, which this small store does not show |
-| Reduce a dataset's variables concurrently | `mean` 22 to 25 | 8 to 12 | Kept: [40 variables](xarray-from-files.md) take 1.3 s instead of 2.5. It loses on this store, for a reason not yet found |
+| Reduce a dataset's variables concurrently | `mean` 22 to 25 | 8 to 12 | Kept: [40 variables](xarray-from-files.md) take 1.3 s instead of 2.5. The minimum misleads: see below |
+
+The minimum of 30 identical calls whose results are not read is the wrong statistic for the last row. Measured again on that
+store at load average 35, in three alternating rounds, with the result gathered:
+
+| Median of 30, ms | Concurrent | One variable at a time |
+| --- | --- | --- |
+| This version | 59 to 66 | 126 to 137 |
+| 0.2 | 34 to 55 | 70 to 106 |
+
+The sequential form has a few very fast calls (11 to 20 ms without the gather, in both versions), probably where run-ahead had
+predicted the loop. With random values and 10 variables of 16 kB, 4 MB and 32 MB, the concurrent medians were 49, 63 and 204 ms
+against 97, 119 and 278. The two versions were not alternated, so the difference between the rows says nothing.
+
+## A second search
+
+Someone who had not written the fixes compared 78 multi-line programs with NumPy-backed xarray, on a cluster that holds the
+results and on one of 24 MiB with variables of 28 MB. All but two equal it, apart from NumPy's `compute()` returning an alias.
+
+| Finding | Source | Kind |
+| --- | --- | --- |
+| `map_blocks` rounded `float64` results to a `float32` template or first tile | Reading, then those two programs | Wrong value |
+| In deferred mode, a result that needed a wider dtype raised an internal error | The same programs | Error |
+| `map_blocks` kept a data variable that the function had made a coordinate | xarray's suite | Wrong structure |
+| A reader without `__array__` became one Python object | Dask's suite | Wrong value |
+| `map_overlap` took the tiles of one operand, where Dask splits at the bounds of all | Dask's suite | Wrong shape, without trimming |
+
+Checking whether a cast is lossless would have kept `map_blocks` asynchronous more often, but makes the dtype depend on the
+values. Promoting by dtype needs a launch that waits, which costs overlap only in deferred mode.

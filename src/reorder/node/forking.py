@@ -20,6 +20,7 @@ def fork_child(run_child: Callable[[], None], descriptors: Iterable[int]) -> int
         pid = os.fork()
     if pid:
         return pid
+    exit_code = 1
     try:
         # The node's objects own descriptors that are closed below, so none of them may be finalized here.
         gc.freeze()
@@ -30,10 +31,12 @@ def fork_child(run_child: Callable[[], None], descriptors: Iterable[int]) -> int
         asyncio._set_running_loop(None)
         _close_descriptors({0, 1, 2, *descriptors})
         run_child()
-        os._exit(0)
+        exit_code = 0
     except BaseException:
         traceback.print_exc()
-        os._exit(1)
+    finally:
+        # Printing can fail too, and a child that returned into the node's event loop would corrupt it.
+        os._exit(exit_code)
 
 
 def is_child_stopped(pid: int) -> bool:
