@@ -1,0 +1,111 @@
+# Moving array bytes between hosts
+
+## Problem
+
+One event loop per node encrypted, compressed and copied every byte. Between two hosts of 16 cores, replication ran at 0.8 GB/s
+beside 17 GB/s of plain TCP, and M6 took 10.9 s against 4.0 s with shared memory.
+
+"Quiet" figures are from an otherwise idle machine with 32 virtual EPYC cores, with the two commits in turn, three runs each.
+"16 machines" have 4 cores each, a round trip of 2 ms, and user-space tunnels that use those cores.
+
+## Who drives a transfer
+
+| Option | Verdict |
+| --- | --- |
+| The owner pushes, to a buffer that the reader has registered | Not built. Both state machines would track each transfer, and both would need the rule for a paused process |
+| **The reader reads a leased block, one-sided** | Leases existed for shared memory, with an epoch check after the read. The owner's transfer process needs no state from its node, and one pinning rule remains: the reader's target |
+
+The price is a second round trip before the first byte. Parts up to 64 KiB therefore still travel in the answer itself, and a
+cluster that moves only those starts no transfer process.
+
+Data connections share the node's port, which passes their sockets on. A second port would have changed every firewall rule.
+
+## Threads lost to one thread per process
+
+The first version had one process per four cores, and a blocking thread per connection. The cipher, the codec and the sockets
+all release the GIL, and a prototype with four threads had scaled. Between two quiet hosts it did well: 6.0 GB/s, and M6 in
+5.7 s. On 16 machines it made M1 **twice as slow** as the old path: 7.6 s against 3.7 s.
+
+My first guess was packet loss, from 15 connections with 8 MiB of credit each. A credit of 512 KiB changed nothing. A profile
+showed 30 threads handing over the GIL: 42% of the samples were context switches and wake-ups, and 13% the cipher and the codec.
+Four threads that encrypt records of 32 KiB show the same on one host: 0.79 CPU-s/GB, against 0.14 for one thread.
+
+| On 16 machines | M1, s | Its shuffle, s | CPU of one node's transfer processes during a profile of two jobs, s |
+| --- | --- | --- | --- |
+| Threads (commit "Move pulls, copies, repairs and gathers onto data connections") | 7.6 | 3.7 | |
+| With shared leases and grouped requests | 4.9 to 6.7 | 2.2 to 3.4 | 8.9, in 20 s |
+| One thread per process, one process per core | 3.3 to 4.2 | 1.0 to 1.3 | 2.6, in 16 s |
+
+`SO_RCVLOWAT` came with the last step, so that a process wakes once per record. Its own gain was not measured.
+
+## The cost per part
+
+M6's shuffle has 15,000 parts of 260 KB, and each took a Pull, a Lease and a Release. A lease covers its whole block, so all
+parts of one block now share one. Up to 16 regions share a request, and the end of a chunk shares a system call with its last
+record. For a shuffle of 1 GB, the CPU time of the two nodes' loops fell from 0.25 to 0.37 s to 0.16 s, on a loaded host.
+
+Grouping by source block would have been simpler, but then no consumer could start before nearly all bytes had arrived. Reads
+keep the order of their requests instead, in a heap per peer.
+
+## Records against TLS
+
+Both ran in the same single-threaded processes. The TLS version is the commit "Try TLS on data connections". Replication between
+two hosts of 2 cores on a loaded machine, in turn, three runs each:
+
+| | GB/s | CPU-s/GB, both ends |
+| --- | --- | --- |
+| Plain TCP | 2.4 to 3.5 | 0.70 to 1.04 |
+| TLS 1.3 through `ssl` | 0.96, 1.17, 1.02 | 3.23, 3.18, 3.28 |
+| **AES-GCM records** | 2.10, 2.03, 1.91 | 1.71, 1.64, 1.66 |
+
+`ssl` returns at most 16 KiB per call, and each connection would also pay a handshake of 2 to 10 ms. The records' key comes
+from a lease on the authenticated control connection, so their handshake has no asymmetric operation.
+
+## Compression
+
+The old rule compressed until 64 MiB had been sent without a wait. A busy receiver causes waits too, so it compressed on
+loopback. The rule is now a decaying maximum of the kernel's delivery rate for the connection, against 500 MB/s.
+
+| Link | Wire bytes per array byte, temperatures |
+| --- | --- |
+| Loopback, old rule | 0.75 to 0.88 |
+| Loopback, new rule | 0.99 to 1.00 |
+| 200 MB/s, new rule | 0.62 |
+
+On 16 machines M1 takes 6.2 s without compression. Shuffling by the real item size, instead of 8, took its traffic from 4.7 to
+3.8 GB. Never skipping a record after an incompressible one saved another 3%, so the skip fell from 15 records to 3.
+
+## Distance to the roofline
+
+Quiet, two hosts of 16 cores, with the first, threaded version:
+
+| | Before | After | Plain TCP |
+| --- | --- | --- | --- |
+| Replication, GB/s | 0.78 to 0.88 | 5.8 to 6.0 | 16 to 17 |
+| Shuffle with its tasks, GB/s | 0.68 to 0.81 | 3.1 to 3.2 | |
+| M6, s | 10.7 to 11.9 | 5.5 to 5.7 | 3.9 to 4.1 with shared memory |
+
+On 16 machines, plain TCP (`machines plain-tcp`) takes 0.5 s for the shuffle's 120 MB per node. It takes 1.3 s for the last copy
+of a node that has only ocean cells: 225 MB to 8 peers. With 1.15 s of computing, the sum is 3.0 s, against 3.3 to 4.4 s. Eight
+times the connections, four times the credit and records of 1 MiB changed nothing beyond the noise.
+
+## Costs
+
+| What | Before | After |
+| --- | --- | --- |
+| Sockets per node after a direct shuffle among 48 hosts | 53 | 145 |
+| CPU of that first shuffle, with TLS handshakes, on a loaded host | 36 s | 68 s |
+| CPU of the next two | 6.1 s, 7.3 s | 6.4 s, 4.8 s |
+| Private memory per node afterwards | 57 MiB | 57 MiB |
+| Private memory of a busy transfer process | | 16 MiB |
+
+## Not built
+
+- **Uploads** stay on the control connection, at 0.7 GB/s. The client does not listen, so a node cannot read from it; the client
+  would have to dial on the node's behalf. Results of `ro.map` still travel in reports, and a split block is still joined and
+  hashed on the loop.
+- **Writing a shuffle's parts into the output block.** It would save one copy of the remote half, about 0.1 s of M6.
+- **Faulting pages in ahead of their use.** The faults moved from the loop to the transfer processes, where they run in parallel.
+  The first M6 takes 1.05 times as long as the next, and the first M1 about 1.25 times. Touching the arena earlier would raise the peak of M4.
+- **Starting the last copy while its launch runs.** Only the program knows that a result is final, and the main job's last
+  launch takes 0.03 s. With a write, the copy and the write already overlap, and together they keep every core busy.
