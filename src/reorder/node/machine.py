@@ -2,6 +2,7 @@
 
 import logging
 from functools import partial
+from operator import attrgetter
 from typing import Protocol, assert_never
 
 from reorder.executor.messages import TaskRequest
@@ -45,6 +46,7 @@ from reorder.protocol.network import Network
 from reorder.storage.interface import Store
 
 logger = logging.getLogger(__name__)
+_needs_frequent_ticks = attrgetter("needs_frequent_ticks")
 
 
 class Executors(Protocol):
@@ -112,7 +114,7 @@ class NodeMachine:
         """While this is true, call handle_busy_tick at short intervals."""
         if self._epoch is not None and self._epoch.context.tree.has_unreported_launches:
             return True
-        return any(task.needs_frequent_ticks for task in self._scheduler.issue.running.values())
+        return any(map(_needs_frequent_ticks, self._scheduler.issue.running.values()))
 
     def handle_message(self, peer: str, message: Message | LinkMessage, now: float) -> None:
         if not isinstance(message, Message):
@@ -209,17 +211,16 @@ class NodeMachine:
             self._perform_actions(self._scheduler.advance(now))
             if not epoch.transfers.events:
                 break
-        # Committed blocks come first, because a draining node may be killed before it has finished.
-        if epoch.transfers.repair.is_idle:
-            self._scheduler.result_receiver.request_results()
-        if epoch.repaired_shards and not self._scheduler.result_receiver.shards_by_peer:
-            self.link.report_repaired(epoch.context.epoch, epoch.repaired_shards)
-            epoch.repaired_shards = []
-        if (
-            epoch.transfers.repair.lacks_only_lost_blocks
-            and not self._scheduler.result_receiver.shards_by_peer
-        ):
-            self.link.report_lost_remainder(epoch.context.epoch)
+        if self._scheduler.result_receiver.shards_by_peer:
+            # Committed blocks come first, because a draining node may be killed before it has finished.
+            if epoch.transfers.repair.is_idle:
+                self._scheduler.result_receiver.request_results()
+        else:
+            if epoch.repaired_shards:
+                self.link.report_repaired(epoch.context.epoch, epoch.repaired_shards)
+                epoch.repaired_shards = []
+            if epoch.transfers.repair.lacks_only_lost_blocks:
+                self.link.report_lost_remainder(epoch.context.epoch)
         if epoch.parent is not None:
             if byte_count := self.traffic.take_bytes():
                 epoch.context.tree.statistics["bytes_transferred"] += byte_count

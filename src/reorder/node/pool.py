@@ -1,7 +1,6 @@
 """Executor processes: forks them, exchanges frames with them, and notices when they end."""
 
 import asyncio
-import contextlib
 import logging
 import os
 import platform
@@ -289,9 +288,10 @@ class ExecutorPool:
         return self._crash_outputs.get(slot, "")
 
     def _receive_result(self, executor: _Executor) -> None:
-        data = b""
-        with contextlib.suppress(ConnectionError):
+        try:
             data = executor.connection.recv(1 << 20 if executor.received else 1 << 16)
+        except ConnectionError:
+            data = b""
         if not data:
             self._kill_executor(executor)
             return

@@ -168,6 +168,7 @@ def get_region_shape(region: Region) -> tuple[int, ...]:
     return tuple([stop - start for start, stop in region])
 
 
+@lru_cache(maxsize=4096)
 def is_empty_region(region: Region) -> bool:
     return any(start >= stop for start, stop in region)
 

@@ -33,7 +33,7 @@ class FinishedTasks:
         if (
             task.seconds >= MIN_RECORDED_SECONDS
             and task.stage.outputs
-            and sum([len(text) for _, text in result.outputs]) <= MAX_OUTPUT_BYTES
+            and (not result.outputs or sum([len(text) for _, text in result.outputs]) <= MAX_OUTPUT_BYTES)
         ):
             tasks = self._tasks.setdefault(task.stage.outputs[0].version.id, {})
             tasks[task.block] = FinishedTask(result.summary, result.outputs)

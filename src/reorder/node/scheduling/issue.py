@@ -63,8 +63,9 @@ class IssueQueue:
 
     def pop_issuable_task(self) -> Task | None:
         """Remove and return the oldest ready task, if there is a slot and memory for it."""
-        task = self.get_oldest_task()
-        if task is None or not self._can_start(task):
+        if not (self._idle_slots and self.ready) or (task := self.get_oldest_task()) is None:
+            return None
+        if self.running and not self._can_start(task):
             return None
         if task.stage.lazy_operands and (sibling := self._find_affine_task(task)) is not None:
             self.remove_task(sibling)

@@ -85,6 +85,7 @@ from reorder.storage.interface import StorageFullError, Store
 ADMITTED_TASKS_PER_EXECUTOR = 64
 FETCH_FRACTION = 0.25
 """Share of the arena that remote inputs of admitted tasks may take."""
+_SUCCESS = TaskStatus.SUCCESS
 
 DriverMessage = Dispatch | DefinePayloads | Squash | Free | Upload
 Event = DriverMessage | PeerMessage | InputResolved | TaskFinished | ExecutorExited | Tick
@@ -146,7 +147,8 @@ class Scheduler:
                 self._handle_input(cast(Task, event.consumer), event)
             case Dispatch():
                 launch = NodeLaunch(event, self._payloads, self._context, self._resolver)
-                self._finished.resume_launch(launch)
+                if event.resumed_ids:
+                    self._finished.resume_launch(launch)
                 self._table.backlog.add_launch(launch)
                 self._adopter.link_detached_tasks(launch)
                 if not event.can_reuse:
@@ -178,7 +180,7 @@ class Scheduler:
                 self._handle_tick(event)
             case _:
                 assert_never(event)
-        return self._take_actions()
+        return self._take_actions() if self._table.actions else []
 
     def advance(self, now: float) -> list[Action]:
         """Admit the tasks that fit, and issue those that are ready. Call this only during an epoch."""
@@ -193,7 +195,7 @@ class Scheduler:
             else:
                 self._thief.request_work()
                 self._result_sender.answer_requests(self._squash_count)
-                return self._take_actions()
+                return self._take_actions() if table.actions else []
 
     def forget_stealing_peer(self, peer: str) -> bool:
         """Negotiate no more with peer in this epoch. Return whether it is a peer for stealing."""
@@ -236,9 +238,9 @@ class Scheduler:
         self._table.open_task(task)
         if task.launch.command.resumed_ids and self._resume_task(task):
             return
-        if isinstance(task, AliasTask):
+        if type(task) is AliasTask:
             self._resolver.request_local_block(task, cast(Version, task.stage.base), task.block)
-        elif not isinstance(task, UploadTask):
+        elif type(task) is not UploadTask:
             for key, (version, region) in group_reads(task.stage.get_block_reads(task.block)).items():
                 self._resolver.request_part(task, version, key[1], region)
         if not task.pending_count:
@@ -363,6 +365,8 @@ class Scheduler:
             self._context.tree.statistics[RECOMPUTED_PREFIX + label] += tile_count
         if task.is_cancelled:
             self._table.release_cancelled_task(task, result)
+        elif type(task) is BlockTask and result.status is _SUCCESS and not task.attempt.has_requested_keys:
+            self._table.complete_run(task, result)
         elif result.status in (TaskStatus.CORRUPT_INPUT, TaskStatus.UNAVAILABLE_INPUT):
             # The task stays open, so that its launch cannot complete before the new epoch replays it.
             report_unusable_input(task, result)

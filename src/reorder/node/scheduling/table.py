@@ -157,8 +157,8 @@ class TaskTable:
         return False
 
     def name_outputs(self, task: PrimaryTask) -> None:
-        for key, buffer in zip(task.get_output_keys(), task.output_buffers, strict=True):
-            task.launch.resolver.add_block(key, buffer)
+        for output, buffer in zip(task.stage.outputs, task.output_buffers, strict=True):
+            task.launch.resolver.add_block((output.version.id, task.block), buffer)
 
     def complete_run(self, task: BlockTask, result: TaskResult) -> None:
         """Complete a block that ran in one task."""
@@ -167,7 +167,7 @@ class TaskTable:
         ):
             self._reject_kept_results(task)
             return
-        if not self.verify_digest(task, result.summary.digest):
+        if task.launch.command.expected_digests and not self.verify_digest(task, result.summary.digest):
             return
         self.name_outputs(task)
         if result.input_keys and not result.failures:
@@ -184,7 +184,8 @@ class TaskTable:
     def finish_task(self, task: PrimaryTask, summary: TaskSummary, outputs: list[tuple[str, str]]) -> None:
         """Report a block whose outputs have their names."""
         tree = task.launch.context.tree
-        tree.outputs += [TaskOutput(task.key, channel, text) for channel, text in outputs]
+        for channel, text in outputs:
+            tree.outputs.append(TaskOutput(task.key, channel, text))
         tile_count = task.tile_count - task.reported_count
         tree.record_summary(task.key, summary, tile_count, task.seconds, task.reused_count)
         self.end_task(task)

@@ -44,6 +44,8 @@ class Task(InputSet):
     """One block of a stage. The class attributes are the initial values of what most tasks never change."""
 
     state = WAITING
+    is_cancelled = False
+    """Whether state is one of CANCELLED_STATES."""
     attempt: Attempt
     """The latest one. It is set when the task first becomes RUNNING."""
     deadline: float | None = None
@@ -73,16 +75,12 @@ class Task(InputSet):
             raise RuntimeError(
                 f"{type(self).__name__} with key={self.key} cannot go from {self.state.name} to {state.name}"
             )
-        self.state, self.deadline = state, None
-
-    @property
-    def is_cancelled(self) -> bool:
-        return self.state in CANCELLED_STATES
+        self.state, self.deadline, self.is_cancelled = state, None, state in CANCELLED_STATES
 
     @property
     def needs_frequent_ticks(self) -> bool:
         """Whether this running task may soon have to be stopped, killed, split or asked for its keys."""
-        return self.state in CANCELLED_STATES or self.launch.limit is not None
+        return self.is_cancelled or self.launch.limit is not None
 
     def get_output_keys(self) -> list[BlockKey]:
         return [(output.version.id, self.block) for output in self.stage.outputs]
