@@ -165,6 +165,12 @@ class S3Client(FsspecClient):
         file_system = type(file_system)(*file_system.storage_args, **options)
         return {"store": FsspecStore(file_system, self.store.read_only, self.store.path)}
 
+    def get_metadata_store(self) -> FsspecStore:
+        """With a higher max_concurrency, s3fs sends a HEAD request first, and lists if that finds nothing."""
+        file_system = self.store.fs
+        options = {**file_system.storage_options, "max_concurrency": 1}
+        return FsspecStore(type(file_system)(*file_system.storage_args, **options), path=self.store.path)
+
     async def _call_object(self, method: str, key: str, **options: Any) -> Any:
         """s3fs adds those of s3_additional_kwargs that method accepts."""
         file_system = _widen_connection_pool(self.store.fs)

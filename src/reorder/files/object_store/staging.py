@@ -1,5 +1,6 @@
 """Stages an update of an object store that tasks can write. See zarr_transaction.StagingArea."""
 
+import asyncio
 import time
 from collections.abc import Callable, Collection, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -42,7 +43,7 @@ class ObjectStagingArea:
         """Once the update is applied, the objects of this attempt."""
         self._unused_manifest_keys: set[str] = set()
         self.is_known_empty = False
-        self.target = client.store
+        self.target = client.get_metadata_store()
         self.staged = StorePath(client.store, self._lock.staged_prefix)
 
     def get_path(self, key: str) -> str:
@@ -183,14 +184,13 @@ class ObjectStagingArea:
         """Return the version of each object. An object that the listing omitted would outlast the write."""
         client, versions = self._client, dict[str, str]()
         for prefix in replaced:
-            objects = await client.list_objects(prefix)
+            keys = [] if self.is_known_empty else [join_key(prefix, name) for name in NODE_METADATA_NAMES]
+            objects, metadata = await asyncio.gather(
+                client.list_objects(prefix), publication.read_versions(client, keys)
+            )
             versions.update((join_key(prefix, name), info.version) for name, info in objects.items())
-            if objects.keys().isdisjoint(NODE_METADATA_NAMES) and not self.is_known_empty:
-                keys = [join_key(prefix, name) for name in NODE_METADATA_NAMES]
-                if unlisted := await publication.read_versions(client, keys):
-                    raise OSError(
-                        f"the listing of {client.get_url(prefix)} omits {min(unlisted)}, which exists"
-                    )
+            if metadata and objects.keys().isdisjoint(NODE_METADATA_NAMES):
+                raise OSError(f"the listing of {client.get_url(prefix)} omits {min(metadata)}, which exists")
         return {key: version for key, version in versions.items() if not is_foreign_entry(key)}
 
     def close(self) -> None:

@@ -66,6 +66,10 @@ class StoreClient:
         """Fingerprint the local files that the store names. None if the versions cover all that it reads."""
         return None if self.is_writable_by_tasks else identify_reader(self.store)
 
+    def get_metadata_store(self) -> Store:
+        """Return a store with the same objects, whose options suit reads of small ones."""
+        return self.store
+
     def invalidate_cache(self) -> None:
         """Make later calls of the store see the present objects."""
 
