@@ -86,12 +86,12 @@ class UserTaskMonitor:
         self._capture = capture
         self._library_settings = LibrarySettings()
         self._library_state = LibraryState()
+        self._assigned_globals = AssignedGlobals()
         self._file_reads = FileReadDetector(
             self._accept_import, self._library_state.installed_code.record_data_file
         )
         self._process_state = ProcessState(lambda: self._file_reads.pause_depth > 0)
         self._cached_files = CachedFiles()
-        self._assigned_globals = AssignedGlobals()
         self._can_verify = is_confined and self._file_reads.counters.is_available
         self._is_stateful: dict[int, bool] = {}
         """By the hash of the pickle, since the same code can change one argument and not another."""
