@@ -1,5 +1,7 @@
 """A function whose result does not fit runs in the pass of its consumer, with no other visible change."""
 
+import contextlib
+import itertools
 import time
 import warnings
 
@@ -183,4 +185,23 @@ def test_consumer_runs_by_itself_after_a_pass_that_cannot_be_adopted(client, ser
     second = series.map_blocks(add_constant, 1, dtype=float)
     assert_same(first.max(axis=0), VALUES.max(axis=0))
     assert_same(second, VALUES + 1)
+    assert capsys.readouterr().out.split() == ["tile"] * SERIES_TILE_COUNT
+
+
+@pytest.mark.parametrize("wait_index", range(2))
+def test_interrupted_consumer_loses_no_output_of_a_held_launch(
+    client, series, capsys, monkeypatch, wait_index
+):
+    wait_for_level, wait_counter = client.session.waiter.wait_for_level, itertools.count()
+
+    def interrupt_wait(*arguments, **options):
+        if next(wait_counter) == wait_index:
+            raise KeyboardInterrupt
+        wait_for_level(*arguments, **options)
+
+    with ro.deferred():
+        result = series.map_blocks(lambda tile: print("tile") or tile, dtype=float)
+        with monkeypatch.context() as patch, contextlib.suppress(KeyboardInterrupt):
+            patch.setattr(client.session.waiter, "wait_for_level", interrupt_wait)
+            result.sum()
     assert capsys.readouterr().out.split() == ["tile"] * SERIES_TILE_COUNT

@@ -17,7 +17,8 @@ from numpy.typing import NDArray
 
 from reorder.driver.call_site import CallerState
 from reorder.driver.core.requests import SyncLevel
-from reorder.driver.entry import Entry, EntryState, Failure, Load, StageRecord
+from reorder.driver.entry import Entry, EntryState, Failure, Load
+from reorder.driver.frontend.atomic import Step, apply_steps
 from reorder.driver.frontend.batch import LogRecord, build_entry, make_log_record
 from reorder.driver.frontend.forwarding_plan import (
     ForwardedPass,
@@ -173,15 +174,16 @@ class Forwarder:
         adopted = {
             id(item.record): (item, result) for item, result in zip(held, results, strict=False) if result
         }
-        queue.batch = [
+        batch = [
             _make_adopted_record(record, adopted[id(record)][0].plan.stages, adopted[id(record)][1])
             if id(record) in adopted
             else record
             for record in queue.batch
         ]
+        steps = [self._plan_output(item.record, result) for item, result in adopted.values()]
+        apply_steps([(setattr, queue, "batch", batch), *steps])
         queue.flush_batch()
         self.forwarded_count += len(adopted)
-        self._show_outputs([(item.record.stages[0], result) for item, result in adopted.values()])
         return results[-1] if consumer else None
 
     # Precise mode
@@ -319,6 +321,8 @@ class Forwarder:
                 queue.confirm_launch(launch, entry, is_counted=False)
         finally:
             queue.withdraw_entry()
+        # From now on a replay must reproduce the results that belong to the recorded digests.
+        self._session.waiter.wait_for_level(SyncLevel.OBSERVABLE, includes_batch=False)
         return outcomes[0] if outcomes else []
 
     # Adoption
@@ -336,22 +340,17 @@ class Forwarder:
         ]
         adopted = _make_adopted_record(record, launch.stages, result)
         adopted.writes = tuple([(register.key, value) for register, value in writes])
-        self._session.queue.add_safe_launch(launch.origin, writes, adopted)
+        if result.outputs:
+            self._session.waiter.wait_for_level(SyncLevel.OBSERVABLE)  # Older output comes first.
+        queue = self._session.queue
+        queue.add_safe_launch(launch.origin, writes, adopted, [self._plan_output(record, result)])
         self.forwarded_count += result.digests is not None
-        self._show_outputs([(record.stages[0], result)])
+        queue.output_release.release_outputs()
 
-    def _show_outputs(self, results: Sequence[tuple[StageRecord, _Result]]) -> None:
-        if any(result.outputs for _, result in results):
-            self._session.waiter.wait_for_level(SyncLevel.OBSERVABLE)
-            release = self._session.queue.output_release
-            release.outputs.extend(
-                [
-                    (record, TaskOutput(FIRST_TASK_KEY, *item))
-                    for record, result in results
-                    for item in result.outputs
-                ]
-            )
-            release.release_outputs()
+    def _plan_output(self, record: LogRecord, result: _Result) -> Step:
+        """Plan to queue the output in the step that adopts result, so that an interrupt cannot lose it."""
+        outputs = [(record.stages[0], TaskOutput(FIRST_TASK_KEY, *item)) for item in result.outputs]
+        return (self._session.queue.output_release.outputs.extend, outputs)
 
 
 def _identify_call(plan: LaunchPlan) -> int:

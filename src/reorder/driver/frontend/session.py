@@ -114,13 +114,10 @@ class Session(FrontEnd):
         """
         self.check_open()
         with self.lock:
-            if except_held and self.forwarder.awaits_consumer and not self.is_predicting:
-                self.wait_until(
-                    lambda: self.channel.retired_load.launches == self.queue.submitted_load.launches
-                )
-                return
-            self.enter_sync_point()
-            self.waiter.wait_for_level(SyncLevel.OBSERVABLE)
+            includes_batch = not (except_held and self.forwarder.awaits_consumer)
+            if includes_batch:
+                self.enter_sync_point()
+            self.waiter.wait_for_level(SyncLevel.OBSERVABLE, includes_batch)
 
     def start_commit(self) -> None:
         """Start to commit every launch so far, so that a later sync waits less."""

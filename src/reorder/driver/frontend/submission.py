@@ -116,10 +116,18 @@ class LaunchQueue:
         return steps
 
     def add_safe_launch(
-        self, origin: Origin, writes: Iterable[tuple[Register, Value]], record: LogRecord
+        self,
+        origin: Origin,
+        writes: Iterable[tuple[Register, Value]],
+        record: LogRecord,
+        extra_steps: Sequence[Step] = (),
     ) -> None:
         steps = self._plan_writes(origin, writes)
-        steps += (self.batch.append, record), (setattr, self, "load", self.load.add(record.load))
+        steps += (
+            (self.batch.append, record),
+            (setattr, self, "load", self.load.add(record.load)),
+            *extra_steps,
+        )
         apply_steps(steps)
         self._batch_stage_count += len(record.stages)
         if self._batch_stage_count >= MAX_BATCH_STAGES or not self.channel.settings.commit_interval:

@@ -74,10 +74,11 @@ class Waiter:
         if not queue.is_predicting and (not is_complete() or queue.channel.failure is not None):
             self.wait_until(is_complete)
 
-    def wait_for_request(self, request: SyncRequest) -> None:
+    def wait_for_request(self, request: SyncRequest, includes_batch: bool = True) -> None:
         """Wait until every launch so far meets request, or raise the error of the earliest that failed."""
         queue, channel = self._queue, self._queue.channel
-        queue.flush_batch(wakes=False)
+        if includes_batch:
+            queue.flush_batch(wakes=False)
         if queue.is_predicting:
             queue.stop_runahead("sync point")
         try:
@@ -109,5 +110,5 @@ class Waiter:
             if isinstance(error, KeyboardInterrupt):
                 raise error from cancellation
 
-    def wait_for_level(self, level: SyncLevel) -> None:
-        self.wait_for_request(SyncRequest(level))
+    def wait_for_level(self, level: SyncLevel, includes_batch: bool = True) -> None:
+        self.wait_for_request(SyncRequest(level), includes_batch)
