@@ -1,6 +1,7 @@
 """The mechanisms through which libraries written for Dask run on the cluster, and a few libraries."""
 
 import pickle
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -159,3 +160,18 @@ def test_chunking_keeps_the_units_of_a_quantity():
 def test_a_compiled_function_of_an_installed_library_travels_by_name():
     function = pytest.importorskip("xclim.compute.fire._ffdi")._keetch_byram_drought_index
     assert pickle.loads(pack_object(lambda: function).data)() is function
+
+
+@pytest.mark.parametrize(
+    "body",
+    [
+        "import dask.array as da; return isinstance(array, da.Array)",
+        "import dask.array as da; return all(isinstance(item, da.Array) for item in [array])",
+        "from dask.array import Array as Lazy; return isinstance(array, Lazy)",
+        "return isinstance(array, compat.dask_array_type)",
+    ],
+)
+def test_array_passes_for_a_dask_array_wherever_a_library_imports_dask(body):
+    namespace = {"__name__": "library", "compat": SimpleNamespace(dask_array_type=(da.Array,))}
+    exec(f"def is_lazy(array): {body}", namespace)
+    assert namespace["is_lazy"](ro.ones(2))

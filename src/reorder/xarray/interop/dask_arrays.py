@@ -7,6 +7,7 @@ would gather an Array. The lazy code calls functions of dask.array, so those dis
 import inspect
 import sys
 from functools import partial
+from types import FrameType
 from typing import Any
 
 import dask.array
@@ -25,13 +26,24 @@ _EXACT_TYPE_PACKAGES = sys.stdlib_module_names | {"dask", "distributed", "flox",
 
 
 def get_apparent_class(original: Original, array: Array) -> type:
-    """Return Dask's class to a module that has imported it, and the true class to every other."""
-    namespace = sys._getframe(3).f_globals  # Of the caller of Array.__class__.
-    if str(namespace.get("__name__")).partition(".")[0] not in _EXACT_TYPE_PACKAGES and any(
-        value is dask or value is dask.array or value is dask.array.Array for value in namespace.values()
-    ):
+    """Return Dask's class to code that can refer to it, and the true class to all other code."""
+    frame = sys._getframe(3)  # The caller of Array.__class__.
+    package_name = str(frame.f_globals.get("__name__")).partition(".")[0]
+    if package_name not in _EXACT_TYPE_PACKAGES and _refers_to_dask(frame):
         return dask.array.Array
     return type(array)
+
+
+def _refers_to_dask(frame: FrameType) -> bool:
+    """The names cover an import inside a function, and a type that another module has imported."""
+    code = frame.f_code
+    return any(
+        name == "Array" or "dask" in name.lower() for name in (*code.co_names, *code.co_freevars)
+    ) or any(
+        item is dask or item is dask.array or item is dask.array.Array
+        for value in frame.f_globals.values()
+        for item in (value if type(value) is tuple else (value,))
+    )
 
 
 def call_ufunc(
