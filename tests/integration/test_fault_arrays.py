@@ -5,6 +5,7 @@ import sys
 
 import numpy as np
 import pytest
+import zarr
 
 import reorder as ro
 
@@ -72,3 +73,15 @@ def test_error_without_a_fault_does_not_get_an_older_one(client, monkeypatch):
     sys.last_value = OSError("uncaught in a notebook")
     with pytest.raises(ValueError, match="OSError, was not raised by a task"):
         ro.get_fault()
+
+
+def test_failed_read_does_not_keep_an_array_that_is_dropped_afterwards(any_mode_client, tmp_path):
+    stored = zarr.create_array(tmp_path / "values.zarr", data=np.ones((4, 4)))
+    tripled = ro.from_zarr(tmp_path / "values.zarr") * 3
+    stored[0] = 2
+    with pytest.raises(ro.SourceChangedError):
+        tripled.compute()
+    del tripled
+    gc.collect()
+    any_mode_client.sync(durable=True)
+    assert any_mode_client.list_arrays() == []

@@ -21,7 +21,10 @@ def roll_back(queue: LaunchQueue, history: FaultHistory, failure: Failure) -> Ba
     reason = (
         f"it was rolled back by {fault.error_type} in {describe_launch(origin)}" if origin else fault.message
     )
-    is_array_discarded = any(item.key not in failure.table for item in queue.registers.get_registers())
+    is_array_discarded = any(
+        item.key not in failure.table and item.get_value().origin.operation != "read"
+        for item in queue.registers.get_registers()
+    )
     steps, registers, restored_registers = queue.registers.plan_rollback(failure.table, reason)
     steps += queue.plan_rollback(failure, next_origin.launch_index - 1)
     # The array layer retries a wrong prediction of dtypes, unless its launch has already returned.

@@ -101,8 +101,9 @@ class Session(FrontEnd):
     def _store_derived_arrays(self) -> None:
         """Evaluate the expressions over files, so that their arrays no longer depend on those files."""
         self.waiter.wait_for_level(SyncLevel.OBSERVABLE)
+        unheld_keys = self.faults.get_unheld_keys() | set(self.registers.orphans)
         for register in self.get_registers():
-            if register.key not in self.registers.orphans and is_derived(register.get_value().expression):
+            if register.key not in unheld_keys and is_derived(register.get_value().expression):
                 with self.begin_launch("sync", wait=True) as launch:
                     value = register.get_value()
                     launch.assign(register, launch.evaluate(value.expression, value.tiles))
