@@ -43,3 +43,10 @@ long election, but added 6 s to every silent loss under a writer.
 | `cancel()` took effect after it had raised | It withdraws the cancellation, or completes it if it has happened | Documenting it, as before: a later call then raised for no visible reason |
 | `fault.arrays` lost an array that another object held | The fault watches the live arrays, and revives one when it is dropped. This also removes a garbage collection of up to 90 ms per deferred error | Pinning them all, which hides their drops from the next fault ([audit](audit-of-recomputation.md)). Guessing from variable names which array was rebound |
 | `get_fault()` returned an older fault | It raises if the error being handled, or a notebook's last one, is newer and has none | Raising after a `NameError` too: one typing mistake would hide the fault |
+
+## A refusal is no proof of exit
+
+The first version ended a lease when the node refused a connection, so that a crash cost effects no wait. The audit put a firewall that
+answers with resets in front of a running node: the replay and the next launch finished in 0.4 s, and the old task overwrote their file 2 s
+later. User effects now wait out the lease unless the address is a loopback one (5.5 s in that case, and the right file). File writers still
+do not wait, because a late task changes only its staging area or writes the same bytes, and the main job ends in a writer.

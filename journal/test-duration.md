@@ -15,7 +15,9 @@ host, plus about 100 for the installation.
 Profiles showed no single waste. Imports were 57% of the manual's examples and about 30% of a history, because each starts
 interpreters and a cluster.
 
-## Changes
+## Changes in 0.2
+
+The sampling below was replaced in 0.3; see the last section.
 
 | Change | Gain |
 | --- | --- |
@@ -39,3 +41,21 @@ faster than pip, but ignores pip's configuration, which is how sites point to th
 | Python 3.14 and later | Slices are code constants, which `marshal` version 2 refuses: a user function with `tile[:, :2]` failed |
 | A wheel on 3.15 | h5py has no wheel there, so the installation failed |
 | The lowest versions | Before uvloop 0.23, a reset connection failed its link instead of resuming |
+
+## 0.3: the same cases everywhere
+
+Sampling by core count dropped distinct cases, such as fault schedules and pages of the manual, on exactly the machines where nobody
+looked. `make test` now leaves out only tests marked `long`, and `make test-all` runs everything.
+
+Enabling the 28 other schedules and two planted bugs of the audit showed two faults of the harness and none of the system:
+
+- A round of `single_failures` injected nothing if the runahead fork ended between the look-up and the kill. It now kills an executor.
+- One planted bug is detected as a lost array (P4), a label that the test did not accept.
+
+A third failure looked like a hang of `connect`. The checkout had changed between the start of the cluster and the client's import.
+
+## The soak's growth
+
+Nodes and the driver gained 3 to 4 MB in 30 minutes. `tracemalloc` over two periods of 30 cycles shows that both are bounded buffers that
+fill slowly. The driver gains 2.3 MB per period for its timeline, which keeps 10,000 launches and gets about 3,850 per period. A node
+gains 0.9 MB in the first period and 0.18 MB in the second, for the `lru_cache`s of grids and the decoded stages that they hold.
