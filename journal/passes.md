@@ -16,9 +16,33 @@ larger than the cluster's memory plus disk, the shuffled array can be stored now
 Passes were chosen. A rechunk that takes at most a third of the free capacity is still stored at its line.
 
 Slabs follow the C order of the tiles, and each pass runs its tiles under their indices in the whole loop. The first error
-is therefore that of the least failing tile, and `block_id` and the fault's slices are those of one launch. The results are
-joined by a concatenation, and no array changes until the last pass has ended. Output that earlier passes printed has
-been shown by then, which one launch would have withheld.
+is therefore that of the least failing tile, and `block_id` and the fault's slices are those of one launch.
+
+## Passes inside one launch
+
+Each pass was first a launch of its own. A retry then adopted none of the 50 tiles of a fit that failed in its last tile,
+`find_failures` saw one pass, and earlier passes had printed before a later one failed. Only functions and writers had passes.
+
+| Option | Verdict |
+| --- | --- |
+| One entry with several sequence numbers | Rejected on paper: the window, the fault keys and the nodes' result cache all identify a launch by one number |
+| One stage whose blocks wait for their pass's buffer | Rejected on paper: nodes admit tasks in stage order, so buffers that wait for a later stage can deadlock |
+| Stages that write ranges of one version's blocks | Rejected: consecutive blocks share a shard, so a pass would run on one node |
+| Ordinary stages, ordered by data | Chosen. A one-block barrier reads one element of each block of a pass. The release of its buffers and the next buffers read that barrier. The driver needed no change, and a node one kind of task |
+
+The retry now adopts 47 of the 50 tiles, as it does when the archive fits. The planner rewrites any stage when its launch
+ends, so reductions, gathers and kernels inside expressions have passes too, and a buffer can have passes of its own.
+
+Wrong guesses, on the main job at a quarter of its archive's size, or at full size where noted:
+
+- A contraction streamed a lazy rechunk by its tiles, and read the archive 512 times. By file chunks it reads it 3 times.
+- An uncompressed chunk was read whole in each of 32 passes. With one read per time step, a sweep of the full archive reads
+  2.1 times its size instead of 32, and takes 17 CPU-s instead of 39.
+- A reduction in passes first used blocks of one tile. Its partial states took 55 MB, the whole budget, so nothing was buffered.
+  I then sized its blocks by the free storage. That made the order of a sum depend on it, and a predicted reduction never
+  matched the real one. They now follow the size of an executor.
+- An error of an elementwise function was raised by the buffer, in the file's chunks. Such a function now stays in its stage.
+- Writers were given an output without elements, which no barrier can read, and lost their buffers. They now get a marker.
 
 ## Changes
 

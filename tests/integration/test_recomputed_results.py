@@ -14,7 +14,7 @@ from reorder.demo.job import run_job
 from reorder.demo.timing import StepTimer
 from reorder.demo.verification import Outputs, compute_expected_outputs, verify_outputs
 from reorder.demo.xarray_job import run_xarray_job
-from reorder.primitives.expressions import iterate_nodes
+from reorder.primitives.expressions import iterate_nodes, measure_expression
 from tests.array_support import assert_same, get_stored_bytes
 from tests.capacity_support import (
     SERIES_CHUNKS,
@@ -274,3 +274,17 @@ def test_arithmetic_that_can_fail_is_checked_at_its_line(shared_cluster, tmp_pat
             result = 1 / array
             result *= 2
         assert_same(result, 2 / VALUES, 1e-12)
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("boundary", ["periodic", "nearest"])
+def test_description_of_a_loop_of_stencils_grows_linearly(client, series, boundary):
+    expected, term_counts = VALUES, []
+    for _ in range(5):
+        series = series.map_overlap(lambda tile: np.roll(tile, 1, axis=1), (0, 1, 1), boundary, dtype=float)
+        expected = np.concatenate(
+            [expected[:, -1:] if boundary == "periodic" else expected[:, :1], expected[:, :-1]], axis=1
+        )
+        term_counts.append(measure_expression(series.get_expression()).term_count)
+    assert len(set(np.diff(term_counts))) == 1
+    assert_same(series.max(axis=0), expected.max(axis=0))

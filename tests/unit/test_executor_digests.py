@@ -1,7 +1,8 @@
 import numpy as np
 import pytest
 
-from reorder.executor.digests import OutputHasher, compute_digest
+from reorder.executor.digests import OutputHasher
+from reorder.primitives.digests import compute_digest
 from reorder.primitives.execution import PROGRESS_BYTES, BlockRun, PartReader
 from reorder.primitives.expressions import Stored
 from reorder.primitives.payload import pack_object

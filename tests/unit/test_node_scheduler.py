@@ -9,9 +9,9 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from reorder.executor.digests import compute_digest
 from reorder.node.scheduling.actions import ExecutorExited, PeerMessage
 from reorder.node.scheduling.subtasks import find_subtask_ranges
+from reorder.primitives.digests import compute_digest
 from reorder.protocol.grid import get_region_slices
 from reorder.protocol.messages import DefinePayloads, FaultKind, Free, Squash
 from reorder.protocol.stealing import WorkOffer, WorkResult

@@ -6,7 +6,7 @@ from typing import Any
 from numpy.typing import NDArray
 from xxhash import xxh3_64
 
-from reorder.primitives.digests import compute_digest as compute_digest
+from reorder.primitives.digests import compute_digest
 from reorder.protocol.messages import DIGEST_MODULUS
 
 MIN_STREAMED_BYTES = 1 << 19

@@ -3,7 +3,7 @@
 from typing import Any
 
 from reorder.executor.capture import OutputCapture
-from reorder.executor.digests import compute_digest
+from reorder.primitives.digests import compute_digest
 from reorder.primitives.execution import BlockRun, sent_results
 from reorder.user_code.classification import CodeManifest
 from reorder.user_code.code_loading import isolate_modules

@@ -22,10 +22,10 @@ from xxhash import xxh3_64_intdigest
 
 from reorder.errors import SourceChangedError
 from reorder.executor.capture import OutputCapture
-from reorder.executor.digests import compute_digest
 from reorder.executor.kept_generators import has_generator, reject_kept_generator
 from reorder.executor.library_state import LibraryState
 from reorder.executor.messages import TaskRequest
+from reorder.primitives.digests import compute_digest
 from reorder.primitives.execution import BlockRun, FailureHandler, get_user_manifest
 from reorder.primitives.payload import pack_object
 from reorder.primitives.recomputation import make_refusal

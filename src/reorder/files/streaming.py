@@ -9,7 +9,8 @@ from numpy.typing import NDArray
 
 from reorder.array.core.array import Array
 from reorder.array.core.lowering import create_array
-from reorder.array.core.redistribution import choose_read_tiles, iterate_slabs, store_tiles
+from reorder.array.core.redistribution import store_tiles
+from reorder.primitives.buffers import choose_read_tiles, iterate_slabs
 from reorder.primitives.expressions import (
     has_source,
     is_map,

@@ -6,9 +6,9 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from reorder.array.core.redistribution import choose_read_tiles, iterate_slabs
 from reorder.array.core.views import Shape, select_region_expression
 from reorder.driver.frontend.session import Session
+from reorder.primitives.buffers import choose_read_tiles, iterate_slabs
 from reorder.primitives.execution import PartReader
 from reorder.primitives.expressions import (
     Expression,

@@ -6,8 +6,6 @@ from math import prod
 from reorder.array.core.materialization import MaterializationPolicy, get_nbytes
 from reorder.driver.launch import Launch, OutputSpec
 from reorder.primitives.buffers import MIN_FRAGMENT_BYTES, plan_buffer_loop
-from reorder.primitives.buffers import choose_read_tiles as choose_read_tiles
-from reorder.primitives.buffers import iterate_slabs as iterate_slabs
 from reorder.primitives.expressions import Expression, Stored, has_source
 from reorder.primitives.layout import find_layout
 from reorder.primitives.planning import get_output_blocks, plan_tile_loop

@@ -23,11 +23,12 @@ from reorder.array.core.lowering import (
     pack_cached,
     pack_kernel,
 )
-from reorder.array.core.redistribution import choose_read_tiles, get_policy, plan_blocks, store_tiles
+from reorder.array.core.redistribution import get_policy, plan_blocks, store_tiles
 from reorder.array.core.safety import are_numeric, is_safe_cast
 from reorder.array.core.views import ComponentView, Shape, broadcast_shapes
 from reorder.array.core.writing import cast_expression, check_writeable, write_deferred, write_expression
 from reorder.driver.launch import Launch
+from reorder.primitives.buffers import choose_read_tiles
 from reorder.primitives.expressions import (
     Expression,
     Literal,

@@ -5,7 +5,7 @@ from typing import Any
 
 from reorder.array.core.array import Array
 from reorder.array.core.dispatch import implements
-from reorder.array.core.redistribution import iterate_slabs
+from reorder.primitives.buffers import iterate_slabs
 from reorder.primitives.tiling import get_box_region
 from reorder.protocol.grid import get_region_slices
 

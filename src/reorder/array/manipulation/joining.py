@@ -35,11 +35,13 @@ from reorder.array.core.views import (
 from reorder.array.elementwise.functions import store_output
 from reorder.array.manipulation.merged_selections import merge_selections
 from reorder.driver.launch import Launch
-from reorder.primitives.expressions import Concatenate, Expression
+from reorder.primitives.expressions import Concatenate, Expression, iterate_nodes
+from reorder.primitives.recomputation import is_recomputed
 from reorder.primitives.tiling import get_max_chunk, merge_runs
 from reorder.protocol.grid import Grid, encode_chunks, make_regular_chunks
 from reorder.protocol.version import encode_dtype
 
+MAX_INDEXED_PAD_LENGTH = 1 << 16
 _INDEX_PAD_MODES = ("edge", "wrap", "reflect", "symmetric")
 
 
@@ -148,6 +150,7 @@ def pad_expression(
     elif not length:
         raise ValueError(f"can't extend empty axis {axis} using modes other than 'constant' or 'empty'")
     else:
+        edges = []
         for positions in (np.arange(-before, 0), np.arange(length, length + after)):
             if mode == "edge":
                 indices = positions.clip(0, length - 1)
@@ -156,7 +159,11 @@ def pad_expression(
             else:
                 period = 2 * length if mode == "symmetric" else max(1, 2 * length - 2)
                 indices = np.minimum(positions % period, period - (mode == "symmetric") - positions % period)
-            sides.append(take_expression(expression, axis, indices))
+            edges.append(indices)
+        if length <= MAX_INDEXED_PAD_LENGTH and any(map(is_recomputed, iterate_nodes(expression))):
+            # With three occurrences of expression, the description of a loop of stencils grows exponentially.
+            return take_expression(expression, axis, np.concatenate([edges[0], np.arange(length), edges[1]]))
+        sides = [take_expression(expression, axis, indices) for indices in edges]
     return join_expressions([sides[0], expression, sides[1]], axis)
 
 

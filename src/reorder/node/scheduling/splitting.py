@@ -5,7 +5,6 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from reorder.executor.digests import compute_digest
 from reorder.executor.messages import TaskResult, TaskStatus
 from reorder.node.scheduling.costs import choose_subtask_size
 from reorder.node.scheduling.launch import StageCost
@@ -16,6 +15,7 @@ from reorder.node.scheduling.task import (
     Subtask,
     Task,
 )
+from reorder.primitives.digests import compute_digest
 from reorder.primitives.stage import map_tile_ranges
 from reorder.protocol.grid import (
     get_chunk_counts,
