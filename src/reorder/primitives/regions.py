@@ -184,13 +184,21 @@ def split_sparse_region(region: Region, get_source: Callable[[Region], Region], 
 
     if count_source(region) <= max(limit, 3 * prod(get_region_shape(region))):
         return [region]
-    candidates = [
-        [replace_range(region, axis, *span) for span in pairwise((start, (start + stop) // 2, stop))]
-        for axis, (start, stop) in enumerate(region)
-        if stop - start > 1
-    ]
-    halves = min(candidates, key=lambda pieces: sum(map(count_source, pieces)))
-    return [piece for half in halves for piece in split_sparse_region(half, get_source, limit)]
+
+    def halve_axis(axis: int) -> list[Region]:
+        start, stop = region[axis]
+        return [replace_range(region, axis, *span) for span in pairwise((start, (start + stop) // 2, stop))]
+
+    def count_split_source(axis: int) -> tuple[int, int]:
+        """Often no halving gains by itself. The second item is what repeating it on this axis would reach."""
+        start, stop = region[axis]
+        plane = replace_range(region, axis, start, start + 1)
+        return sum(map(count_source, halve_axis(axis))), count_source(plane) * (stop - start)
+
+    axis = min(
+        (axis for axis, (start, stop) in enumerate(region) if stop - start > 1), key=count_split_source
+    )
+    return [piece for half in halve_axis(axis) for piece in split_sparse_region(half, get_source, limit)]
 
 
 @lru_cache(maxsize=16)
