@@ -303,9 +303,7 @@ class Take(_Unary):
         runs = self._group_indices(region)
         prefix: Key = (slice(None),) * self.axis
         parts = (
-            self.base.evaluate(replace_range(region, self.axis, run.start, run.stop), reader)[
-                (*prefix, run.selector)
-            ]
+            self._select_run(self.base.evaluate(replace_range(region, self.axis, *run[:2]), reader), run)
             for run in runs
         )
         if len(runs) == 1:
@@ -314,6 +312,14 @@ class Take(_Unary):
         for run, part in zip(runs, parts, strict=True):
             result[(*prefix, run.positions)] = part
         return result
+
+    def _select_run(self, values: NDArray[Any], run: IndexRun) -> NDArray[Any]:
+        """An index array would put axis first in memory. np.take does not, but copies a strided input."""
+        if not isinstance(run.selector, slice) and (
+            values.flags.c_contiguous or 2 * len(run.selector) >= run.stop - run.start
+        ):
+            return values.take(run.selector, self.axis)
+        return values[(*(slice(None),) * self.axis, run.selector)]
 
 
 class Gather(_Unary):
