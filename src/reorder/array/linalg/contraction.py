@@ -39,6 +39,9 @@ from reorder.protocol.version import Placement
 MAX_STREAMING_INTENSITY = 32
 """Up to this many multiplications per element of the largest operand, moving it costs more than the work."""
 
+MAX_STREAMING_IMBALANCE = 1.4
+"""Above that intensity, it stays only if the busiest executor has at most this multiple of the mean work."""
+
 MIN_STREAMED_SHARES = 4
 """A task reads at least this many times as much of a file as it holds of a partial result."""
 
@@ -57,7 +60,8 @@ def _plan_streaming_loop(
     sizes = get_label_sizes(inputs)
     largest, labels = max(inputs, key=lambda item: prod(item[0].shape))
     work = prod(sizes.values())
-    if work > max(MIN_TASK_MULTIPLICATIONS, MAX_STREAMING_INTENSITY * prod(largest.shape)):
+    is_intense = work > max(MIN_TASK_MULTIPLICATIONS, MAX_STREAMING_INTENSITY * prod(largest.shape))
+    if is_intense and len(inputs) > 2:
         return None
     tiles = largest.tiles
     if has_source(largest.expression):
@@ -72,7 +76,12 @@ def _plan_streaming_loop(
     block_sizes = dict(sizes)
     block_sizes.update(zip(chunks, map(get_max_chunk, blocks), strict=True))
     limit = max(NEGLIGIBLE_ELEMENTS, _count_elements(labels, block_sizes))
-    if has_source(largest.expression):  # A task streams its share of the file, and splits a large result.
+    if is_intense:
+        executor_count = launch.session.cluster_shape.executor_count
+        wave_count = -(-loop.placement.block_count // executor_count)
+        if wave_count * executor_count * prod(block_sizes.values()) > MAX_STREAMING_IMBALANCE * work:
+            return None
+    elif has_source(largest.expression):  # A task streams its share of the file, and splits a large result.
         limit = max(
             limit, prod(largest.shape) // (MIN_STREAMED_SHARES * launch.session.cluster_shape.executor_count)
         )
