@@ -15,12 +15,14 @@ from reorder.primitives.expressions import (
     has_source,
     is_map,
     iterate_nodes,
+    measure_expression,
 )
 from reorder.primitives.expressions.file_reads import count_decoded_elements
 from reorder.primitives.layout import count_leaf_elements
 from reorder.primitives.recomputation import is_recomputed
 from reorder.primitives.remote import reads_remote_source
 from reorder.primitives.stage import Loop, Operand
+from reorder.primitives.stencils import find_stencil_inputs
 from reorder.protocol.grid import (
     Region,
     get_chunk_counts,
@@ -35,6 +37,12 @@ MAX_READ_AMPLIFICATION = 2.0
 
 MAX_KERNEL_AMPLIFICATION = 1.5
 """The same for the runs of a kernel."""
+
+MAX_STENCIL_AMPLIFICATION = 3.0
+"""The same for the input of a stencil. Its neighbors along one axis are usually in the decoded cache."""
+
+MAX_STENCIL_TERMS = 192
+"""A larger expression is faster in the small pieces in which a file is read."""
 
 SAMPLE_BLOCK_COUNT = 7
 MAX_BUFFER_REGIONS = 4
@@ -70,7 +78,7 @@ class SharedReads:
     """The subexpressions of the operands of one loop that an earlier stage should store.
 
     A candidate is a Blockwise, or a largest subexpression that reads a file, has no Blockwise, and is not
-    much larger than what it reads, as sliding windows are.
+    much larger than what it reads, as sliding windows are. A stencil's candidate is what it shifts.
     """
 
     def __init__(
@@ -86,6 +94,7 @@ class SharedReads:
         self._operands = operands
         self._keys: dict[int, Hashable] = {}
         self._interior_ids: set[int] = set()
+        self._stencil_keys: set[Hashable] = set()
         self.nodes: dict[Hashable, Expression] = {}
         """By structure key. One may lie inside another."""
         self.required_keys: set[Hashable] = set()
@@ -95,6 +104,8 @@ class SharedReads:
             is_amplified = not is_streaming and is_operand_amplified(loop, operand)
             if is_amplified or per_tile or has_kernel(expression):
                 self._scan_node(expression, per_tile, is_confined)
+            elif loop.tile_count and has_source(expression):
+                self._scan_stencil(operand, is_streaming)
             if is_amplified and id(expression) not in self._interior_ids:
                 self.nodes[self.get_key(expression)] = expression
         if self._interior_ids and loop.tile_count:
@@ -119,6 +130,29 @@ class SharedReads:
                 self._scan_node(child, is_user_input or is_recomputed(node), is_confined)
         elif is_user_input and reads_remote_source(node):
             self._require_node(node)
+
+    def _scan_stencil(self, operand: Operand, is_streaming: bool) -> None:
+        """Make candidates of the outermost inputs of stencils."""
+        box = self._get_sample_box(self._loop.placement.block_count // 2, is_streaming)
+        found = find_stencil_inputs(operand.expression, operand.get_region(self._loop, box))
+        input_ids = set(map(id, found))
+
+        def scan_node(node: Expression) -> bool:
+            if id(node) in input_ids:
+                self._stencil_keys.add(self.get_key(node))
+            elif any([scan_node(child) for child in node.get_children()]):  # noqa: C419
+                self._interior_ids.add(id(node))
+            return id(node) in input_ids or id(node) in self._interior_ids
+
+        if found and measure_expression(operand.expression).term_count <= MAX_STENCIL_TERMS:
+            scan_node(operand.expression)
+
+    def _get_sample_box(self, block: int, is_streaming: bool) -> Region:
+        """Return the tiles that the task of block evaluates at once."""
+        box = self._loop.get_tile_ranges(block)
+        if not is_streaming:
+            return box
+        return tuple([((start + stop - 1) // 2, (start + stop + 1) // 2) for start, stop in box])
 
     def _require_node(self, node: Expression) -> None:
         self.nodes[self.get_key(node)] = node
@@ -153,10 +187,9 @@ class SharedReads:
         samples = {position * block_count // (2 * SAMPLE_BLOCK_COUNT) for position in positions}
         read_count = loop.tile_count if is_streaming else block_count
         for block in samples:
-            box = loop.get_tile_ranges(block)
-            if is_streaming:
-                box = tuple([((start + stop - 1) // 2, (start + stop + 1) // 2) for start, stop in box])
-            for key, (node, regions) in self._walk_candidates(box).items():
+            for key, (node, regions) in self._walk_candidates(
+                self._get_sample_box(block, is_streaming)
+            ).items():
                 merged = _merge_nearby_regions(regions)
                 # A task decodes a chunk once for all of its reads, but runs a kernel for each.
                 work = sum(
@@ -169,6 +202,7 @@ class SharedReads:
                 merged, (work, size) = _merge_nearby_regions(regions), costs[key]
                 least_work = sum(_count_work(node, region) for region in merged)
                 limit = MAX_KERNEL_AMPLIFICATION if type(node) is Blockwise else MAX_READ_AMPLIFICATION
+                limit = MAX_STENCIL_AMPLIFICATION if key in self._stencil_keys else limit
                 # The first factor is too high for sparse reads, the second for a node that few blocks read.
                 total_work = work * min(sum(map(_count_elements, merged)) / size, read_count / len(samples))
                 if total_work > limit * least_work:
