@@ -201,3 +201,8 @@ def test_bins_beside_another_grouper_are_intervals_as_with_flox(client):
         actual, expected = (item.groupby(groupers).sum() for item in (local.chunk(2), local))
     xr.testing.assert_identical(actual.compute(), expected)
     assert actual.x_bins.dtype == expected.x_bins.dtype
+
+
+def test_map_blocks_keeps_the_tiles_of_a_variable_that_lacks_a_split_dimension(client):
+    dataset = xr.Dataset({"t": (("x", "y"), np.ones((10, 20))), "u": ("x", np.ones(10))}).chunk(x=4, y=5)
+    assert xr.map_blocks(lambda tile: tile + 1, dataset).chunks == dataset.chunks

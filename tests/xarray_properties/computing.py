@@ -2,7 +2,9 @@
 
 import numpy as np
 import xarray as xr
+from xarray.core.duck_array_ops import datetime_to_numeric
 
+import reorder as ro
 from tests.xarray_properties.drawing import NUMERIC_DTYPES, register_property
 from tests.xarray_properties.grouping import draw_dimensions, draw_reduction
 
@@ -134,6 +136,12 @@ def access_dates(draw):
         lambda: dates.dt.strftime("%Y-%j"),
         lambda: (dates.isnull(), durations.count("time"), dates.max("x"), durations.mean("y")),
     )()
+
+
+@register_property("duck_array_ops.py_timedelta_to_float", seed_count=3)
+def convert_cftime_to_numbers(draw):
+    times = xr.date_range("2000", periods=5, freq="7D", calendar=draw.choose("noleap", "360_day")).values
+    return datetime_to_numeric(times if draw.is_reference else ro.asarray(times), datetime_unit="h")
 
 
 @register_property()

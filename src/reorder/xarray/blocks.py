@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 
 from reorder.array.core.array import Array
 from reorder.array.core.blockwise import apply_blockwise
+from reorder.array.core.creation import asarray
 from reorder.array.core.file_stages import launch_stage
 from reorder.array.core.lowering import create_array, find_session, pack_kernel
 from reorder.array.sorting.columnsort import differs_ignoring_nan
@@ -412,7 +413,9 @@ def _drop_repeated_axes(
     if repeated := {item: axis for axis, item in enumerate(stored_dimensions) if item not in dimensions}:
         label = "the result" if name == VALUES_NAME else f"variable {name!r}"
         kernel = pack_kernel(_take_common_values, label, list(map(str, repeated)), tuple(repeated.values()))
+        chunks = [sizes for axis, sizes in enumerate(array.chunks) if axis not in repeated.values()]
         (array,) = apply_blockwise("map_blocks", kernel, [(array, stored_dimensions)], [(kept, array.dtype)])
+        array = asarray(array, chunks=chunks)
     return array.transpose([kept.index(item) for item in dimensions])
 
 

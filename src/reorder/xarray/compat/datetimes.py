@@ -27,6 +27,10 @@ def format_dates(original: Original, values: Any, date_format: str) -> Any:
     return original(_gather_objects(values), date_format)
 
 
+def convert_durations(original: Original, array: Any, datetime_unit: str) -> Any:
+    return original(_gather_objects(array), datetime_unit)
+
+
 def is_mappable(original: Original, values: Any, /) -> bool:
     """Make the dt accessor call the chunk manager's map_blocks, which it otherwise does only for Dask."""
     return type(values) is Array or bool(original(values))
@@ -46,6 +50,7 @@ def get_date_field(original: Original, values: Any, name: str, dtype: Any) -> An
 
 PATCHES = [
     Patch(duck_array_ops, "pandas_isnull", find_missing),
+    Patch(duck_array_ops, "py_timedelta_to_float", convert_durations),
     Patch(accessor_dt, "_index_or_data", get_dates),
     Patch(accessor_dt, "_strftime", format_dates),
     Patch(accessor_dt, "is_duck_dask_array", is_mappable),
