@@ -260,7 +260,7 @@ CONFIGURATION_SOURCE = """
     ANGLE = 0 * math.pi
     OPTIONS = {"levels": {"surface": 0}}
     WEIGHTS = [0]
-    OFFSETS = {"a": 3}
+    OFFSETS = {"version": 3}
     IS_SHIFTED = "REORDER_TEST_SHIFT" in os.environ
     _table = None
     def set_table(table):
@@ -287,7 +287,7 @@ ASSIGNMENTS = {
     "list": lambda module, value: module.WEIGHTS.append(value - sum(module.WEIGHTS)),
     "object": lambda module, value: setattr(module.settings, "level", value),
     "class": lambda module, value: setattr(module.Model, "level", value),
-    "cleared": lambda module, value: module.OFFSETS.clear() if value else module.OFFSETS.update(a=3),
+    "cleared": lambda module, value: module.OFFSETS.clear() if value else module.OFFSETS.update(version=3),
     "flag": lambda module, value: setattr(module, "IS_SHIFTED", bool(value)),
     "array": lambda module, value: module.set_table(np.full(10_000, value) if value else None),
     "function": lambda module, value: setattr(module, "get_offset", lambda: value),

@@ -35,11 +35,11 @@ _SCALAR_TYPES = (NoneType, int, float, complex, np.number, Enum)
 _CONFIGURATION_NAME = re.compile(r"conf|default|option|param|setting", re.IGNORECASE)
 _IMPORT_FLAG_NAME = re.compile(r"has_|have_|available|installed", re.IGNORECASE)
 _PROCESS_NAME = re.compile(
-    r"cache|thread|cpu|(?<!s)core|n_?proc|worker|version|(?<![a-z])(pid|host)|te?mp_?dir"
-    r"|loaded|ready|initiali[sz]ed|started|opened",
-    re.IGNORECASE,
+    r"cache|thread|cpu|(?<!s)core|n_?proc|worker|version|(?<![a-z])(pid|host)|te?mp_?dir", re.IGNORECASE
 )
-"""Such a value describes one process or host."""
+"""Such a global describes one process or host."""
+_INITIALIZATION_NAME = re.compile(r"loaded|ready|initiali[sz]ed|started|opened", re.IGNORECASE)
+"""Such a value describes a resource that another process lacks."""
 
 
 def list_package_modules(module_names: Iterable[str]) -> list[str]:
@@ -121,13 +121,14 @@ def _iterate_values(path: Path, value: Any, package_name: str) -> Iterator[tuple
         return
     value_type, name = type(value), str(path[-1])
     is_configuration = is_configuration_name(name)
-    is_private = name.startswith("__") or (name.startswith("_") and len(path) == 1 and not is_configuration)
-    if value_type is FunctionType or is_private or _PROCESS_NAME.search(name):
+    if value_type is FunctionType or name.startswith("__") or _INITIALIZATION_NAME.search(name):
+        return
+    if len(path) == 1 and (_PROCESS_NAME.search(name) or (name.startswith("_") and not is_configuration)):
         return
     members = _get_own_members(value, package_name)
     if len(members) > MAX_CONTAINER_ITEMS:
         return
-    has_process_state = any(_PROCESS_NAME.search(key) for key in members if type(key) is str)
+    has_process_state = any(_INITIALIZATION_NAME.search(key) for key in members if type(key) is str)
     if is_plain(value) and not has_process_state:
         if len(path) == 1 or not is_empty_container(value):
             yield path, value
