@@ -657,3 +657,12 @@ def test_append_that_raises_because_of_one_request_has_changed_nothing(
         if not has_failed:
             break
     assert 1 < length <= index
+
+
+def test_credentials_of_a_session_reach_the_tasks_and_no_coordinator(url, options):
+    (session := pytest.importorskip("aiobotocore.session").AioSession()).set_credentials("dummy", SECRET)
+    session_options = {"session": session, "endpoint_url": options["endpoint_url"]}
+    ro.to_zarr(ro.asarray(VALUES, chunks=(4, 3)), url, storage_options=session_options)
+    array = ro.from_zarr(url, storage_options=session_options)
+    assert array.sum().item() == VALUES.sum()
+    assert SECRET.encode() not in array.get_expression().source.public_payload.data

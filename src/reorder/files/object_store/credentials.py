@@ -7,7 +7,7 @@ from typing import Any, NoReturn
 import cloudpickle
 from zarr.abc.store import Store
 
-from reorder.files.locations import add_s3_variables
+from reorder.files.object_store.fsspec_clients import make_s3_task_options
 from reorder.primitives.payload import Payload
 from reorder.primitives.public_pickles import MISSING_SOURCE_PICKLE, make_public_pickle, raise_missing_source
 from reorder.primitives.remote import PrivatePayload, RemotePayload, RemoteSourcePickle
@@ -26,7 +26,7 @@ class _SourcePickler(cloudpickle.Pickler):  # type: ignore[misc]
         self.is_remote |= is_store_or_file_system(value)
         if type(value).__module__ == "s3fs.core" and is_store_or_file_system(value):
             function, (*arguments, options) = value.__reduce__()
-            return function, (*arguments, add_s3_variables(options))
+            return function, (*arguments, make_s3_task_options(options))
         return super().reducer_override(value)
 
 

@@ -13,7 +13,7 @@ from zarr.abc.store import ByteRequest, OffsetByteRequest, RangeByteRequest, Suf
 from zarr.storage import FsspecStore
 
 from reorder.files.locations import add_s3_variables, get_protocols, join_key
-from reorder.files.object_store.event_loop import MAX_CONCURRENT_COPIES, run_concurrently
+from reorder.files.object_store.event_loop import MAX_CONCURRENT_COPIES, run_concurrently, wait_for
 from reorder.files.object_store.store_client import ObjectInfo, StoreClient, Upload, make_object_info
 from reorder.primitives.public_pickles import remove_credentials
 
@@ -160,7 +160,7 @@ class S3Client(FsspecClient):
 
     def __getstate__(self) -> dict[str, Any]:
         file_system = self.store.fs
-        if (options := add_s3_variables(file_system.storage_options)) == file_system.storage_options:
+        if (options := make_s3_task_options(file_system.storage_options)) == file_system.storage_options:
             return vars(self)
         file_system = type(file_system)(*file_system.storage_args, **options)
         return {"store": FsspecStore(file_system, self.store.read_only, self.store.path)}
@@ -335,6 +335,23 @@ class S3Client(FsspecClient):
         # Without the permission to abort, only a lifecycle rule of the bucket can free the parts.
         with suppress(FileNotFoundError, PermissionError):
             await self._call_object("abort_multipart_upload", key, UploadId=upload.id)
+
+
+def make_s3_task_options(options: Mapping[str, Any]) -> dict[str, Any]:
+    """Return the options of s3fs for other processes. A session of aiobotocore cannot be unpickled there."""
+    task_options = add_s3_variables(options)
+    if (session := task_options.pop("session", None)) is None:
+        return task_options
+    client_options = dict(options.get("client_kwargs") or {})
+    if region := session.get_config_variable("region"):
+        task_options["client_kwargs"] = {"region_name": region, **client_options}
+    has_credentials = (
+        any(map(options.get, ("anon", "key", "username"))) or "aws_access_key_id" in client_options
+    )
+    if not has_credentials and (credentials := wait_for(session.get_credentials())):
+        frozen = wait_for(credentials.get_frozen_credentials())
+        task_options.update(key=frozen.access_key, secret=frozen.secret_key, token=frozen.token)
+    return task_options
 
 
 def _parse_date(date: datetime | str | None) -> float | None:
