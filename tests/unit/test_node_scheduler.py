@@ -194,9 +194,9 @@ def test_retry_runs_only_the_tiles_that_changed_or_had_not_finished(node):
     values = np.where(VALUES == 3, 30, VALUES)
     output = start_launch(node, 2, node.add_version(3, values, (8,)), 4)
     node.finish_all_tasks()
-    assert (calls, node.read_block(output)) == ([30, 5, 6, 7], (values + 1).tolist())
+    assert (calls, node.read_block(output)) == ([30, 4, 5, 6, 7], (values + 1).tolist())  # 4 is the check.
     assert get_printed_text(node, 2) == "0 1 2 30 4 5 6 7 "
-    assert (node.tree.summaries[2].reused_tile_count, node.tree.summaries[2].tile_count) == (4, 8)
+    assert (node.tree.summaries[2].reused_tile_count, node.tree.summaries[2].tile_count) == (3, 8)
     assert not get_cached_keys(node)
 
 
@@ -204,7 +204,7 @@ def test_tiles_that_printed_in_one_task_run_again_together(node):
     fail_slow_launch(node)
     start_launch(node, 2, node.add_version(3, np.where(VALUES == 1, 10, VALUES), (8,)), 4)
     node.finish_all_tasks()
-    assert (calls, get_printed_text(node, 2)) == ([0, 10, 5, 6, 7], "0 10 2 3 4 5 6 7 ")
+    assert (calls, get_printed_text(node, 2)) == ([0, 10, 2, 5, 6, 7], "0 10 2 3 4 5 6 7 ")  # 2 is the check.
 
 
 @pytest.mark.parametrize("cause", ["full store", "expiry", "other driver"])
@@ -285,7 +285,7 @@ def test_launch_that_runs_to_its_end_reports_every_tile_and_keeps_the_others(nod
     calls.clear()
     output = start_launch(node, 2, node.add_version(3, VALUES, (8,)), 4)
     node.finish_all_tasks()
-    assert (calls, node.read_block(output)) == ([0, 3, 6], EXPECTED)
+    assert (calls, node.read_block(output)) == ([0, 1, 3, 6], EXPECTED)  # 1 is the check.
 
 
 @pytest.fixture
