@@ -76,3 +76,34 @@ merge: their states are ragged, with one row per group and block, which a regula
 
 `Map` and `Formula` became `Elementwise`. A single function for the running launch keeps its direct call, because the strips
 and the condition log of a formula are overhead for a small task.
+
+## Beside Dask (M5)
+
+`large_archive --cores 2 --nodes 2 --layout steps --analysis NAME --systems SYSTEM --rounds 1 --warmups 0`, and `--layout series`.
+The Blosc archives in `/dev/shm` have 4.8 GB with one time step per chunk, and 6.1 GB with chunks of one year. Nodes and Dask's
+workers have 512 MiB each, and Dask may spill without a limit. Sixteen such runs shared a quiet AMD EPYC machine of 32 cores, each
+on its own two. Times are median seconds of three, with `reorder`'s worst and Dask's best in parentheses. A dash means that the
+process did not finish in 120 s, start-up included.
+
+| Analysis | Steps | Reads | Dask | Years | Reads | Dask |
+| --- | --- | --- | --- | --- | --- | --- |
+| `rolling` | 9.9 (10.4) | 1.0 | - | 7.5 (7.9) | 1.8 | - |
+| `cumsum` | 8.0 (9.0) | 3.0 | 68.1 (67.7) | 3.8 (4.0) | 1.0 | 39.3 (37.8) |
+| `ffill` | 13.8 (15.7) | 3.0 | - | 7.8 (8.9) | 1.0 | 53.7 (51.5) |
+| `interp-nearest` | 4.6 (4.6) | 1.0 | - | 2.9 (3.1) | 1.0 | 61.1 (61.1) |
+| `interp-cubic` | 58.1 (58.1) | 17 | - | 53.6 (55.9) | 2.5 | 104 (96.0); one of three did not finish |
+| `interpolate-na` | 38.7 (43.7) | 17 | - | 33.5 (36.2) | 2.5 | 77.6 (68.0) |
+| `resample` | 3.3 (3.5) | 1.0 | - | 4.2 (4.5) | 1.0 | 42.6 (41.6) |
+| `rfft` | 26.5 (29.5) | 12 | - | 15.9 (18.0) | 1.0 | 66.0 (63.7) |
+| `digitize` | 15.6 (15.6) | 1.0 | 49.5 (47.2) | 17.5 (17.9) | 1.0 | 32.7 (30.4) |
+| `five-day-rain` | 25.2 (27.1) | 2.0 | - | 18.7 (21.4) | 2.5 | - |
+| `dry-spells` | - | | - | `UnrepeatableResultError` | | - |
+
+Dask was not measured with more memory, where it may be much faster.
+
+A first attempt gave Dask's workers the allocator settings of the other benchmarks, which keep freed memory. They then sat at
+430 MB of their 512 MiB, so workers with a limit now return it, as they do under a nanny.
+
+`digitize` on chunks of one year misses 2x Dask, with 1.9x. Dry spells miss altogether. With one step per chunk they complete on
+the small archive above, in 35 s, but not within the limit here. With chunks of one year, xclim calls a Numba function whose task
+is judged to have an external effect, so its result cannot be computed again.
