@@ -42,29 +42,40 @@ What these runs found:
 - `.chunk()` of a pint quantity dropped its units.
 - `rolling.reduce` pads booleans with NaN, which makes Python objects, and those were gathered.
 
+For 0.3 the indicators ran again, on xclim 1.0.2, from a Zarr store: the standard calendar with chunks of time, and `noleap`
+with chunks of time and space. Of 412, 41 had no NumPy reference with the generated inputs, and `wind_power_potential` fails
+with Dask. The other 370 equal NumPy's result in both, except `fire_season` with chunks that split a year, where xclim gives
+Dask the same 144 differing values.
+
 ## xarray's own tests
 
-The suite of xarray 2026.12 ran outside the repository, with a client connected, on the 7,069 tests whose source or
-parameters mention chunks or Dask. A plugin made the tests' checks for a Dask array or a `Delayed` accept `reorder`'s types, and
-ignored the wording of expected errors.
+The modules of xarray 2026.12 for its data structures, computation, coding, Dask, and the Zarr and NetCDF4 backends ran outside
+the repository, on a two-node cluster with `min_block_elements=1`, with at most 60 parameter sets per function.
 
-| Tests | Count |
+| Tests that use chunks | Count |
 | --- | --- |
-| Create no `reorder` array and pass, are skipped, or also fail without a client | 3,182 |
-| **Pass** | **3,602** |
-| **Fail** | **14** |
-| Excluded: assert that an array of Python objects is chunked | 169 |
-| Excluded: expect an error or a warning for something that `reorder` can do, such as writing unaligned chunks | 57 |
-| Excluded: inspect Dask's graph, names, configuration or data frames, or count calls in the client | 37 |
-| Excluded: expect that an error or a read happens only at `compute` | 8 |
+| **Pass** | **2,639 of 2,668 (98.9%)** |
+| Expect an error for a call that works here: unaligned regions (8), split core dimensions (3), unequal or rectilinear chunks (3) | 14 |
+| Append under other labels than the store has, which we reject because it relabels the old values | 8 |
+| Pass masked arrays | 3 |
+| Mock the class of in-memory stores, which the staging area also uses | 2 |
+| Encode NaT as `int16` outside a writer, which raises `OverflowError` | 1 |
+| Expect Dask's tiles for `chunk("16B")` | 1 |
+| Excluded: create no array, or test Dask's graph, laziness, messages, limitations or chunked cftime | 1,082 |
+| Skipped | 180 |
 
-That is 99.6% of the applicable tests, and 92.7% without any exclusion. The 57, and 156 of the 169, pass when the one
-assertion is relaxed, so their values were checked too. No test shows a wrong value. Of the 42 tests of `map_blocks`, 40 pass, and two
-expect it to reject unequal chunks, which `reorder` unifies.
+The target was 99%, three tests more. Each remaining group needs a working call to be refused, or a guard against wrong values
+to go. Pickling an array by value fixed 23 tests. Inferring the dtype of xarray's time encoders fixed the `int16` test, but gave
+`int64` for a declared `int32` in 12 others, and was dropped.
 
-Of the 14, seven pickle an array. Two expect lazy group codes, and one each: a rejection of unequal chunks by `map_blocks`,
-the tiles of `rolling.count`, Bottleneck's dtype for the median of `int8`, file closers that survive `dask.compute`, and
-the encoding of NaT as `int16` outside a writer, which raises `OverflowError`.
+A second run repeated each call of xarray's NumPy tests on chunked copies, with at most 16 parameter sets: 3,066 of 3,087
+pass (99.3%), and 1,430 create no array or differ with Dask too. No value differs.
+
+| Failures | Reason |
+| --- | --- |
+| 16 | `rolling.reduce` of booleans gives `float64`, not Python objects. Objects would gather the input of xclim's run lengths |
+| 1 | A decoded duration has the unit that NumPy's has after loading, not the one that it declares before |
+| 4 | `.str.partition` and `rpartition` of some strings raise `TypeError`, because xarray's function captures the array |
 
 ## Speed
 
@@ -79,3 +90,15 @@ three alternating runs after a first:
 The first call of xsdba is slower than Dask's, 26 s against 18 s. Its import lets Numba probe a cache directory, an effect
 that ends the confined executors, and their successors import the other libraries again: that round was the worst for xgcm
 and xskillscore.
+
+CPU seconds of the client and all servers for five calls of each library on 12 MB, on two nodes of one executor. The versions
+ran at the same time, at a load of about 35:
+
+| Version | All five rounds, three runs | The fifth round |
+| --- | --- | --- |
+| 0.2 | 105, 85, 75 | 7.1, 5.7, 6.2 |
+| 0.3 | 107, 91, 88 | 8.1, 6.5, 6.5 |
+
+Imports and Numba's compilation in replaced executors dominate the totals. The warm round costs 5 to 13% more, which has not been
+profiled. A function that calls xclim's unit conversion costs one more import (8 s) at its second launch. The check of
+libraries' settings was suspected, but 0.2 has the same cost, and no setting of xclim changes.
