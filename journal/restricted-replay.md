@@ -34,14 +34,22 @@ during the recovery breaks it, if no task has yet reported the unverified read.
 | --- | --- | --- | --- |
 | 16 machines of 4 cores, 4 GB in 2,392 tiles | 10 | 1.26x, 1.44x | 1.03x, 1.25x |
 | One loaded host, 16 nodes on 8 cores, 1 GB in 598 tiles | 5 | 1.19x, 1.23x | 1.04x, 1.31x |
+| One loaded host, 16 nodes on 4 cores, 0.5 GB in 598 tiles | 10 | 1.09x, 1.76x | 1.03x, 1.11x |
+| The same with `--full-replay` | 5 | 1.70x, 2.02x | 1.48x, 1.49x |
 
-R4's bytes are met. Its time is met in the median and missed in the worst case. On the one host the listing took 20 to
-30 ms and the plan 10 to 13 ms of CPU, about 70 microseconds per block that it follows. Of a replay of 0.5 to 0.8 s, the
-first 0.25 to 0.4 s read the archive again and shuffled the lost part. That is the next thing to remove, by keeping a
-shuffle's inputs as evictable blocks; it would cost up to one more copy of the data in memory. After a kill, 8 nodes
-also have 9 blocks for 4 executors, which is three waves instead of two.
+R4's bytes are met. Its time is met in the median and missed in the worst case. On 4 cores, two of ten runs took over
+1.35x; their shuffles, which preceded the kill, were already twice as slow, so the host's load had a part in that. There
+the tasks were 1.04x in the median and 1.13x at worst, against 1.53x and 1.70x with the full replay. On 8 cores the
+listing took 20 to 30 ms and the plan 10 to 13 ms of CPU, about 70 microseconds per block that it follows. Of a replay
+of 0.5 to 0.8 s, the first 0.25 to 0.4 s read the archive again and shuffled the lost part. That is the next thing to
+remove, by keeping a shuffle's inputs as evictable blocks; it would cost up to one more copy of the data in memory.
+After a kill, 8 nodes also have 9 blocks for 4 executors, which is three waves instead of two.
 
-Not measured: R5, M1's tiles on separate machines, and the undisturbed job against a build without the digests.
+The undisturbed cost is below the noise of that host. With and without the digests, the kept reductions and the records of
+finished tasks, alternately and six runs each, the main job at 1 GB took 11.6 to 16.5 and 13.6 to 15.8 CPU seconds in all
+processes, and 500 small launches 0.84 to 1.21 and 0.87 to 1.33. A difference of less than about 10% would not show.
+
+Not measured: R5, and M1's tiles.
 
 ## When to force a cut
 
