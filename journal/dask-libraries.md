@@ -99,6 +99,9 @@ ran at the same time, at a load of about 35:
 | 0.2 | 105, 85, 75 | 7.1, 5.7, 6.2 |
 | 0.3 | 107, 91, 88 | 8.1, 6.5, 6.5 |
 
-Imports and Numba's compilation in replaced executors dominate the totals. The warm round costs 5 to 13% more, which has not been
-profiled. A function that calls xclim's unit conversion costs one more import (8 s) at its second launch. The check of
+Imports and Numba's compilation in replaced executors dominate the totals. The warm round costs 5 to 13% more. Over 40 warm
+calls of xgcm, pint and xrft, the client took 10 to 23 ms more per call and the nodes 3 ms less to 9 ms more. That is about the
+cost per `open_zarr` of the [deleted reader of coordinates](xarray-patches.md#patches-for-speed-alone), the likely cause.
+
+A function that calls xclim's unit conversion costs one more import (8 s) at its second launch. The check of
 libraries' settings was suspected, but 0.2 has the same cost, and no setting of xclim changes.
