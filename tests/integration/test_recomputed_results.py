@@ -1,6 +1,7 @@
 """A fallible launch whose result does not fit runs at its line, and its consumers compute it again."""
 
 import os
+import runpy
 import warnings
 
 import numpy as np
@@ -288,3 +289,24 @@ def test_description_of_a_loop_of_stencils_grows_linearly(client, series, bounda
         term_counts.append(measure_expression(series.get_expression()).term_count)
     assert len(set(np.diff(term_counts))) == 1
     assert_same(series.max(axis=0), expected.max(axis=0))
+
+
+def test_making_a_directory_is_an_effect_only_if_it_is_missing(series, tmp_path):
+    def make_directory(tile, path):
+        path.mkdir(exist_ok=True)
+        return tile
+
+    assert_same(series.map_blocks(make_directory, tmp_path, dtype=float).max(axis=0), VALUES.max(axis=0))
+    with pytest.raises(ro.UnrepeatableResultError):
+        series.map_blocks(make_directory, tmp_path / "missing", dtype=float)
+    assert not (tmp_path / "missing").exists()
+
+
+@pytest.mark.long
+def test_cache_of_numba_is_not_an_effect(series, tmp_path):
+    pytest.importorskip("numba")
+    path = tmp_path / "compiled.py"
+    path.write_text("import numba\n\n@numba.njit(cache=True)\ndef double(tile):\n    return 2 * tile\n")
+    result = series.map_blocks(lambda tile: runpy.run_path(str(path))["double"](tile), dtype=float)
+    assert_same(result[:, 0, 0], 2 * VALUES[:, 0, 0])
+    assert not (tmp_path / "__pycache__").exists()

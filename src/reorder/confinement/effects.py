@@ -1,11 +1,13 @@
 """Confines an executor, so that a speculative task dies with SIGSYS before its first external effect."""
 
+import errno
 import fcntl
 import os
 import platform
 import resource
 import socket
 import sys
+from typing import Any
 
 from reorder.confinement.filters import (
     allow_calls,
@@ -15,6 +17,7 @@ from reorder.confinement.filters import (
     is_confinement_available,
     match_int,
 )
+from reorder.confinement.numba_cache import make_numba_cache_read_only
 
 __all__ = ["confine_executor", "is_confinement_available"]
 
@@ -36,6 +39,16 @@ _PROCESS_CALLS_X86_64 = "alarm pause"
 _SOCKET_TYPE_MASK = 0xF
 
 
+_mkdir = os.mkdir
+
+
+def _make_missing_directory(path: Any, mode: int = 0o777, *, dir_fd: int | None = None) -> None:
+    """os.mkdir without the system call if path exists. Importing matplotlib makes such a call."""
+    if os.access(path, os.F_OK, dir_fd=dir_fd):
+        raise FileExistsError(errno.EEXIST, os.strerror(errno.EEXIST), os.fspath(path))
+    _mkdir(path, mode, dir_fd=dir_fd)
+
+
 def confine_executor() -> None:
     """Irreversibly confine all threads of this process. Requires is_confinement_available().
 
@@ -46,6 +59,8 @@ def confine_executor() -> None:
     # Otherwise urllib3, which rasterio and many others import, binds a socket on import to probe for IPv6.
     # A task that really connects is stopped either way, and runs again in a process that is not confined.
     socket.has_ipv6 = False
+    os.mkdir = _make_missing_directory
+    make_numba_cache_read_only()
     call_filter = build_base_filter()
     allow_calls(call_filter, _DESCRIPTOR_CALLS, _DESCRIPTOR_CALLS_X86_64)
     allow_calls(call_filter, _PROCESS_CALLS, _PROCESS_CALLS_X86_64)
