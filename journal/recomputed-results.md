@@ -59,17 +59,31 @@ Runs per tile are those of the stencil and of each filter. The xarray version's 
 | Capacity | Array version | Reads | Runs per tile | xarray version | Reads | Runs per tile | Dask |
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | 9 | 17.8 s | 1.0 | 1, 1 | 21.0 s | 1.0 | 1 | 27.2 s |
-| 6 | 17.9 s | 3.7 | 1, 1 | 24.2 s | 3.7 | 2 at most | Not run |
+| 6 | 17.9 s | 3.7 | 1, 1 | 24.2 s | 3.7 | 2 at most | 32.7 s |
 | 3 | 37.9 s | 8.2 | 4.8, 3 | 29.8 s | 7.9 | 2 | Stopped after 60 s |
-| 1 | 60.7 s | 9.1 | 4.8, 3 | 34.1 s | 8.4 | 2 | Not run |
-| 0.25 | 70.5 s | 17.1 | 4.8, 3 | 46.8 s | 10.7 | 2 | Stopped after 60 s |
+| 1 | 60.7 s | 9.1 | 4.8, 3 | 34.1 s | 8.4 | 2 | Stopped after 110 s |
+| 0.25 | 70.5 s | 17.1 | 4.8, 3 | 46.8 s | 10.7 | 2 | Stopped after 110 s |
 
 The array version misses M7 at capacity 3, with 2.1 times the time at 9 against 1.5. One copy of the data may then take 1.04
-times the archive, so no result is stored, and the second sum and the writer each run the whole chain again. At 0.25 Dask was
-stopped before `reorder`'s own time, so that row does not compare them.
+times the archive, so no result is stored, and the second sum and the writer each run the whole chain again.
+
+`python -m benchmarks.large_archive --nodes 2 --cores 2 --memory-mib 384 --rounds 1 --warmups 0`, with a Blosc archive of 3.8 GB.
+Each figure is one verified run on two cores that other work shared. Dask has the same memory limit, at which its workers
+pause and spill, so the ratios overstate the gap to a Dask with enough memory.
+
+| Analysis | One time step per chunk | Dask | Chunks of a year | Dask |
+| --- | --- | --- | --- | --- |
+| `apply_ufunc`, then a mean | 6.0 s | 57.7 s | 6.5 s, one read | 29.4 s |
+| `map_blocks`, then a mean | 11.6 s | 71.3 s | 8.1 s, one read | 30.2 s |
+| Detrending, then `to_zarr` | 67.3 s | Stopped after about 6 minutes | 37.4 s, 4.7 reads | 65.0 s |
+| The same in deferred mode | 42.4 s | | 28.9 s, 2.3 reads | 68.3 s |
 
 ## Left
 
+- xclim's `maximum_consecutive_dry_days` on chunks of a year is refused as having effects if its result does not fit. Two causes
+  in its imports are gone: `mkdir` of an existing directory, and Numba's probe of its cache. A third remains: compiled code
+  calls `socket(AF_UNIX)` while `numpy_groupies` is imported. It is not the lookup of the user. Next: let the unconfined
+  executor only import the function's modules, and confine a fork of it.
 - A loop of `x = x - f(x)` doubles its description per line, and was refused before 14 lines. Expressions are trees.
 - A Boolean selection from such a result ran the function 24 times per tile in a small test, once per time step.
 - The processor level is not pinned for a live result. A node that lowers it can cause `RecomputationError`.
