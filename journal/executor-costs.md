@@ -50,3 +50,22 @@ Three alternating runs on the quiet machine, in seconds. Polling is part of the 
 | T3, deferred | 0.097, 0.091, 0.094 | 0.108, 0.102, 0.096 |
 | `precision_cost --nodes 8 --workload short`, precise | 0.49, 0.51, 0.49 | 0.57, 0.56, 0.58 |
 | The same, deferred | 0.39, 0.37, 0.37 | 0.51, 0.51, 0.50 |
+
+## Calls per small launch, against release 0.1
+
+Python calls from cProfile, on 4 nodes of one executor with 8 tiles each, over 600 launches. CPU time on the shared host
+varied twofold between equal runs, so only counts are given. A node's count depends on how many launches share a packet.
+
+| Loop | Role | 7cd7d75 | Before | After |
+| --- | --- | --- | --- | --- |
+@@TABLE@@
+
+- A function with further arguments, or with `block_id`, is wrapped in an adapter that had no cache key. The caller pickled
+  and classified it at each launch, and an executor twice per task to compare its state. The adapter now has a key, and its
+  numbers travel beside the cached pickle, so a loop counter no longer changes what is pickled.
+- An executor collected garbage and read its memory use after every task. It now does so after each 2 ms of tasks.
+- A node skips the steps for resumption, migration, expected digests and splitting when none applies. The rest of its
+  increase is spread over about 150 functions of one or two calls each.
+- Wrong guess: more system calls. `strace` counts about 7 per task in a node and 7 in an executor, in both versions.
+- Left: an executor still pickles a function that is not stateless once per task with new arguments, because the key
+  contains the identity of its globals. Comparing keys instead of pickles would save about 500 calls.

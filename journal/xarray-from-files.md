@@ -143,6 +143,36 @@ Large size, on a shared machine at a load average of 40 to 100, so bytes are mor
 | A mean under a fixed mask builds no mask | One chunk | 1.7 ms | 0.75 ms, and 0.2 ms more under a changing mask |
 | Tasks write NetCDF-4 (quiet cores) | `to_netcdf` | 3.2 s | 0.35 s |
 
+## Other chunks and other styles
+
+The benchmark's archive is chunked by time only, so no stencil crosses a chunk. Twenty-five further analyses, written without
+regard to the implementation, ran on it and on a copy in chunks of 200 x 60 x 90 (145 MB on disk), with 2 hosts of 2 executors.
+The host had a load average of 35 to 50, and each figure is from one or two runs, so bytes are more reliable than CPU seconds.
+Every result in the table equals NumPy's. A plain mean takes 1.2 to 2.3 CPU-s there, of which two thirds are Zstandard.
+
+| Change | Analysis | Before | After | Dask |
+| --- | --- | --- | --- | --- |
+| A sparse reshape breaks ties by what an axis can reach | Percentile by day of year through `unstack`, as xclim does it | Still planning after 400 s: 3,840 pieces per tile | 4.7 CPU-s, 4 pieces | 64 CPU-s |
+| A stencil buffers a source that it would decode over 3 times | Five points by `shift`, then a mean over time | 599 MB read, 4.8 CPU-s | 145 MB, 3.2 CPU-s, but 182 MB sent | |
+| The same | Five points by slices, then a spatial mean | 593 MB read, 3.4 to 4.1 CPU-s | 145 MB, 2.0 CPU-s | |
+| The same, in a stage that stores its result | Four iterations by `roll` | 7,193 MB read, 73 to 89 CPU-s | 1,525 MB, 48 CPU-s | |
+| A stored array plus a large file expression is stored | The same | 1,525 MB read, 48 CPU-s | 1,090 MB, 27 CPU-s | |
+| The same | The same, chunked by time | 886 MB read, 38 CPU-s | 443 MB, 17 CPU-s | |
+| A balanced product streams at any intensity | Regridding by two matrices | 252 MB sent, 3.0 to 3.8 CPU-s | Nothing sent, 3.7 CPU-s | 3.4 to 3.9 CPU-s |
+| `np.take` keeps C order | `interp` to a finer grid | 3.1 to 3.5 CPU-s | 2.6 CPU-s | 4.7 CPU-s |
+
+What did not work, or was left:
+
+- Buffering each inner stencil of an iteration would do the least work. But a slice is pushed through a formula to its source,
+  so the inner stencil is no shared node, and the second iteration still evaluates it five times. Storing an array when
+  it is first shifted needs a hook that xarray's `roll` and `shift`, which slice and join, do not offer.
+- `map_overlap` with a periodic boundary reads 3.5 times the file on a grid of 3 x 4 chunks, and a 3 x 3 rolling mean 2.3 times.
+- The `zstandard` package decodes a chunk in 9.7 and 23.3 ms, against 10.7 and 24.5 ms in numcodecs (medians of 40, two
+  variables), and encodes no faster. That does not pay for a dependency. A first sample of nine had suggested 24%.
+- A rechunk to a store (7 to 9 CPU-s, Dask 9.5 to 13) spends half of its samples in the encoder. It also copies its 361 MB
+  to the backups, because a store is published only after the program has committed.
+- Regional means, a stencil within chunks and `interp` to a coarser grid take no more CPU than the plain mean, within the noise.
+
 ## Mistakes in the comparison
 
 - `xr.dot` does not call BLAS in Dask unless opt_einsum is installed or `optimize=True` is passed. The matrix product

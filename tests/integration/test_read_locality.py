@@ -9,6 +9,7 @@ from reorder.primitives.regions import get_reshape_source, split_reshape_region
 from reorder.protocol.grid import get_region_shape
 
 SHAPE, CHUNKS = (24, 60, 80), (6, 10, 10)
+DIMENSIONS = ("time", "lat", "lon")
 
 
 @pytest.fixture
@@ -18,7 +19,7 @@ def values():
 
 @pytest.fixture
 def store_path(tmp_path, values):
-    dataset = xr.Dataset({"t": (("time", "lat", "lon"), values)})
+    dataset = xr.Dataset({"t": (DIMENSIONS, values)})
     dataset.to_zarr(tmp_path / "t.zarr", encoding={"t": {"chunks": CHUNKS}}, consolidated=False)
     return tmp_path / "t.zarr"
 
@@ -57,3 +58,13 @@ def test_a_product_with_a_small_wide_matrix_equals_numpy(client, store_path, val
     np.testing.assert_allclose(np.asarray(t @ weights), values @ weights, atol=1e-12)
     stored = ro.asarray(values, chunks=(1, *SHAPE[1:]))
     np.testing.assert_allclose(np.asarray(stored @ weights), values @ weights, atol=1e-12)
+
+
+def test_an_iterated_stencil_stops_reading_its_file(client, store_path, values):
+    actual, expected = xr.open_zarr(store_path, consolidated=False).t, xr.DataArray(values, dims=DIMENSIONS)
+    for _ in range(3):
+        actual, expected = add_rolled(actual), add_rolled(expected)
+    client.sync()
+    before = client.get_stats()["bytes_read"]
+    np.testing.assert_allclose(add_rolled(actual).values, add_rolled(expected), atol=1e-9)
+    assert client.get_stats()["bytes_read"] == before

@@ -15,7 +15,6 @@ from reorder.primitives.expressions import (
     has_source,
     is_map,
     iterate_nodes,
-    measure_expression,
 )
 from reorder.primitives.expressions.file_reads import count_decoded_elements
 from reorder.primitives.layout import count_leaf_elements
@@ -40,9 +39,6 @@ MAX_KERNEL_AMPLIFICATION = 1.5
 
 MAX_STENCIL_AMPLIFICATION = 3.0
 """The same for the input of a stencil. Its neighbors along one axis are usually in the decoded cache."""
-
-MAX_STENCIL_TERMS = 192
-"""A larger expression is faster in the small pieces in which a file is read."""
 
 SAMPLE_BLOCK_COUNT = 7
 MAX_BUFFER_REGIONS = 4
@@ -105,11 +101,12 @@ class SharedReads:
             if is_amplified or per_tile or has_kernel(expression):
                 self._scan_node(expression, per_tile, is_confined)
             elif loop.tile_count and has_source(expression):
-                self._scan_stencil(operand, is_streaming)
+                self._scan_stencil(operand)
             if is_amplified and id(expression) not in self._interior_ids:
                 self.nodes[self.get_key(expression)] = expression
         if self._interior_ids and loop.tile_count:
-            self._select_candidates(is_streaming)
+            # A large stencil is evaluated in pieces of about one chunk, in any stage.
+            self._select_candidates(is_streaming or bool(self._stencil_keys))
 
     def get_key(self, node: Expression) -> Hashable:
         if id(node) not in self._keys:
@@ -131,9 +128,9 @@ class SharedReads:
         elif is_user_input and reads_remote_source(node):
             self._require_node(node)
 
-    def _scan_stencil(self, operand: Operand, is_streaming: bool) -> None:
+    def _scan_stencil(self, operand: Operand) -> None:
         """Make candidates of the outermost inputs of stencils."""
-        box = self._get_sample_box(self._loop.placement.block_count // 2, is_streaming)
+        box = self._get_sample_box(self._loop.placement.block_count // 2, is_streaming=True)
         found = find_stencil_inputs(operand.expression, operand.get_region(self._loop, box))
         input_ids = set(map(id, found))
 
@@ -144,7 +141,7 @@ class SharedReads:
                 self._interior_ids.add(id(node))
             return id(node) in input_ids or id(node) in self._interior_ids
 
-        if found and measure_expression(operand.expression).term_count <= MAX_STENCIL_TERMS:
+        if found:
             scan_node(operand.expression)
 
     def _get_sample_box(self, block: int, is_streaming: bool) -> Region:

@@ -34,6 +34,9 @@ SOFT_TERM_LIMIT, HARD_TERM_LIMIT, TERMS_PER_SOURCE = 256, 4096, 16
 SOFT_DEPTH_LIMIT, HARD_DEPTH_LIMIT = 16, 64
 """Above a soft limit a file-backed expression is stored if it fits, and above a hard limit in any case."""
 
+MAX_MIXED_TERMS = 2 * TERMS_PER_SOURCE
+"""Per source, of a file-backed operand of a function that has an equally large stored operand."""
+
 MAX_LAUNCH_TERMS = 250_000
 """A node cannot answer heartbeats while it decodes and plans a larger expression."""
 
@@ -160,7 +163,12 @@ class MaterializationPolicy:
             if child not in files
             for version in get_versions(child)
         ]
-        return max([prod(child.shape) for child in files]) >= max(stored_sizes, default=0)
+        file_size, stored_size = max([prod(child.shape) for child in files]), max(stored_sizes, default=0)
+        if file_size == stored_size and self.can_keep(function):
+            # Otherwise a loop whose sum has been stored once would keep growing around the same file.
+            sizes = map(measure_expression, files)
+            return all(size.term_count <= MAX_MIXED_TERMS * size.source_count for size in sizes)
+        return file_size >= stored_size
 
     def _is_expansion(self, function: Elementwise) -> bool:
         """Return whether function maps a sliding window or a broadcast, or is a large outer product."""
