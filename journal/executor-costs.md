@@ -58,7 +58,10 @@ varied twofold between equal runs, so only counts are given. A node's count depe
 
 | Loop | Role | 7cd7d75 | Before | After |
 | --- | --- | --- | --- | --- |
-@@TABLE@@
+| T5: a stateless function | Node | 236 to 246 | 381 to 428 | 215 in one run with unusual batching |
+| T6: a changing argument, deferred | Node | 226 | 423 | 416 |
+| The same | Executor | 283 | 1,590 | 1,178 |
+| The same | Caller | 489 | 1,096 | 695 |
 
 - A function with further arguments, or with `block_id`, is wrapped in an adapter that had no cache key. The caller pickled
   and classified it at each launch, and an executor twice per task to compare its state. The adapter now has a key, and its
