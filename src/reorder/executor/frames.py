@@ -7,27 +7,22 @@ import time
 from collections.abc import Iterator
 
 from reorder.executor.messages import FRAME_HEADER
-from reorder.primitives.execution import SPINNING_ALLOWED
 from reorder.primitives.source_io import open_file_cache
 
 SPIN_SECONDS = 0.004
 """Linux often wakes several executors on one core, where they then queue. See journal/executor-costs.md."""
 MAX_SPUN_GAP_SECONDS = 0.01
 """An executor spins only if its previous wait was shorter than this."""
-MAX_PROCESSES_PER_CORE = 1.5
 IDLE_FILE_MILLISECONDS = 500
 
 
-def can_spin(process_count: int) -> bool:
-    """Return whether a machine with process_count nodes and executors has the cores for polling."""
-    return process_count <= MAX_PROCESSES_PER_CORE * len(os.sched_getaffinity(0))
-
-
-def receive_frames(connection: socket.socket, progress: memoryview) -> Iterator[bytearray]:
+def receive_frames(connection: socket.socket) -> Iterator[bytearray]:
     """Yield the body of each frame. While waiting, close the file that a source has left open."""
     poller = select.poll()
     poller.register(connection, select.POLLIN)
     received, spin_seconds = bytearray(), 0.0
+    # With a single core, spinning would only take time from the node.
+    max_spin_seconds = SPIN_SECONDS if len(os.sched_getaffinity(0)) > 1 else 0.0
     while True:
         if len(received) >= FRAME_HEADER.size:
             end = FRAME_HEADER.size + FRAME_HEADER.unpack_from(received)[0]
@@ -43,5 +38,4 @@ def receive_frames(connection: socket.socket, progress: memoryview) -> Iterator[
         if not (data := connection.recv(1 << 16)):
             return
         received += data
-        should_spin = progress[SPINNING_ALLOWED] and time.monotonic() - start < MAX_SPUN_GAP_SECONDS
-        spin_seconds = SPIN_SECONDS if should_spin else 0.0
+        spin_seconds = max_spin_seconds if time.monotonic() - start < MAX_SPUN_GAP_SECONDS else 0.0

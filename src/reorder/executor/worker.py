@@ -284,7 +284,7 @@ def run_executor(config: ExecutorConfig) -> None:
     if is_confined:
         confine_executor()
     open_file_cache.is_enabled = True
-    for frame in receive_frames(connection, progress):
+    for frame in receive_frames(connection):
         if not frame:
             mapper.forget_peers()
         elif frame == TRIM_HEAP_FRAME[FRAME_HEADER.size :]:

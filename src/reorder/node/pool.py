@@ -34,7 +34,6 @@ from reorder.primitives.execution import (
     CURRENT_TILE,
     KEYS_REQUESTED,
     PROGRESS_BYTES,
-    SPINNING_ALLOWED,
     STOP_REQUESTED,
     map_progress,
 )
@@ -104,8 +103,6 @@ class ExecutorPool:
         self._crash_outputs: dict[int, str] = {}
         self._fence = EffectFence(fork_child)
         self._epoch = 0
-        self.can_spin = False
-        """Whether executors may poll for their next task."""
         self._dispatch_level = get_dispatch_level()
         self._environment: dict[str, str] | None = None
         platform.processor()  # Executors need its cached result, which costs a subprocess.
@@ -163,7 +160,6 @@ class ExecutorPool:
         executor = self._get_executor(slot, request.side_effects)
         progress = executor.progress
         progress[CURRENT_TILE], progress[STOP_REQUESTED], progress[KEYS_REQUESTED] = -1, 0, 0
-        progress[SPINNING_ALLOWED] = self.can_spin
         self._send_task(executor, request)
 
     def _send_task(self, executor: _Executor, request: TaskRequest) -> None:

@@ -11,7 +11,6 @@ from typing import Any
 
 from reorder.errors import ClusterError
 from reorder.executor.dispatch_level import get_dispatch_level
-from reorder.executor.frames import can_spin
 from reorder.executor.messages import TaskResult
 from reorder.node.config import HEAP_DIVISOR, NodeConfig
 from reorder.node.machine import NodeMachine
@@ -122,10 +121,6 @@ class NodeServer:
         self._machine.handle_message(peer, message, time.monotonic())
         if type(message) in (LeaderContact, EncodedView) and self._machine.view is not None:
             self._pool.set_lease(self._machine.view.epoch, self._machine.link.lease_deadline)
-        if self._machine.view is not view and self._machine.view is not None:
-            domain = self._config.memory_domain
-            neighbors = [member for member in self._machine.view.members if member.memory_domain == domain]
-            self._pool.can_spin = can_spin(sum(1 + member.executor_count for member in neighbors))
         if view is not None and self._machine.view is not None and self._machine.view is not view:
             for address in view.get_departed_peers(self._machine.view, self._endpoint.name):
                 self._endpoint.disconnect(address)

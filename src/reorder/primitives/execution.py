@@ -53,9 +53,9 @@ from reorder.user_code.classification import CodeManifest
 from reorder.user_code.random_streams import load_function
 from reorder.user_code.user_modules import is_third_party_path
 
-CURRENT_TILE, STOP_REQUESTED, KEYS_REQUESTED, LOGGED_TILE, SPINNING_ALLOWED = range(5)
+CURRENT_TILE, STOP_REQUESTED, KEYS_REQUESTED, LOGGED_TILE = range(4)
 """Indices of the 64-bit words that a node shares with an executor."""
-PROGRESS_BYTES = 40
+PROGRESS_BYTES = 32
 
 sent_results: list[tuple[str, Any]] = []
 """The records of send_result in the running task."""
