@@ -53,22 +53,36 @@ Three alternating runs on the quiet machine, in seconds. Polling is part of the 
 
 ## Calls per small launch, against release 0.1
 
-Python calls from cProfile, on 4 nodes of one executor with 8 tiles each, over 600 launches. CPU time on the shared host
-varied twofold between equal runs, so only counts are given. A node's count depends on how many launches share a packet.
+**T5 and T6 remain below release 0.1.** These are Python calls per launch from cProfile, over 600 launches with 8 tiles per
+node, on one core so that no executor polls. CPU time on the shared host varied twofold between equal runs.
 
 | Loop | Role | 7cd7d75 | Before | After |
 | --- | --- | --- | --- | --- |
-| T5: a stateless function | Node | 236 to 246 | 381 to 428 | 215 in one run with unusual batching |
-| T6: a changing argument, deferred | Node | 226 | 423 | 416 |
-| The same | Executor | 283 | 1,590 | 1,178 |
-| The same | Caller | 489 | 1,096 | 695 |
+| T6: a changing argument, deferred | Caller | 462 | 1,065 | 666 |
+| | Executor | 283 | 1,501 | 633 |
+| | Node | 227 | 440 | 367 |
+| T5: a stateless function | Caller | 386 | 546 | 564 |
+| | Executor | 117 | 192 | 173 |
 
-- A function with further arguments, or with `block_id`, is wrapped in an adapter that had no cache key. The caller pickled
-  and classified it at each launch, and an executor twice per task to compare its state. The adapter now has a key, and its
-  numbers travel beside the cached pickle, so a loop counter no longer changes what is pickled.
-- An executor collected garbage and read its memory use after every task. It now does so after each 2 ms of tasks.
-- A node skips the steps for resumption, migration, expected digests and splitting when none applies. The rest of its
-  increase is spread over about 150 functions of one or two calls each.
-- Wrong guess: more system calls. `strace` counts about 7 per task in a node and 7 in an executor, in both versions.
-- Left: an executor still pickles a function that is not stateless once per task with new arguments, because the key
-  contains the identity of its globals. Comparing keys instead of pickles would save about 500 calls.
+| Change | Its own gain in calls, in T6 |
+| --- | --- |
+| The adapter of a function with further arguments has a cache key, and its numbers travel beside the cached pickle | About 400 in the caller and 320 in an executor |
+| An executor compares a function's state by key, and pickles only a function that has none | 540 |
+| A node skips resumption, migration, expected digests and splitting when none applies | 10 to 70, depending on how many launches share a packet |
+| An executor examines its heap after each 2 ms of tasks, not after each task | A collection and a `pread` in 40% of the tasks on the loaded host |
+
+On a 32-core virtual machine, alternating three times, and without the second change: 200 nodes committed 113,000 to 124,000
+tasks/s against 143,000 to 254,000 in 7cd7d75. 400 short launches took 2.6 to 3.0 s blocking, 1.2 to 1.4 s with runahead and
+0.65 to 0.70 s deferred, against 1.39, 1.01 and 0.51 s in the one run of 7cd7d75 that did not wait for its host's CPUs.
+T3 took 0.110 to 0.179 s against 0.110 to 0.160 s.
+
+Wrong guesses:
+
+- More system calls. `strace` counts about 7 per task in a node and 7 in an executor, in both versions.
+- Polling takes the cores from the nodes: that benchmark used 1.7 times the CPU of 7cd7d75. The commit "Poll for tasks only on
+  a machine that has the cores for it" disables it above 1.5 processes per core. On the shared host, 24 nodes on 4 cores went
+  from 13,800-16,500 to 15,300-17,100 tasks/s (7cd7d75: 21,400-23,800), but 8 nodes on 8 cores took 0.86-1.10 s instead of
+  0.75-0.95 s with runahead. It was reverted. It has not been measured on quiet cores, where it may still pay.
+
+What remains of a node's increase is spread over about 150 functions of one or two calls each. A large gain needs fewer
+events per task: sending an executor its next task before the last has ended, or one task for consecutive launches.

@@ -10,7 +10,7 @@ import math
 import os
 import pickle
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Hashable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from contextvars import copy_context
 from functools import lru_cache, partial
@@ -38,6 +38,7 @@ from reorder.user_code.classification import CodeManifest
 from reorder.user_code.client_settings import ClientSettings, decode_settings
 from reorder.user_code.code_loading import isolate_modules
 from reorder.user_code.file_reads import FileAccesses, FileReadDetector
+from reorder.user_code.function_keys import make_function_key
 from reorder.user_code.import_seeds import preserve_global_generators
 from reorder.user_code.installed_code import compute_existence_digest
 from reorder.user_code.library_settings import LibrarySettings
@@ -217,7 +218,7 @@ class UserTaskMonitor:
             is_suspect |= bool(generators)
             checks_state &= not is_suspect
             if checks_state and len(data) < MAX_COMPARED_KERNEL_BYTES:
-                initial_state = self._capture_state(kernel)
+                initial_state = self._capture_state(kernel, manifest)
             self._process_state.begin_task(manifest.assignable_modules)
             start = time.perf_counter()
             is_complete = run.run_kernel(kernel, on_failure)
@@ -235,8 +236,11 @@ class UserTaskMonitor:
                 if manifest.can_keep_generator or (
                     manifest.can_seed_generator
                     and initial_state is not None
-                    and (state := self._capture_state(kernel)) is not None
-                    and (has_generator(state) or (is_cheap and (manifest.sources or state != initial_state)))
+                    and (state := self._capture_state(kernel, manifest)) is not None
+                    and (
+                        (isinstance(state, bytes) and has_generator(state))
+                        or (is_cheap and (manifest.sources or state != initial_state))
+                    )
                 ):
                     reject_kept_generator(run, data, manifest, self._capture)
                 self._stream_checked_digests.add(digest)
@@ -246,7 +250,7 @@ class UserTaskMonitor:
             self._assigned_globals.restore_globals()
             if checks_state and kernel is not None:
                 self._is_stateful[data_hash] = (
-                    initial_state is not None and initial_state != self._capture_state(kernel)
+                    initial_state is not None and initial_state != self._capture_state(kernel, manifest)
                 )
             if is_suspect or self._is_stateful.get(data_hash) or self._is_random.get(digest):
                 self.properties |= TaskProperties.IRREPRODUCIBLE
@@ -293,7 +297,9 @@ class UserTaskMonitor:
             self._has_retained_tile = True
             self.properties |= TaskProperties.IRREPRODUCIBLE
 
-    def _capture_state(self, kernel: Any) -> bytes | None:
+    def _capture_state(self, kernel: Any, manifest: CodeManifest) -> Hashable | None:
+        """Return the key of a kernel that holds only constants, and otherwise its pickle."""
         with self._file_reads.pause_watching(), suppress(Exception):
-            return pack_object(kernel).data
+            key = None if manifest.sources else make_function_key(kernel)
+            return pack_object(kernel).data if key is None else key
         return None
