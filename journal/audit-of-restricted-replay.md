@@ -23,7 +23,7 @@ So this audit did both again: it extended the histories, and it read the new cod
 | Reading | After an edit of an installed package, a retry returned 9 of 24 tiles with the old value. The key followed neither `from module import CONSTANT` nor an import inside a function. The sampled check ran no tile, because every kept block was partial and had fewer than 8 matches | Fixed. `changed_dependencies` now draws all three forms of import |
 | Reading | The coordinator took a refused connection as proof that a node had exited, and dropped its lease. Behind a firewall that sends resets, the old task overwrote a file 2 s after a later launch had written it | Fixed |
 | `unfit_results`, deferred | A forwarded pass ran with the consumer's own versions. If it succeeded and was not adopted, the driver ended with an internal error. It needed no fault, only a printing producer and one that the consumer does not read | Fixed |
-| Three schedules, deferred | After a failed read, the fault revived the unreadable array when the program dropped it, so each later `sync(durable=True)` failed. Release 0.2 freed it | Reported |
+| Three schedules, deferred | After a failed read, the fault revived the unreadable array when the program dropped it, so each later `sync(durable=True)` failed. Release 0.2 freed it | Fixed |
 
 Two more follow from the code and were not reproduced:
 
@@ -50,8 +50,8 @@ Several hundred random programs of producers, consumers and in-place writes at f
 matched NumPy in values, errors and output. About 1% were refused with `ClusterMemoryError`, where two stored results had
 left too little for a third.
 
-The workload had two faults of its own. A traceback's cycle kept a large result alive into the next durable sync, which
-rightly refused it. And it did not release the fault of a failed read.
+One violation was the workload's own: a traceback's cycle kept a large result alive into the next durable sync, which
+rightly refused it.
 
 ## Keys and nonces of data connections
 

@@ -203,8 +203,6 @@ class Session:
             kind, name = register.split(":", 1)
             read = self.client.get_published if kind == "publish" else open_store
             values.append((register, self.describe_with_retries(lambda r=read, n=name: r(n), deadline)))
-        for fault in self.client.get_faults()[-1:]:
-            fault.release()  # The fault of a failed read would keep its unreadable array after the drop.
         self.history.write_event("snapshot", values=[(key, value) for key, value in values if value])
         self.namespace = {**vars(functions), "np": np, "ro": ro, "client": self.client}
         self.namespace["check_main_job"] = check_main_job
