@@ -89,6 +89,20 @@ def interrupt_repair(injector):
     injector.restart_server("node", index, injector.random.choice(["current", "empty"]))
 
 
+def interrupt_replay(injector):
+    """While its blocks are being restored, a node returns and dies again. The program may be interrupted."""
+    index = injector.choose_node()
+    injector.sleep_up_to(1)
+    injector.signal_server("kill", "node", index)
+    injector.sleep_up_to(0.05)
+    if injector.random.random() < 0.3:
+        injector.interrupt_driver()
+    injector.restart_server("node", index, injector.random.choice(["current", "empty"]), wait=False)
+    injector.sleep_up_to(0.3)
+    injector.signal_server("kill", "node", index)
+    injector.restart_server("node", index, "empty")
+
+
 def wipe_nodes_in_turn(injector):
     for index in range(injector.cluster.node_count):
         injector.crash_server("node", index, "empty")
@@ -255,6 +269,9 @@ SCHEDULES = {
     ),
     "restricted_replays": Schedule(
         make_sweep_round(None, 1, ["node"]), "uncommitted", nodes=5, options=RARE_COMMITS | SMALL_BLOCKS
+    ),
+    "interrupted_replays": Schedule(
+        interrupt_replay, "uncommitted", nodes=5, options=RARE_COMMITS | SMALL_BLOCKS
     ),
     "changed_dependencies": Schedule(
         make_sweep_round("changed_retry", 1.5, ["node", "executor"]), "changed_retry", size=400
