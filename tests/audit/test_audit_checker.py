@@ -176,6 +176,7 @@ MUTATIONS = {
 }
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("mode", ["precise", "deferred"])
 def test_checker_rejects_each_broken_promise(tmp_path, mode):
     history = record_history(tmp_path, mode)

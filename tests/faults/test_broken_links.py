@@ -19,6 +19,7 @@ def run_scenario(arguments):
     return json.loads(subprocess.check_output(command, cwd=Path(__file__).parents[2], timeout=240))
 
 
+@pytest.mark.long
 @pytest.mark.parametrize(
     "arguments",
     [

@@ -57,6 +57,7 @@ def start_writer(directory):
     return result, int((directory / "node_pid").read_text())
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("pauses_executors", [True, False])
 def test_task_of_an_evicted_node_has_no_further_effect(cluster, tmp_path, pauses_executors):
     with ro.connect(cluster.address, mode="deferred") as client:

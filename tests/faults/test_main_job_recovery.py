@@ -75,6 +75,7 @@ def run_disturbed_job(cluster, archive_path, expected, step_name, inject_fault):
         return client.get_stats()
 
 
+@pytest.mark.long
 @pytest.mark.parametrize(
     ("step_name", "index"),
     [

@@ -55,6 +55,7 @@ def kill_during_launch(cluster, client):
     cluster.kill_node(0)
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("moment", ["launch", "between", "consumer"])
 def test_loss_of_a_node_costs_no_value_and_repeats_no_output(cluster, client, series, capsys, moment):
     with ThreadPoolExecutor() as pool:

@@ -73,6 +73,7 @@ def test_paused_node_is_evicted_and_rejoins_without_stale_data(cluster):
         np.testing.assert_array_equal(array, VALUES + 1)
 
 
+@pytest.mark.long
 def test_every_node_restarts_in_turn_with_an_empty_disk(cluster):
     with connect(cluster) as client:
         noise = ro.map_blocks(
@@ -143,6 +144,7 @@ def test_launch_that_fails_only_in_the_replay_is_a_node_loss(cluster):
         np.testing.assert_array_equal(array, VALUES)
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("terminate", [lambda: os._exit(7), lambda: os.kill(os.getpid(), signal.SIGSEGV)])
 def test_task_that_terminates_its_executor_is_a_crash_error(client, terminate):
     def kernel(block, block_id=None):
@@ -242,6 +244,7 @@ while True:
 """
 
 
+@pytest.mark.long
 def test_new_client_recovers_the_arrays_of_a_driver_killed_with_a_full_window(cluster):
     def count_running_tasks():
         return sum(member.metrics.get("running_tasks", 0) for member in cluster.get_status().members)

@@ -40,6 +40,7 @@ def map_tiles(function, values):
     return ro.map_blocks(function, ro.asarray(np.array(values), chunks=1), dtype=int).compute().tolist()
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("apply", [map_tiles, ro.map])
 @pytest.mark.parametrize(("tile_count", "failing_index"), [(3, 2), (12, 11), (36, 7)])
 def test_retry_runs_in_full_if_a_kept_tile_is_stale(client, tmp_path, apply, tile_count, failing_index):
@@ -92,6 +93,7 @@ def open_zarr_store(directory, values, indices):
     return ro.from_zarr(directory / "v.zarr")
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("open_archive", [open_netcdf_files, open_zarr_store])
 def test_retry_after_reopening_reuses_only_the_unchanged_files(client, tmp_path, open_archive):
     values = np.r_[1.0:18, -1]

@@ -41,6 +41,7 @@ def test_small_parts_start_no_transfer_process(cluster):
     assert [get_transfer_pids(cluster, index) for index in range(2)] == [set(), set()]
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("number", [signal.SIGKILL, signal.SIGSTOP])
 def test_lost_transfer_process_is_replaced_without_a_new_epoch(cluster, number):
     with ro.connect(cluster.address, min_block_elements=1) as client:

@@ -44,6 +44,7 @@ def test_random_keys_select_and_assign_like_numpy(kind, size_class):
         assert_same(array, expected, context=(chunks, key, value_shape))
 
 
+@pytest.mark.long
 @pytest.mark.parametrize(
     "key",
     [

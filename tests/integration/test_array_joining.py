@@ -13,6 +13,7 @@ from tests.array_support import assert_same, get_stored_bytes, make_pair
 pytestmark = pytest.mark.usefixtures("client")
 
 
+@pytest.mark.long
 @pytest.mark.parametrize(
     "function",
     [

@@ -420,6 +420,7 @@ def test_large_matmul_is_split_along_all_axes(shared_cluster):
         assert_same_result(np.einsum("ij,jk,lk->li", first, second, second), (left @ right @ right.T).T)
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("dtype", ["int8", "uint16", "int64", "float16", "float32", "float64"])
 def test_order_statistics_of_long_lanes_with_extreme_values(shared_cluster, dtype):
     generator = np.random.default_rng(3)

@@ -138,6 +138,7 @@ def test_node_with_another_numpy_is_rejected(connection_file, start_command, tmp
     assert get_live_processes(processes) == []
 
 
+@pytest.mark.long
 def test_separate_commands_and_coordinator_replacement(connection_file, start_command, tmp_path):
     with ExitStack() as stack:
         ports = [stack.enter_context(reserve_port("127.0.0.1", 0)).getsockname()[1] for _ in range(4)]
@@ -168,6 +169,7 @@ def test_separate_commands_and_coordinator_replacement(connection_file, start_co
         assert [process.wait() for process in (*coordinators, nodes)] == [0] * 4
 
 
+@pytest.mark.long
 def test_slurm_tasks_meet_in_a_shared_directory(connection_file, start_command):
     step = {
         "SLURM_JOB_ID": "7",
@@ -195,6 +197,7 @@ def test_slurm_tasks_meet_in_a_shared_directory(connection_file, start_command):
     assert list(connection_file.parent.iterdir()) == []
 
 
+@pytest.mark.long
 def test_cluster_across_network_namespaces(namespace_pair, connection_file):  # noqa: F811
     first, second = namespace_pair
     up = first.start_process(

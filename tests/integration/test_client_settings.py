@@ -32,6 +32,7 @@ OPTIONS = {
 }
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("library", OPTIONS)
 def test_an_option_applies_to_the_launches_within_its_scope(any_mode_client, library):
     set_option, read_effect = OPTIONS[library]
@@ -76,6 +77,7 @@ def test_the_locale_applies(client):
         locale.setlocale(locale.LC_TIME, original)
 
 
+@pytest.mark.long
 def test_thread_counts_stay_those_of_the_executor(client, monkeypatch):
     monkeypatch.setenv("OMP_NUM_THREADS", "64")
     assert get_values(lambda tile: tile + int(os.environ["OMP_NUM_THREADS"])) == {1}

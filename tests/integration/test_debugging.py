@@ -48,6 +48,7 @@ def catch_fault(function, *arguments, error_type=ValueError):
     return ro.get_fault(caught.value)
 
 
+@pytest.mark.long
 @pytest.mark.parametrize(
     "launch",
     [

@@ -37,6 +37,7 @@ def make_dataset(step_count=36):
     return xr.Dataset({"t": (("lon", "time", "lat"), values)}, coordinates)
 
 
+@pytest.mark.long
 def test_demo_starts_a_cluster_and_writes_its_results(tmp_path):
     result = CliRunner().invoke(demo, [*SMALL_SHAPE, "--nodes", "2", "--output-directory", str(tmp_path)])
     check_success(result)

@@ -64,6 +64,7 @@ ROUTES = {
 }
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("route", ROUTES)
 def test_failed_task_changes_no_file_and_live_arrays_survive_the_retry(tmp_path, route):
     (make_dataset() + 1).to_zarr(tmp_path / "source", encoding={"t": {"chunks": (2, 3)}})

@@ -127,6 +127,7 @@ def test_oldest_launch_fails_although_a_younger_one_fails_in_an_earlier_tile(
         assert_same(arrays[0], VALUES)
 
 
+@pytest.mark.long
 def test_endless_consumer_does_not_hide_an_older_error(client, series, monkeypatch):
     def sleep_forever(tile):
         time.sleep(3600)
@@ -145,6 +146,7 @@ def test_wrong_prediction_is_not_adopted(client, series):
     )
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("is_written", [False, True])
 def test_forwarded_function_with_an_effect_is_refused_without_it(client, series, tmp_path, is_written):
     def write_file(tile):

@@ -108,6 +108,7 @@ CACHING_SOURCES = {
 }
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("directory", ["site-packages", "."])
 @pytest.mark.parametrize("kind", CACHING_SOURCES)
 def test_a_retry_adopts_no_tile_after_a_cached_file_changed(
@@ -122,6 +123,7 @@ def test_a_retry_adopts_no_tile_after_a_cached_file_changed(
     assert client.get_stats()["tasks_reused"] == 0
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("pattern", ["{0}/factor.nc", "{0}/fac{{}}.nc", "fac{{}}.nc", "{0}"])
 def test_a_retry_adopts_no_tile_after_an_absent_file_appeared(client, tmp_path, monkeypatch, pattern):
     monkeypatch.chdir(tmp_path)

@@ -95,6 +95,7 @@ def is_lock_free(lock):
     return outcomes[0]
 
 
+@pytest.mark.long
 @pytest.mark.parametrize(
     "statement", [run_safe_launch, run_fallible_launch, run_failing_launch, run_deferred_failure, read_view]
 )

@@ -136,6 +136,7 @@ def count_pinned_bytes(field):
     return sum(version.nbytes for version in set(get_versions(field.data.get_expression())))
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("layout", ["steps", *mark_long(["boxes", "series"])])
 @pytest.mark.parametrize("name", [*STEPS, *ENDINGS])
 def test_result_that_does_not_fit_is_not_stored(open_field, name, layout):

@@ -119,6 +119,7 @@ def test_servers_die_with_the_launcher():
     assert not cluster.data_directory.exists()
 
 
+@pytest.mark.long
 def test_fault_injection():
     with ro.LocalCluster(3, hosts=3, failure_timeout=2, **SMALL) as cluster:
         publish_values(cluster)
@@ -154,6 +155,7 @@ def test_fault_injection():
         check_published_values(cluster)
 
 
+@pytest.mark.long
 def test_data_directory_is_exclusive_and_resumes_the_cluster(tmp_path):
     with ro.LocalCluster(2, data_directory=tmp_path, **SMALL) as cluster:
         publish_values(cluster)
@@ -170,6 +172,7 @@ def test_data_directory_is_exclusive_and_resumes_the_cluster(tmp_path):
         ro.LocalCluster(1, data_directory=tmp_path / "other", **SMALL)
 
 
+@pytest.mark.long
 def test_executors_have_the_callers_path_and_one_blas_thread(tmp_path, monkeypatch):
     (tmp_path / "site_module.py").write_text("VALUE = 7.0\n")
     monkeypatch.syspath_prepend(tmp_path)

@@ -60,6 +60,7 @@ def test_a_node_without_avx_gives_the_same_bits_as_the_others():
     assert (rows[0] != compute_inexact_values(None)).any()
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("part", [slice(2 * 4096), slice(2 * 4096, None)], ids=["simd", "blas"])
 def test_a_replay_with_other_kernels_never_changes_an_observed_value(part):
     with (

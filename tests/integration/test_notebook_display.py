@@ -109,6 +109,7 @@ def test_caught_error_keeps_its_frames(client):
     assert len(traceback.extract_tb(caught.tb)) > 2
 
 
+@pytest.mark.long
 def test_script_traceback_has_only_the_users_frames(shared_cluster, tmp_path):
     body = "    xr.apply_ufunc(check_tile, xr.DataArray(x), dask='parallelized', output_dtypes=[float])\n"
     result = subprocess.run(make_command(tmp_path, shared_cluster, body), capture_output=True, text=True)

@@ -108,6 +108,7 @@ def read_objects(url, options):
     return {path: file_system.cat(path) for path in file_system.find(url)}
 
 
+@pytest.mark.long
 def test_nodes_read_and_write_and_no_credential_is_stored(client, cluster, url, options):
     ro.to_zarr(ro.asarray(VALUES, chunks=(4, 3)), url, storage_options=options)
     array = ro.from_zarr(url, storage_options=options)
@@ -342,6 +343,7 @@ def test_zip_store_is_written_read_and_checked(tmp_path, monkeypatch):
         opened.t.sum().item()
 
 
+@pytest.mark.long
 @pytest.mark.parametrize(("request_key", "sign"), [(UPLOAD_REQUEST, 1), (COMPLETION_REQUEST, -1)])
 def test_killed_client_leaves_the_old_or_the_new_store(client, cluster, url, options, request_key, sign):
     zarr.create_array(url, data=VALUES, chunks=(2, 6), storage_options=options)

@@ -264,6 +264,7 @@ def test_function_from_a_module_that_the_nodes_lack(client, monkeypatch):
     assert float(array.sum()) == 2
 
 
+@pytest.mark.long
 def test_error_of_one_thread_does_not_squash_the_launches_of_another(client):
     counter = ro.zeros(6, chunks=1)
 

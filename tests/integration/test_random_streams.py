@@ -40,6 +40,7 @@ SAMPLERS = {
 }
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("name", SAMPLERS)
 def test_a_seeded_generator_gives_distinct_draws_that_its_seed_determines(client, name):
     def draw_twice(seed):
@@ -51,6 +52,7 @@ def test_a_seeded_generator_gives_distinct_draws_that_its_seed_determines(client
     np.testing.assert_array_equal(draw_twice(1), values)
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("draw", [np.random.uniform, random.random, scipy.stats.norm().rvs])
 def test_a_method_of_a_global_generator_gives_distinct_draws(client, draw):
     assert count_distinct_draws(lambda tile: tile + draw()) == 2 * TILE_COUNT
@@ -167,6 +169,7 @@ def test_a_kept_generator_of_map_is_rejected(client, write_module):
         ro.map(write_module("own_items", source).draw, range(TILE_COUNT))
 
 
+@pytest.mark.long
 def test_a_quasi_random_sequence_is_rejected_unless_each_tile_selects_its_part(client):
     engine = scipy.stats.qmc.Halton(1, scramble=False)
     with pytest.raises(RuntimeError, match="all blocks would draw the same numbers"):

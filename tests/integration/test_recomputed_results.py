@@ -164,6 +164,7 @@ def test_fault_names_its_dimensions_and_finds_the_failures_of_every_pass(series)
         failures[1].rerun_task()
 
 
+@pytest.mark.long
 def test_function_of_xarray_objects_is_computed_again(client, series):
     field = xr.DataArray(series, dims=("time", "lat", "lon"))
     result = field.map_blocks(lambda tile: tile - tile.mean("time"), template=field)

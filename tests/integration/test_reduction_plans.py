@@ -88,6 +88,7 @@ def get_block_bytes(versions):
     return max(get_tile_elements(version.blocks) * version.dtype.itemsize for version in versions)
 
 
+@pytest.mark.long
 @pytest.mark.usefixtures("client")
 @pytest.mark.parametrize("chunks", [(1, 4000, 4000), (100, 400, 400)])
 def test_reductions_store_little_beyond_their_result(monkeypatch, tmp_path, chunks):

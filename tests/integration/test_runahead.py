@@ -267,6 +267,7 @@ def test_fork_that_hangs_crashes_or_exhausts_memory_changes_nothing(
     assert client.get_stats()["runahead_stops"][expected_reason] == 1
 
 
+@pytest.mark.long
 def test_busy_threads_and_blas_in_the_driver(client, array):
     matrix, is_stopped, sums = np.ones((300, 300)), threading.Event(), set()
 
@@ -412,6 +413,7 @@ def test_random_program_matches_numpy(client, seed):
     assert client.get_stats()["runahead_hits"] > 0
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("reader", ["python", "memmap", "c", "missing"])
 def test_predicted_task_never_keeps_a_file_that_the_real_program_then_changes(
     client, array, tmp_path, reader

@@ -9,11 +9,13 @@ import sys
 from pathlib import Path
 
 import nbformat
+import pytest
 from nbclient import NotebookClient
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 
 
+@pytest.mark.long
 def test_each_effect_of_a_script_happens_once(shared_cluster, tmp_path):
     with socket.create_server(("127.0.0.1", 0)) as server:
         program = Path(__file__).with_name("runahead_program.py")
@@ -47,6 +49,7 @@ def test_each_effect_of_a_script_happens_once(shared_cluster, tmp_path):
     assert passed_effects == {"print", "logging", "tqdm", "list", "generator", "read file"}
 
 
+@pytest.mark.long
 def test_jupyter_kernel(shared_cluster):
     cells = [
         f"""

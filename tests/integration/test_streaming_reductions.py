@@ -83,6 +83,7 @@ STREAMED = {
 }
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("chunks", [(1, 5, 6), (7, 2, 4)])
 def test_reductions_of_a_file_equal_numpy(shared_cluster, tmp_path, chunks):
     local = make_dataset()

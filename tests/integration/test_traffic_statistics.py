@@ -29,6 +29,7 @@ with ro.LocalCluster(2, executors_per_node=1, hosts=2) as cluster, ro.connect(cl
 """
 
 
+@pytest.mark.long
 def test_bytes_transferred_matches_the_loopback_counter(pytestconfig):
     if subprocess.run("unshare --net ip link", shell=True, capture_output=True).returncode:
         pytest.skip("needs the commands unshare and ip, and the privilege to create a network namespace")

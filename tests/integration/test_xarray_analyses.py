@@ -108,6 +108,7 @@ ANALYSES = {
 }
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("name", ANALYSES)
 def test_analysis_equals_numpy(client, fields, name):
     distributed, local = fields
@@ -128,6 +129,7 @@ def test_analysis_equals_numpy(client, fields, name):
         xr.testing.assert_allclose(actual.compute(), expected, rtol=1e-4, atol=tolerance)
 
 
+@pytest.mark.long
 def test_write_and_inspect(client, fields, tmp_path):
     distributed, local = fields
     launch_count = client.session.launch_count

@@ -28,6 +28,7 @@ CALLS = {
 }
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("name", CALLS)
 def test_call_equals_numpy(name):
     local = make_field()

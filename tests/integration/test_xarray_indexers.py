@@ -40,6 +40,7 @@ CALLS = {
 }
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("name", CALLS)
 @pytest.mark.parametrize("order", [("time", "y", "x"), ("x", "time", "y")])
 def test_assignment_through_indexers_repairs_the_input(name, order):

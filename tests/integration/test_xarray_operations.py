@@ -79,6 +79,7 @@ REDUCTIONS = [
 ]
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("grouping", GROUPINGS)
 @pytest.mark.parametrize("chunks", [{"time": 37}, {"time": -1, "y": 2}])
 def test_grouped_mean(grouping, chunks):
@@ -87,6 +88,7 @@ def test_grouped_mean(grouping, chunks):
     assert_same(group(distribute(local.t, **chunks)).mean(), group(local.t).mean())
 
 
+@pytest.mark.long
 @pytest.mark.parametrize(("name", "options"), REDUCTIONS)
 @pytest.mark.parametrize("grouping", ["nan_labels", "empty_bins"])
 def test_grouped_reduction(grouping, name, options):
@@ -183,6 +185,7 @@ def test_fills_equal_pandas(limit):
         np.testing.assert_array_equal(actual.values.reshape(400, -1), getattr(frame, name)(limit=limit))
 
 
+@pytest.mark.long
 def test_map_blocks_sees_each_tile():
     local = make_dataset()
 
@@ -208,6 +211,7 @@ def test_map_blocks_with_template():
         distributed.map_blocks(lambda tile: tile.isel(time=[1]), template=template)
 
 
+@pytest.mark.long
 def test_map_blocks_error_names_the_line_and_tile():
     def reject_late_tiles(tile):
         if tile.time[0].dt.month > 2:

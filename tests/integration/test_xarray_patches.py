@@ -69,6 +69,7 @@ def test_every_patch_has_a_property():
     assert names - {name for item in PROPERTIES.values() for name in item.patch_names} == set()
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("name", PROPERTIES)
 def test_property(name, shared_cluster, tmp_path, reached_names):
     function, patch_names, seed_count, required_module = PROPERTIES[name]

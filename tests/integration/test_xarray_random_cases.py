@@ -24,6 +24,7 @@ def draw_labels(rng, length):
     return labels
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("max_block_elements", [3, 40, 1 << 20])
 def test_groups_windows_and_regions(shared_cluster, tmp_path, max_block_elements):
     rng = np.random.default_rng(max_block_elements)

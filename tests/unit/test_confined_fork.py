@@ -191,6 +191,7 @@ def test_random_state_is_kept_and_memory_is_bounded(run_program):
     assert allocation == (0, "MemoryError")
 
 
+@pytest.mark.long
 def test_fork_works_beside_busy_threads_and_blas(run_program):
     assert run_program("""
         matrix, is_stopped, sums = np.ones((300, 300)), threading.Event(), set()

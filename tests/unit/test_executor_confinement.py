@@ -85,6 +85,7 @@ def test_crash_keeps_its_own_signal_and_leaves_no_core_file(program, expected_si
     assert list(tmp_path.iterdir()) == []
 
 
+@pytest.mark.long
 def test_computing_and_reading_work(tmp_path):
     zarr.save_array(tmp_path / "input.zarr", np.arange(10.0))
     for file_format in ("NETCDF4", "NETCDF3_CLASSIC"):

@@ -62,6 +62,7 @@ READERS = {
 }
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("side_effects", [False, True])
 @pytest.mark.parametrize("route", READERS)
 def test_a_file_that_changed_after_the_launch_raises(executor, tmp_path, route, side_effects):
@@ -209,6 +210,7 @@ def test_an_exception_that_a_library_keeps_does_not_retain_the_tile(executor):
     assert executor.run_task(keep_exception).summary.properties == TaskProperties.NONE
 
 
+@pytest.mark.long
 def test_an_executor_is_replaced_only_if_a_library_may_hold_changes_of_a_discarded_or_younger_task(tmp_path):
     def count_calls(tile):
         import installed_cache

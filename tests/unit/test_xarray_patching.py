@@ -195,6 +195,7 @@ def test_feature_of_another_library_is_installed_when_that_is_imported(monkeypat
     assert library.get_value() == importlib.import_module("unused_library").get_value() == 1
 
 
+@pytest.mark.long
 def test_dask_is_patched_if_it_is_imported_after_connecting():
     pytest.importorskip("flox")
     program = """
