@@ -77,17 +77,38 @@ On 16 machines M1 takes 6.2 s without compression. Shuffling by the real item si
 
 ## Distance to the roofline
 
-Quiet, two hosts of 16 cores, with the first, threaded version:
+Quiet, `host_transfers --mebibytes-per-core 128`. The old figures for 16 cores and for M6 are from an earlier series.
 
-| | Before | After | Plain TCP |
-| --- | --- | --- | --- |
-| Replication, GB/s | 0.78 to 0.88 | 5.8 to 6.0 | 16 to 17 |
-| Shuffle with its tasks, GB/s | 0.68 to 0.81 | 3.1 to 3.2 | |
-| M6, s | 10.7 to 11.9 | 5.5 to 5.7 | 3.9 to 4.1 with shared memory |
+| Cores per host | Transfer | 9fe0683, GB/s (CPU-s/GB) | Now | Plain TCP |
+| --- | --- | --- | --- | --- |
+| 1 | Replication | 0.66 to 0.73 (2.9) | 1.26 to 1.59 (1.5) | 1.5 to 2.1 (0.76) |
+| 4 | Replication | 0.67 to 0.81 (3.0) | 4.1 to 5.1 (1.4) | 6.9 to 8.8 (0.68) |
+| 16 | Replication | 0.78 to 0.88 (2.5) | 11.3 to 11.4 (2.1) | 15.7 to 16.4 (1.27) |
+| 1 | Shuffle, with its tasks | 0.50 to 0.52 (3.8) | 0.85 to 0.91 (2.1) | |
+| 4 | Shuffle, with its tasks | 0.63 to 0.75 (3.2) | 2.2 to 2.4 (2.4) | |
+| 16 | Shuffle, with its tasks | 0.68 to 0.81 (3.3) | 4.8 to 5.0 (4.5) | |
+| 16 | Gather | 0.56 to 0.60 (3.3) | 1.0 to 1.1 (1.9) | |
+| 16 | Upload | 0.69 to 0.71 (3.1) | 0.46 to 0.70 (5.4) | |
+
+| M6 (`two_hosts --cores 32`) | Seconds |
+| --- | --- |
+| 9fe0683 | 11.93, 10.69, 10.87 |
+| Threads | 5.49, 5.72, 5.74 |
+| Now | 4.43, 4.52, 4.55; first runs 8.22, 5.03, 5.29 |
+| Now, with shared memory | 4.22, 4.16, 4.29 |
+| Pipelined Dask, unencrypted, one copy | 6.17, 5.17, 5.64 |
+
+Two hosts cost 1.07 times the shared-memory run, which meets that half of M6. The other half, twice Dask's speed, is missed at
+1.25x, and transfers cannot close it: the job takes 4.2 s without any. The aim of 1.3 CPU-s/GB is missed too. Plain TCP takes
+0.7 to 1.3, and encryption and decryption add 0.3 on data in the cache. The threaded version replicated at 6.0 GB/s and gathered
+at 1.5 GB/s; a gather now has one thread. With 16 cores an upload puts 1.9 bytes on the wire per byte, against about 1 before;
+I have not found out why.
 
 On 16 machines, plain TCP (`machines plain-tcp`) takes 0.5 s for the shuffle's 120 MB per node. It takes 1.3 s for the last copy
 of a node that has only ocean cells: 225 MB to 8 peers. With 1.15 s of computing, the sum is 3.0 s, against 3.3 to 4.4 s. Eight
-times the connections, four times the credit and records of 1 MiB changed nothing beyond the noise.
+times the connections, four times the credit and records of 1 MiB changed nothing beyond the noise. In turn with 9fe0683
+on those machines, M1 took 4.0 s (3.8 to 4.3) against 3.8 s, and its first run 4.7 s against 6.3 s: where the link is the limit,
+only the first run gains. The next step is to place blocks so that no node holds only ocean cells; the mean node copies half as much.
 
 ## Costs
 
@@ -106,6 +127,7 @@ times the connections, four times the credit and records of 1 MiB changed nothin
   hashed on the loop.
 - **Writing a shuffle's parts into the output block.** It would save one copy of the remote half, about 0.1 s of M6.
 - **Faulting pages in ahead of their use.** The faults moved from the loop to the transfer processes, where they run in parallel.
-  The first M6 takes 1.05 times as long as the next, and the first M1 about 1.25 times. Touching the arena earlier would raise the peak of M4.
+  The first M6 takes 1.1 to 1.2 times as long as the next, and 1.9 times on a freshly started machine. The first M1
+  takes about 1.2 times as long. Touching the arena earlier would raise the peak of M4.
 - **Starting the last copy while its launch runs.** Only the program knows that a result is final, and the main job's last
   launch takes 0.03 s. With a write, the copy and the write already overlap, and together they keep every core busy.
