@@ -28,9 +28,9 @@ So this audit did both again: it extended the histories, and it read the new cod
 Two more follow from the code and were not reproduced:
 
 - On S3 the version in a conditional deletion is the ETag, a hash of the content. A writer that is suspended just before that
-  request can delete a chunk that a later write has restored with the same bytes.
-- The function of a forwarded pass travels as a literal, so resumption takes the pass for built-in code. A function that
-  changes between two runs could then leave a kept merge block that disagrees with the recorded digests.
+  request can delete a chunk that a later write has restored with the same bytes. `docs/files.md` now states this limit.
+- The function of a forwarded pass travels as a literal, so resumption took the pass for built-in code. A function that
+  changed between two runs could then leave a kept merge block that disagrees with the recorded digests. This is fixed.
 
 ## Suspicions that were wrong
 
