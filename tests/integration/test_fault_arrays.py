@@ -1,7 +1,9 @@
 """A fault belongs to the right error, and keeps the arrays that a deferred error leaves without a name."""
 
 import gc
+import os
 import sys
+from types import ModuleType
 
 import numpy as np
 import pytest
@@ -73,6 +75,39 @@ def test_error_without_a_fault_does_not_get_an_older_one(client, monkeypatch):
     sys.last_value = OSError("uncaught in a notebook")
     with pytest.raises(ValueError, match="OSError, was not raised by a task"):
         ro.get_fault()
+
+
+def launch_failing_task():
+    ro.map_blocks(reject_tile, ro.arange(4), dtype=int)
+
+
+@pytest.mark.parametrize("fail", [lambda: 1 / 0, lambda: os.environ["REORDER_ABSENT_VARIABLE"]])
+def test_unrelated_error_in_a_handler_has_no_fault(client, fail):
+    try:
+        launch_failing_task()
+    except ValueError as handled_error:
+        try:
+            fail()
+        except (ZeroDivisionError, KeyError) as error:
+            for arguments in ([error], []):
+                with pytest.raises(ValueError, match="not raised by a task"):
+                    ro.get_fault(*arguments)
+        assert ro.get_fault(handled_error) is ro.get_fault()
+    assert len(client.get_faults()) == 1
+
+
+@pytest.mark.parametrize(
+    ("is_installed", "clause"), [(False, "from error"), (False, "from None"), (True, ""), (True, "from None")]
+)
+def test_wrapping_error_has_the_fault(client, monkeypatch, is_installed, clause):
+    module = ModuleType("wrapping_module")
+    vars(module).update(__file__="/project/wrapping_module.py", __reorder_installed__=is_installed)
+    monkeypatch.setitem(sys.modules, module.__name__, module)
+    source = f"try:\n    launch()\nexcept ValueError as error:\n    raise RuntimeError('wrapped') {clause}"
+    module.launch = launch_failing_task
+    with pytest.raises(RuntimeError, match="wrapped") as caught:
+        exec(source, vars(module))
+    assert ro.get_fault(caught.value).message == "rejected"
 
 
 def test_failed_read_does_not_keep_an_array_that_is_dropped_afterwards(any_mode_client, tmp_path):

@@ -8,6 +8,7 @@ from collections.abc import Callable, Hashable, Iterable, Iterator
 from dataclasses import dataclass, field
 from operator import setitem
 from textwrap import shorten
+from traceback import walk_tb
 from typing import Any, Protocol
 from weakref import ref
 
@@ -19,6 +20,7 @@ from reorder.driver.frontend.registers import PUBLISHED_PREFIX, Retention
 from reorder.driver.launch import Origin, Register
 from reorder.primitives.expressions import Expression
 from reorder.protocol.grid import Region, get_region_slices
+from reorder.user_code.user_modules import is_installed_module
 
 MAX_FAULT_HISTORY = 1000
 MAX_REPR_MESSAGE_LENGTH = 200
@@ -197,7 +199,7 @@ class FaultHistory:
         if self._latest is None:
             raise ValueError("the client has reported no fault")
         for error in _get_current_errors():
-            if any(map(get_attached_fault, get_error_chain(error))):
+            if _find_fault(error) is not None:
                 break
             if _PRECEDES_FAULT_ATTRIBUTE not in vars(error) and not isinstance(error, _TYPING_ERRORS):
                 raise ValueError(
@@ -232,10 +234,32 @@ def label_registers(registers: list[Register], create_arrays: ArrayFactory) -> d
 
 def get_fault(error: BaseException) -> Fault:
     """Return the Fault of an error that a launch raised, or of the error that it was re-raised from."""
-    for cause in get_error_chain(error):
-        if (fault := get_attached_fault(cause)) is not None:
-            return fault
+    if (fault := _find_fault(error)) is not None:
+        return fault
     raise ValueError(f"{type(error).__name__} was not raised by a task or by a rollback, so it has no fault")
+
+
+def _find_fault(error: BaseException) -> Fault | None:
+    for link in get_error_chain(error):
+        if (fault := get_attached_fault(link)) is not None:
+            return fault
+        if link.__cause__ is None and not _is_wrapper_of_context(link):
+            break
+    return None
+
+
+def _is_wrapper_of_context(error: BaseException) -> bool:
+    """Return whether error replaces its __context__, as opposed to being a new failure of a user's handler.
+
+    It does if an installed library caught the context, or if the handler itself raised error `from None`.
+    """
+    if error.__context__ is None or (context_traceback := error.__context__.__traceback__) is None:
+        return False
+    handler_frame = context_traceback.tb_frame
+    if is_installed_module(handler_frame.f_globals.get("__name__")):
+        return True
+    frames = [frame for frame, _ in walk_tb(error.__traceback__)]
+    return error.__suppress_context__ and frames[-1:] == [handler_frame]
 
 
 def _get_current_errors() -> list[BaseException]:
