@@ -23,8 +23,10 @@ not by building both, except where a measurement is given.
 | A running launch | Nodes record finished tasks. The next `Dispatch` names the old ids, and the blocks get the new ones | Keeping the ids. A function that is not deterministic could then give one key two values, and a returning node has the older |
 
 A resumed block is valid only if its inputs keep their bytes. Retired inputs are verified. Unretired ones are trusted if
-built-in code alone computes them; that is an assumption, and no digest checks it. A file without a fingerprint that changes
-during the recovery breaks it, if no task has yet reported the unverified read.
+built-in code alone computes them; that is an assumption, and no digest checks it. A source without a fingerprint
+can change during the recovery. Relying on the task's report of such a read was wrong, because the report can be lost with
+its node. So each `Source` records at its opening whether it detects every change, and one that does not say so counts as
+changing. Asking the source during the recovery would unpickle readers and their connections on the I/O thread.
 
 ## Results
 

@@ -15,7 +15,7 @@ def open_source(source, chunks):
     """Do for a source_files.SimulatedSource what from_zarr does for a store."""
     shape, dtype = (source.size, source.size), np.dtype(np.int64)
     with get_session().begin_launch("from_zarr") as launch:
-        expression = Source(shape, encode_dtype(dtype), pack_importable(source))
+        expression = Source(shape, encode_dtype(dtype), pack_importable(source), is_verified=True)
         return create_array(launch, expression, normalize_chunks(chunks, shape, dtype))
 
 

@@ -30,6 +30,10 @@ class Snapshot(Protocol):
     def path(self) -> str:
         """The resolved path or the URL of the array, without credentials."""
 
+    @property
+    def detects_changes(self) -> bool:
+        """Whether read_files raises for every change, as Source.is_verified requires."""
+
     def read_files(self, reads: Iterable[FileRead]) -> None:
         """Perform reads, or raise SourceChangedError for a file that is no longer as it was."""
 

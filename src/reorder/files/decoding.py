@@ -22,6 +22,10 @@ class DecodedSource:
     def path(self) -> str:
         return str(self.source.path)
 
+    @property
+    def detects_changes(self) -> bool:
+        return bool(self.source.detects_changes)
+
     def __getitem__(self, slices: tuple[slice, ...]) -> NDArray[Any]:
         values: NDArray[Any] = self.source[slices]
         for decode in self.decoders:

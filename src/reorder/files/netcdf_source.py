@@ -50,6 +50,10 @@ class NetcdfSource:
     def path(self) -> str:
         return self.fingerprint.path
 
+    @property
+    def detects_changes(self) -> bool:
+        return True
+
     def __getitem__(self, slices: tuple[slice, ...]) -> NDArray[Any]:
         with check_file_read(self.fingerprint):
             values = None

@@ -59,7 +59,10 @@ def from_zarr(
     if not is_readable_by_tasks(stored):
         return asarray(np.asarray(stored[...], dtype), chunks=tuple(map(decode_chunks, tiles)))
     with combine_clock_waits():
-        source = Source(stored.shape, encode_dtype(dtype), pack_source(make_source(stored)), stored_chunks)
+        reader = make_source(stored)
+        source = Source(
+            stored.shape, encode_dtype(dtype), pack_source(reader), stored_chunks, reader.detects_changes
+        )
     with get_session().begin_launch("from_zarr") as launch:
         return create_array(launch, source, tiles)
 

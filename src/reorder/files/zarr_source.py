@@ -44,6 +44,10 @@ class ZarrSource:
     def path(self) -> str:
         return self.snapshot.path
 
+    @property
+    def detects_changes(self) -> bool:
+        return self.snapshot.detects_changes
+
     def __getitem__(self, slices: tuple[slice, ...]) -> NDArray[Any]:
         selection = tuple(range(length)[part] for length, part in zip(self.layout.shape, slices, strict=True))
         out = np.empty([len(indices) for indices in selection], self.layout.dtype)

@@ -177,7 +177,13 @@ class ZarrTransaction:
         ]
         self._partly_written_files.append((snapshot, names))
         payload = pack_source(ZarrSource(snapshot, layout))
-        return Source(layout.shape, encode_dtype(layout.dtype), payload, get_chunk_grid(target))
+        return Source(
+            layout.shape,
+            encode_dtype(layout.dtype),
+            payload,
+            get_chunk_grid(target),
+            snapshot.detects_changes,
+        )
 
     def commit(self) -> None:
         """Write the added arrays and publish. After an error the target is unchanged."""

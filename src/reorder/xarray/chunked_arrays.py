@@ -64,7 +64,10 @@ def create_from_array(data: Any, chunks: Any) -> Any:
     tiles = normalize_chunks(chunks, data.shape, dtype)
     with combine_clock_waits():
         reader, stored_chunks = make_reader_source(data)
-    source = Source(tuple(data.shape), encode_dtype(dtype), pack_source(reader), stored_chunks or tiles)
+    is_verified = getattr(reader, "detects_changes", False)
+    source = Source(
+        tuple(data.shape), encode_dtype(dtype), pack_source(reader), stored_chunks or tiles, is_verified
+    )
     with session.begin_launch("open") as launch:
         array = create_array(launch, source, tiles)
     array.is_opened_variable = True

@@ -2,7 +2,7 @@
 
 A finished block is one valid execution of its task, provided that the task's inputs keep their bytes. Retired
 inputs do, because the restricted replay verifies them. An unretired input does only if built-in code alone
-computes it from inputs that do.
+computes it from inputs that do, and from sources that detect every change.
 """
 
 from collections.abc import Iterable
@@ -11,7 +11,7 @@ from msgspec import msgpack
 from msgspec.structs import replace
 
 from reorder.driver.entry import Entry
-from reorder.primitives.expressions import iterate_nodes
+from reorder.primitives.expressions import Source, iterate_nodes
 from reorder.primitives.payload import Payload
 from reorder.primitives.recomputation import is_recomputed
 from reorder.primitives.stage import Stage
@@ -29,6 +29,12 @@ def _has_user_code(stage: Stage) -> bool:
     return any(manifest.has_user_code or manifest.is_irreproducible for manifest in manifests)
 
 
+def _has_unverified_source(stage: Stage) -> bool:
+    """A task reports such a read too, but its report may have been lost with its node."""
+    nodes = (node for operand in stage.operands for node in iterate_nodes(operand.expression))
+    return any(type(node) is Source and not node.is_verified for node in nodes)
+
+
 def keep_finished_blocks(entries: Iterable[Entry]) -> None:
     """Set kept_outputs of the unretired entries, which are in program order, before they lose their ids."""
     unstable: set[Version] = set()
@@ -43,5 +49,11 @@ def keep_finished_blocks(entries: Iterable[Entry]) -> None:
             is_stable = unstable.isdisjoint(record.inputs)
             if is_stable and versions and (entry.sequence or index in previous):
                 entry.kept_outputs[index] = previous.get(index) or [replace(version) for version in versions]
-            if not is_stable or entry.properties or entry.summary.properties or _has_user_code(record.stage):
+            if (
+                not is_stable
+                or entry.properties
+                or entry.summary.properties
+                or _has_unverified_source(record.stage)
+                or _has_user_code(record.stage)
+            ):
                 unstable.update(versions)

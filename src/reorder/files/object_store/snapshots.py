@@ -89,6 +89,10 @@ class ObjectSnapshot:
     identity: ReaderIdentity | None = None
     """Of a store that may read local files under other names than its keys."""
 
+    @property
+    def detects_changes(self) -> bool:
+        return self.is_verified and self.identity is None
+
     def read_files(self, reads: Iterable[FileRead]) -> None:
         read_counter.has_unverified_read |= not self.is_verified
         with (

@@ -57,6 +57,10 @@ class DirectorySnapshot:
     listings: Mapping[str, frozenset[str]] = field(default_factory=dict)
     """The entries at opening of the subdirectories whose ctime a known write has advanced since."""
 
+    @property
+    def detects_changes(self) -> bool:
+        return True
+
     def read_files(self, reads: Iterable[FileRead]) -> None:
         with report_removal(self.path):
             self._read_and_check_files(reads)

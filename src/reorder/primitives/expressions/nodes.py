@@ -139,6 +139,8 @@ class Source(_Typed):
     source: Payload
     chunks: Grid | None = None
     """The units in which the data is decoded. None is a single chunk."""
+    is_verified: bool = False
+    """Every read returns the values of the opening or raises. False if that is unknown."""
 
     def get_payloads(self) -> list[bytes]:
         return [self.source.data]

@@ -100,6 +100,7 @@ class ReaderSource:
 
     reader: Any
     path: str = ""
+    detects_changes: bool = False
 
     def __getitem__(self, slices: tuple[slice, ...]) -> NDArray[Any]:
         read_counter.has_unverified_read |= not self.path
@@ -115,6 +116,10 @@ class FileSource:
     datastore: Any
     """Closes the file."""
     fingerprint: FileFingerprint
+
+    @property
+    def detects_changes(self) -> bool:
+        return True
 
     def __getitem__(self, slices: tuple[slice, ...]) -> NDArray[Any]:
         with check_file_read(self.fingerprint):
@@ -141,6 +146,10 @@ class FileObjectSource:
     @property
     def path(self) -> str:
         return remove_credentials(self.file_system.unstrip_protocol(self.file_path)).removeprefix("file://")
+
+    @property
+    def detects_changes(self) -> bool:
+        return bool(self.opened_info.version)
 
     def __getitem__(self, slices: tuple[slice, ...]) -> NDArray[Any]:
         try:
@@ -323,7 +332,7 @@ def _wrap_source(
     reader: Any = DirectZarrArray(source, backend.shape, backend.dtype)
     for wrapper in map(copy.copy, reversed(wrappers)):
         wrapper.array, reader = reader, wrapper
-    return ReaderSource(reader, source.path), None
+    return ReaderSource(reader, source.path, source.detects_changes), None
 
 
 def _get_decoder(wrapper: Any) -> Decoder | None:
