@@ -7,6 +7,12 @@ import platform
 import resource
 import socket
 import sys
+import uuid
+from collections.abc import Iterator
+from contextlib import contextmanager
+from functools import partial
+from importlib import import_module
+from types import ModuleType
 from typing import Any
 
 from reorder.confinement.filters import (
@@ -17,6 +23,7 @@ from reorder.confinement.filters import (
     is_confinement_available,
     match_int,
 )
+from reorder.confinement.import_hooks import add_import_hook
 from reorder.confinement.numba_cache import make_numba_cache_read_only
 
 __all__ = ["confine_executor", "is_confinement_available"]
@@ -49,6 +56,25 @@ def _make_missing_directory(path: Any, mode: int = 0o777, *, dir_fd: int | None 
     _mkdir(path, mode, dir_fd=dir_fd)
 
 
+def _generate_time_uuid(node: int) -> tuple[bytes, None]:
+    """Replaces libuuid's generator, which connects to uuidd and writes a clock file. Numba calls uuid1.
+
+    The clock sequence comes from os.urandom, so that the task counts as irreproducible, as with uuid4.
+    """
+    return uuid.uuid1(node, clock_seq=int.from_bytes(os.urandom(2))).bytes, None
+
+
+@contextmanager
+def _skip_semaphore_probe(module: ModuleType) -> Iterator[None]:
+    """Importing joblib, as scikit-learn does, creates and removes a named semaphore to test for support."""
+    extension: Any = import_module("_multiprocessing")
+    semaphore_type, extension.SemLock = extension.SemLock, lambda *arguments, **options: None
+    try:
+        yield
+    finally:
+        extension.SemLock = vars(module)["SemLock"] = semaphore_type
+
+
 def confine_executor() -> None:
     """Irreversibly confine all threads of this process. Requires is_confinement_available().
 
@@ -60,6 +86,8 @@ def confine_executor() -> None:
     # A task that really connects is stopped either way, and runs again in a process that is not confined.
     socket.has_ipv6 = False
     os.mkdir = _make_missing_directory
+    uuid._generate_time_safe = partial(_generate_time_uuid, uuid.getnode())  # type: ignore[attr-defined]
+    add_import_hook("joblib._multiprocessing_helpers", _skip_semaphore_probe)
     make_numba_cache_read_only()
     call_filter = build_base_filter()
     allow_calls(call_filter, _DESCRIPTOR_CALLS, _DESCRIPTOR_CALLS_X86_64)

@@ -5,10 +5,11 @@ If Numba renames these methods, that is again so, and no promise depends on them
 """
 
 import sys
-from importlib.abc import MetaPathFinder
-from importlib.machinery import ModuleSpec, PathFinder, SourceFileLoader
+from collections.abc import Iterator
+from contextlib import contextmanager
 from types import ModuleType
-from typing import Any
+
+from reorder.confinement.import_hooks import add_import_hook
 
 _MODULE_NAME = "numba.core.caching"
 _WRITING_METHODS = (("_CacheLocator", "ensure_cache_path"), ("Cache", "save_overload"))
@@ -20,22 +21,14 @@ def _disable_writes(module: ModuleType) -> None:
             setattr(getattr(module, class_name), method_name, lambda *arguments: None)
 
 
-class _CachingLoader(SourceFileLoader):
-    def exec_module(self, module: ModuleType) -> None:
-        super().exec_module(module)
-        _disable_writes(module)
-
-
-class _CachingFinder(MetaPathFinder):
-    def find_spec(self, name: str, path: Any, target: object = None) -> ModuleSpec | None:
-        spec = PathFinder.find_spec(name, path) if name == _MODULE_NAME else None
-        if spec is not None and type(spec.loader) is SourceFileLoader:
-            spec.loader = _CachingLoader(name, spec.loader.path)
-        return spec
+@contextmanager
+def _disable_writes_after_import(module: ModuleType) -> Iterator[None]:
+    yield
+    _disable_writes(module)
 
 
 def make_numba_cache_read_only() -> None:
     if _MODULE_NAME in sys.modules:
         _disable_writes(sys.modules[_MODULE_NAME])
     else:
-        sys.meta_path.insert(0, _CachingFinder())
+        add_import_hook(_MODULE_NAME, _disable_writes_after_import)
