@@ -53,8 +53,10 @@ def test_singular_cells_raise_once_and_a_masked_retry_succeeds(client, sample_da
         assert fault.indexers == first_region
         assert is_constant[fault.tile_slices[1:]].any()
         assert len(client.get_faults()) == attempt + 1
+    client.sync()
     task_count = client.get_stats()["tasks_committed"]
     np.testing.assert_array_equal(varies, local.max("time") > local.min("time"))
+    client.sync()
     assert client.get_stats()["tasks_committed"] == task_count
     np.testing.assert_allclose(regress(ice.where(varies)), regress(local.where(varies.values)), rtol=1e-9)
 

@@ -9,7 +9,8 @@ import psutil
 import pytest
 
 PRELUDE = """
-import atexit, fcntl, logging, mmap, os, random, signal, socket, sqlite3, subprocess, sys, threading, time
+import ast, atexit, fcntl, logging, mmap, os, random, signal
+import socket, sqlite3, subprocess, sys, threading, time
 import numpy as np
 from reorder.confinement.filters import is_confinement_available
 from reorder.confinement.fork import exit_child, fork_confined
@@ -27,7 +28,8 @@ def run_in_fork(function, timeout=20):
         os.write(fork.descriptor, repr(result).encode())
         exit_child()
     data = os.read(fork.descriptor, 65536)
-    return fork.reap(), eval(data) if data else None
+    # After an interrupt inside eval, CPython exits with SIGINT although the exception was caught.
+    return fork.reap(), ast.literal_eval(data.decode()) if data else None
 """
 
 

@@ -139,14 +139,17 @@ def contract_with_sparse_weights(draw):
     return np.tensordot(draw.distribute(local).data, weights, (axes, list(range(1, len(axes) + 1))))
 
 
-@register_property("reduce_with_flox", "scan_with_flox", seed_count=20, required_module="flox.xarray")
+@register_property("reduce_with_flox", "scan_with_flox", seed_count=30, required_module="flox.xarray")
 def call_flox(draw):
     import flox.xarray
 
     local = draw.draw_array(["f8", "f4", "i4"])
     data = draw.distribute(local)
-    if draw.flip_coin(0.3):
+    if draw.flip_coin(0.4):
         labels = draw.rng.integers(3, size=local.shape[-1])
+        # A flox.xarray that was imported under an earlier client calls that client's patch, not this one.
+        if draw.flip_coin():
+            return flox.core.groupby_reduce(data.data, labels, func="nanmax")[0]
         return flox.groupby_scan(data.data, labels, func=draw.choose("nancumsum", "ffill"))
     labels = draw.draw_like(local, draw.draw_subset(local.dims), ["u1"]).rename("label")
     options = {"func": draw.choose("sum", "nanmax", "nanmean", "count"), "fill_value": draw.choose(0, 7)}
