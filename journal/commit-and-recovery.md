@@ -1,5 +1,7 @@
 # Commit and recovery
 
+"One recovery path" is superseded by [restricted-replay.md](restricted-replay.md), and reads [no longer commit first](retired-observation.md).
+
 ## Problem
 
 A launch is committed when its outputs are on two nodes, no single crash may lose it, and a crash must never look

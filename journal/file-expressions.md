@@ -1,5 +1,7 @@
 # Expressions over files
 
+Many operations that are stored here now stay expressions: see [lazy-results.md](lazy-results.md) and [recomputed-results.md](recomputed-results.md).
+
 ## Problem
 
 Every result was stored. `(t - 273.15)[0]` stored the whole variable twice, or raised `ClusterMemoryError`, and so did

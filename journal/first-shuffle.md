@@ -1,5 +1,7 @@
 # The first shuffle
 
+A silent link is now [relayed](link-relays.md) before any eviction, and a shuffle also opens [data connections](bulk-transfer.md#costs).
+
 ## Problem
 
 On 600 one-core machines a shuffle took 2.1 s in a first run and 0.4 s later. We suspected the TLS handshakes, but had not

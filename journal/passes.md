@@ -1,5 +1,7 @@
 # A rechunk that does not fit: passes over the source
 
+Results that do not fit are now [expressions](lazy-results.md) or [computed again](recomputed-results.md). The last table is of release 0.2.
+
 ## Problem
 
 A per-cell fit or a rechunking write needs whole time series from an archive that is chunked by time. If the archive is

@@ -1,5 +1,7 @@
 # Tasks whose result depends on when or where they run
 
+[function-identity.md](function-identity.md) has since merged the static detectors, and added further dependencies.
+
 **Problem.** A deferred, replayed or predicted task could read a file that had changed after its line. The driver also needs
 to know which launches it may recompute, and which must commit before they are observed.
 

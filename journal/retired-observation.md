@@ -1,5 +1,7 @@
 # Reading and raising from retired state
 
+The replay of the whole log is now the fallback of the [restricted replay](restricted-replay.md).
+
 ## Problem
 
 Every value or error that reached the program first committed every live array. On 16 machines of 4 cores the main job

@@ -1,5 +1,7 @@
 # Keeping finished work
 
+A lost node no longer replays everything: see [restricted-replay.md](restricted-replay.md). [retry-checks.md](retry-checks.md) has the present rules for a retry.
+
 ## Problem
 
 Every epoch discarded all uncommitted work, and every squash the finished tasks of the failed launch. With 640 tiles of

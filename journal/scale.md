@@ -1,7 +1,9 @@
 # Running on 600 and 1,000 machines
 
+The figures are of earlier releases. [targets-0.3.md](targets-0.3.md) has the later ones.
+
 The machines were virtual, with one core per node, TLS between all of them, and a tunnelled network (round trip 2 ms or
-more) that uses the nodes' own cores. `docs/performance.md` has the final figures.
+more) that uses the nodes' own cores.
 
 ## Tree against flat
 

@@ -1,6 +1,8 @@
 # The main job on 16 and on 600 machines
 
-`retired-observation.md` has the steps that took M1 from 14.2 to 4.7 s. `docs/performance.md` has the current figures.
+This is release 0.2. Its bottleneck is addressed in [bulk-transfer.md](bulk-transfer.md), and its evictions for broken links in [link-relays.md](link-relays.md).
+
+`retired-observation.md` has the steps that took M1 from 14.2 to 4.7 s.
 
 ## M1: where the time goes
 

@@ -1,5 +1,7 @@
 # Transport
 
+Array data between hosts has since moved to [data connections](bulk-transfer.md), and a broken link is [relayed](link-relays.md).
+
 ## Problem
 
 Up to 1,000 processes, each with up to a few hundred peers, need ordered messages, explicit link failures, bulk
