@@ -15,6 +15,7 @@ from msgspec import msgpack
 from xxhash import xxh3_128
 
 from reorder.primitives.expressions import Expression, Overlay, Reader, Source, Stored
+from reorder.primitives.network_access import NetworkRequired
 from reorder.primitives.payload import REFERENCE_PREFIX, Payload
 from reorder.primitives.stage import Environment, Operand, Stage
 from reorder.protocol.grid import Region, get_region_shape, get_relative_slices, is_empty_region, split_region
@@ -120,7 +121,7 @@ def _identify_source(expression: Source, region: Region) -> bytes | None:
         source = expression.source.load()
         identity = source.identify_region(region) if isinstance(source, IdentifiableSource) else None
         return None if identity is None else pickle.dumps(identity)
-    except Exception:  # The task raises this itself if it reads the region.
+    except (Exception, NetworkRequired):  # The task raises this itself if it reads the region.
         return None
 
 
