@@ -46,6 +46,8 @@ class Dispatcher:
         self.can_replicate = self.can_dispatch and all(
             len(shard.holders) >= view.replica_count for shard in view.shards
         )
+        self._has_former_holders = any(shard.former_holders for shard in view.shards)
+        """They keep copies of blocks too, so a Free then goes to every node."""
         self._fan_out = fan_out
         self._last_sequence = SequenceNumber(0)
         self._defined_digests: set[bytes] = set()
@@ -174,7 +176,8 @@ class Dispatcher:
 
     def send_frees(self, freed: list[tuple[VersionId, Placement]]) -> None:
         if freed:
-            targets = self._find_targets((placement, True) for _, placement in freed)
+            placements = ((placement, True) for _, placement in freed)
+            targets = None if self._has_former_holders else self._find_targets(placements)
             self.tree.forward_command(
                 Free(self.view.epoch, targets, self._fan_out, [item[0] for item in freed])
             )
