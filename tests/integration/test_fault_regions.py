@@ -106,3 +106,13 @@ def test_map_blocks_and_arithmetic_of_xarray_have_indexers(client, cube):
     divisor = field.notnull() * 1.0
     with np.errstate(divide="raise"):
         assert catch_fault(lambda: np.log(divisor), FloatingPointError).indexers == expected
+
+
+def test_failing_arithmetic_on_tiles_across_file_chunks_names_the_tile(client, tmp_path):
+    values = np.ones((2048, 1024), int)
+    values[600, 900] = -1
+    ro.to_zarr(ro.asarray(values, chunks=(256, -1)), tmp_path / "exponents.zarr")
+    exponents = ro.from_zarr(tmp_path / "exponents.zarr", chunks=(-1, 64))
+    with pytest.raises(ValueError, match="negative integer powers") as caught:
+        np.power(2, exponents)
+    assert ro.get_fault(caught.value).tile_slices == (slice(0, 2048), slice(896, 960))
