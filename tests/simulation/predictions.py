@@ -95,6 +95,10 @@ class SimulatedRunahead:
             session_module._open_sessions.remove(child)
         self._prepared = child.runahead.predictions
 
+    def look_ahead(self):
+        """Predict no consumer of a result that is not stored, as after a fork that has failed."""
+        return []
+
     def run_ahead(self, entry, is_done):
         predictions, self._prepared = list(map(_decode_prediction, self._prepared)), []
         if predictions and not entry.side_effects:
