@@ -107,12 +107,15 @@ async def _serve_tasks(connection, directory):
         stage, start, options = message
         pool.set_dispatch_level(options.pop("dispatch_level", get_dispatch_level()))
         is_interrupted = options.pop("is_interrupted", False)
+        is_stopped = options.pop("is_stopped", False)
         if "squashed_sequence" in options:
             pool.report_squash(options.pop("squashed_sequence"))
         values[...] = start + np.arange(TILE_COUNT)
         options = {"side_effects": False, "is_predicted": False, "payloads": {}, **options}
         pool.set_lease(0, time.monotonic() + LEASE_SECONDS)
         pool.start_task(0, TaskRequest(0, stage, Environment(), 0, [part], locations[1:], **options))
+        if is_stopped:
+            pool.stop_task(0)
         if is_interrupted:
             while (running_tile := pool.describe_longest_tile()) is None or running_tile.tile == 0:
                 await asyncio.sleep(0.01)

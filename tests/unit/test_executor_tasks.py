@@ -82,6 +82,21 @@ def test_a_file_that_changed_after_the_launch_raises(executor, tmp_path, route, 
     assert isinstance(error, SourceChangedError) and str(tmp_path) in str(error)
 
 
+def test_a_task_that_stops_before_its_first_tile_has_read_no_file(tmp_path):
+    path = tmp_path / "log"
+
+    def append_line(tile):
+        with open(path, "a") as file:
+            file.write("line")
+        return tile
+
+    return_time = time.time() - 1
+    path.write_text("")
+    with ExecutorProcess(tmp_path) as executor:  # A new one sees the request to stop before its task.
+        result = executor.run_task(append_line, is_stopped=True, side_effects=True, return_time=return_time)
+    assert (result.status, path.read_text()) == (TaskStatus.STOPPED, "")
+
+
 def test_a_retargeted_link_and_a_swapped_directory_count_as_changes(executor, tmp_path):
     for name in ("first", "second", "third"):
         (tmp_path / name).mkdir()

@@ -181,14 +181,18 @@ class UserTaskMonitor:
         open_file_cache.close_file()
         with isolate_modules(manifest.sources):
             self._file_reads.start_watching(manifest.named_paths, manifest.sources, request.side_effects)
+            return_time = request.return_time
             try:
                 # NumPy's print options and the precision of decimal are context variables.
-                return copy_context().run(
+                is_complete = copy_context().run(
                     self._run_and_classify, stage, stage.kernel.data, settings, manifest, run, on_failure
                 )
+                if not is_complete and run.get_current_tile() == run.first_tile:
+                    return_time = 0.0  # No tile has run, so a file that the function names was not read.
+                return is_complete
             finally:
                 self._library_settings.restore_settings()
-                self._check_file_reads(self._file_reads.stop_watching(), manifest, request.return_time)
+                self._check_file_reads(self._file_reads.stop_watching(), manifest, return_time)
 
     def _run_and_classify(
         self,
