@@ -8,6 +8,7 @@ import pytest
 
 import reorder as ro
 from reorder.deploy.resources import get_usable_core_count
+from tests.support import connect_to_empty_cluster
 
 pytest_plugins = ["pytester", "tests.cluster_logs"]
 
@@ -44,13 +45,13 @@ def shared_cluster():
 @pytest.fixture
 def client(shared_cluster):
     """A precise-mode client on which even small arrays have many blocks."""
-    with ro.connect(shared_cluster.address, min_block_elements=1) as client:
+    with connect_to_empty_cluster(shared_cluster, min_block_elements=1) as client:
         yield client
 
 
 @pytest.fixture(params=["precise", "deferred"])
 def any_mode_client(request, shared_cluster):
-    with ro.connect(shared_cluster.address, mode=request.param, min_block_elements=1) as client:
+    with connect_to_empty_cluster(shared_cluster, mode=request.param, min_block_elements=1) as client:
         yield client
 
 

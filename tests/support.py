@@ -1,9 +1,13 @@
 """Functions that the integration and fault tests share."""
 
+import gc
 import inspect
 import time
+import warnings
 
 import pytest
+
+import reorder as ro
 
 
 def wait_until(predicate, timeout=60.0):
@@ -13,6 +17,20 @@ def wait_until(predicate, timeout=60.0):
             raise TimeoutError(f"{predicate} was still false after timeout={timeout} s")
         time.sleep(0.01)
     return result
+
+
+def connect_to_empty_cluster(cluster, **settings):
+    """Drop the arrays that outlast the client of an earlier test, because they count in bytes_stored."""
+    client = ro.connect(cluster.address, **settings)
+    if not client.get_stats()["bytes_stored"]:
+        return client
+    with client:
+        warnings.warn(f"an earlier test left {client.list_arrays()}", stacklevel=1)
+        for name in client.get_published_names():
+            client.unpublish(name)
+        client.recover_arrays()
+        gc.collect()
+    return ro.connect(cluster.address, **settings)
 
 
 def mark_long_seeds(seeds, short_count):
