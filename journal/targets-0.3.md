@@ -1,6 +1,47 @@
 # The targets of release 0.3
 
-[Performance](../docs/performance.md) has the methods, and [missed-targets.md](missed-targets.md) the next steps.
+[Performance](../docs/performance.md) has the commands and methods, and [missed-targets.md](missed-targets.md) the next steps.
+The figures are of several late commits, which the sections below name. Release 0.2 is 9fe0683, and release 0.1 is 7cd7d75.
+
+## Results
+
+An asterisk marks a figure of release 0.2 from an earlier series, not from the same machines in the same session. A dash means not
+measured, or not applicable.
+
+| | Target | Release 0.2 | Now | First run; worst later run | Best peer | Result |
+| --- | --- | --- | --- | --- | --- | --- |
+| M1 | 4.5x precise and 3x pipelined Dask, or 1.25x the roofline | 3.90 s | 4.37 s | 4.69; 5.14 s | Dask 9.34 and 6.86 s | **Missed**: 2.1x and 1.6x, and 1.46x a roofline from other machines. 12% slower than 0.2 |
+| | First run within 1.3x | 1.21x | 1.07x | Worst client 1.25x | - | Met, for a client's first job |
+| M2 | 15x pipelined Dask | 3.87 s | 3.19 s | 3.01; 3.69 s | - | **Not measured** against Dask |
+| M3 | 1.5x release 0.2, or 1.25x the roofline | 23.0 s | 18.5 s | 33.8; 19.2 s | - | **Missed**: 1.24x. The roofline was not measured |
+| M4 | 2.7 times the data at 10 GB | 2.7 * | - | - | - | **Not measured** |
+| | 5 at 0.5 GB | 4.97 | 5.66 | Worst 6.22 | - | **Missed** |
+| M5 | All complete; built-in operations at 2x Dask, user functions at 1x | `ClusterMemoryError` | Ten of 11 analyses and all user functions complete | See the page | Dask with the same limit | **Missed** for dry spells and `digitize` (1.9x); one timed run of each user function |
+| M6 | 2x pipelined Dask | 10.9 s * | 4.52 s | 5.29; 4.55 s | Dask 5.64 s | **Missed**: 1.25x |
+| | 1.3x shared memory | 2.7x * | 1.07x | - | - | Met |
+| M7 | Completes; 1.5x at 6 and 3, 6x at 0.25; as fast as Dask | Fails at 3 and below * | Array: 1.26x, 2.57x, 4.35x. xarray: 1.25x, 1.44x, 1.76x | One run each | Dask 23.6 s at 9, against 12.1 | **Missed** for the array version at 3; otherwise met |
+| B1 | Geometric mean 3x; none below 1.2x | 1.8x for the same 13, without TLS * | 1.8x for 13 of 23; three below 1.2x | Worst analysis 1.01x | Dask, frisky | **Missed**; ten not measured |
+| R1 | Keep: three of 600 machines fail | 1.04x * | 1.05x, in a launch of 52 s | One run | - | Met |
+| | A kill; a join | 1.09x; 0.97x | 1.11x; 0.97x | Worst 1.11x; 0.97x | - | Met. **Three silent nodes of 16 regressed** from 1.27x to 1.75x |
+| R2 | 1.25x and 1.5x | 1.02x; 1.15x | 1.05x; 1.29x | Worst 1.05x; 1.34x | - | Met for an assignment, with arrays and `apply_ufunc`. Replaced files, passes, `ro.map` and `xr.map_blocks` were **not timed** |
+| R3 | Keep | 1.09x | 1.09x | Worst 1.09x | - | Met |
+| R4 | 1.35x the time and the bytes | 1.5x to 1.8x; 2x * | 1.26x; 1.03x | Worst of ten: 1.44x; 1.25x | - | Bytes met; time **missed** in the worst run |
+| R5 | 1.5x, plus `failure_timeout` for each silent loss | 3.1x * | 1.50x | One run | - | Met |
+| R6 | One stall of at most 15 s | Evictions, or repeated stalls | 2.5 to 4.3 s, loaded | One run of each case | - | Met |
+| T1 | 20x precise and 10x pipelined | 1.34 s | 1.31 s | 1.53; 1.46 s | frisky 16.5 and 7.6 s | **Missed**: 13x and 5.9x |
+| T2 | 3x and 2x | 1.37 s | 1.39 s | 1.52; 1.53 s | Dask 2.35 and 1.71 s | **Missed**: 1.7x and 1.2x |
+| T3 | 40x | 0.109 s | 0.111 s | 0.152; 0.148 s | frisky 1.88 s | **Missed**: 17x |
+| | With `commit_interval=0` | 0.211 s | 0.225 s | 0.232; 0.271 s | | 8.4x |
+| T4 | Keep: p50; p99 | 0.71; 2.09 ms | 0.76; 2.13 ms | Worst 1.07; 3.17 ms | frisky 2.16; 3.08 ms | Met: 2.0x and level, in the same series |
+| | Safe launches/s | 19,400 | 17,100 | Worst cluster 10,100 | - | Within 0.2's 14,000 to 24,000 on two of three clusters |
+| T5 | Release 0.1's rate, 600 nodes on one host | 122,000/s | 148,000/s | Worst 142,000/s | - | **Not measured** beside 0.1, and probably missed: 0.2 had 0.61x its rate |
+| | On 600 machines | 550,000/s | 492,000/s | One run each | - | 11% slower than 0.2 |
+| T6 | Short launches as fast as in 0.1 (0.95 s with runahead, 0.48 s deferred, in an earlier series) | 1.20; 0.71 s | 1.36; 0.65 s | Worst 1.70; 0.67 s | - | **Missed** |
+| | Deferred is faster on short launches and under misprediction | - | 2.1x and 2.6x | - | - | Met |
+| T7 | Keep: p99 on one host | 11.1 ms | 12.2 ms | Worst 19.6 ms | frisky 411 ms | Met, within the noise |
+| | On 600 machines | p50 76, p99 162 ms * | p50 118 and 206 ms | Worst 325 and 369 ms | - | **Missed**, on other machines |
+| T8 | Keep: worst kill; silent | 101 ms; 4.16 s | 99 ms; 4.04 s | Worst of 24 and of 3 | - | Met |
+| T9 | Always within `memory_limit` | 102% to 104% in three operations * | 78% to 87% in those; 31% with 220,000 tasks | One run each | - | Met where measured. The other 31 operations and nodes with transfer processes were **not measured** |
 
 ## Runs on one host
 
@@ -33,6 +74,58 @@ probably explains the third cluster of T4 and T7.
 
 T1's higher ratio than in release 0.2 comes from a slower frisky in this series, not from a gain. A CPU regression of 15 to 25% in
 T1 and T2 had been suspected on a loaded host. The wall times show none; CPU time was not isolated from the benchmark's verification.
+
+### T5, T6, T8, M4 and R1 to R3, at 7c24e9c
+
+The first series of 9fe0683 waited 84 s in total for the physical host's CPUs, and the first and third of 7c24e9c 16 and 8 s.
+`fault_cost` did not alternate: 9fe0683 ran afterwards, on another machine of the same kind.
+
+| | 9fe0683 | 7c24e9c |
+| --- | --- | --- |
+| T5, tasks/s | 61,277; 122,425; 123,751 | 141,972; 167,343; 148,414 |
+| T6, short, blocking, s | 3.86; 1.75; 2.20 | 2.95; 1.99; 2.74 |
+| Runahead | 1.41; 1.15; 1.20 | 1.70; 1.30; 1.36 |
+| Deferred | 0.69; 0.75; 0.71 | 0.67; 0.53; 0.65 |
+| T6, log-normal, runahead and deferred, s | 0.92, 0.94; 0.89, 0.90; 0.90, 0.92 | 0.90, 0.92; 0.89, 0.90; 0.90, 0.92 |
+| T8, median and worst of 8 kills, ms | 89, 101; 85, 99; 77, 90 | 87, 99; 82, 94; 78, 96 |
+| One pause, s | 3.72; 4.16; 3.68 | 3.65; 4.04; 3.68 |
+| M4 at 0.5 GB | 4.69; 4.97; 5.68 | 5.16; 6.22; 5.66 |
+| Its job, s | 0.95; 0.84; 0.86 | 0.92; 0.99; 0.99 |
+| `kill` | 1.08; 1.10; 1.09 | 1.10; 1.11; 1.11 |
+| `last-tile` | 1.01; 1.02; 1.02 | 1.04; 1.05; 1.05 |
+| `five-tiles` | 1.13; 1.15; 1.18 | 1.30; 1.29; 1.28 |
+| `three-pauses` | 1.26; 1.29; 1.27 | 1.75; 1.74; 1.76 |
+| Its reused tiles | 548; 548; 561 | 312; 299; 301 |
+
+A retry of the last tile now reuses 623 tiles instead of 639, which agrees with the [check of kept tiles](retry-checks.md).
+
+### B1, M7 and T9, at 7ab24c9
+
+The page has the runs. B1 ran as five groups of analyses. Two groups reached my timeout of 205 s, and their results were lost.
+Six peer series in the other three had an error; which ones was not recorded. `job_recovery` on one host reached a timeout of 80 s
+before its summary, so R4's only figures are those in [restricted-replay.md](restricted-replay.md).
+
+M6 and `host_transfers` are of c8ac533 ([bulk-transfer.md](bulk-transfer.md)). M5 is from [lazy-results.md](lazy-results.md) and
+[recomputed-results.md](recomputed-results.md).
+
+## Runs on separate machines
+
+| Machines and work | 9fe0683 | New | Commit |
+| --- | --- | --- | --- |
+| 16, M1, first and second job of three clients in turn, s | 6.17, 3.90; 4.73, 3.97; 3.93, 3.82 | 5.09, 4.07; 4.69, 5.14; 4.10, 4.37 | 1daaa5a |
+| The same, M2, s | 3.82, 3.87, 3.92, 3.66 | 3.01, 3.19, 3.07, 3.69 | 1daaa5a |
+| 16 others, M1, first and later, s | 6.26, 3.76 | 4.66, 3.76, 4.26 | a2136a1 |
+| 600, M3, not alternated, s | 35.2, 22.8, 23.1; 179 GB sent | 33.8, 19.2, 17.7; 163 GB | 1daaa5a |
+| With power losses 2, 8 and 15 s into a client's first job | - | 27.6 s; 3 restricted replays; 196 GB | 1daaa5a |
+| 600, T5, 20 s, tasks/s | 550,263 | 491,825 on 595 | 1daaa5a |
+| 600, R1, undisturbed and with three failures 10 s apart, s | - | 51.7, 54.4 | f75cf16 |
+| 600, T7, p50 and worst, ms | - | 206, 369; 118, 325 | 1daaa5a; f75cf16 |
+| 200, the main job on 42.6 GB, not alternated, s | 32.1, 23.4, 22.5; 59 GB | 22.0, 17.5; 53 GB | b27e2cc |
+| With kills 2, 8 and 15 s into a client's first job | - | 24.4 s; 311 tasks repeated | b27e2cc |
+| 200, T5, 10 s, tasks/s | 805,094 | 612,535 on 195 | b27e2cc |
+
+Beside the first row, precise Dask took 17.9, 9.34; 10.4, 9.16; 8.10, 10.24 s, and pipelined Dask 7.16, 6.31; 7.76, 6.86; 5.80, 7.46 s.
+Beside the third they took 9.7 and 6.8 s. 1,000 machines were not tried.
 
 ## Release 0.2
 
