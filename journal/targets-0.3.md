@@ -10,9 +10,9 @@ measured, or not applicable.
 
 | | Target | Release 0.2 | Now | First run; worst later run | Best peer | Result |
 | --- | --- | --- | --- | --- | --- | --- |
-| M1 | 4.5x precise and 3x pipelined Dask, or 1.25x the roofline | 3.90 s | 4.37 s | 4.69; 5.14 s | Dask 9.34 and 6.86 s | **Missed**: 2.1x and 1.6x, and 1.46x a roofline from other machines. 12% slower than 0.2 |
+| M1 | 4.5x precise and 3x pipelined Dask, or 1.25x the roofline | 3.90 s | 4.37 s | 4.69; 5.14 s | Dask 9.34 and 6.86 s | **Missed**: 2.1x and 1.6x, and 1.46x a roofline from other machines. 12% slower than 0.2 there, and a tie in a second series |
 | | First run within 1.3x | 1.21x | 1.07x | Worst client 1.25x | - | Met, for a client's first job |
-| M2 | 15x pipelined Dask | 3.87 s | 3.19 s | 3.01; 3.69 s | - | **Not measured** against Dask |
+| M2 | 15x pipelined Dask | 3.87 s | 3.19 s; 4.31 s on the machines with Dask | 3.01; 3.69 s | Dask 44.6 s, one run | **Missed**: 10.4x |
 | M3 | 1.5x release 0.2, or 1.25x the roofline | 23.0 s | 18.5 s | 33.8; 19.2 s | - | **Missed**: 1.24x. The roofline was not measured |
 | M4 | 2.7 times the data at 10 GB | 2.7 * | - | - | - | **Not measured** |
 | | 5 at 0.5 GB | 4.97 | 5.66 | Worst 6.22 | - | **Missed** |
@@ -20,7 +20,7 @@ measured, or not applicable.
 | M6 | 2x pipelined Dask | 10.9 s * | 4.52 s | 5.29; 4.55 s | Dask 5.64 s | **Missed**: 1.25x |
 | | 1.3x shared memory | 2.7x * | 1.07x | - | - | Met |
 | M7 | Completes; 1.5x at 6 and 3, 6x at 0.25; as fast as Dask | Fails at 3 and below * | Array: 1.26x, 2.57x, 4.35x. xarray: 1.25x, 1.44x, 1.76x | One run each | Dask 23.6 s at 9, against 12.1 | **Missed** for the array version at 3; otherwise met |
-| B1 | Geometric mean 3x; none below 1.2x | 1.8x for the same 13, without TLS * | 1.8x for 13 of 23; three below 1.2x | Worst analysis 1.01x | Dask, frisky | **Missed**; ten not measured |
+| B1 | Geometric mean 3x; none below 1.2x | 2.0x for 23, without TLS * | 1.8x for 19 of 23; seven at or below 1.2x | Worst analysis 0.85x | Dask, frisky | **Missed**; four not measured |
 | R1 | Keep: three of 600 machines fail | 1.04x * | 1.05x, in a launch of 52 s | One run | - | Met |
 | | A kill; a join | 1.09x; 0.97x | 1.11x; 0.97x | Worst 1.11x; 0.97x | - | Met. **Three silent nodes of 16 regressed** from 1.27x to 1.75x |
 | R2 | 1.25x and 1.5x | 1.02x; 1.15x | 1.05x; 1.29x | Worst 1.05x; 1.34x | - | Met for an assignment, with arrays and `apply_ufunc`. Replaced files, passes, `ro.map` and `xr.map_blocks` were **not timed** |
@@ -102,7 +102,11 @@ A retry of the last tile now reuses 623 tiles instead of 639, which agrees with 
 ### B1, M7 and T9, at 7ab24c9
 
 The page has the runs. B1 ran as five groups of analyses. Two groups reached my timeout of 205 s, and their results were lost.
-Six peer series in the other three had an error; which ones was not recorded. `job_recovery` on one host reached a timeout of 80 s
+Six peer series in the other three had an error; which ones was not recorded. The 13 analyses of those groups have a mean of 1.8x
+in both releases. A second attempt at the other ten waited 123 s in total for the physical host's CPUs, and completed six in 180 s;
+frisky with dask-array raised `TypeError` in two of them. Vorticity, EOFs, detrending and the matrix product remain unmeasured.
+
+`job_recovery` on one host reached a timeout of 80 s
 before its summary, so R4's only figures are those in [restricted-replay.md](restricted-replay.md).
 
 M6 and `host_transfers` are of c8ac533 ([bulk-transfer.md](bulk-transfer.md)). M5 is from [lazy-results.md](lazy-results.md) and
@@ -114,6 +118,8 @@ M6 and `host_transfers` are of c8ac533 ([bulk-transfer.md](bulk-transfer.md)). M
 | --- | --- | --- | --- |
 | 16, M1, first and second job of three clients in turn, s | 6.17, 3.90; 4.73, 3.97; 3.93, 3.82 | 5.09, 4.07; 4.69, 5.14; 4.10, 4.37 | 1daaa5a |
 | The same, M2, s | 3.82, 3.87, 3.92, 3.66 | 3.01, 3.19, 3.07, 3.69 | 1daaa5a |
+| 16 others with nothing beside them, M1 in the same way, s | 6.79, 4.03; 4.42, 4.34; 4.78, 4.09 | 5.84, 3.95; 4.16, 4.11; 4.88, 5.09 | f75cf16 |
+| The same, M2, first and second job, s | - | 4.19, 4.31; precise Dask 49.7, 54.8; pipelined 40.9, 44.6 | f75cf16 |
 | 16 others, M1, first and later, s | 6.26, 3.76 | 4.66, 3.76, 4.26 | a2136a1 |
 | 600, M3, not alternated, s | 35.2, 22.8, 23.1; 179 GB sent | 33.8, 19.2, 17.7; 163 GB | 1daaa5a |
 | With power losses 2, 8 and 15 s into a client's first job | - | 27.6 s; 3 restricted replays; 196 GB | 1daaa5a |
@@ -125,7 +131,7 @@ M6 and `host_transfers` are of c8ac533 ([bulk-transfer.md](bulk-transfer.md)). M
 | 200, T5, 10 s, tasks/s | 805,094 | 612,535 on 195 | b27e2cc |
 
 Beside the first row, precise Dask took 17.9, 9.34; 10.4, 9.16; 8.10, 10.24 s, and pipelined Dask 7.16, 6.31; 7.76, 6.86; 5.80, 7.46 s.
-Beside the third they took 9.7 and 6.8 s. 1,000 machines were not tried.
+Beside a2136a1 they took 9.7 and 6.8 s. 1,000 machines were not tried.
 
 ## Release 0.2
 
