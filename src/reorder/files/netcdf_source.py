@@ -58,7 +58,8 @@ class NetcdfSource:
         with check_file_read(self.fingerprint):
             values = None
             # The NetCDF library reports a failure, or succeeds if it has the file open in the same HDF5.
-            with suppress(OSError):
+            # A stored description may come from an installation that had h5py.
+            with suppress(OSError, ModuleNotFoundError):
                 values = self._read_with_h5py(slices) if self.hdf5_shape else None
             if values is None:
                 values = self._read_with_netcdf(slices)

@@ -36,6 +36,8 @@ from reorder.user_code.user_modules import get_package_name, iterate_code
 _SENT_TYPES = (NoneType, int, float, complex, str, bytes, PurePath, np.number, np.ndarray)
 _DISPLAY_OPERATIONS = ("BUILD_", "DICT_UPDATE", "LIST_EXTEND", "SET_UPDATE")
 _ABSENT = object()
+_CONSTANT_OPERATIONS = ("LOAD_CONST", "LOAD_SMALL_INT", "LOAD_COMMON_CONSTANT")
+"""Python 3.15 loads None, the Booleans and some other constants with the last."""
 _STORE_GLOBAL = dis.opmap["STORE_GLOBAL"]
 _GENERATOR_TYPES = (np.random.Generator, *GENERATOR_TYPES)
 
@@ -162,7 +164,7 @@ def _find_constants(module_name: str, _spec_id: int) -> dict[str, Any]:
     for load, name in _list_stores(code, ("STORE_NAME", "STORE_GLOBAL")) if code else ():
         if name in seen_names:
             constants.pop(name, None)
-        elif load.opname in ("LOAD_CONST", "LOAD_SMALL_INT") and not name.startswith("__"):
+        elif load.opname in _CONSTANT_OPERATIONS and not name.startswith("__"):
             constants[name] = load.argval
         seen_names.add(name)
     return constants

@@ -38,6 +38,7 @@ _SYSTEM_PREFIXES = (
     "/usr/share/",
     "/dev/null/",
     f"{sys.prefix}/share/",
+    f"{sys.base_prefix}/share/",
 )
 _VOLATILE_OR_CODE_PATH = re.compile(r"^/(proc|sys|dev)/|/\.cache/|/__pycache__/|-info/|\.pyc?$")
 _TASK_MODULES = ("reorder.primitives.execution", "reorder.executor.user_tasks")
