@@ -25,6 +25,7 @@ measured, or not applicable.
 | | A kill; a join | 1.09x; 0.97x | 1.11x; 0.97x | Worst 1.11x; 0.97x | - | Met. **Three silent nodes of 16 regressed** from 1.27x to 1.75x |
 | R2 | 1.25x and 1.5x | 1.02x; 1.15x | 1.05x; 1.29x | Worst 1.05x; 1.34x | - | Met for an assignment, with arrays and `apply_ufunc`. Replaced files, passes, `ro.map` and `xr.map_blocks` were **not timed** |
 | R3 | Keep | 1.09x | 1.09x | Worst 1.09x | - | Met |
+| R4 with M1's tiles | Reported only | - | 1.43x; 1.12x | Worst of ten: 1.65x; 1.52x | - | - |
 | R4 | 1.35x the time and the bytes | 1.5x to 1.8x; 2x * | 1.26x; 1.03x | Worst of ten: 1.44x; 1.25x | - | Bytes met; time **missed** in the worst run |
 | R5 | 1.5x, plus `failure_timeout` for each silent loss | 3.1x * | 1.50x | One run | - | Met |
 | R6 | One stall of at most 15 s | Evictions, or repeated stalls | 2.5 to 4.3 s, loaded | One run of each case | - | Met |

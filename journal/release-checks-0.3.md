@@ -1,0 +1,14 @@
+# What the last checks of 0.3 found
+
+Each of these had passed the tests of the change that brought it.
+
+| Check | Defect | Outcome |
+| --- | --- | --- |
+| The audit's `object_stores` schedule | A new epoch during a slow launch that read a remote store raised `ExecutorCrashError`. The replay computed input keys in a confined executor, where loading the source raised a `BaseException` | Fixed |
+| Its `executors` schedule, in CI | A task with effects that stopped before its first tile raised a false `SourceChangedError`: a file that a function names counts as read unless the task writes it | Fixed |
+| 102,000 simulator seeds; 16,000 had been clean | A `Free` missed a shard's former holder, which kept the block. Arithmetic that can fail ran on the chunks of a file, so its fault named no tile | Both fixed. The second only where three copies of the operand fit |
+| The same seeds again | The simulated runahead lacked a method | Added to the test double |
+| Python 3.15 | `None` is loaded by `LOAD_COMMON_CONSTANT`, so a package's global that starts as `None` was no constant, and **a task missed the client's assignment** | Fixed. Every use of `dis` needs a run on the newest Python, which CI does not have |
+| The same, from conda | Its time zone files counted as the user's, and a stored description could require h5py | Both fixed |
+| The same, with xarray 2026.12 | A description that release 0.2 stored for `engine="scipy"` under xarray 2026.9 holds a pickle of xarray's file manager, whose state has changed. Reading that array raises `ValueError`, and two cases of `test_descriptions.py` fail there | **Open.** Next: migrate that state when the description is decoded |
+| A test that counts stored bytes, once | It saw 160 bytes too many. I assume that an earlier test had left an array on the shared cluster, but did not find which | The fixtures now clear the cluster, and warn of what they found |
