@@ -125,13 +125,7 @@ def print_step_table(runs: dict[str, list[Run]]) -> None:
     "--tile-shape", type=click.IntRange(min=1), nargs=2, help="Rows, columns.  [default: by TARGET]"
 )
 @click.option("--seed", type=click.IntRange(min=0), default=0, show_default=True)
-@click.option(
-    "--directory",
-    type=click.Path(exists=True, file_okay=False, resolve_path=True),
-    default="/dev/shm",
-    show_default=True,
-    help="Holds the archive and the results. On a disk, only reorder waits for fsync.",
-)
+@cluster.directory_option
 @click.option(
     "--no-files",
     is_flag=True,

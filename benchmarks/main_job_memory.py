@@ -58,7 +58,7 @@ def measure_job(
 @click.option("--tile-shape", type=click.IntRange(min=1), nargs=2, default=(16, 28), show_default=True)
 @click.option("--hosts", "host_count", type=click.IntRange(min=1), help="Needs root.  [default: one]")
 @click.option("--rounds", "round_count", type=click.IntRange(min=1), default=3, show_default=True)
-@click.option("--directory", type=click.Path(exists=True, file_okay=False), default="/dev/shm")
+@cluster.directory_option
 @cluster.cores_option
 @cluster.make_nodes_option()
 @output_option

@@ -21,6 +21,7 @@ import numpy as np
 
 import reorder as ro
 from benchmarks.harness import comparison
+from benchmarks.harness.cluster import directory_option
 from benchmarks.harness.comparison import Run
 from benchmarks.harness.report import print_line, write_report
 from benchmarks.harness.stored_results import SERIES_NAME, start_verifier
@@ -138,13 +139,7 @@ def serve_peer(
 @click.option("--shape", type=int, nargs=3, default=SHAPE, show_default=True, help="Months, rows, columns.")
 @click.option("--tile-shape", type=click.IntRange(min=1), nargs=2, default=TILE_SHAPE, show_default=True)
 @click.option("--peer-timeout", default=180, show_default=True, help="Seconds after which Dask is stopped.")
-@click.option(
-    "--directory",
-    type=click.Path(exists=True, file_okay=False, resolve_path=True),
-    default="/dev/shm",
-    show_default=True,
-    help="Holds the archive and the results.",
-)
+@directory_option
 @comparison.add_comparison_options(["reorder", "dask"], default="reorder,dask")
 def main(capacities: list[float], versions: list[str], output: Path | None, **parameters: Any) -> None:
     archive = GeneratedArchive(parameters["shape"])

@@ -13,7 +13,7 @@ import click
 import numpy as np
 
 from benchmarks import main_job
-from benchmarks.harness import comparison, faults, hosts
+from benchmarks.harness import cluster, comparison, faults, hosts
 from benchmarks.harness.comparison import Run
 from benchmarks.harness.report import print_line, write_report
 from benchmarks.harness.stored_results import start_verifier
@@ -30,7 +30,7 @@ def serve_reorder(**parameters: Any) -> Iterator[Callable[[str], Run]]:
     parameters["node_count"] = HOST_COUNT
     with (
         hosts.start_hosts(HOST_COUNT, parameters["core_count"] // HOST_COUNT) as separate,
-        main_job.cluster.open_cluster(None, HOST_COUNT) as (shared_address, _),
+        cluster.open_cluster(None, HOST_COUNT) as (shared_address, _),
     ):
         addresses = {"two hosts": separate.address, "shared memory": shared_address}
 
@@ -46,13 +46,7 @@ def serve_reorder(**parameters: Any) -> Iterator[Callable[[str], Run]]:
 @click.option("--shape", type=int, nargs=3, default=(240, 1441, 2880), show_default=True)
 @click.option("--tile-shape", type=click.IntRange(min=1), nargs=2, default=(181, 180), show_default=True)
 @click.option("--seed", type=click.IntRange(min=0), default=0, show_default=True)
-@click.option(
-    "--directory",
-    type=click.Path(exists=True, file_okay=False, resolve_path=True),
-    default="/dev/shm",
-    show_default=True,
-    help="Holds the archive and the results.",
-)
+@cluster.directory_option
 def main(directory: str, output: Path | None, **parameters: Any) -> None:
     if parameters["address"] or parameters["core_count"] < HOST_COUNT:
         raise click.UsageError(f"this benchmark starts its own clusters, on at least {HOST_COUNT} --cores")

@@ -33,6 +33,13 @@ address_option = click.option(
     type=click.Path(exists=True, dir_okay=False, resolve_path=True),
     help="Connection file of a running cluster to use instead of a local one.",
 )
+directory_option = click.option(
+    "--directory",
+    type=click.Path(exists=True, file_okay=False, resolve_path=True),
+    default="/dev/shm",
+    show_default=True,
+    help="Holds the archive and the results. On a disk, only reorder waits for fsync.",
+)
 
 
 def make_nodes_option(default: int = 4) -> Callable[[Any], Any]:
