@@ -16,8 +16,8 @@ from reorder.primitives.expressions import (
     get_read_grid,
     get_versions,
     has_source,
+    kernel_nodes,
     measure_expression,
-    nodes,
 )
 from reorder.primitives.stage import encode_inline, make_decoder
 from tests.support import get_next_lineno
@@ -279,8 +279,8 @@ def test_reduction_of_whole_lanes_names_the_corrupt_chunk(tmp_path):
 def test_equal_kernels_run_once_for_a_piece(open_field, monkeypatch):
     totals = open_field("series").data.cumsum(0)
     expression = make_decoder(Expression)(encode_inline((totals - np.sort(totals, 0)).get_expression()))
-    calls, evaluate_call = [], nodes.evaluate_call
-    monkeypatch.setattr(nodes, "evaluate_call", lambda *args: calls.append(evaluate_call(*args)))
+    calls, evaluate_call = [], kernel_nodes.evaluate_call
+    monkeypatch.setattr(kernel_nodes, "evaluate_call", lambda *args: calls.append(evaluate_call(*args)))
     actual = evaluate_region(expression, ((0, 240), (0, 2), (3, 6)), PartReader({}))
     expected = make_field().values[:, :2, 3:6].cumsum(0)
     np.testing.assert_array_equal(actual, expected - np.sort(expected, 0))

@@ -3,6 +3,8 @@
 Nodes call collect_reads to find the blocks that a task needs; executors call the functions of evaluation.
 """
 
+from reorder.primitives.expressions.base_nodes import Reader
+from reorder.primitives.expressions.elementwise_node import Elementwise, is_formula, is_map, make_map
 from reorder.primitives.expressions.evaluation import evaluate_into, evaluate_region, evaluate_regions
 from reorder.primitives.expressions.file_reads import (
     collect_source_reads,
@@ -10,34 +12,19 @@ from reorder.primitives.expressions.file_reads import (
     get_read_grid,
     split_file_region,
 )
+from reorder.primitives.expressions.graph_nodes import Graph, Reference
 from reorder.primitives.expressions.instructions import (
     ErrorState,
     Instruction,
 )
+from reorder.primitives.expressions.join_nodes import Concatenate, Overlay
 from reorder.primitives.expressions.kernel_calls import BoxContext, KernelCall, KernelOutput
+from reorder.primitives.expressions.kernel_nodes import Blockwise, Scan
+from reorder.primitives.expressions.leaf_nodes import Literal, Source, Stored
 from reorder.primitives.expressions.migration import migrate_expressions
-from reorder.primitives.expressions.nodes import (
-    Blockwise,
-    Concatenate,
-    Elementwise,
-    Expression,
-    Gather,
-    Graph,
-    Literal,
-    Overlay,
-    Reader,
-    Reference,
-    Reshape,
-    Scan,
-    Source,
-    Stored,
-    Strided,
-    Take,
-    is_formula,
-    is_map,
-    make_map,
-)
+from reorder.primitives.expressions.nodes import Expression
 from reorder.primitives.expressions.scanning import ScanKernel, ScanRule
+from reorder.primitives.expressions.selection_nodes import Gather, Reshape, Strided, Take
 from reorder.primitives.expressions.traversal import (
     Reads,
     collect_reads,

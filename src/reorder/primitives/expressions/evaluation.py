@@ -10,12 +10,15 @@ import numpy as np
 from msgspec import msgpack
 from numpy.typing import NDArray
 
+from reorder.primitives.expressions.base_nodes import Reader
 from reorder.primitives.expressions.file_reads import (
     MAX_PIECE_ELEMENTS,
     count_decoded_elements,
     split_file_region,
 )
-from reorder.primitives.expressions.nodes import Expression, KernelNode, Reader, Source
+from reorder.primitives.expressions.kernel_nodes import KernelNode
+from reorder.primitives.expressions.leaf_nodes import Source
+from reorder.primitives.expressions.nodes import Expression
 from reorder.primitives.expressions.task_memo import get_task_memo, get_task_reader
 from reorder.primitives.expressions.traversal import has_source
 from reorder.primitives.payload import Payload

@@ -6,20 +6,13 @@ from math import prod
 
 import numpy as np
 
-from reorder.primitives.expressions.nodes import (
-    Blockwise,
-    Concatenate,
-    Elementwise,
-    Expression,
-    Gather,
-    Graph,
-    Overlay,
-    Reshape,
-    Scan,
-    Source,
-    Strided,
-    Take,
-)
+from reorder.primitives.expressions.elementwise_node import Elementwise
+from reorder.primitives.expressions.graph_nodes import Graph
+from reorder.primitives.expressions.join_nodes import Concatenate, Overlay
+from reorder.primitives.expressions.kernel_nodes import Blockwise, Scan
+from reorder.primitives.expressions.leaf_nodes import Source
+from reorder.primitives.expressions.nodes import Expression
+from reorder.primitives.expressions.selection_nodes import Gather, Reshape, Strided, Take
 from reorder.primitives.expressions.traversal import has_source
 from reorder.primitives.tiling import (
     get_max_chunk,

@@ -6,19 +6,13 @@ from typing import Any, NamedTuple
 from msgspec import Struct
 from msgspec.structs import astuple
 
-from reorder.primitives.expressions.nodes import (
-    Blockwise,
-    Elementwise,
-    Expression,
-    Gather,
-    Graph,
-    Literal,
-    Overlay,
-    Scan,
-    Source,
-    Stored,
-    is_formula,
-)
+from reorder.primitives.expressions.elementwise_node import Elementwise, is_formula
+from reorder.primitives.expressions.graph_nodes import Graph
+from reorder.primitives.expressions.join_nodes import Overlay
+from reorder.primitives.expressions.kernel_nodes import Blockwise, Scan
+from reorder.primitives.expressions.leaf_nodes import Literal, Source, Stored
+from reorder.primitives.expressions.nodes import Expression
+from reorder.primitives.expressions.selection_nodes import Gather
 from reorder.primitives.payload import MAX_INLINE_BYTES, Payload
 from reorder.protocol.grid import Region, is_empty_region
 from reorder.protocol.version import Version

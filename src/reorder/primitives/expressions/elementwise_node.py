@@ -1,0 +1,127 @@
+"""The node that applies elementwise functions."""
+
+from functools import lru_cache
+from itertools import starmap
+from typing import Any, TypeGuard
+
+import numpy as np
+from numpy.typing import NDArray
+
+from reorder.primitives.expressions.base_nodes import Child, Reader, VariadicNode
+from reorder.primitives.expressions.instructions import (
+    ErrorState,
+    Instruction,
+    run_instructions,
+)
+from reorder.primitives.expressions.kernel_nodes import Blockwise, Scan
+from reorder.primitives.expressions.leaf_nodes import Literal, Source
+from reorder.primitives.expressions.selection_nodes import Reshape, Strided, Take
+from reorder.primitives.payload import Payload
+from reorder.primitives.regions import (
+    get_broadcast_region,
+    slice_array,
+)
+from reorder.primitives.strips import CACHE_STRIP_ELEMENTS, iterate_strips
+from reorder.protocol.grid import (
+    Region,
+    get_region_shape,
+)
+
+
+class Elementwise(VariadicNode, tag="Formula"):
+    """A program of elementwise functions of operands, which broadcast against shape.
+
+    Its value is that of the last instruction. It holds each operand and each common subexpression once.
+    """
+
+    instructions: tuple[Instruction, ...]
+    is_deferred: bool = True
+    """Nothing in it can fail, and each instruction warns for its own line: it is a formula. Otherwise it is a
+    map: one instruction, whose errors and warnings belong to the launch that evaluates it."""
+    error_state: ErrorState | None = None
+    """Of a map that is fused into a stage with another error state."""
+
+    def get_payloads(self) -> list[bytes]:
+        return [instruction.function.data for instruction in self.instructions]
+
+    def get_child_regions(self, region: Region) -> list[tuple[Child, Region]]:
+        return [(child, get_broadcast_region(child.shape, self.shape, region)) for child in self.operands]
+
+    def evaluate(self, region: Region, reader: Reader, out: NDArray[Any] | None = None) -> NDArray[Any]:
+        """The result may be out."""
+        if self.error_state is None:
+            return self._compute_values(region, reader, out)
+        divide, over, under, invalid = self.error_state
+        with np.errstate(divide=divide, over=over, under=under, invalid=invalid):
+            return self._compute_values(region, reader, out)
+
+    def evaluate_into(self, region: Region, reader: Reader, out: NDArray[Any]) -> None:
+        has_strips = out.size > 2 * CACHE_STRIP_ELEMENTS and not self.is_deferred and _has_temporaries(self)
+        for strip, slices in _split_strips(region) if has_strips else [(region, ())]:
+            target = slice_array(out, slices)
+            result = self.evaluate(strip, reader, target)
+            if result is not target:
+                target[...] = result
+
+    def _compute_values(self, region: Region, reader: Reader, out: NDArray[Any] | None) -> NDArray[Any]:
+        arguments = [
+            child.value.load() if type(child) is Literal and not child.shape else child.evaluate(part, reader)
+            for child, part in self.get_child_regions(region)
+        ]
+        if self.is_deferred:
+            out = np.empty(get_region_shape(region), self.dtype) if out is None else out
+            run_instructions(self.instructions, arguments, out)
+            return out
+        function = self.instructions[0].function.load()
+        if out is not None and isinstance(function, np.ufunc):
+            function(*arguments, out=out, casting="unsafe")
+            return out
+        result = np.asarray(function(*arguments)).astype(self.dtype, copy=False)
+        shape = get_region_shape(region)
+        return result if result.shape == shape else np.broadcast_to(result, shape)
+
+
+def make_map(
+    shape: tuple[int, ...], dtype_code: str, operands: tuple[Child, ...], function: Payload
+) -> Elementwise:
+    """Return function(*operands), cast to the dtype, for the launch that will evaluate it."""
+    instruction = Instruction(function, tuple(range(-1, ~len(operands), -1)), dtype_code, True, 0, "", 0)
+    return Elementwise(shape, dtype_code, operands, (instruction,), False)
+
+
+def is_map(node: Child) -> TypeGuard[Elementwise]:
+    return type(node) is Elementwise and not node.is_deferred
+
+
+def is_formula(node: Child) -> TypeGuard[Elementwise]:
+    return type(node) is Elementwise and node.is_deferred
+
+
+def _has_temporaries(expression: Elementwise) -> bool:
+    """Return whether expression is a chain of elementwise functions that benefits from strips."""
+    nodes = list(expression.operands)
+    for node in nodes:
+        if type(node) in (Source, Blockwise, Scan):
+            return False
+        nodes += node.get_children()
+    return any(
+        is_map(child) or type(child) is Take or (type(child) is Reshape and type(child.base) is Strided)
+        for child in expression.operands
+    )
+
+
+@lru_cache(maxsize=256)
+def _split_strips(region: Region) -> list[tuple[Region, tuple[slice, ...]]]:
+    """Return the region and the slices of each strip."""
+    return [
+        (
+            tuple(
+                [
+                    (span[part].start, span[part].stop)
+                    for span, part in zip(starmap(range, region), strip, strict=True)
+                ]
+            ),
+            strip,
+        )
+        for strip in iterate_strips(get_region_shape(region), CACHE_STRIP_ELEMENTS)
+    ]

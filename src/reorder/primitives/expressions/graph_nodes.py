@@ -1,0 +1,52 @@
+"""The nodes of a program whose intermediate results occur once, however often they are used."""
+
+from typing import Any
+
+from numpy.typing import NDArray
+
+from reorder.primitives.expressions import base_nodes
+from reorder.primitives.expressions.base_nodes import Child, Reader, TypedNode, VariadicNode
+from reorder.primitives.expressions.graph_evaluation import evaluate_steps, plan_demands
+from reorder.protocol.grid import (
+    Grid,
+    Region,
+)
+
+
+class Reference(TypedNode):
+    """Inside a step of a Graph: step reference_index, or operand ~reference_index if that is negative."""
+
+    reference_index: int
+
+    def evaluate(self, region: Region, reader: Any) -> NDArray[Any]:
+        return reader.read_reference(self.reference_index, region)  # type: ignore[no-any-return]
+
+
+class Graph(VariadicNode):
+    """The value of the last of steps, which are expressions of literals, operands and earlier steps.
+
+    The steps are not children, so a traversal takes the same time however many there are.
+    """
+
+    steps: tuple["base_nodes.Child", ...]
+    cells: Grid
+    """The file chunks of the largest operand, in the coordinates of the result."""
+    term_count: int
+    """Of the steps."""
+
+    def get_payloads(self) -> list[bytes]:
+        nodes = list(self.steps)
+        for node in nodes:
+            nodes += node.get_children()
+        return [data for node in nodes for data in node.get_payloads()]
+
+    def get_child_regions(self, region: Region) -> list[tuple[Child, Region]]:
+        demands = plan_demands(self.steps, region)
+        return [
+            (operand, demand.region)
+            for index, operand in enumerate(self.operands)
+            for demand in demands.get(~index, ())
+        ]
+
+    def evaluate(self, region: Region, reader: Reader) -> NDArray[Any]:
+        return evaluate_steps(self.steps, self.operands, region, reader)

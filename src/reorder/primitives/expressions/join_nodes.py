@@ -1,0 +1,94 @@
+"""The nodes that assemble their value from parts of several operands."""
+
+from bisect import bisect_left, bisect_right
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from reorder.primitives.expressions.base_nodes import Child, Reader, VariadicNode
+from reorder.primitives.regions import (
+    get_strided_overlap,
+    slice_array,
+)
+from reorder.protocol.grid import (
+    Chunks,
+    Region,
+    get_bounds,
+    get_region_shape,
+    is_empty_region,
+    replace_range,
+)
+
+
+class Concatenate(VariadicNode):
+    """operands joined along axis and cast to dtype."""
+
+    axis: int
+    lengths: Chunks
+    """Length of each operand along axis."""
+
+    def get_child_regions(self, region: Region) -> list[tuple[Child, Region]]:
+        bounds = get_bounds(self.lengths)
+        start, stop = region[self.axis]
+        regions = []
+        for index in range(bisect_right(bounds, start) - 1, bisect_left(bounds, stop)):
+            low, high = bounds[index], bounds[index + 1]
+            if low < high:
+                part = replace_range(region, self.axis, max(start, low) - low, min(stop, high) - low)
+                regions.append((self.operands[index], part))
+        return regions
+
+    def evaluate(self, region: Region, reader: Reader) -> NDArray[Any]:
+        (child, part), *others = self.get_child_regions(region)
+        if not others:
+            return child.evaluate(part, reader).astype(self.dtype, copy=False)  # type: ignore[no-any-return]
+        self.evaluate_into(region, reader, out := np.empty(get_region_shape(region), self.dtype))
+        return out
+
+    def evaluate_into(self, region: Region, reader: Reader, out: NDArray[Any]) -> None:
+        prefix, stop = (slice(None),) * self.axis, 0
+        for child, part in self.get_child_regions(region):
+            start, stop = stop, stop + part[self.axis][1] - part[self.axis][0]
+            target = out[(*prefix, slice(start, stop))]
+            if child.dtype == self.dtype:
+                child.evaluate_into(part, reader, target)
+            else:
+                target[...] = child.evaluate(part, reader)
+
+
+class Overlay(VariadicNode):
+    """operands[0] with the other operands, its patches, assigned in order.
+
+    Element i of a patch replaces the element at starts + i * steps. Steps are positive.
+    """
+
+    starts: tuple[int, ...]
+    """One per axis for each patch, and so are steps."""
+    steps: tuple[int, ...]
+
+    def _find_parts(self, region: Region) -> list[tuple[Child, Region, tuple[slice, ...]]]:
+        """Return (operand, its region, slices of region), from the last operand that covers region on."""
+        ndim, shape, parts = len(region), get_region_shape(region), []
+        for index in range(len(self.operands) - 1, 0, -1):
+            patch, span = self.operands[index], slice((index - 1) * ndim, index * ndim)
+            part, slices = get_strided_overlap(self.starts[span], self.steps[span], patch.shape, region)
+            if not is_empty_region(part):
+                parts.append((patch, part, slices))
+                if get_region_shape(part) == shape:
+                    return parts[::-1]
+        return [(self.operands[0], region, ()), *parts[::-1]]
+
+    def get_child_regions(self, region: Region) -> list[tuple[Child, Region]]:
+        return [part[:2] for part in self._find_parts(region)]
+
+    def evaluate(self, region: Region, reader: Reader) -> NDArray[Any]:
+        (child, part, _), *patches = self._find_parts(region)
+        if not patches:
+            return child.evaluate(part, reader)  # type: ignore[no-any-return]
+        self.evaluate_into(region, reader, out := np.empty(get_region_shape(region), self.dtype))
+        return out
+
+    def evaluate_into(self, region: Region, reader: Reader, out: NDArray[Any]) -> None:
+        for child, part, slices in self._find_parts(region):
+            child.evaluate_into(part, reader, slice_array(out, slices))
