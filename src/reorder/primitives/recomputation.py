@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 
 from reorder.errors import RecomputationError, UnrepeatableResultError
 from reorder.primitives.execution import PROGRESS_BYTES, BlockRun, load_kernel, sent_results
-from reorder.primitives.expressions import Blockwise, BoxContext, Expression, Stored
+from reorder.primitives.expressions import Blockwise, BoxContext, Expression, Graph, Stored
 from reorder.primitives.stage import (
     Axes,
     AxisMap,
@@ -110,6 +110,9 @@ def get_digest_layout(tiles: Grid) -> tuple[tuple[int, ...], np.dtype[Any], Axes
 
 
 def is_recomputed(expression: Expression) -> bool:
+    """Return whether the node itself runs a user's function: a Blockwise, or a Graph with such a step."""
+    if type(expression) is Graph:
+        return expression.is_verified
     return type(expression) is Blockwise and expression.call.is_verified
 
 

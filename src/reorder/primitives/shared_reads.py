@@ -9,14 +9,16 @@ from math import prod
 from reorder.primitives.expressions import (
     Blockwise,
     Expression,
+    Graph,
     collect_source_reads,
     get_read_amplification,
     get_structure_key,
     has_source,
+    is_kernel,
     is_map,
     iterate_nodes,
 )
-from reorder.primitives.expressions.file_reads import count_decoded_elements
+from reorder.primitives.expressions.file_reads import count_cell_elements, count_decoded_elements
 from reorder.primitives.layout import count_leaf_elements
 from reorder.primitives.recomputation import is_recomputed
 from reorder.primitives.remote import reads_remote_source
@@ -63,7 +65,7 @@ def is_operand_amplified(loop: Loop, operand: Operand) -> bool:
 
 
 def has_kernel(expression: Expression) -> bool:
-    return any(type(node) is Blockwise for node in iterate_nodes(expression))
+    return any(map(is_kernel, iterate_nodes(expression)))
 
 
 def needs_confinement(node: Expression) -> bool:
@@ -73,7 +75,7 @@ def needs_confinement(node: Expression) -> bool:
 class SharedReads:
     """The subexpressions of the operands of one loop that an earlier stage should store.
 
-    A candidate is a Blockwise, or a largest subexpression that reads a file, has no Blockwise, and is not
+    A candidate is a kernel, or a largest subexpression that reads a file, has no kernel, and is not
     much larger than what it reads, as sliding windows are. A stencil's candidate is what it shifts.
     """
 
@@ -166,7 +168,7 @@ class SharedReads:
             is_interior = id(node) in self._interior_ids
             if is_empty_region(region) or not (is_interior or has_source(node)):
                 continue
-            if type(node) is Blockwise or not is_interior:
+            if is_kernel(node) or not is_interior:
                 regions = candidates.setdefault(key := self.get_key(node), (node, []))[1]
                 is_repeated = region in regions
                 regions.append(region)
@@ -189,16 +191,14 @@ class SharedReads:
             ).items():
                 merged = _merge_nearby_regions(regions)
                 # A task decodes a chunk once for all of its reads, but runs a kernel for each.
-                work = sum(
-                    _count_work(node, item) for item in (regions if type(node) is Blockwise else merged)
-                )
+                work = sum(_count_work(node, item) for item in (regions if is_kernel(node) else merged))
                 old_work, old_size = costs.get(key, (0, 0))
                 costs[key] = old_work + work, old_size + sum(map(_count_elements, merged))
         for key, (node, regions) in self._walk_candidates(get_loop_box(loop)).items():
             if key in costs:
                 merged, (work, size) = _merge_nearby_regions(regions), costs[key]
                 least_work = sum(_count_work(node, region) for region in merged)
-                limit = MAX_KERNEL_AMPLIFICATION if type(node) is Blockwise else MAX_READ_AMPLIFICATION
+                limit = MAX_KERNEL_AMPLIFICATION if is_kernel(node) else MAX_READ_AMPLIFICATION
                 limit = MAX_STENCIL_AMPLIFICATION if key in self._stencil_keys else limit
                 # The first factor is too high for sparse reads, the second for a node that few blocks read.
                 total_work = work * min(sum(map(_count_elements, merged)) / size, read_count / len(samples))
@@ -226,7 +226,7 @@ class SharedReads:
         return count + self.is_selected(node)
 
     def is_selected(self, node: Expression) -> bool:
-        is_candidate = type(node) is Blockwise or id(node) not in self._interior_ids
+        is_candidate = is_kernel(node) or id(node) not in self._interior_ids
         return is_candidate and self.get_key(node) in self.nodes
 
     def replace_nodes(self, node: Expression, replacements: dict[Hashable, Expression]) -> Expression:
@@ -249,6 +249,8 @@ def _count_work(node: Expression, region: Region) -> int:
     if type(node) is Blockwise:
         box = node.call.find_tile_ranges(node.output_index, region)
         return _count_elements(node.call.get_output_regions(box)[node.output_index])
+    if type(node) is Graph and node.has_kernels:
+        return count_cell_elements(node.cells, region)
     return sum([count_decoded_elements(*read) for read in collect_source_reads(node, region)])
 
 

@@ -160,3 +160,12 @@ def slice_grid(tiles: Grid, region: Region) -> Grid:
             for chunks, (start, stop) in zip(tiles, region, strict=True)
         ]
     )
+
+
+def split_chunks(chunks: Chunks, max_length: int) -> Chunks:
+    """Split each of chunks into nearly equal parts of at most max_length."""
+    runs: list[tuple[int, int]] = []
+    for length, count in chunks:
+        parts = make_regular_chunks(length, -(-length // -(-length // max_length)))
+        runs += [(parts[0][0], parts[0][1] * count)] if len(parts) == 1 else parts * count
+    return tuple(runs)

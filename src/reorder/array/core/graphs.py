@@ -10,6 +10,7 @@ from operator import is_not
 from msgspec.structs import replace
 
 from reorder.primitives.expressions import (
+    Blockwise,
     Concatenate,
     Expression,
     Gather,
@@ -18,6 +19,7 @@ from reorder.primitives.expressions import (
     Overlay,
     Reference,
     Reshape,
+    Scan,
     Strided,
     Take,
     get_read_grid,
@@ -25,6 +27,7 @@ from reorder.primitives.expressions import (
     is_formula,
     measure_expression,
 )
+from reorder.primitives.recomputation import is_recomputed
 from reorder.protocol.version import encode_dtype
 
 MAX_TREE_INSTRUCTIONS = 48
@@ -34,10 +37,10 @@ MAX_INNER_JOIN_OPERANDS = 4
 """A wider concatenation, such as that of the files of an archive, becomes one operand."""
 
 _STEP_TYPES = (Strided, Reshape, Take, Gather, Overlay)
-"""These read about as much as they return. A kernel with a whole axis does not, so it stays an operand."""
+"""These read about as much as they return. A kernel with a whole axis does not, so it stays apart."""
 
 
-def _belongs_to_step(node: Expression) -> bool:
+def belongs_to_step(node: Expression) -> bool:
     if type(node) is Concatenate:
         return len(node.operands) <= MAX_INNER_JOIN_OPERANDS
     return type(node) in _STEP_TYPES or is_formula(node)
@@ -51,22 +54,25 @@ def should_fold(expression: Expression, can_store: bool) -> bool:
         instruction_count += sum([len(node.instructions) for node in level if is_formula(node)])
         instruction_count += sum([len(node.operands) for node in level if type(node) is Overlay])
         graph_count += sum([type(node) is Graph for node in level])
-        level = [child for node in level if _belongs_to_step(node) for child in node.get_children()]
+        level = [child for node in level if belongs_to_step(node) for child in node.get_children()]
         depth += 1
     return graph_count > 1 or (
         not can_store and (instruction_count > MAX_TREE_INSTRUCTIONS or depth > MAX_TREE_DEPTH)
     )
 
 
-def fold_expression(expression: Expression) -> Graph:
-    """Return a Graph with the steps of the graphs in expression, and the rest of expression as a new step."""
+def fold_expression(expression: Expression, folds_kernels: bool = False) -> Graph:
+    """Return a Graph with the steps of the graphs in expression, and the rest of expression as a new step.
+
+    If folds_kernels, each kernel becomes a step and not an operand, and the caller must plan the cells.
+    """
     graphs, stack = [], [expression]
     while stack:
         if type(node := stack.pop()) is Graph:
             graphs.append(node)
-        elif _belongs_to_step(node):
+        elif belongs_to_step(node) or (folds_kernels and type(node) in (Blockwise, Scan)):
             stack += node.get_children()
-    builder = _GraphBuilder(max(graphs, key=lambda graph: len(graph.steps), default=None))
+    builder = _GraphBuilder(max(graphs, key=lambda graph: len(graph.steps), default=None), folds_kernels)
     builder.append_step(builder.convert_node(expression))
     return Graph(
         expression.shape,
@@ -75,21 +81,29 @@ def fold_expression(expression: Expression) -> Graph:
         tuple(builder.steps),
         get_read_grid(expression),
         builder.term_count,
+        builder.has_kernels,
+        builder.is_verified,
     )
 
 
 class _GraphBuilder:
     """Extends a graph. Its steps and operands keep their indices, so they are shared and not copied."""
 
-    def __init__(self, base: Graph | None) -> None:
+    def __init__(self, base: Graph | None, folds_kernels: bool) -> None:
         self.operands = list(base.operands) if base else []
         self.steps = list(base.steps) if base else []
         self.term_count = base.term_count if base else 0
+        self.has_kernels = base is not None and base.has_kernels
+        self.is_verified = base is not None and base.is_verified
+        self._folds_kernels = folds_kernels
+        self._kernel_indices: dict[Expression, int] = {}
         self._operand_indices: dict[Hashable, int] = {}
         self._graph_indices = {base: len(self.steps) - 1} if base else {}
 
     def append_step(self, step: Expression) -> int:
         self.steps.append(step)
+        self.has_kernels |= type(step) in (Blockwise, Scan)
+        self.is_verified |= is_recomputed(step)
         self.term_count += measure_expression(step).term_count
         return len(self.steps) - 1
 
@@ -97,10 +111,25 @@ class _GraphBuilder:
         """Return node with a Reference for each graph and for each operand."""
         if type(node) is Literal:
             return node
-        if _belongs_to_step(node):
+        if belongs_to_step(node):
             return node.replace_children(tuple(map(self.convert_node, node.get_children())))
-        index = self._add_graph(node) if type(node) is Graph else self._add_operand(node)
+        if type(node) is Graph:
+            index = self._add_graph(node)
+        elif self._folds_kernels and isinstance(node, Blockwise | Scan):
+            index = self._add_kernel(node)
+        else:
+            index = self._add_operand(node)
         return Reference(node.shape, encode_dtype(node.dtype), index)
+
+    def _add_kernel(self, node: Blockwise | Scan) -> int:
+        if node not in self._kernel_indices:
+            step = node
+            if type(node) is Scan:  # Its cells will span the axis, so that it needs no stored carries.
+                rule = replace(node.rule, segments=((node.shape[node.rule.axis], 1),))
+                step = replace(node, operands=node.operands[:1], rule=rule)
+            operands = tuple(map(self.convert_node, step.operands))
+            self._kernel_indices[node] = self.append_step(step.replace_children(operands))
+        return self._kernel_indices[node]
 
     def _add_operand(self, operand: Expression) -> int:
         if operand in self.operands:

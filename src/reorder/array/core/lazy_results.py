@@ -23,7 +23,7 @@ from reorder.primitives.expressions import (
 from reorder.primitives.payload import Payload
 from reorder.primitives.planning import ClusterShape
 from reorder.primitives.stage import AxisMap, Operand
-from reorder.primitives.tiling import get_max_chunk, get_tile_elements
+from reorder.primitives.tiling import get_max_chunk, get_tile_elements, split_chunks
 from reorder.protocol.grid import (
     Chunks,
     Grid,
@@ -147,7 +147,7 @@ def _plan_cells(call: KernelCall, operands: Sequence[Operand]) -> None:
     # Shortening a cell along an axis with a halo saves little, so those axes come last.
     for index in sorted(range(len(cells)), key=halos.__contains__):
         while (nbytes := count_cell_bytes()) > max_bytes and (length := get_max_chunk(cells[index])) > 1:
-            cells[index] = _split_chunks(cells[index], max(1, min(length - 1, length * max_bytes // nbytes)))
+            cells[index] = split_chunks(cells[index], max(1, min(length - 1, length * max_bytes // nbytes)))
     call.cells = tuple(cells)
 
 
@@ -158,12 +158,3 @@ def _align_cells(tiles: Chunks, chunks: Chunks, axis: AxisMap) -> Chunks:
     tile_bounds = np.asarray(get_bounds(tiles))
     cuts = tile_bounds.searchsorted(np.asarray(get_bounds(chunks))[1:-1] - axis.after)
     return encode_chunks(np.diff(np.union1d(cuts, [0, len(tile_bounds) - 1])).tolist())
-
-
-def _split_chunks(chunks: Chunks, max_length: int) -> Chunks:
-    """Split each of chunks into nearly equal parts of at most max_length."""
-    runs: list[tuple[int, int]] = []
-    for length, count in chunks:
-        parts = make_regular_chunks(length, -(-length // -(-length // max_length)))
-        runs += [(parts[0][0], parts[0][1] * count)] if len(parts) == 1 else parts * count
-    return tuple(runs)

@@ -13,7 +13,7 @@ from reorder.primitives.expressions.kernel_nodes import Blockwise, Scan
 from reorder.primitives.expressions.leaf_nodes import Source
 from reorder.primitives.expressions.nodes import Expression
 from reorder.primitives.expressions.selection_nodes import Gather, Reshape, Strided, Take
-from reorder.primitives.expressions.traversal import has_source
+from reorder.primitives.expressions.traversal import has_source, is_kernel
 from reorder.primitives.tiling import (
     get_max_chunk,
     get_strided_tiles,
@@ -106,7 +106,7 @@ def get_read_grid(expression: Expression) -> Grid:
             chunks = _join_edge_cells(expression, chunks)
         return (*grid[:axis], chunks, *grid[axis + 1 :])
     # The cells of a kernel are as long as its halo needs.
-    child = max(children, key=lambda child: (prod(child.shape), type(child) is Blockwise))
+    child = max(children, key=lambda child: (prod(child.shape), is_kernel(child)))
     grid = get_read_grid(child)
     if type(expression) is Elementwise:
         extra = len(shape) - len(child.shape)
@@ -198,8 +198,13 @@ def get_read_amplification(expression: Expression, blocks: Grid) -> float:
 
 def count_decoded_elements(source: Source, region: Region) -> int:
     """Return the size of the chunks that region intersects."""
+    return count_cell_elements(get_source_chunks(source), region)
+
+
+def count_cell_elements(cells: Grid, region: Region) -> int:
+    """Return the size of the cells that region intersects."""
     count = 1
-    for chunks, (start, stop) in zip(get_source_chunks(source), region, strict=True):
+    for chunks, (start, stop) in zip(cells, region, strict=True):
         length, repeat_count = chunks[0]
         if stop <= length * repeat_count and length:
             count *= (-(-stop // length) - start // length) * length

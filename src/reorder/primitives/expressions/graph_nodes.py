@@ -2,6 +2,7 @@
 
 from typing import Any
 
+import numpy as np
 from numpy.typing import NDArray
 
 from reorder.primitives.expressions import base_nodes
@@ -10,6 +11,9 @@ from reorder.primitives.expressions.graph_evaluation import evaluate_steps, plan
 from reorder.protocol.grid import (
     Grid,
     Region,
+    get_region_shape,
+    get_relative_slices,
+    split_region,
 )
 
 
@@ -33,6 +37,10 @@ class Graph(VariadicNode):
     """The file chunks of the largest operand, in the coordinates of the result."""
     term_count: int
     """Of the steps."""
+    has_kernels: bool = False
+    """A step is a Blockwise or a Scan. A cell then fits in a task, and a part of it may cost as much."""
+    is_verified: bool = False
+    """A step runs a user's function again."""
 
     def get_payloads(self) -> list[bytes]:
         nodes = list(self.steps)
@@ -49,4 +57,11 @@ class Graph(VariadicNode):
         ]
 
     def evaluate(self, region: Region, reader: Reader) -> NDArray[Any]:
-        return evaluate_steps(self.steps, self.operands, region, reader)
+        if not self.has_kernels or len(parts := split_region(self.cells, region)) == 1:
+            return evaluate_steps(self.steps, self.operands, region, reader)
+        result = np.empty(get_region_shape(region), self.dtype)
+        for _, part in parts:
+            result[get_relative_slices(part, region)] = evaluate_steps(
+                self.steps, self.operands, part, reader
+            )
+        return result

@@ -50,6 +50,11 @@ def has_source(expression: Expression) -> bool:
     return type(expression) is Source
 
 
+def is_kernel(node: Expression) -> bool:
+    """Return whether node computes whole tiles or cells, however little of them a region covers."""
+    return type(node) is Blockwise or (type(node) is Graph and node.has_kernels)
+
+
 def is_derived(expression: Expression) -> bool:
     """Return whether expression computes or patches values of a file, and does not only select them."""
     return any(

@@ -1,0 +1,153 @@
+"""Folds a program that keeps applying kernels to its own results into a Graph, and plans its cells.
+
+In a tree, x = x - f(x) doubles the description and the work with each line. In a Graph each kernel runs once
+per cell, and a cell is as long as all kernels together need. See journal/shared-subexpressions.md.
+"""
+
+from collections.abc import Sequence
+from math import prod
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from reorder.array.core.graphs import belongs_to_step, fold_expression
+from reorder.array.core.streaming import get_state_limit
+from reorder.primitives.expressions import Blockwise, Expression, Graph, Scan
+from reorder.primitives.expressions.graph_evaluation import plan_demands
+from reorder.primitives.planning import ClusterShape
+from reorder.primitives.recomputation import is_recomputed
+from reorder.primitives.tiling import get_max_chunk, split_chunks
+from reorder.protocol.grid import (
+    Chunks,
+    Grid,
+    get_bounds,
+    get_region_shape,
+    group_chunks,
+    make_regular_chunks,
+)
+
+MAX_TREE_KERNELS = 4
+"""Occurrences in a tree that repeats one of them. A small tree keeps halos and carries between pieces."""
+
+MAX_TREE_FUNCTIONS = 16
+"""The same for a tree with a user's function, which is only forwarded and buffered outside a Graph."""
+
+MAX_KERNEL_DEPTH = 12
+
+MIN_CELL_BYTES = 4 << 20
+"""Each cell plans and calls every step."""
+
+MIN_GROWTH_GAIN = 1.1
+"""A cell is doubled along an axis if that divides the work per element by at least this."""
+
+MAX_CELL_EXCESS = 4
+"""A cell may exceed the limit of a task by this factor, if a smaller one would repeat work too often."""
+
+MAX_AMPLIFICATION = 2.0
+
+
+class _KernelCount(NamedTuple):
+    occurrence_count: int
+    is_repeated: bool
+    depth: int
+    has_function: bool
+    graphs: list[Graph]
+    """The occurrences of those with kernels."""
+
+
+def _count_kernels(expression: Expression) -> _KernelCount:
+    kernels, graphs, max_depth, stack = [], [], 0, [(expression, 0)]
+    while stack:
+        node, depth = stack.pop()
+        if is_kernel := type(node) in (Blockwise, Scan):
+            kernels.append(node)
+            max_depth = max(max_depth, depth + 1)
+        elif type(node) is Graph and node.has_kernels:
+            graphs.append(node)
+            continue
+        if is_kernel or type(node) is Graph or belongs_to_step(node):
+            stack += [(child, depth + is_kernel) for child in node.get_children()]
+    is_repeated = len(set(kernels)) < len(kernels)
+    return _KernelCount(len(kernels), is_repeated, max_depth, any(map(is_recomputed, kernels)), graphs)
+
+
+def fold_kernels(cluster: ClusterShape, expression: Expression) -> Graph | None:
+    """Return expression as a Graph if its tree has grown large, and if a cell of the Graph fits in a task."""
+    count = _count_kernels(expression)
+    max_count = MAX_TREE_FUNCTIONS if count.has_function else MAX_TREE_KERNELS
+    is_large = count.depth > MAX_KERNEL_DEPTH or (count.is_repeated and count.occurrence_count > max_count)
+    if not (is_large or len(count.graphs) > 1) or 0 in expression.shape:
+        return None
+    graph = fold_expression(expression, folds_kernels=True)
+    base = max(count.graphs, key=lambda item: len(item.steps), default=None)
+    if base is not None and _can_inherit_cells(base, graph):
+        return replace(graph, cells=base.cells)
+    cells = _plan_cells(graph, get_state_limit(cluster))
+    return None if cells is None else replace(graph, cells=cells)
+
+
+def _can_inherit_cells(base: Graph, graph: Graph) -> bool:
+    """Planning visits every step, so it is repeated only if their number has doubled or a kernel needs it."""
+    if base.shape != graph.shape or len(base.steps).bit_length() < len(graph.steps).bit_length():
+        return False
+    lengths = zip(map(get_max_chunk, base.cells), map(get_max_chunk, graph.cells), strict=True)
+    return all(new < 2 * old for old, new in lengths)
+
+
+class _CellCost(NamedTuple):
+    work: float
+    """Elements that all steps compute, per element of the cell."""
+    nbytes: int
+    """Of the largest region of a step or an operand."""
+
+
+def _measure_cell(graph: Graph, lengths: Sequence[int]) -> _CellCost:
+    starts = [(size - length) // 2 for size, length in zip(graph.shape, lengths, strict=True)]
+    region = tuple([(start, start + length) for start, length in zip(starts, lengths, strict=True)])
+    element_count = nbytes = 0
+    for index, demands in plan_demands(graph.steps, region).items():
+        size = sum([prod(get_region_shape(demand.region)) for demand in demands])
+        element_count += size * (index >= 0)
+        nbytes = max(
+            nbytes, size * (graph.operands[~index] if index < 0 else graph.steps[index]).dtype.itemsize
+        )
+    return _CellCost(element_count / prod(lengths), nbytes)
+
+
+def _plan_cells(graph: Graph, max_bytes: int) -> Grid | None:
+    """Lengthen graph.cells along halos and lanes, and shorten them along other axes until they fit."""
+    max_bytes //= 4  # A kernel holds its operand, its result and an earlier step, beside its temporaries.
+    lengths = list(map(get_max_chunk, graph.cells))
+    cost = _measure_cell(graph, lengths)
+
+    def resize_cell(axis: int, length: int) -> list[int]:
+        return [*lengths[:axis], length, *lengths[axis + 1 :]]
+
+    for axis, size in reversed(list(enumerate(graph.shape))):
+        while lengths[axis] < size:
+            longer = resize_cell(axis, size if 3 * lengths[axis] > size else 2 * lengths[axis])
+            new_cost = _measure_cell(graph, longer)
+            if MIN_GROWTH_GAIN * new_cost.work > cost.work and new_cost.nbytes > min(
+                MIN_CELL_BYTES, max_bytes
+            ):
+                break
+            lengths, cost = longer, new_cost
+    least_work = cost.work
+    while cost.nbytes > max_bytes and max(lengths, default=1) > 1:
+        halves = [resize_cell(axis, -(-length // 2)) for axis, length in enumerate(lengths) if length > 1]
+        new_cost, shorter = min([(_measure_cell(graph, item), item) for item in halves])
+        if new_cost.work > MAX_AMPLIFICATION * least_work and cost.nbytes <= MAX_CELL_EXCESS * max_bytes:
+            break
+        lengths, cost = shorter, new_cost
+    if cost.nbytes > MAX_CELL_EXCESS * max_bytes:
+        return None
+    return tuple(map(_resize_chunks, graph.cells, lengths))
+
+
+def _resize_chunks(chunks: Chunks, length: int) -> Chunks:
+    bounds = get_bounds(chunks)
+    if length == bounds[-1]:
+        return ((length, 1),)
+    if (group_size := length // get_max_chunk(chunks)) > 1:
+        return group_chunks(chunks, make_regular_chunks(len(bounds) - 1, group_size))
+    return split_chunks(chunks, length)
