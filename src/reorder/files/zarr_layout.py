@@ -15,6 +15,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from reorder.files.blosc_ranges import ReadRange, decode_range
+from reorder.files.zstd_prefixes import ZSTD_MAGIC, decode_prefix
 
 Selection = tuple[range, ...]
 """The selected indices on each axis. Steps are positive."""
@@ -33,7 +34,6 @@ MIN_SKIPPED_BYTES = 8 << 20
 MIN_SKIPPED_LOCAL_BYTES = 64 << 10
 """Per read of an uncompressed chunk on a file system."""
 
-_ZSTD_MAGIC = 0xFD2FB528
 _LIBDEFLATE_FUNCTIONS: dict[type, Any] = {
     numcodecs.Zlib: (deflate.zlib_compress, deflate.zlib_decompress),
     numcodecs.GZip: (deflate.gzip_compress, deflate.gzip_decompress),
@@ -87,6 +87,12 @@ class DirectCodec(NamedTuple):
             ):
                 out[...] = self.decode_selection(partial(_slice_buffer, data), shape, selection)
                 return
+            if type(codec) is numcodecs.Zstd and index == 0 and length:
+                strides, start, stop = self._locate_selection(shape, selection)
+                if prefix := decode_prefix(data, prod(shape) * self.stored_dtype.itemsize, stop):
+                    steps = _get_steps(selection, strides)
+                    out[...] = np.ndarray(out.shape, self.stored_dtype, prefix, start, steps)
+                    return
             if index == 0 and (functions := _LIBDEFLATE_FUNCTIONS.get(type(codec))):
                 # numcodecs reads a gzip stream of several members, and describes a damaged one.
                 with suppress(deflate.DeflateError, ValueError):
@@ -117,7 +123,7 @@ class DirectCodec(NamedTuple):
         """Read and decode only the Blosc blocks from the first to the last selected element."""
         strides, start, stop = self._locate_selection(shape, selection)
         decoded = decode_range(read_range, prod(shape) * self.stored_dtype.itemsize, start, stop)
-        steps = [item.step * stride for item, stride in zip(selection, strides, strict=True)]
+        steps = _get_steps(selection, strides)
         return np.ndarray(tuple(map(len, selection)), self.stored_dtype, decoded, strides=steps)
 
     def read_raw_planes(
@@ -132,11 +138,16 @@ class DirectCodec(NamedTuple):
             return False
         if len(read_range(nbytes - 1, 2)) != 1:
             raise ValueError(f"the file does not have the {nbytes} bytes of an uncompressed chunk")
-        steps = [item.step * stride for item, stride in zip(selection[1:], strides, strict=True)]
+        steps = _get_steps(selection[1:], strides)
         for position, index in enumerate(selection[0]):
             data = read_range(index * nbytes // shape[0] + start, stop - start)
             out[position] = np.ndarray(out.shape[1:], self.stored_dtype, data, strides=steps)
         return True
+
+
+def _get_steps(selection: Selection, strides: list[int]) -> list[int]:
+    """Return the strides, in bytes, of selection in a chunk that has strides."""
+    return [item.step * stride for item, stride in zip(selection, strides, strict=True)]
 
 
 def _slice_buffer(data: Any, offset: int, length: int) -> memoryview:
@@ -154,7 +165,7 @@ def _read_decoded_length(codec: Any, data: Any) -> int | None:
     if type(codec) is numcodecs.Zstd:
         # RFC 8878, section 3.1.1.1. Only a four-byte Frame_Content_Size without a dictionary is read.
         magic, descriptor = struct.unpack_from("<IB", data)
-        if magic == _ZSTD_MAGIC and descriptor & 0xC3 == 0x80:
+        if magic == ZSTD_MAGIC and descriptor & 0xC3 == 0x80:
             return int(struct.unpack_from("<I", data, 5 if descriptor & 0x20 else 6)[0])
     return None
 
