@@ -206,3 +206,23 @@ def test_bins_beside_another_grouper_are_intervals_as_with_flox(client):
 def test_map_blocks_keeps_the_tiles_of_a_variable_that_lacks_a_split_dimension(client):
     dataset = xr.Dataset({"t": (("x", "y"), np.ones((10, 20))), "u": ("x", np.ones(10))}).chunk(x=4, y=5)
     assert xr.map_blocks(lambda tile: tile + 1, dataset).chunks == dataset.chunks
+
+
+def test_masked_input_is_accepted_if_the_mask_covers_only_nan(client):
+    values = np.array([[np.nan, 1.0], [np.nan, 2.0]])
+    actual = xr.DataArray(ro.asarray(np.ma.masked_invalid(values), chunks=1))
+    xr.testing.assert_identical(actual.compute(), xr.DataArray(np.ma.masked_invalid(values)))
+    for masked in (np.ma.masked_equal(values, 2.0), np.ma.masked_equal([1, 2], 2)):
+        with pytest.raises(TypeError, match="masked elements"):
+            ro.asarray(masked)
+
+
+@pytest.mark.parametrize("zarr_format", [2, 3])
+def test_vectors_of_a_local_store_are_read_as_by_zarr(client, tmp_path, zarr_format):
+    vectors = {name: ("x", np.arange(5.0)) for name in ("whole", "padded", "split")}
+    dataset = xr.Dataset({**vectors, "absent": ("x", np.full(5, np.nan))}, {"x": np.arange(5, dtype="i2")})
+    encoding = {"padded": {"chunks": (8,)}, "split": {"chunks": (2,)}}
+    dataset.to_zarr(tmp_path / "store", encoding=encoding, zarr_format=zarr_format, consolidated=False)
+    for key in (slice(None), slice(None, None, -2), 3, [4, 0, 0], xr.Variable(("a", "b"), [[1], [3]])):
+        opened = xr.open_zarr(tmp_path / "store", chunks=None, consolidated=False)
+        xr.testing.assert_identical(opened.isel(x=key).load(), dataset.isel(x=key))

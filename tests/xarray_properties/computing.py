@@ -192,6 +192,23 @@ def transform_strings(draw):
     )()
 
 
+@register_property("StringAccessor._partitioner", seed_count=6)
+def partition_strings(draw):
+    names = draw.distribute(draw.draw_array([draw.choose("U", "S")])).str
+    return getattr(names, draw.choose("partition", "rpartition"))("part", draw.choose(" ", "o", "kj"))
+
+
+@register_property("conventions.encode_cf_variable", seed_count=6)
+def encode_times_with_fill_value(draw):
+    days = draw.draw_array(["f8"]).variable.round() * np.timedelta64(86400, "s")
+    is_date = draw.flip_coin()
+    times = draw.distribute(xr.DataArray(days + np.datetime64("2000-01-01") if is_date else days)).variable
+    dtype = np.dtype(draw.choose("i2", "i4"))
+    units = "days since 2000-01-01" if is_date else "days"
+    times.encoding = {"units": units, "dtype": dtype, "_FillValue": dtype.type(-99)}
+    return xr.DataArray(xr.conventions.encode_cf_variable(times))
+
+
 @register_property("apply_ufunc.apply_variable_ufunc", "objects.is_distributed_variable")
 def apply_to_core_dimensions(draw):
     data = draw.distribute(draw.draw_object(["f8", "i2"]))

@@ -82,6 +82,7 @@ def write_result_of_chunk(draw):
     "ArrayWriter.sync",
     "conventions.encode_cf_variable",
     "zarr._get_open_params",
+    "ZarrArrayWrapper.__getitem__",
     "api._chunk_ds",
     "api._protect_dataset_variables_inplace",
     seed_count=6,

@@ -70,9 +70,16 @@ def convert_input(value: Any, dtype: Any = None) -> Input:
         return value
     if isinstance(value, list | tuple) and contains_array(value):
         return np.stack([convert_input(item, dtype) for item in value])
-    if isinstance(value, np.ma.MaskedArray) and np.ma.is_masked(value):
-        raise TypeError("an Array cannot hold masked elements; use .filled(np.nan)")
+    if isinstance(value, np.ma.MaskedArray) and _masks_values(value):
+        raise TypeError("an Array cannot hold masked elements other than NaN; use .filled(np.nan)")
     return np.asarray(value, dtype)
+
+
+def _masks_values(array: np.ma.MaskedArray[Any, Any]) -> bool:
+    """NumPy drops a mask, and xarray fills it with NaN. They agree only if it covers nothing but NaN."""
+    if array.dtype.kind not in "fcmM":
+        return bool(np.ma.is_masked(array))
+    return not np.isnan(array.data[np.ma.getmaskarray(array)]).all()
 
 
 def contains_array(values: Sequence[Any]) -> bool:

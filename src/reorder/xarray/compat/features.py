@@ -16,6 +16,7 @@ FEATURES = (
     Feature(f"{_PACKAGE}.apply_ufunc", "apply_ufunc with split core dimensions"),
     Feature(f"{_PACKAGE}.arguments", "fault.indexers of groupby, rolling, coarsen and weighted"),
     Feature(f"{_PACKAGE}.comparisons", "errors of tasks in equals, identical and merge"),
+    Feature(f"{_PACKAGE}.coordinates", "reading coordinates"),
     Feature(f"{_PACKAGE}.datasets", "reductions of datasets"),
     Feature(f"{_PACKAGE}.datetimes", "dates and the dt accessor"),
     Feature(f"{_PACKAGE}.groupby", "groupby and resample"),
@@ -23,6 +24,7 @@ FEATURES = (
     Feature(f"{_PACKAGE}.other_managers", "combining with Dask arrays"),
     Feature(f"{_PACKAGE}.rolling", "rolling"),
     Feature(f"{_PACKAGE}.series", "interp, ffill, bfill, polyfit and quantile"),
+    Feature(f"{_PACKAGE}.strings", "str.partition"),
     Feature(f"{_PACKAGE}.statistics", "weighted means, cov and corr", ("xarray:corr",)),
     Feature(
         f"{_PACKAGE}.aliasing",

@@ -19,6 +19,7 @@ from reorder.xarray.compat.writing.netcdf_writer import (
     write_netcdf_files,
 )
 from reorder.xarray.compat.writing.zarr_writer import write_zarr
+from reorder.xarray.objects import is_distributed
 from reorder.xarray.storing import (
     ArrayWrite,
     PendingWrite,
@@ -95,7 +96,13 @@ def pass_writes(
 def encode_checked(
     original: Original, var: Any, needs_copy: bool = True, name: Any = None, coders: Any = None
 ) -> Any:
-    if write_handler.get() is None:
+    # xarray's time encoder returns NaT as the least int64, whatever dtype it declares for its tiles.
+    fills_times = (
+        is_distributed(var)
+        and var.dtype.kind in "mM"
+        and var.encoding.keys() >= {"units", "dtype", "_FillValue"}
+    )
+    if write_handler.get() is None and not fills_times:
         return original(var, needs_copy, name, coders)
     return encode_variable(var, name, coders)
 
