@@ -23,3 +23,18 @@ concatenation of the 3,000 selections was one launch of 1.2 million terms, each 
 Rewriting old pickles when a client attaches would import xarray and NetCDF there, and one failure would block the whole
 catalog. A format 1 payload is instead wrapped in a pickle that calls `files.version_1.load_payload`, so it is migrated by
 the process that uses it. The test opens a catalog that commit 7cd7d75 wrote. That release cannot read format 2.
+
+## Private classes of other libraries
+
+A source used to be the pickle of xarray's lazy reader, and an uncommon codec the pickle of zarr-python's metadata. xarray 2026.12
+added a field to the state of its file manager, and zarr 3.5 no longer has `RegularChunkGrid`. Each made stored arrays unreadable;
+only the first was seen by a test, because the fixture had no uncommon Zarr 3 codec.
+
+| Option | Why not |
+| --- | --- |
+| Patch the state of each class that changes | The next release breaks another one |
+| Store the arguments of `open_dataset`, and open again in each task | Parses every variable of a file for one read, and lazy selections are not arguments |
+| Convert the reader into sources of this package, and store Zarr's JSON (chosen) | Selection had to be written again; a seeded test compares it with NumPy data |
+
+An old pickle is loaded with a record in place of each private class, and then converted by the same rules as a live reader. No
+`__setstate__` of the library runs. The classes of a third-party backend or codec cannot be replaced, and keep their own pickles.

@@ -2,9 +2,12 @@
 
 import json
 import os
+import pickle
+import re
 import secrets
 import shutil
 import zlib
+from importlib.util import find_spec
 from pathlib import Path
 
 import msgspec
@@ -16,7 +19,7 @@ from reorder.driver.launch import Origin, Value
 from reorder.errors import ClusterError, SourceChangedError
 from reorder.files.posix import fingerprints
 from reorder.primitives.expressions import Source, Strided, evaluate_region
-from reorder.primitives.payload import pack_importable
+from reorder.primitives.payload import Payload, pack_importable
 from reorder.primitives.remote import RemotePayload
 from reorder.protocol.cluster import Binding, Catalog, Cut
 from reorder.protocol.grid import get_region_slices, make_full_region
@@ -51,23 +54,48 @@ def replace_in_description(data, old, new):
     return msgspec.msgpack.encode([2, True, zlib.compress(body.replace(old, new))])
 
 
-@pytest.fixture(params=[1, 2])
-def released_catalog(request, tmp_path, monkeypatch):
+@pytest.fixture
+def unpack_fixture(tmp_path, monkeypatch):
     """The pickles hold absolute paths, so the name of a link of the same length replaces their directory."""
-    shutil.unpack_archive(FIXTURE_DIRECTORY / f"version_{request.param}.zip", tmp_path)
-    files = json.loads((tmp_path / "files.json").read_text())
-    old_name = Path(files["directory"]).name
-    link = Path(files["directory"]).with_name(secrets.token_hex(len(old_name))[: len(old_name)])
+    link = Path("/tmp", secrets.token_hex(14))
+
+    def unpack_archive(name):
+        shutil.unpack_archive(FIXTURE_DIRECTORY / name, tmp_path)
+        files = json.loads((tmp_path / "files.json").read_text())
+        old_name = Path(files["directory"]).name
+        states = {path.replace(old_name, link.name): tuple(state) for path, state in files["states"].items()}
+        monkeypatch.setattr(fingerprints, "get_file_state", states.__getitem__)
+        return lambda data: replace_in_description(data, old_name.encode(), link.name.encode())
+
     link.symlink_to(tmp_path)
     monkeypatch.chdir(tmp_path)
-    states = {path.replace(old_name, link.name): tuple(state) for path, state in files["states"].items()}
-    monkeypatch.setattr(fingerprints, "get_file_state", states.__getitem__)
-    catalog = msgspec.msgpack.decode((tmp_path / "catalog.msgpack").read_bytes(), type=Catalog)
-    for key, binding in catalog.bindings.items():
-        value = replace_in_description(binding.value, old_name.encode(), link.name.encode())
-        catalog.bindings[key] = msgspec.structs.replace(binding, value=value)
-    yield catalog
+    yield unpack_archive
     link.unlink()
+
+
+@pytest.fixture(params=[1, 2])
+def released_catalog(request, unpack_fixture):
+    relocate_paths = unpack_fixture(f"version_{request.param}.zip")
+    catalog = msgspec.msgpack.decode(Path("catalog.msgpack").read_bytes(), type=Catalog)
+    for key, binding in catalog.bindings.items():
+        catalog.bindings[key] = msgspec.structs.replace(binding, value=relocate_paths(binding.value))
+    return catalog
+
+
+@pytest.mark.filterwarnings("ignore:Numcodecs codecs")
+def test_released_source_is_read_without_the_private_classes_that_it_names(unpack_fixture):
+    relocate_paths = unpack_fixture("sources_2.zip")
+    with np.load("expected.npz") as expected:
+        for name, data in msgspec.msgpack.decode(Path("sources.msgpack").read_bytes()).items():
+            if name.startswith("h5netcdf") and not find_spec("h5netcdf"):
+                continue
+            source = Source(expected[name].shape, expected[name].dtype.str, Payload(relocate_paths(data)))
+            value = Value(source, (((1, 1),),), Origin(1, "open", "script.py", 7))
+            commit_values(DescriptionTable(), catalog := Catalog(), {name: value})
+            value = DescriptionTable().decode_catalog(catalog)[name]
+            np.testing.assert_array_equal(evaluate_value(value), expected[name], name, strict=True)
+            converted = pickle.dumps(value.expression.source.load())
+            assert not re.search(rb"xarray\.(backends|coding|core)|zarr\.core", converted), name
 
 
 @pytest.mark.parametrize("is_rewritten", [False, True])

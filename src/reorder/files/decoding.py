@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from dataclasses import dataclass, replace
+from importlib import import_module
 from typing import Any, Self
 
 import numpy as np
@@ -62,3 +63,16 @@ def unpack_values(values: NDArray[Any], scale_factor: Any, add_offset: Any, dtyp
         if operand is not None:
             operation(values, operand, out=values)
     return values
+
+
+def convert_to_native(values: NDArray[Any]) -> NDArray[Any]:
+    return np.asarray(values, values.dtype.newbyteorder("="))
+
+
+def decode_datetimes(values: NDArray[Any], **options: Any) -> Any:
+    """Stored descriptions name this function and the next, and so no private module of xarray."""
+    return import_module("xarray.coding.times").decode_cf_datetime(values, **options)
+
+
+def decode_timedeltas(values: NDArray[Any], **options: Any) -> Any:
+    return import_module("xarray.coding.times").decode_cf_timedelta(values, **options)

@@ -76,12 +76,9 @@ class NetcdfSource:
             return read_dataset(dataset, slices) if dataset.shape == self.hdf5_shape else None
 
     def _read_with_netcdf(self, slices: tuple[slice, ...]) -> NDArray[Any]:
-        open_file = partial(self._open_file, partial(_open_netcdf, is_auto_complex=self.is_auto_complex))
+        open_file = partial(self._open_file, partial(open_netcdf, is_auto_complex=self.is_auto_complex))
         with open_file_cache.use_file(self.fingerprint[:2], open_file) as file:
-            variable = file[self.variable_path]
-            variable.set_auto_maskandscale(False)
-            variable.set_auto_chartostring(False)
-            return np.asarray(variable[slices or ...])
+            return read_variable(file, self.variable_path, slices)
 
     def check_region(self, region: Region) -> None:
         """Raise SourceChangedError if reading region would."""
@@ -111,11 +108,19 @@ class NetcdfSource:
         return file
 
 
-def _open_netcdf(path: str, is_auto_complex: bool) -> Any:
+def open_netcdf(path: str, is_auto_complex: bool) -> Any:
     import netCDF4  # The import takes 0.1 s, which executors that read only Zarr do not pay.
 
     check_file_length(path)
     return netCDF4.Dataset(path, auto_complex=is_auto_complex)
+
+
+def read_variable(file: Any, variable_path: str, slices: tuple[slice, ...]) -> NDArray[Any]:
+    """Return the stored values, without the decoding of the netCDF4 library."""
+    variable = file[variable_path]
+    variable.set_auto_maskandscale(False)
+    variable.set_auto_chartostring(False)
+    return np.asarray(variable[slices or ...])
 
 
 def get_netcdf_chunks(shape: tuple[int, ...], chunk_shape: Any) -> Grid:

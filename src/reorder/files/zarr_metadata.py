@@ -1,5 +1,7 @@
 """Derives the layout of an array from its metadata. zarr-python handles the uncommon codecs."""
 
+import json
+import warnings
 from contextlib import suppress
 from dataclasses import replace
 from itertools import accumulate, chain
@@ -10,6 +12,7 @@ import numpy as np
 import zarr
 from numpy.typing import NDArray
 from zarr.codecs import BloscCodec, BytesCodec, Crc32cCodec, GzipCodec, ShardingCodec, ZstdCodec
+from zarr.core.buffer import default_buffer_prototype
 from zarr.core.buffer.cpu import Buffer
 from zarr.core.metadata import ArrayV2Metadata, ArrayV3Metadata
 from zarr.storage import MemoryStore, StorePath
@@ -43,6 +46,14 @@ class GeneralCodec(NamedTuple):
 
     metadata: ArrayV2Metadata | ArrayV3Metadata
 
+    def __reduce__(self) -> tuple[Any, ...]:
+        """The Zarr format outlasts the classes of zarr-python. Only a third-party codec needs those."""
+        if not all(map(_is_standard_codec, _get_codecs(self.metadata))):
+            return type(self), (self.metadata,)
+        with warnings.catch_warnings(action="ignore"):
+            documents = self.metadata.to_buffer_dict(default_buffer_prototype())
+        return load_general_codec, (next(iter(documents.values())).to_bytes(),)
+
     def _open_array(self, shape: tuple[int, ...], files: dict[str, Any]) -> Any:
         metadata = (
             self.metadata if shape == self.metadata.shape else _make_file_metadata(self.metadata, shape)
@@ -63,6 +74,29 @@ class GeneralCodec(NamedTuple):
     ) -> None:
         array = self._open_array(shape, {self._get_key(): Buffer.from_bytes(data)})
         out[...] = array[get_selection_slices(selection)]
+
+
+def load_general_codec(document: bytes) -> GeneralCodec:
+    """Stored descriptions name this function."""
+    fields = json.loads(document)
+    # The user has seen any warning about the metadata at its opening.
+    with warnings.catch_warnings(action="ignore"):
+        return GeneralCodec(
+            (ArrayV2Metadata if fields["zarr_format"] == 2 else ArrayV3Metadata).from_dict(fields)
+        )
+
+
+def _get_codecs(metadata: ArrayV2Metadata | ArrayV3Metadata) -> tuple[Any, ...]:
+    if isinstance(metadata, ArrayV2Metadata):
+        return (*(metadata.filters or ()), *filter(None, [metadata.compressor]))
+    return metadata.codecs
+
+
+def _is_standard_codec(codec: Any) -> bool:
+    """Another codec may be registered only in the client."""
+    if isinstance(codec, ShardingCodec):
+        return all(map(_is_standard_codec, (*codec.codecs, *codec.index_codecs)))
+    return type(codec).__module__.startswith(("numcodecs.", "zarr."))
 
 
 def _make_file_metadata(

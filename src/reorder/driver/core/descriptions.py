@@ -5,6 +5,7 @@ recorded once however many arrays use it, and removed by the cut that removes it
 """
 
 import pickle
+import re
 import zlib
 from collections import Counter
 from collections.abc import Collection, Mapping
@@ -29,6 +30,10 @@ MIN_COMPRESSED_BYTES = 1024
 
 _REMOTE_PREFIX = b"@"
 """Precedes the data of a RemotePayload. A pickle never begins with it."""
+
+_SOURCE_PATTERN = re.compile(rb"reorder\.(files\.(decoding|zarr_source)|xarray\.compat\.readers)")
+_PRIVATE_CLASS_PATTERN = re.compile(rb"xarray\.(backends|coding|core)\.|zarr\.core\.metadata\.")
+_LOADER_PREFIX = pickle.PROTO + b"\x05" + pickle.GLOBAL + b"reorder.files."
 
 
 class _Header(Struct, array_like=True):
@@ -163,7 +168,8 @@ def _resolve_payload(
 ) -> Payload:
     if not data.startswith(REFERENCE_PREFIX):
         is_remote = data.startswith(_REMOTE_PREFIX)
-        return RemotePayload(data[1:], data[1:]) if is_remote else Payload(data)
+        data = _migrate_source(data.removeprefix(_REMOTE_PREFIX))
+        return RemotePayload(data, data) if is_remote else Payload(data)
     used_keys.add(key := _get_payload_key(data))
     if key not in payloads:
         payloads[key] = _resolve_payload(
@@ -172,16 +178,26 @@ def _resolve_payload(
     return payloads[key]
 
 
+def _migrate_source(data: bytes) -> bytes:
+    """Have files.stored_sources load a source that holds private objects of another library."""
+    is_source = data.endswith(pickle.STOP) and _SOURCE_PATTERN.search(data)
+    if not is_source or data.startswith(_LOADER_PREFIX) or not _PRIVATE_CLASS_PATTERN.search(data):
+        return data
+    return _make_loader_call(b"stored_sources\nload_source\n", data)
+
+
 def _migrate_payload(_: type, data: bytes) -> Payload:
-    """Return a pickle that calls files.version_1.load_payload(data), if data names a class of this package.
+    """Of format 1, whose classes in this package have moved."""
+    return Payload(_make_loader_call(b"version_1\nload_payload\n", data) if b"reorder." in data else data)
+
+
+def _make_loader_call(function: bytes, data: bytes) -> bytes:
+    """Return a pickle that calls a function of a module in reorder.files with data.
 
     The migration runs in the process that uses the source, so attaching imports no library and cannot fail.
     """
-    if b"reorder." not in data:
-        return Payload(data)
-    function = pickle.GLOBAL + b"reorder.files.version_1\nload_payload\n"
     argument = pickle.BINBYTES8 + len(data).to_bytes(8, "little") + data
-    return Payload(pickle.PROTO + b"\x05" + function + argument + pickle.TUPLE1 + pickle.REDUCE + pickle.STOP)
+    return _LOADER_PREFIX + function + argument + pickle.TUPLE1 + pickle.REDUCE + pickle.STOP
 
 
 def _decode_value(binding: Binding, resolve_payload: partial[Payload], catalog: Catalog) -> Value:

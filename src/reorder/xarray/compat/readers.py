@@ -13,20 +13,17 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from contextvars import ContextVar
 from dataclasses import dataclass
-from functools import partial
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
-from xarray.backends import CachingFileManager
 from xarray.backends.common import BackendArray
-from xarray.backends.locks import SerializableLock
 from xarray.core import indexing
 from zarr.storage import FsspecStore, ObjectStore
 
 from reorder.errors import SourceChangedError
 from reorder.files.backend_source import BackendSource, identify_reader
-from reorder.files.decoding import DecodedSource, Decoder, mask_values, unpack_values
+from reorder.files.decoding import DecodedSource
 from reorder.files.hdf5_chunks import has_known_filters
 from reorder.files.netcdf_source import NetcdfSource, check_file_read, get_netcdf_chunks
 from reorder.files.object_store.clients import share_forks
@@ -34,6 +31,13 @@ from reorder.files.object_store.credentials import pack_source
 from reorder.files.object_store.event_loop import MAX_CONCURRENT_REQUESTS
 from reorder.files.object_store.store_client import ObjectInfo, make_object_info
 from reorder.files.posix.fingerprints import FileFingerprint, make_change_error, take_fingerprint
+from reorder.files.reader_conversion import (
+    BackendVariable,
+    convert_backend,
+    convert_wrappers,
+    get_wrapper_chain,
+    is_xarray_object,
+)
 from reorder.files.zarr_metadata import get_chunk_grid
 from reorder.files.zarr_opening import is_readable_by_tasks, make_source
 from reorder.files.zarr_source import ZarrSource
@@ -56,6 +60,8 @@ PRIVATE_ATTRIBUTES = [
     "xarray.backends.netCDF4_:NetCDF4ArrayWrapper",
     "xarray.backends.scipy_:ScipyArrayWrapper",
     "xarray.backends.zarr:ZarrArrayWrapper",
+    "xarray.coding.times:decode_cf_datetime",
+    "xarray.coding.times:decode_cf_timedelta",
 ]
 
 _PICKLING_ERRORS = (TypeError, NotImplementedError, pickle.PicklingError)
@@ -66,17 +72,9 @@ opened_variables: ContextVar[Mapping[Any, Any]] = ContextVar("reorder_opened_var
 remote_sources: ContextVar[Mapping[int, Future[ZarrSource]]] = ContextVar("reorder_remote_sources")
 """By the id of each Zarr array of that dataset. They are made concurrently, because each takes requests."""
 
-# Private classes and functions are recognized by name. One that xarray renames takes the general path.
-_TRANSPARENT_WRAPPERS = ("ImplicitToExplicitIndexingAdapter", "CopyOnWriteArray", "MemoryCachedArray")
-_CASTING_WRAPPERS = ("NativeEndiannessArray", "BooleanTypeArray")
-_DECODERS: dict[tuple[str, frozenset[str]], Any] = {
-    ("_apply_mask", frozenset(["encoded_fill_values", "decoded_fill_value", "dtype"])): mask_values,
-    ("_scale_offset_decoding", frozenset(["scale_factor", "add_offset", "dtype"])): unpack_values,
-}
-
 
 class DirectZarrArray(BackendArray):
-    """Takes the place of a backend below xarray's lazy indexing and decoding."""
+    """Takes the place of a backend below lazy indexing or decoding that reader_conversion does not know."""
 
     def __init__(
         self, source: ZarrSource | NetcdfSource, shape: tuple[int, ...], dtype: np.dtype[Any]
@@ -114,7 +112,7 @@ class FileSource:
     reader: Any
     path: str
     datastore: Any
-    """Closes the file."""
+    """Closes the file. None if reader does."""
     fingerprint: FileFingerprint
 
     @property
@@ -127,7 +125,8 @@ class FileSource:
                 values = np.asarray(self.reader[slices])
             finally:
                 # An open HDF5 file holds a lock that would make the user's next write to it fail.
-                self.datastore.close()
+                if self.datastore is not None:
+                    self.datastore.close()
         read_counter.add_bytes(values.nbytes)
         return values
 
@@ -170,25 +169,10 @@ class FileObjectSource:
         read_counter.has_unverified_read |= not self.opened_info.version
 
 
-class Version1CachingFileManager(CachingFileManager[Any]):
-    """See files.version_1."""
-
-    def __setstate__(self, state: Any) -> None:
-        opener, args, mode, options, lock, manager_id = state[:6]
-        CachingFileManager.__init__(
-            self, opener, *args, mode=mode, kwargs=options, lock=lock, manager_id=manager_id
-        )
-
-
-class Version1SerializableLock(SerializableLock):
-    def __setstate__(self, state: Any) -> None:
-        SerializableLock.__init__(self, *(state if isinstance(state, tuple) else [state]))
-
-
 @contextmanager
 def prepare_sources(variables: Mapping[Any, Any]) -> Iterator[None]:
     """Call this around the chunking of the variables of a dataset that has just been opened."""
-    backends = [_get_wrapper_chain(variable._data)[-1] for variable in variables.values()]
+    backends = [get_wrapper_chain(variable._data)[-1] for variable in variables.values()]
     arrays = [backend.get_array() for backend in backends if type(backend).__name__ == "ZarrArrayWrapper"]
     remote_arrays = [array for array in arrays if isinstance(array.store, FsspecStore | ObjectStore)]
     with share_forks(), ThreadPoolExecutor(MAX_CONCURRENT_REQUESTS) as pool:
@@ -207,7 +191,7 @@ def prepare_sources(variables: Mapping[Any, Any]) -> Iterator[None]:
 
 def is_file_reader(reader: Any) -> bool:
     """Return whether reader is lazy, and tasks can read what it wraps."""
-    backend = _get_wrapper_chain(reader)[-1]
+    backend = get_wrapper_chain(reader)[-1]
     if type(backend).__name__ == "ZarrArrayWrapper":
         return is_readable_by_tasks(backend.get_array())
     if not isinstance(backend, BackendArray):
@@ -228,16 +212,12 @@ def is_file_reader(reader: Any) -> bool:
 
 def record_identity(reader: Any) -> None:
     """Identify the inputs of another library's backend at its opening. It may be chunked much later."""
-    backend = _get_wrapper_chain(reader)[-1]
-    if isinstance(backend, BackendArray) and not _is_xarray_backend(backend):
+    backend = get_wrapper_chain(reader)[-1]
+    if isinstance(backend, BackendArray) and not is_xarray_object(backend):
         # A backend that cannot be pickled is loaded, and one with slots is identified when it is chunked.
         with suppress(Exception):
             if _IDENTITY_ATTRIBUTE not in vars(backend):
                 vars(backend)[_IDENTITY_ATTRIBUTE] = identify_reader(backend)
-
-
-def _is_xarray_backend(backend: Any) -> bool:
-    return type(backend).__module__.startswith("xarray.")
 
 
 def _find_file(backend: Any) -> tuple[Any, Any]:
@@ -249,19 +229,9 @@ def _find_file(backend: Any) -> tuple[Any, Any]:
     return manager, next(iter(getattr(manager, "_args", ())), None)
 
 
-def _get_wrapper_chain(reader: Any) -> list[Any]:
-    """Return reader and each array that it wraps, outermost first. The last one holds the data."""
-    chain = [reader]
-    while type(chain[-1]).__module__.startswith("xarray.") and not isinstance(chain[-1], BackendArray):
-        if not hasattr(chain[-1], "array"):
-            break
-        chain.append(chain[-1].array)
-    return chain
-
-
 def make_reader_source(reader: Any) -> tuple[object, Grid | None]:
     """Return the source for a reader for which is_file_reader holds, and its stored chunks if known."""
-    *wrappers, backend = _get_wrapper_chain(reader)
+    *wrappers, backend = get_wrapper_chain(reader)
     if type(backend).__name__ == "ZarrArrayWrapper":
         stored = backend.get_array()
         future = remote_sources.get({}).get(id(stored))
@@ -271,20 +241,21 @@ def make_reader_source(reader: Any) -> tuple[object, Grid | None]:
     datastore = getattr(backend, "datastore", None)
     manager, path = _find_file(backend)
     if hasattr(path, "fs") and hasattr(path, "path"):
-        return _make_file_object_source(reader, path), None
+        return _make_file_object_source(_convert_reader(reader), path), None
     if (
-        not _is_xarray_backend(backend)
+        not is_xarray_object(backend)
         or not isinstance(path, str)
         or not os.path.isabs(path)
         or os.path.isdir(path)
     ):
-        return _make_backend_source(reader, backend, manager, path), None
+        return _make_backend_source(_convert_reader(reader), backend, manager, path), None
     fingerprint = _take_opened_fingerprint(manager, path)
     if type(backend).__name__ != "NetCDF4ArrayWrapper":
         # The backend opens the path that it was given, so the fingerprint must follow the same links.
-        return FileSource(
-            reader, fingerprint.path, datastore or manager, fingerprint._replace(path=path)
-        ), None
+        converted = _convert_reader(reader)
+        is_closing = converted is not reader and type(convert_backend(backend)) is not BackendVariable
+        closer = None if is_closing else datastore or manager
+        return FileSource(converted, fingerprint.path, closer, fingerprint._replace(path=path)), None
     variable_path = os.path.join("/", backend.datastore._group or "", backend.variable_name)
     is_auto_complex = bool(manager._kwargs.get("auto_complex"))
     if (variable := opened_variables.get({}).get(backend.variable_name)) is not None:
@@ -326,32 +297,16 @@ def _wrap_source(
     source: ZarrSource | NetcdfSource, chunks: Grid, wrappers: list[Any], backend: Any
 ) -> tuple[object, Grid | None]:
     """Reproduce wrappers over source. The common ones spare the executors the import of xarray."""
-    decoders = [_get_decoder(wrapper) for wrapper in reversed(wrappers) if not _is_transparent(wrapper)]
-    if None not in decoders:
-        return DecodedSource(source, tuple(filter(None, decoders))) if decoders else source, chunks
-    reader: Any = DirectZarrArray(source, backend.shape, backend.dtype)
-    for wrapper in map(copy.copy, reversed(wrappers)):
-        wrapper.array, reader = reader, wrapper
+    reader = convert_wrappers(wrappers, source, backend.shape)
+    if reader is source or (type(reader) is DecodedSource and reader.source is source):
+        return reader, chunks
+    if reader is None:
+        reader = DirectZarrArray(source, backend.shape, backend.dtype)
+        for wrapper in map(copy.copy, reversed(wrappers)):
+            wrapper.array, reader = reader, wrapper
     return ReaderSource(reader, source.path, source.detects_changes), None
 
 
-def _get_decoder(wrapper: Any) -> Decoder | None:
-    """Return the elementwise function that wrapper applies, or None if it does something else."""
-    if type(wrapper).__name__ in _CASTING_WRAPPERS:
-        return partial(np.asarray, dtype=wrapper.dtype)
-    if type(wrapper).__name__ != "_ElementwiseFunctionArray":
-        return None
-    function: Decoder = wrapper.func
-    if isinstance(function, partial) and not function.args:
-        key = (getattr(function.func, "__name__", ""), frozenset(function.keywords))
-        return partial(_DECODERS.get(key, function.func), **function.keywords)
-    return function
-
-
-def _is_transparent(wrapper: Any) -> bool:
-    if type(wrapper) is not indexing.LazilyIndexedArray:
-        return type(wrapper).__name__ in _TRANSPARENT_WRAPPERS
-    return all(
-        isinstance(entry, slice) and range(length)[entry] == range(length)
-        for entry, length in zip(wrapper.key.tuple, wrapper.array.shape, strict=True)
-    )
+def _convert_reader(reader: Any) -> Any:
+    *wrappers, backend = get_wrapper_chain(reader)
+    return convert_wrappers(wrappers, convert_backend(backend), backend.shape) or reader
