@@ -3,8 +3,10 @@
 import numpy as np
 import pytest
 import xarray as xr
+import zarr
 
 import reorder as ro
+from tests.capacity_support import SERIES_CHUNKS, VALUES, connect_with_capacity
 
 
 def reject_nan(*tiles):
@@ -116,3 +118,19 @@ def test_failing_arithmetic_on_tiles_across_file_chunks_names_the_tile(client, t
     with pytest.raises(ValueError, match="negative integer powers") as caught:
         np.power(2, exponents)
     assert ro.get_fault(caught.value).tile_slices == (slice(0, 2048), slice(896, 960))
+
+
+@pytest.mark.parametrize("capacity", [20, 2.5, 1.2, 0.4])
+@pytest.mark.parametrize("is_transposed", [False, True])
+def test_failing_arithmetic_names_the_tile_at_any_capacity(shared_cluster, tmp_path, capacity, is_transposed):
+    values = np.abs(VALUES) + 1
+    values[9, 13, 7] = 0
+    zarr.create_array(tmp_path / "archive", data=values, chunks=(2, 20, 24))
+    with connect_with_capacity(shared_cluster, capacity), np.errstate(divide="raise"):
+        series = ro.from_zarr(tmp_path / "archive", chunks=SERIES_CHUNKS)
+        series, step = (series.T, -1) if is_transposed else (series, 1)
+        expected = (slice(0, 24), slice(12, 16), slice(5, 10))[::step]
+        assert catch_fault(lambda: np.log(series), FloatingPointError).tile_slices == expected
+        fault = catch_fault(lambda: np.log(series, out=series), FloatingPointError)
+        assert fault.tile_slices == expected
+        np.testing.assert_allclose(np.log(series + 1).sum().compute(), np.log(values + 1).sum())

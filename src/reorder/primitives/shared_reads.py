@@ -68,6 +68,10 @@ def has_kernel(expression: Expression) -> bool:
     return any(map(is_kernel, iterate_nodes(expression)))
 
 
+def has_map(expression: Expression) -> bool:
+    return any(map(is_map, iterate_nodes(expression)))
+
+
 def needs_confinement(node: Expression) -> bool:
     return type(node) is Blockwise and node.call.needs_confinement
 
@@ -122,7 +126,7 @@ class SharedReads:
             is_confined = True
         # The error of a map belongs to a tile of this stage, and not to a chunk of a buffer.
         if has_kernel(node) or (
-            has_source(node) and (is_map(node) or 0 < 2 * count_leaf_elements(node) <= prod(node.shape))
+            has_source(node) and (has_map(node) or 0 < 2 * count_leaf_elements(node) <= prod(node.shape))
         ):
             self._interior_ids.add(id(node))
             for child in node.get_children():

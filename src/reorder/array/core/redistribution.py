@@ -4,11 +4,13 @@ from itertools import pairwise
 from math import prod
 
 from reorder.array.core.materialization import MaterializationPolicy, get_nbytes
+from reorder.driver.call_site import raises_on_floating_point
 from reorder.driver.launch import Launch, OutputSpec
 from reorder.primitives.buffers import MIN_FRAGMENT_BYTES, plan_buffer_loop
 from reorder.primitives.expressions import Expression, Stored, has_source
 from reorder.primitives.layout import find_layout
 from reorder.primitives.planning import get_output_blocks, plan_tile_loop
+from reorder.primitives.shared_reads import has_map
 from reorder.primitives.stage import Loop, Operand, make_identity_axes
 from reorder.primitives.tiling import count_tiles, merge_runs
 from reorder.protocol.grid import (
@@ -43,12 +45,20 @@ def store_file_chunks(launch: Launch, expression: Expression, tiles: Grid) -> St
 
 
 def store_tiles(launch: Launch, expression: Expression, tiles: Grid) -> Stored:
-    """Like Launch.evaluate, with a shuffle if the blocks of tiles cut across the chunks of a file."""
-    if has_source(expression) and get_policy(launch).is_amplified(
+    """Like Launch.evaluate, with a shuffle if the blocks of tiles cut across the chunks of a file.
+
+    A function that can fail runs on tiles, so that its fault names a tile and not a chunk of the file. The
+    planner of passes then buffers the files that it reads.
+    """
+    if not has_source(expression) or not get_policy(launch).is_amplified(
         expression, plan_blocks(launch, expression, tiles)[1]
     ):
+        return launch.evaluate(expression, tiles)
+    if not ((launch.fallible or raises_on_floating_point()) and has_map(expression)):
         return redistribute(launch, store_file_chunks(launch, expression, tiles), tiles)
-    return launch.evaluate(expression, tiles)
+    result = launch.evaluate(expression, tiles)
+    launch.regrouped_stage = launch.stages[-1]
+    return result
 
 
 def _store_blocks(launch: Launch, expression: Expression, loop: Loop) -> Stored:

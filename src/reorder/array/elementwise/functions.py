@@ -23,7 +23,6 @@ from reorder.array.core.lowering import (
     pack_cached,
     pack_kernel,
 )
-from reorder.array.core.materialization import get_nbytes
 from reorder.array.core.redistribution import get_policy, plan_blocks, store_tiles
 from reorder.array.core.safety import are_numeric, is_safe_cast
 from reorder.array.core.views import ComponentView, Shape, broadcast_shapes
@@ -156,12 +155,9 @@ def apply_elementwise(
 def _buffer_misaligned(
     launch: Launch, operands: tuple[Expression, ...], shape: Shape, tiles: Grid
 ) -> tuple[Expression, ...]:
-    """Store each file operand whose chunks cut across those of the first, like a rechunk.
-
-    A function that can fail has to run on tiles, so that its fault names a tile and not a chunk of the file.
-    """
+    """Store each file operand whose chunks cut across those of the first, like a rechunk."""
     files = [operand for operand in operands if operand.shape == shape and has_source(operand)]
-    if len(files) < (1 if launch.fallible else 2):
+    if len(files) < 2:
         return operands
     policy, grid = get_policy(launch), get_read_grid(files[0])
     misaligned = [
@@ -171,11 +167,6 @@ def _buffer_misaligned(
         and policy.can_keep(operand)
         and policy.is_amplified(operand, plan_blocks(launch, operand, choose_read_tiles(files[0], tiles))[1])
     ]
-    # Each operand is stored in its chunks and in tiles, beside the result.
-    if launch.fallible and policy.can_store(3 * sum(map(get_nbytes, files))):
-        misaligned += [
-            item for item in files if policy.is_amplified(item, plan_blocks(launch, item, tiles)[1])
-        ]
     return tuple(
         [store_tiles(launch, operand, tiles) if operand in misaligned else operand for operand in operands]
     )
