@@ -1,5 +1,6 @@
 """Decides which ready task takes which executor slot, and which running task is killed."""
 
+from collections import deque
 from heapq import heapify, heappop, heappush
 
 from reorder.node.scheduling.actions import KillTask, Tick
@@ -14,6 +15,8 @@ from reorder.node.scheduling.task import (
     Attempt,
     Task,
 )
+from reorder.primitives.expressions import Source, iterate_leaves
+from reorder.primitives.stage import Stage
 from reorder.protocol.identifiers import SequenceNumber
 
 USER_KILL_DELAY = 0.04
@@ -30,6 +33,9 @@ STALL_FACTOR = 4
 expected to take, which bounds the work that a preemption discards."""
 MAX_AFFINITY_TASKS = 256
 """More ready tasks than this read more than any cache holds."""
+AFFINITY_DELAY = 0.1
+"""Seconds that a task waits for the executor that has decoded its chunks. See journal/decoded-cache.md."""
+AFFINITY_HISTORY_LENGTH = 4
 
 _LAST_PRIORITY = (SequenceNumber(1 << 62), 0, 0)
 
@@ -42,6 +48,12 @@ class IssueQueue:
         self.ready: list[Task] = []
         """A heap, which may contain cancelled tasks."""
         self.running: dict[int, Task] = {}
+        self._histories: list[deque[tuple[int, Stage]]] = [
+            deque(maxlen=AFFINITY_HISTORY_LENGTH) for _ in range(slot_count)
+        ]
+        """For each slot, the block and the stage of its last tasks that may have filled its decoded cache."""
+        self._delayed_task: tuple[Task, float] | None = None
+        """The oldest task and its deadline, while it waits for its usual executor."""
 
     @property
     def idle_count(self) -> int:
@@ -61,7 +73,7 @@ class IssueQueue:
             heappop(self.ready)
         return self.ready[0] if self.ready else None
 
-    def pop_issuable_task(self) -> Task | None:
+    def pop_issuable_task(self, now: float) -> Task | None:
         """Remove and return the oldest ready task, if there is a slot and memory for it."""
         if not (self._idle_slots and self.ready) or (task := self.get_oldest_task()) is None:
             return None
@@ -70,6 +82,9 @@ class IssueQueue:
         if task.stage.lazy_operands and (sibling := self._find_affine_task(task)) is not None:
             self.remove_task(sibling)
             return sibling
+        if task.stage.lazy_operands and self._should_delay_task(task, now):
+            return None
+        self._delayed_task = None
         heappop(self.ready).set_state(WAITING)
         return task
 
@@ -86,6 +101,19 @@ class IssueQueue:
         ]
         return min(candidates) if candidates and self._can_start(min(candidates)) else None
 
+    def _should_delay_task(self, task: Task, now: float) -> bool:
+        """Return whether task should wait for its usual executor, which has read one of its files."""
+        slot = task.block % self._slot_count
+        if slot in self._idle_slots or task.stage.loop.placement.block_count < self._slot_count:
+            return False
+        if self._delayed_task is None or self._delayed_task[0] is not task:
+            stages = [stage for block, stage in self._histories[slot] if block == task.block]
+            sources = _get_source_keys(task.stage) if stages else set()
+            if not sources or all(sources.isdisjoint(_get_source_keys(stage)) for stage in stages):
+                return False
+            self._delayed_task = task, now + AFFINITY_DELAY
+        return now < self._delayed_task[1]
+
     def _can_start(self, task: Task) -> bool:
         return bool(self._idle_slots) and self._budget.can_start(task, self.running.values())
 
@@ -98,6 +126,8 @@ class IssueQueue:
         task.set_state(RUNNING)
         task.attempt = Attempt(slot, now)
         self.running[slot] = task
+        if task.stage.lazy_operands:
+            self._histories[slot].append((task.block, task.stage))
         return slot
 
     def vacate_slot(self, slot: int) -> Task:
@@ -142,6 +172,11 @@ class IssueQueue:
 
     def has_only_stalled_tasks(self, now: float) -> bool:
         return bool(self.running) and all(_is_stalled(task, now) for task in self.running.values())
+
+
+def _get_source_keys(stage: Stage) -> set[bytes]:
+    leaves = (leaf for operand in stage.operands for leaf in iterate_leaves(operand.expression))
+    return {leaf.source.data for leaf in leaves if type(leaf) is Source}
 
 
 def _is_stalled(task: Task, now: float) -> bool:

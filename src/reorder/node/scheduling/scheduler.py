@@ -190,7 +190,7 @@ class Scheduler:
                 self._start_task(table.resolved.popleft())
             if (next_task := table.backlog.get_next_task()) is not None and self._can_admit():
                 self._admit_task(next_task)
-            elif (task := self.issue.pop_issuable_task()) is not None:
+            elif (task := self.issue.pop_issuable_task(now)) is not None:
                 self._issue_task(task, now)
             else:
                 self._thief.request_work()
