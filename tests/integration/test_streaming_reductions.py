@@ -104,6 +104,20 @@ def test_labels_with_two_dimensions(name):
     assert_close(getattr(data.groupby("basin"), name)(), getattr(local.groupby("basin"), name)())
 
 
+@pytest.mark.parametrize("order", [("time", "y", "x"), ("y", "time", "x"), ("x", "y", "time")])
+def test_large_groups_that_all_time_steps_share(shared_cluster, order):
+    rng = np.random.default_rng(4)
+    values = rng.normal(280, 5, (12, 60, 80)).astype(np.float32)
+    values[rng.random(values.shape) < 0.1] = values[3, :30] = np.nan
+    basins = rng.choice([0, 1, 2, np.nan], values.shape[1:])
+    basins[:30][basins[:30] == 2], basins[30:][basins[30:] == 0] = 1, 1
+    local = xr.DataArray(values, {"basin": (("y", "x"), basins)}, ("time", "y", "x")).transpose(*order)
+    with ro.connect(shared_cluster.address, max_block_elements=30000):
+        grouped = local.chunk(y=30).assign_coords(local.coords).groupby("basin")
+        for name in ("all", "count", "max", "mean", "std", "sum"):
+            assert_close(getattr(grouped, name)(), getattr(local.groupby("basin"), name)(), name)
+
+
 @pytest.mark.usefixtures("client")
 def test_reducing_one_dimension_of_the_labels():
     local = make_dataset()

@@ -1,7 +1,7 @@
 """Properties of operations: which cannot raise on data, which cannot warn, and which are exactly rounded."""
 
-from collections.abc import Iterable
-from typing import Any
+from collections.abc import Callable, Iterable
+from typing import Any, TypeVar
 
 import numpy as np
 
@@ -22,10 +22,18 @@ _SILENT_FUNCTIONS = (
     *(np.where, np.isnan, np.isnat, np.isinf, np.isfinite, np.invert, np.real, np.imag),
     *(np.logical_not, np.logical_and, np.logical_or, np.bitwise_and, np.bitwise_or),
 )
-_EXACT_FUNCTIONS = (
+_EXACT_FUNCTIONS: list[Any] = [
     *(np.add, np.subtract, np.multiply, np.divide, np.sqrt, np.square, np.negative, np.absolute, np.asarray),
     *(np.equal, np.not_equal, np.less, np.less_equal, np.greater, np.greater_equal),
-)
+]
+
+_Function = TypeVar("_Function", bound=Callable[..., Any])
+
+
+def declare_exact(function: _Function) -> _Function:
+    """Decorate a kernel that only adds, subtracts, multiplies and divides. It then takes strided operands."""
+    _EXACT_FUNCTIONS.append(function)
+    return function
 
 
 def is_silent(function: Any) -> bool:

@@ -20,7 +20,7 @@ from reorder.array.core.lowering import (
     pack_cached,
     pack_kernel,
 )
-from reorder.array.core.safety import are_numeric
+from reorder.array.core.safety import are_numeric, declare_exact
 from reorder.array.elementwise.functions import apply_elementwise
 from reorder.array.manipulation.shapes import slice_axis
 from reorder.driver.launch import OutputSpec
@@ -87,10 +87,12 @@ def _differentiate_box(
     return _differentiate_whole(spacing, axis, edge_order, values)[interior]
 
 
+@declare_exact
 def _divide_difference(high: NDArray[Any], low: NDArray[Any], distance: Any) -> Any:
     return (high - low) / distance
 
 
+@declare_exact
 def _combine_neighbors(*operands: NDArray[Any]) -> Any:
     low, center, high, low_weight, center_weight, high_weight = operands
     return low_weight * low + center_weight * center + high_weight * high

@@ -12,6 +12,7 @@ from reorder.array.core.array import Array
 from reorder.array.core.blockwise import apply_blockwise
 from reorder.array.core.core_axes import check_task_size
 from reorder.array.core.lowering import pack_cached, pack_kernel
+from reorder.array.core.safety import declare_exact
 from reorder.array.elementwise.functions import apply_elementwise
 from reorder.array.reductions.lazy_scans import defer_scan
 from reorder.array.reductions.scans import MIN_VECTOR_ELEMENTS, accumulate_values
@@ -125,6 +126,7 @@ def interpolate_linearly(array: Array, axis: int, known: NDArray[Any], targets: 
     )[0]
 
 
+@declare_exact
 def _blend_neighbors(
     low: NDArray[Any], high: NDArray[Any], low_weights: NDArray[Any], high_weights: NDArray[Any]
 ) -> Any:

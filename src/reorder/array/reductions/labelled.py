@@ -44,7 +44,12 @@ from reorder.primitives.strips import (
     REDUCTION_STRIP_ELEMENTS,
     iterate_strips,
 )
-from reorder.protocol.grid import get_relative_slices
+from reorder.protocol.grid import get_relative_slices, make_full_region
+
+MIN_SHARING_COUNT = 4
+"""Sorting the codes of a piece pays if this many elements, such as time steps, share each code."""
+MIN_GROUP_ELEMENTS = 1 << 12
+"""Per group and piece. Fewer do not repay one call of the reducer."""
 
 LABELLED_FUNCTIONS = frozenset(
     getattr(np, name)
@@ -147,6 +152,16 @@ class _CodeKernel(NamedTuple):
                     layer = (*key[: axes[0]], slice(index, index + 1), *key[axes[0] + 1 :])
                     self._add_layer([total[key] for total in totals], values[layer], codes[layer])
             return
+        is_shared = all(
+            axis in axes or not codes.strides[axis] or codes.shape[axis] == 1 for axis in range(codes.ndim)
+        )
+        if (
+            is_shared
+            and kept_size >= MIN_SHARING_COUNT
+            and values.size >= MIN_GROUP_ELEMENTS * self.group_count
+        ):
+            self._fold_groups(totals, values, codes)
+            return
         state_size = kept_size * self.group_count
         # A strip should be larger than its state, unless that makes the state large.
         limit = (
@@ -167,6 +182,21 @@ class _CodeKernel(NamedTuple):
             )
             state = self._scatter(*selected, prod(shape))
             fold_state(self.reducer, axes[0], parts, tuple(part.reshape(shape) for part in state))
+
+    def _fold_groups(self, totals: Sequence[NDArray[Any]], values: NDArray[Any], codes: NDArray[Any]) -> None:
+        """Sort codes, which are equal along the kept axes, and reduce the members of each group."""
+        axes = sorted(self.pieces.reduced_axes)
+        shared_codes = codes[tuple(slice(None) if axis in axes else 0 for axis in range(codes.ndim))].ravel()
+        order = np.argsort(shared_codes, kind="stable")
+        bounds = np.searchsorted(shared_codes[order], np.arange(self.group_count + 1))
+        # Adjacent axes merge without a copy.
+        values = np.moveaxis(values, axes, range(axes[0], axes[0] + len(axes)))
+        values = values.reshape(*values.shape[: axes[0]], -1, *values.shape[axes[0] + len(axes) :])
+        for group in np.flatnonzero(np.diff(bounds)):
+            members = values.take(order[bounds[group] : bounds[group + 1]], axes[0])
+            state = self.reducer.reduce((axes[0],), make_full_region(members.shape), members)
+            parts = [total[..., group] for total in totals]
+            fold_state(self.reducer, axes[0], parts, tuple(part.reshape(parts[0].shape) for part in state))
 
     def _add_layer(self, totals: Sequence[NDArray[Any]], values: NDArray[Any], codes: NDArray[Any]) -> None:
         """Each value has a state of its own, so only the state of its group is updated."""
