@@ -20,6 +20,7 @@ def draw_constants(random):
         (replay, "PLANNED_BLOCKS_PER_SECOND", random.choice([5000, 1e12, 1e12])),
         (reduced_versions, "MIN_REDUCTION_FACTOR", random.choice([1, 3, 16])),
         (reduced_versions, "MIN_TASK_SECONDS", 0),
+        (replay, "LISTING_TIMEOUT_SECONDS", random.choice([0, 0.002, 0.5, 0.5])),
     ]
 
 

@@ -21,11 +21,13 @@ FAULT_DELAY = 0.25
 
 
 class CountedRun:
-    def __init__(self, seed, mode):
+    def __init__(self, seed, mode, **settings):
         self.cluster = SimulatedCluster(seed, CLUSTER_SIZE, mean_task_time=100)
         self.run_counts = Counter()
         self.cluster.on_task = lambda state: self.run_counts.update(state.tile_runs)
-        self.backend = self.cluster.start_driver(Settings(mode=mode, runahead=False, min_block_elements=1))
+        self.backend = self.cluster.start_driver(
+            Settings(mode=mode, runahead=False, min_block_elements=1, **settings)
+        )
         self.session = front_end_adapter.open_session(self.backend)
 
     def call_after_tiles(self, tile_count, function):
@@ -83,6 +85,32 @@ def test_fault_late_in_a_chain_repeats_few_tiles(run, inject_fault, max_repeated
     np.testing.assert_array_equal(array, expected)
     assert driver_adapter.get_statistics(run.backend.core)["recoveries"]
     assert run.count_repeated_tiles() <= max_repeated_count
+
+
+@pytest.mark.parametrize("is_input_committed", [True, False])
+@pytest.mark.parametrize("returns_in_time", [False, True])
+def test_survivors_run_tasks_while_a_second_node_is_silent(is_input_committed, returns_in_time):
+    run = CountedRun(0, "deferred", commit_interval=1000)
+    statistics = driver_adapter.get_statistics(run.backend.core)
+    silent_process = run.cluster.nodes["node-5"].process
+    expected = np.arange(TILE_COUNT).reshape(SHAPE)
+    array = apply_slow_function(ro.asarray(expected, chunks=1), 0)
+    array.compute()
+    if is_input_committed:
+        run.session.sync()
+    kill_node(run.cluster)
+    run.backend.sleep(0.001)
+    silent_process.pause()
+    array = apply_slow_function(array, 1)
+    run.backend.sleep(1.2)
+    assert statistics["recoveries"] == 1
+    assert run.run_counts.total() > TILE_COUNT
+    if returns_in_time:
+        silent_process.resume()
+    np.testing.assert_array_equal(array, 9 * expected + 1)
+    assert statistics["replays_full"] == 0
+    assert run.count_repeated_tiles() <= 3 * NODE_TILE_COUNT
+    front_end_adapter.abandon_session(run.session)
 
 
 def test_retry_repeats_only_the_block_of_the_repaired_tile(run):

@@ -49,7 +49,7 @@ class Dispatcher:
         self._has_former_holders = any(shard.former_holders for shard in view.shards)
         """They keep copies of blocks too, so a Free then goes to every node."""
         self._fan_out = fan_out
-        self._last_sequence = SequenceNumber(0)
+        self.last_sequence = SequenceNumber(0)
         self._defined_digests: set[bytes] = set()
         self._defined_bytes = 0
         arena_bytes = min((member.memory_bytes for member in view.members), default=0)
@@ -60,8 +60,8 @@ class Dispatcher:
         self.tree = RetireTree(self.network, self.view.epoch, [], ROOT)
 
     def _allocate_sequence(self) -> SequenceNumber:
-        self._last_sequence = SequenceNumber(self._last_sequence + 1)
-        return self._last_sequence
+        self.last_sequence = SequenceNumber(self.last_sequence + 1)
+        return self.last_sequence
 
     def _find_targets(self, placements: Iterable[tuple[Placement, bool]]) -> list[int] | None:
         """Return the members that hold the blocks of each (placement, include_backups)."""

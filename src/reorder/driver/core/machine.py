@@ -266,7 +266,9 @@ class DriverCore:
     def _advance_pipeline(self) -> None:
         window, now = self.window, self._now
         replay = self._replay
-        replay.advance(self.limits.window)
+        replay.advance(self.limits.window, now)
+        if replay.needs_epoch:
+            self.link.report_suspect(window.dispatcher.view.epoch, None)
         window.collect_reports(now)
         if not replay.is_restoring:
             self._retire_and_commit()

@@ -2,6 +2,7 @@
 
 import logging
 from collections import Counter
+from math import inf
 
 from reorder.driver.core.commit import Committer
 from reorder.driver.core.observation import ObservationTracker
@@ -23,6 +24,8 @@ PLANNED_BLOCKS_PER_SECOND = 5000
 """Per second that the launches ran. Planning then takes at most about a third of that time."""
 MAX_PLANNED_BLOCKS = 50_000
 """The I/O thread sends no heartbeat while it plans."""
+LISTING_TIMEOUT_SECONDS = 0.5
+"""The window then runs ahead of the replay, so that a further silent node does not idle all others."""
 
 _NO_LOAD = Load()
 
@@ -58,6 +61,8 @@ class ReplayController:
         self._restricted: RestrictedReplay | None = None
         self._seconds = 0.0
         """What a full replay would repeat, as of the end of the last epoch."""
+        self._listing_deadline: float | None = None
+        self._is_listing_overdue = False
 
     @property
     def is_restoring(self) -> bool:
@@ -66,7 +71,11 @@ class ReplayController:
     @property
     def admits_dispatch(self) -> bool:
         """Whether the window may dispatch. Its tasks wait for a missing block as for any other."""
-        return self._restricted is None or self._restricted.is_dispatched
+        return self._restricted is None or self._restricted.is_dispatched or self._is_listing_overdue
+
+    @property
+    def needs_epoch(self) -> bool:
+        return self._restricted is not None and self._restricted.needs_epoch
 
     @property
     def load(self) -> Load:
@@ -84,6 +93,9 @@ class ReplayController:
             entry.is_replay = True
 
     def begin_epoch(self, forces_cuts: bool) -> None:
+        # A listing that arrived after its timeout shows a slow node, and the next one may be as late.
+        self._listing_deadline = inf if self.needs_epoch else None
+        self._is_listing_overdue = False
         # Only a full replay commits on its way, and so advances between failures that keep coming.
         is_starved, self._restricted = self.is_restoring and forces_cuts, None
         if is_starved or self._seconds <= MIN_REPLAY_SECONDS:
@@ -96,7 +108,7 @@ class ReplayController:
             self._window.dispatcher,
         )
 
-    def advance(self, limit: Load) -> None:
+    def advance(self, limit: Load, now: float) -> None:
         """Call this before the window collects its reports, which may hold a fault of the replay."""
         if (replay := self._restricted) is None or not self._window.dispatcher.can_dispatch:
             return
@@ -106,6 +118,9 @@ class ReplayController:
             logger.info("Replaying every uncommitted launch, because %s", error)
             self.replay_in_full()
             return
+        if self._listing_deadline is None:
+            self._listing_deadline = now + LISTING_TIMEOUT_SECONDS
+        self._is_listing_overdue = replay.is_listing and now >= self._listing_deadline
         if replay.is_finished:
             self._restricted = None
             self._statistics.update(replays_restricted=1, tasks_recomputed=replay.tile_count)

@@ -23,19 +23,30 @@ class RestrictedReplay:
         self._max_cost = max_cost
         self._dispatcher = dispatcher
         self._kept = [version for entry in entries for version in entry.get_output_versions() if version.id]
+        self._is_planned = not self._kept
         self._kept += resumed_versions
         self._listing_sequence = NO_SEQUENCE
-        self._is_planned = False
         self._queued: deque[ReplayStep] = deque()
         self._running: deque[ReplayStep] = deque()
         self.load = Load()
         """Of the running steps."""
+        self._is_overtaken = False
+        """The window has dispatched launches while the listing was overdue."""
         self.has_dispatched = False
         self.tile_count = 0
 
     @property
+    def is_listing(self) -> bool:
+        return bool(self._listing_sequence) and not self._is_planned
+
+    @property
     def is_dispatched(self) -> bool:
         return self._is_planned and not self._queued
+
+    @property
+    def needs_epoch(self) -> bool:
+        """Steps must precede the launches that wait for them. A Squash would discard their finished tasks."""
+        return self._is_overtaken and bool(self._queued)
 
     @property
     def is_finished(self) -> bool:
@@ -44,12 +55,15 @@ class RestrictedReplay:
     def advance(self, tables: RenameTables, versions: VersionTable, limit: Load) -> None:
         """Take the next steps, within the limit of the window, or raise UnrestrictableReplayError."""
         dispatcher, tree = self._dispatcher, self._dispatcher.tree
-        if not self._listing_sequence:
-            self._listing_sequence = dispatcher.list_blocks(self._kept)
         if not self._is_planned:
+            self._listing_sequence = self._listing_sequence or dispatcher.list_blocks(self._kept)
             if tree.replicas.value < self._listing_sequence:
                 return
+            self._is_overtaken = dispatcher.last_sequence > self._listing_sequence
+            self.has_dispatched = self._is_overtaken
             self._plan_steps(tables, versions)
+        if self.needs_epoch:
+            return
         fault = tree.launches.fault
         if fault is not None and self._running and fault.key[0] <= self._running[-1].entry.sequence:
             raise UnrestrictableReplayError(f"a task ended with {fault.kind.name}")
