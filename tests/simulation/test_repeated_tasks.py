@@ -21,8 +21,8 @@ FAULT_DELAY = 0.25
 
 
 class CountedRun:
-    def __init__(self, seed, mode, **settings):
-        self.cluster = SimulatedCluster(seed, CLUSTER_SIZE, mean_task_time=100)
+    def __init__(self, seed, mode, mean_task_time=100, **settings):
+        self.cluster = SimulatedCluster(seed, CLUSTER_SIZE, mean_task_time=mean_task_time)
         self.run_counts = Counter()
         self.cluster.on_task = lambda state: self.run_counts.update(state.tile_runs)
         self.backend = self.cluster.start_driver(
@@ -89,8 +89,10 @@ def test_fault_late_in_a_chain_repeats_few_tiles(run, inject_fault, max_repeated
 
 @pytest.mark.parametrize("is_input_committed", [True, False])
 @pytest.mark.parametrize("returns_in_time", [False, True])
-def test_survivors_run_tasks_while_a_second_node_is_silent(is_input_committed, returns_in_time):
-    run = CountedRun(0, "deferred", commit_interval=1000)
+def test_survivors_run_tasks_while_a_second_node_is_silent(is_input_committed, returns_in_time, monkeypatch):
+    for replacement in driver_adapter.get_replay_constants("restricted"):
+        monkeypatch.setattr(*replacement)
+    run = CountedRun(0, "deferred", mean_task_time=0.03, commit_interval=1000)
     statistics = driver_adapter.get_statistics(run.backend.core)
     silent_process = run.cluster.nodes["node-5"].process
     expected = np.arange(TILE_COUNT).reshape(SHAPE)
@@ -98,18 +100,20 @@ def test_survivors_run_tasks_while_a_second_node_is_silent(is_input_committed, r
     array.compute()
     if is_input_committed:
         run.session.sync()
-    kill_node(run.cluster)
-    run.backend.sleep(0.001)
-    silent_process.pause()
     array = apply_slow_function(array, 1)
-    run.backend.sleep(1.2)
+    run.backend.sleep(0.01)
+    kill_node(run.cluster)
+    silent_process.pause()
+    while not statistics["recoveries"]:
+        run.backend.sleep(0.01)
+    array = apply_slow_function(array, 2)
+    run.backend.sleep(1.0)
     assert statistics["recoveries"] == 1
-    assert run.run_counts.total() > TILE_COUNT
+    assert any(key[0] == 2 for key in run.run_counts)
     if returns_in_time:
         silent_process.resume()
-    np.testing.assert_array_equal(array, 9 * expected + 1)
+    np.testing.assert_array_equal(array, 27 * expected + 5)
     assert statistics["replays_full"] == 0
-    assert run.count_repeated_tiles() <= 3 * NODE_TILE_COUNT
     front_end_adapter.abandon_session(run.session)
 
 

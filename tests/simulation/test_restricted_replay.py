@@ -178,6 +178,25 @@ def test_full_replay_gives_the_same_values_and_repeats_every_tile(inject_fault):
     assert run_job(0, inject_fault, "full").count_repeated_tiles() >= STEP_COUNT * SHAPE[0]
 
 
+def test_backups_copy_the_surviving_blocks_while_the_replay_runs(monkeypatch):
+    for replacement in driver_adapter.get_replay_constants("restricted"):
+        monkeypatch.setattr(*replacement)
+    run, copy_counts = JobRun(0), []
+    array = ro.asarray(VALUES, chunks=(1, -1))
+    for step in range(STEP_COUNT):
+        array = ro.map_blocks(kernels.transform_tile, array, step=step, dtype=np.int64)
+    array[0, 0].compute()
+    run.kill_node("node-2")
+    run.cluster.mean_task_time = 0.02
+    run.wait_until(lambda: run.statistics["recoveries"])
+    owners = run.cluster.storage.owners
+    run.cluster.on_task = lambda state: copy_counts.append(sum(len(item) > 1 for item in owners.values()))
+    run.session.sync()
+    assert copy_counts[-1] >= NODE_COUNT // 2
+    np.testing.assert_array_equal(array, 81 * VALUES + 18)
+    front_end_adapter.abandon_session(run.session)
+
+
 def test_failed_allocation_falls_back_to_the_full_replay():
     statistics = run_job(0, kill_node_and_fill_memory, "restricted").statistics
     assert (statistics["replays_restricted"], statistics["replays_full"]) == (0, 1)

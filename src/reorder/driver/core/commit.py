@@ -114,6 +114,11 @@ class Committer:
             self._abandon_cut(self._attempt, dispatcher)
         self._tables.forget_replication()
 
+    def start_early_copies(self, dispatcher: Dispatcher, versions: list[Version]) -> None:
+        """Copy versions for a cut that cannot begin yet. Cancel the replication before it does."""
+        dispatcher.replicate_versions(versions, durable=False, is_background=False)
+        self._has_partial_copies = True
+
     def _abandon_cut(self, attempt: _Attempt, dispatcher: Dispatcher) -> None:
         dispatcher.cancel_replication()
         self._tables.abandon_cut(attempt.cut)

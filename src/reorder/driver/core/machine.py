@@ -274,6 +274,8 @@ class DriverCore:
             self._retire_and_commit()
             self._resolve_oldest_entry()
             self._requests.serve_requests()
+        elif self._requests.will_await_commit or self._get_cut_urgency() >= CutUrgency.FORCED:
+            replay.start_copies()
         if window.dispatcher.can_dispatch and replay.admits_dispatch:
             if self.versions.freed_bytes > MAX_DELAYED_FREE_BYTES or not window.awaits_predictions:
                 window.dispatcher.send_frees(self.versions.take_freed())

@@ -63,6 +63,7 @@ class ReplayController:
         """What a full replay would repeat, as of the end of the last epoch."""
         self._listing_deadline: float | None = None
         self._is_listing_overdue = False
+        self._is_copying = False
 
     @property
     def is_restoring(self) -> bool:
@@ -95,7 +96,7 @@ class ReplayController:
     def begin_epoch(self, forces_cuts: bool) -> None:
         # A listing that arrived after its timeout shows a slow node, and the next one may be as late.
         self._listing_deadline = inf if self.needs_epoch else None
-        self._is_listing_overdue = False
+        self._is_listing_overdue = self._is_copying = False
         # Only a full replay commits on its way, and so advances between failures that keep coming.
         is_starved, self._restricted = self.is_restoring and forces_cuts, None
         if is_starved or self._seconds <= MIN_REPLAY_SECONDS:
@@ -122,8 +123,23 @@ class ReplayController:
             self._listing_deadline = now + LISTING_TIMEOUT_SECONDS
         self._is_listing_overdue = replay.is_listing and now >= self._listing_deadline
         if replay.is_finished:
-            self._restricted = None
+            self._end_restricted_replay()
             self._statistics.update(replays_restricted=1, tasks_recomputed=replay.tile_count)
+
+    def start_copies(self) -> None:
+        """A cut will follow the replay, so let the backups copy now. They wait for a missing block."""
+        replay, dispatcher = self._restricted, self._window.dispatcher
+        if replay is None or not replay.is_dispatched or self._is_copying or not dispatcher.can_replicate:
+            return
+        written_keys = {key for entry in self._window.get_entries() for key in entry.writes}
+        self._committer.start_early_copies(dispatcher, self._tables.get_unreplicated_versions(written_keys))
+        self._is_copying = True
+
+    def _end_restricted_replay(self) -> None:
+        if self._is_copying:
+            # A late fault of that command would hide one of the cut. The copies in flight continue.
+            self._window.dispatcher.cancel_replication()
+        self._restricted, self._is_copying = None, False
 
     def discard_uncommitted(self) -> list[Entry]:
         """Return to the committed state, and return the entries that had retired since."""
@@ -133,7 +149,8 @@ class ReplayController:
     def replay_in_full(self) -> None:
         """Discard every uncommitted block, and queue the retired entries again."""
         window, entries = self._window, self.discard_uncommitted()
-        replay, self._restricted = self._restricted, None
+        replay = self._restricted
+        self._end_restricted_replay()
         window.discard_kept_outputs()
         if replay is not None and replay.has_dispatched:
             window.requeue_entries(entries)

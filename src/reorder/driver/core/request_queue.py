@@ -55,6 +55,10 @@ class RequestQueue:
         """An earlier cut would copy versions that the request's own launches may still overwrite."""
         return any(self._has_retired(request) and self._needs_cut(request) for request in self.requests)
 
+    @property
+    def will_await_commit(self) -> bool:
+        return any(request.level != SyncLevel.OBSERVABLE for request in self.requests)
+
     def get_durability_request(self) -> SyncRequest | None:
         requests = self.requests if self._window.is_empty else ()
         return next((item for item in requests if item.level == SyncLevel.DURABLE and not item.is_done), None)

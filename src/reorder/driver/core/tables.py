@@ -1,6 +1,7 @@
 """The retired and committed rename tables, and from them the lifetime of every version."""
 
 from collections import Counter
+from collections.abc import Container
 from typing import NamedTuple
 
 from reorder.driver.core.descriptions import DescriptionTable
@@ -121,10 +122,12 @@ class RenameTables:
     def is_live(self, version: Version) -> bool:
         return version in self._reference_counts
 
-    def get_unreplicated_versions(self) -> list[Version]:
+    def get_unreplicated_versions(self, ignored_keys: Container[str] = ()) -> list[Version]:
         """Return the versions that the holders must confirm before the retired table counts as committed."""
         versions: dict[Version, None] = {}
         for key in self._changed_keys:
+            if key in ignored_keys:
+                continue
             value, old_value = self.retired.get(key), self.committed.get(key)
             if value is not None and (old_value is None or old_value.expression is not value.expression):
                 versions.update(dict.fromkeys(value.versions))
