@@ -133,9 +133,12 @@ def _plan_cells(graph: Graph, max_bytes: int) -> Grid | None:
                 break
             lengths, cost = longer, new_cost
     least_work = cost.work
-    while cost.nbytes > max_bytes and max(lengths, default=1) > 1:
+    while cost.nbytes > max_bytes:
         halves = [resize_cell(axis, -(-length // 2)) for axis, length in enumerate(lengths) if length > 1]
-        new_cost, shorter = min([(_measure_cell(graph, item), item) for item in halves])
+        costs = [(_measure_cell(graph, item), item) for item in halves]
+        if not (smaller := [item for item in costs if item[0].nbytes < cost.nbytes]):
+            break
+        new_cost, shorter = min(smaller)
         if new_cost.work > MAX_AMPLIFICATION * least_work and cost.nbytes <= MAX_CELL_EXCESS * max_bytes:
             break
         lengths, cost = shorter, new_cost

@@ -12,13 +12,14 @@ from reorder.array.core.array import Array
 from reorder.array.core.chunking import normalize_chunks
 from reorder.array.core.formulas import can_defer_functions, defer_functions
 from reorder.array.core.graphs import fold_expression, should_fold
+from reorder.array.core.kernel_graphs import fold_kernels
 from reorder.array.core.materialization import get_nbytes
 from reorder.array.core.reading import check_gather_size, evaluate_on_driver
 from reorder.array.core.redistribution import get_policy, plan_blocks, store_tiles
 from reorder.driver.call_site import raises_on_floating_point
 from reorder.driver.frontend.session import Session, get_session
 from reorder.driver.launch import Launch
-from reorder.primitives.expressions import Expression, Literal, Source, Stored, has_source
+from reorder.primitives.expressions import Blockwise, Expression, Literal, Scan, Source, Stored, has_source
 from reorder.primitives.payload import Payload, pack_importable, pack_object
 from reorder.primitives.recomputation import discard_values
 from reorder.primitives.stage import Operand, make_identity_axes
@@ -122,6 +123,8 @@ def create_array(launch: Launch, expression: Expression, tiles: Grid) -> Array:
         # One large tile is usually a contiguous variable, of which any row can be read on its own.
         chunks = tiles if count_tiles(tiles) > 1 else fit_tiles(expression.shape, CONTIGUOUS_CHUNK_ELEMENTS)
         expression = replace(expression, chunks=chunks)
+    elif type(expression) in (Blockwise, Scan):
+        expression = fold_kernels(launch.session.cluster_shape, expression) or expression
     return Array(launch.create_register(expression, tiles), expression.shape, expression.dtype, tiles)
 
 
@@ -191,6 +194,8 @@ def defer_expression(launch: Launch, expression: Expression) -> Expression | Non
 def compact_expression(launch: Launch, expression: Expression) -> Expression:
     """Return expression with formulas for its functions, and as a graph if it has grown large."""
     deferred = defer_functions(expression, launch.origin)
+    if graph := fold_kernels(launch.session.cluster_shape, deferred):
+        return graph
     if should_fold(deferred, get_policy(launch).can_keep(deferred)) and has_source(deferred):
         return fold_expression(deferred)
     return deferred

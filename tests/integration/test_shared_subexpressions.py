@@ -1,0 +1,97 @@
+"""A program that uses each result several times has a linear description, and runs each kernel once."""
+
+import numpy as np
+import pytest
+
+from reorder.primitives.execution import PartReader
+from reorder.primitives.expressions import (
+    Expression,
+    evaluate_region,
+    get_read_grid,
+    kernel_nodes,
+    measure_expression,
+)
+from reorder.primitives.stage import encode_inline, make_decoder
+from tests.capacity_support import VALUES, connect_with_capacity, count_recomputed_tiles, open_archive
+from tests.integration.test_lazy_results import (  # noqa: F401
+    CAPACITIES,
+    apply_to_data,
+    archives,
+    count_pinned_bytes,
+    fill_forward,
+    make_field,
+    mark_long,
+    open_field,
+)
+
+
+def smooth_rows(field):
+    field = field.copy()
+    field[5:200] = field.rolling(time=3, min_periods=1).mean()[5:200]
+    return field
+
+
+LOOP_BODIES = {
+    "high_pass": lambda field: field - field.rolling(time=3, center=True, min_periods=1).mean() / 2,
+    "area": lambda field: (field + field.rolling(y=3, x=2, min_periods=1).max()) / 2,
+    "chain": lambda field: field.rolling(time=2, min_periods=1).mean(),
+    "cumsum": lambda field: field - field.cumsum("time") / 500,
+    "fill": lambda field: (field + fill_forward(field.where(field > 1), "time").fillna(0)) / 2,
+    "sort": apply_to_data(lambda values: (values + np.sort(values, 0)) / 2),
+    "transposed": apply_to_data(lambda values: (values + np.sort(values.T, 2).T) / 2),
+    "patch": smooth_rows,
+}
+
+
+def count_terms(array):
+    size = measure_expression(array.get_expression())
+    return size.term_count + size.step_term_count
+
+
+@pytest.mark.parametrize("layout", ["steps", *mark_long(["boxes", "series"])])
+@pytest.mark.parametrize(
+    "name", ["high_pass", "cumsum", *mark_long(sorted(set(LOOP_BODIES) - {"high_pass", "cumsum"}))]
+)
+def test_loop_equals_its_stored_result(open_field, name, layout):  # noqa: F811
+    expected = open_field(layout, CAPACITIES[0]).fillna(1)
+    for _ in range(45):
+        expected = LOOP_BODIES[name](expected)
+    expected = expected.values
+    field, sizes = open_field(layout).fillna(1), []
+    for _ in range(3):
+        for _ in range(15):
+            field = LOOP_BODIES[name](field)
+        sizes.append(count_terms(field.data))
+    assert count_pinned_bytes(field) < field.nbytes // 8
+    assert sizes[2] < 4 * sizes[0] < 2000
+    np.testing.assert_array_equal(field.values, expected, strict=True)
+    np.testing.assert_array_equal(field.max("time").values, expected.max(0))
+    np.testing.assert_array_equal(field[100].values, expected[100])
+
+
+def test_each_kernel_runs_once_for_a_cell(open_field, monkeypatch):  # noqa: F811
+    field = open_field("series").fillna(1)
+    for _ in range(20):
+        field = LOOP_BODIES["high_pass"](field)
+    expression = make_decoder(Expression)(encode_inline(field.data.get_expression()))
+    calls, evaluate_call = [], kernel_nodes.evaluate_call
+    monkeypatch.setattr(kernel_nodes, "evaluate_call", lambda *args: calls.append(evaluate_call(*args)))
+    cell = tuple((0, chunks[0][0]) for chunks in get_read_grid(expression))
+    actual = evaluate_region(expression, cell, PartReader({}))
+    assert len(calls) == 20
+    np.testing.assert_array_equal(actual, field.data[tuple(slice(*span) for span in cell)].compute())
+
+
+def halve_values(values):
+    return values / 2
+
+
+def test_loop_of_a_user_function_runs_it_once_for_each_line(shared_cluster, tmp_path):
+    with connect_with_capacity(shared_cluster, 0.9) as client:
+        actual, expected = open_archive(tmp_path), VALUES
+        for _ in range(18):
+            actual, expected = actual - actual.map_blocks(halve_values), expected - halve_values(expected)
+        before = count_recomputed_tiles(client)
+        np.testing.assert_array_equal(actual.compute(), expected)
+        assert 0 < count_recomputed_tiles(client) - before <= 18 * actual.numblocks[0]
+        assert count_terms(actual) < 400
