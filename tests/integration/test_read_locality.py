@@ -68,3 +68,26 @@ def test_an_iterated_stencil_stops_reading_its_file(client, store_path, values):
     before = client.get_stats()["bytes_read"]
     np.testing.assert_allclose(add_rolled(actual).values, add_rolled(expected), atol=1e-9)
     assert client.get_stats()["bytes_read"] == before
+
+
+def test_a_narrow_selection_decodes_each_variable_in_its_own_task(client, tmp_path):
+    rng = np.random.default_rng(1)
+    local = xr.Dataset(
+        {name: (DIMENSIONS, rng.integers(99, size=(32, 128, 256), dtype="i2")) for name in "uvw"}
+    )
+    encoding = {name: {"chunks": local[name].shape} for name in local}
+    local.to_zarr(tmp_path / "store", encoding=encoding, consolidated=False)
+    opened = xr.open_zarr(tmp_path / "store", consolidated=False)
+
+    def count_tasks(compute_formula):
+        client.sync()
+        before = client.get_stats()["tasks_committed"]
+        actual, expected = (
+            compute_formula(data).isel(time=slice(3, 6)).compute() for data in (opened, local)
+        )
+        xr.testing.assert_identical(actual, expected)
+        client.sync()
+        return client.get_stats()["tasks_committed"] - before
+
+    assert count_tasks(lambda data: data.u * data.v - data.w + data.lat) == 4
+    assert count_tasks(lambda data: data.u[:, 1:] - data.u[:, :-1]) == 1

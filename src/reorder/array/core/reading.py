@@ -6,6 +6,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from reorder.array.core.parallel_operands import store_file_operands
 from reorder.array.core.views import Shape, select_region_expression
 from reorder.driver.frontend.session import Session
 from reorder.primitives.buffers import choose_read_tiles, iterate_slabs
@@ -56,6 +57,7 @@ def gather_expression(session: Session, expression: Expression, tiles: Grid) -> 
 
 def _read_in_tasks(session: Session, expression: Expression, tiles: Grid) -> NDArray[Any]:
     with session.begin_launch("read") as launch:
+        expression = store_file_operands(launch, expression, tiles)
         register = launch.create_register(launch.evaluate(expression, tiles), tiles)
     return session.read(register.get_value().expression)
 
