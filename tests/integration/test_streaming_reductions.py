@@ -246,3 +246,12 @@ def test_interrupt_cancels_every_variable_of_a_dataset_reduction(client, monkeyp
     client.sync()
     assert [fault.error_type for fault in client.get_faults()] == ["LaunchCancelledError"]
     np.testing.assert_array_equal(earlier, np.full(5, 2.0))
+
+
+@pytest.mark.usefixtures("client")
+@pytest.mark.parametrize("special_value", [280, np.nan, np.inf])
+def test_variance_under_a_mask_that_is_constant_in_time(special_value):
+    values = np.random.default_rng(5).normal(280, 5, (24, 64, 128))
+    values[:, :9], values[:12, 9:20], values[5, 40, 40] = np.nan, np.nan, special_value
+    actual = np.nanvar(ro.asarray(values, chunks=(12, 64, 128)), axis=0, ddof=1)
+    np.testing.assert_allclose(actual.compute(), np.nanvar(values, axis=0, ddof=1))

@@ -251,15 +251,22 @@ class VarianceReducer:
     takes_root: bool
 
     def reduce(self, axes: AxisTuple, region: Region, values: NDArray[Any], extra: Any = True) -> State:
-        valid = find_valid(values, extra, self.skips_nan)
-        count = count_valid(values.shape, axes, valid)
-        center = np.asarray(
-            sum_axes(zero_invalid(values, valid), axes, self.dtype) / np.maximum(count, 1), self.dtype
-        )
+        if self.skips_nan and extra is True and (state := _sum_whole_series(values, axes, self.dtype)):
+            valid, (total, count) = True, state
+        else:
+            valid = find_valid(values, extra, self.skips_nan)
+            total, count = (
+                sum_axes(zero_invalid(values, valid), axes, self.dtype),
+                count_valid(values.shape, axes, valid),
+            )
+        center = np.asarray(total / np.maximum(count, 1), self.dtype)
         deviations = zero_invalid(np.asarray(values - center), valid)
         wide = np.promote_types(self.dtype, np.float64)
+        sums = sum_axes(deviations, axes).astype(wide)
         squares = sum_axes(_multiply_real(deviations, deviations), axes).astype(np.finfo(wide).dtype)
-        return count, center.astype(wide), sum_axes(deviations, axes).astype(wide), squares
+        if not count.all():
+            sums[count == 0] = squares[count == 0] = 0
+        return count, center.astype(wide), sums, squares
 
     def add_layer(self, totals: Sequence[NDArray[Any]], values: NDArray[Any]) -> None:
         """The center stays, or becomes the first valid value. The sums are in double precision."""
