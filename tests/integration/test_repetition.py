@@ -85,7 +85,7 @@ def test_changed_function_is_never_adopted_and_prediction_resumes(client, array)
 def test_short_loops_stop_being_predicted(client, array):
     squashed_counts = []
     for _ in range(3):
-        for _ in range(4):
+        for _ in [None] * 4:  # The end of a range would be known.
             array = ro.map_blocks(np.negative, array, dtype=float)
         client.sync()
         squashed_counts.append(get_counts(client)[1])

@@ -14,6 +14,9 @@ from reorder.protocol.identifiers import LaunchPosition, SequenceNumber
 from reorder.protocol.messages import LaunchSummary, TaskFault, TaskOutput, TaskProperties
 from reorder.protocol.version import Version
 
+UNKNOWN_DIGEST = -1
+"""Of a fused launch whose result was never stored, and which the program therefore cannot have seen."""
+
 
 class Load(Struct, frozen=True, order=True, array_like=True, gc=False):
     """What occupies the window."""
@@ -104,7 +107,7 @@ class Entry(Struct, eq=False):
     departed_tile_count: int = 0
     """The tasks that nodes had finished when they were lost."""
     retired_digest: int | None = None
-    """The digest with which the entry last retired."""
+    """The digest with which the entry last retired. Completion in a chain sets it to UNKNOWN_DIGEST."""
     abort_cause: Exception | None = None
     """The entry fails with this as soon as it is the oldest."""
     descriptor: bytes = b""

@@ -491,8 +491,12 @@ def _get_tile_inputs(stage: Stage, tile_range: Region, reader: Reader) -> list[A
 
 
 def _store_result(stage: Stage, result: Any, outputs: Sequence[NDArray[Any]]) -> None:
-    if not outputs or (result is None and stage.takes_context):
-        return
+    if outputs and not (result is None and stage.takes_context):
+        store_values(result, outputs, stage.exact_dtypes)
+
+
+def store_values(result: Any, outputs: Sequence[NDArray[Any]], exact_dtypes: bool) -> None:
+    """Check what a kernel has returned, and copy it into outputs. exact_dtypes is as in Stage."""
     if result is None:
         raise TypeError(f"the function returned None, but an array of shape={outputs[0].shape} was expected")
     if len(outputs) > 1 and (not isinstance(result, tuple | list) or len(result) != len(outputs)):
@@ -501,7 +505,7 @@ def _store_result(stage: Stage, result: Any, outputs: Sequence[NDArray[Any]]) ->
         )
     values = [_convert_result(value) for value in (result if len(outputs) > 1 else [result])]
     dtypes = tuple(value.dtype for value in values)
-    if stage.exact_dtypes and dtypes != tuple(output.dtype for output in outputs):
+    if exact_dtypes and dtypes != tuple(output.dtype for output in outputs):
         expected = ", ".join(str(output.dtype) for output in outputs)
         message = f"the function returned dtype {', '.join(map(str, dtypes))}, but {expected} was expected"
         raise DtypeMismatchError(message, dtypes)

@@ -74,6 +74,11 @@ def pack_kernel(kernel: object) -> Payload:
     return Payload(bind_numbers(data[:offset], numbers) + data[offset:])
 
 
+def copy_manifest(source: Payload, target: Payload) -> Payload:
+    """Return the pickle of target with the manifest of source."""
+    return Payload(target.data + source.data[_find_manifest_offset(source.data) :])
+
+
 def _find_manifest_offset(data: bytes) -> int:
     end = len(data) - _TRAILER.size
     return end - int(_TRAILER.unpack_from(data, end)[0])

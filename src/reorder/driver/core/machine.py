@@ -9,6 +9,7 @@ from collections.abc import Callable
 from reorder.driver.core.commit import Committer
 from reorder.driver.core.cut_policy import CutPolicy, CutUrgency
 from reorder.driver.core.dispatch import Dispatcher
+from reorder.driver.core.fusion_policy import FusionPolicy
 from reorder.driver.core.kernels import KernelHistory
 from reorder.driver.core.limits import Limits, compute_limits
 from reorder.driver.core.observation import ObservationTracker
@@ -64,7 +65,8 @@ class DriverCore:
         self.statistics: Counter[str] = Counter()
         self.timeline: deque[TimelineEvent] = deque(maxlen=10_000)
         self.versions = VersionTable()
-        self.window = Window(self.versions, self.statistics, self._record_squash)
+        fusion = FusionPolicy(is_enabled=settings.commit_interval > 0)
+        self.window = Window(self.versions, self.statistics, self._record_squash, fusion)
         self.observations = ObservationTracker(trusts_replay=settings.commit_interval > 0)
         self.recovery = RecoveryPolicy(settings)
         self.kernels = KernelHistory()
@@ -129,6 +131,7 @@ class DriverCore:
         entries = self.window.get_entries()
         oldest = next((entry for entry in entries if entry.origin and entry.retired_digest is None), None)
         if oldest is not None and self.failure is None:
+            self.window.undo_chain_of(oldest)
             oldest.abort_cause = LaunchCancelledError("cancelled")
 
     def withdraw_cancellation(self) -> None:
@@ -141,6 +144,7 @@ class DriverCore:
         includes_drops = request.level in (SyncLevel.COMMITTED, SyncLevel.DURABLE)
         request.position = self._last_position if includes_drops else self._last_launch_position
         if self.failure is None:
+            self.window.undo_open_chain()
             self._requests.requests.append(request)
 
     def cancel_request(self, request: SyncRequest) -> None:
@@ -247,6 +251,7 @@ class DriverCore:
             is_data_lost=is_input_lost or reader.lost_block is not None,
             has_only_predictions=window.is_empty and window.prediction_count > 0,
         )
+        window.expire_chain(now)
         if recovery.have_predictions_expired:
             window.discard_predictions()
         if reader.lost_block is not None and recovery.has_data_loss_timed_out:
@@ -290,7 +295,8 @@ class DriverCore:
         committer, dispatcher = self.committer, self.window.dispatcher
         while True:
             while self._can_retire():
-                self._retire_entry(self.window.pop_complete_entry())
+                for entry in self.window.pop_complete_entries():
+                    self._retire_entry(entry)
             if (error := committer.advance(dispatcher, self._now)) is not None:
                 self._roll_back_to_commit(error)
                 continue
@@ -311,6 +317,7 @@ class DriverCore:
             bool(complete)
             and complete[0].is_confirmed
             and complete[0].abort_cause is None
+            and not self.window.is_chain_pending
             and self.observations.is_verified(complete[0])
             and not self._cut_policy.is_full(self.committer.backlog)
         )

@@ -6,7 +6,7 @@ control dependence without any analysis. A launch that a replay may not reproduc
 
 from collections import deque
 
-from reorder.driver.entry import Entry, StageRecord
+from reorder.driver.entry import UNKNOWN_DIGEST, Entry, StageRecord
 from reorder.protocol.identifiers import LaunchPosition
 from reorder.protocol.messages import TaskOutput
 
@@ -28,7 +28,7 @@ class ObservationTracker:
 
     def is_verified(self, entry: Entry) -> bool:
         """Whether the complete entry agrees with all that the program has seen."""
-        return not self.is_observed(entry) or entry.summary.digest == entry.retired_digest
+        return not self.is_observed(entry) or entry.retired_digest in (entry.summary.digest, UNKNOWN_DIGEST)
 
     def can_observe(self, position: LaunchPosition) -> bool:
         """Whether the program may see the state at position, provided that it has retired."""

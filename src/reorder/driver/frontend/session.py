@@ -41,6 +41,8 @@ STATISTIC_NAMES = (
     "launches_retired",
     "launches_committed",
     "launches_squashed",
+    "launches_fused",
+    "chains_undone",
     "runahead_hits",
     "runahead_mispredictions",
     "predictions_squashed",

@@ -75,6 +75,12 @@ class LaunchQueue:
         self._batch_start = self._batch_end = self._hold_deadline = 0.0
         self._is_batch_timer_armed = False
 
+    @property
+    def _follows_fallible_launch(self) -> bool:
+        """Whether the youngest launch before the batch can fail."""
+        first_index = next((item.origin.launch_index for item in self.batch if item.origin), 0)
+        return first_index == self.last_fallible_index + 1
+
     def _plan_command(self, command: CoreCall) -> Step:
         return (self.channel.commands.append, command)
 
@@ -141,6 +147,10 @@ class LaunchQueue:
     def flush_batch(self, wakes: bool = True) -> None:
         """Pass wakes=False if another command follows at once."""
         self.log_drops()
+        # A chain of fused launches retires with the drop of its last intermediate, before any later launch.
+        if self._follows_fallible_launch and self.batch and self.batch[0].origin is None:
+            count = next((index for index, record in enumerate(self.batch) if record.origin), len(self.batch))
+            self._submit_entry(build_entry(self.batch[:count]), [], wakes, self.batch[count:])
         while self.batch:
             if self._hold_deadline and (entry := self.batch[0].entry):
                 self._submit_entry(entry, [], wakes, self.batch[1:])

@@ -87,7 +87,7 @@ class RunaheadController:
         self._backend = front_end.backend
         self._core = front_end.core
         self._attempt: _Attempt | None = None
-        self.repetition = RepetitionPredictor()
+        self.repetition = RepetitionPredictor(self._core.window.fusion.get_chain_limit)
         self._initial_hit_count = 0
         """When the repetition became active."""
         self._has_refused_repetition = False

@@ -6,11 +6,14 @@ The window adopts a prediction only if its descriptor equals the real one. See j
 """
 
 from collections import deque
+from collections.abc import Callable
 from operator import sub
 
 from msgspec.structs import replace
 
+from reorder.driver.core.chains import find_forwarded_operand
 from reorder.driver.entry import Entry, EntryState, Prediction
+from reorder.driver.runahead.loops import count_remaining_iterations
 from reorder.primitives.expressions import Expression, Stored
 from reorder.primitives.stage import Descriptor, Operand, Output, Stage
 from reorder.protocol.identifiers import VersionSerial
@@ -22,6 +25,9 @@ MIN_REPETITIONS = 1
 """Of a stride, before it is extrapolated."""
 BACKOFF_FACTOR = 4
 MAX_DEPTH = 8
+MIN_CHAIN_LAUNCHES = 8
+CHAIN_DIVISOR = 4
+"""While the end of a fused loop is unknown, a chain has this fraction of the launches so far."""
 MAX_BLOCK_SECONDS = 0.01
 """With longer tasks a fork costs less than the misprediction."""
 MAX_PAYLOAD_BYTES = 1 << 20
@@ -71,7 +77,8 @@ class _Occurrence:
 
 
 class RepetitionPredictor:
-    def __init__(self) -> None:
+    def __init__(self, get_chain_limit: Callable[[Entry], int]) -> None:
+        self._get_chain_limit = get_chain_limit
         self._recent: deque[_Occurrence] = deque(maxlen=2 * MAX_PERIOD)
         """With consecutive ordinals."""
         self._required_counts: dict[object, int] = {}
@@ -79,6 +86,8 @@ class RepetitionPredictor:
         self._first_ordinal = 0
         """Of the launch at which the predictions began, or 0."""
         self._predicted_ordinal = 0
+        self._end_ordinal: int | None = None
+        """Of the last launch of a fused loop. It is 0 if that is unknown, and None before the first look."""
 
     @property
     def is_active(self) -> bool:
@@ -114,15 +123,32 @@ class RepetitionPredictor:
         latest = self._recent[-1]
         ordinal, period = latest.entry.ordinal, latest.period
         self._first_ordinal = self._first_ordinal or ordinal
-        depth = min(MAX_DEPTH, 2 + (ordinal - self._first_ordinal) // 2)
         lead = max(0, self._predicted_ordinal - ordinal)
-        if lead > depth // 2:
+        if (depth := self._choose_depth(latest, lead)) <= lead:
             return []
         self._predicted_ordinal = ordinal + depth
         return [
             self._recent[offset % period - period].extrapolate(offset // period + 1)
             for offset in range(lead, depth)
         ]
+
+    def _choose_depth(self, latest: _Occurrence, lead: int) -> int:
+        """Return by how many launches the predictions should lead, given that they lead by lead."""
+        entry = latest.entry
+        launch_count, max_length = entry.ordinal - self._first_ordinal, self._get_chain_limit(entry)
+        if 1 < max_length <= lead:
+            return lead
+        if max_length <= 1 or find_forwarded_operand(self._recent[-2].entry, entry) is None:
+            depth = min(MAX_DEPTH, 2 + launch_count // 2)
+            return lead if lead > depth // 2 else depth
+        # A chain that passes the end of the loop is wasted, and its real launches run again.
+        if self._end_ordinal is None and entry.origin is not None:
+            count = count_remaining_iterations(*entry.origin.line)
+            self._end_ordinal = 0 if count is None else entry.ordinal + count * latest.period
+        if self._end_ordinal and self._end_ordinal >= entry.ordinal:
+            return min(lead + max_length - (not lead), self._end_ordinal - entry.ordinal)
+        length = min(max_length, max(MIN_CHAIN_LAUNCHES, launch_count // CHAIN_DIVISOR))
+        return lead if lead >= length else lead + length - (not lead)
 
     def reset(self, is_wasted: bool) -> None:
         """The predictions have been discarded. If is_wasted, as after a very short loop, start later."""
@@ -135,6 +161,7 @@ class RepetitionPredictor:
                 )
         self._recent.clear()
         self._first_ordinal = self._predicted_ordinal = 0
+        self._end_ordinal = None
 
 
 def _list_serials(versions: list[Version]) -> list[int]:

@@ -1,0 +1,147 @@
+"""Chooses the launches that run as one chain, from the measured times of their functions.
+
+Only a function that takes about as long as moving its tiles gains from fusion. A slower one keeps its own
+launches, and with them splitting, stealing and reuse. See journal/launch-fusion.md.
+"""
+
+from collections.abc import Iterable
+from dataclasses import dataclass
+from typing import NamedTuple
+
+from reorder.driver.core.chains import (
+    HeldVersions,
+    find_forwarded_operand,
+    get_fusible_manifest,
+    get_result_serial,
+)
+from reorder.driver.entry import Entry, Load
+from reorder.primitives.stage import Loop
+
+MAX_CHAIN_LAUNCHES = 32
+MAX_CHAIN_SECONDS = 0.3
+"""Expected for a whole chain. A failure or a misprediction wastes this much."""
+FAST_SECONDS_PER_BLOCK = 0.003
+FAST_SECONDS_PER_TILE = 1e-5
+FAST_SECONDS_PER_BYTE = 4e-9
+"""A function is fast if its tasks take less than the sum of these three terms."""
+MIN_HOLD_SECONDS = 0.02
+"""A launch waits for its producer to finish for at least this long, so that its consumers can join it."""
+BACKOFF_FACTOR = 8
+MAX_FUNCTIONS = 256
+
+
+@dataclass
+class _FunctionHistory:
+    launch_seconds: float | None = None
+    """Of the latest launch, or None before the first. It is infinite if that launch was not fast."""
+    backoff_count: int = 0
+    """Launches that must complete before the next chain."""
+    next_backoff_count: int = MAX_CHAIN_LAUNCHES
+
+
+class ChainPlan(NamedTuple):
+    entries: list[Entry]
+    """The members, and the entries without stages among and after them."""
+    operand_index: int
+
+
+def _compute_fast_seconds(entry: Entry) -> float:
+    """Return the bound for all tasks of entry together."""
+    return (
+        FAST_SECONDS_PER_BLOCK * entry.records[0].stage.loop.placement.block_count
+        + FAST_SECONDS_PER_TILE * entry.load.tasks
+        + FAST_SECONDS_PER_BYTE * entry.load.nbytes
+    )
+
+
+class FusionPolicy:
+    def __init__(self, is_enabled: bool) -> None:
+        self._is_enabled = is_enabled
+        self._histories: dict[tuple[int, Loop], _FunctionHistory] = {}
+
+    def _get_key(self, entry: Entry) -> tuple[int, Loop] | None:
+        manifest = get_fusible_manifest(entry) if self._is_enabled else None
+        return (manifest.code_digest, entry.records[0].stage.loop) if manifest else None
+
+    def _get_history(self, entry: Entry) -> _FunctionHistory | None:
+        """Return None if entry cannot be fused."""
+        if (key := self._get_key(entry)) is None:
+            return None
+        if (history := self._histories.get(key)) is None:
+            if len(self._histories) >= MAX_FUNCTIONS:
+                self._histories.clear()
+            history = self._histories[key] = _FunctionHistory()
+        return history
+
+    def record_completion(self, entry: Entry, executor_count: int) -> None:
+        if (history := self._get_history(entry)) is None:
+            return
+        summary, history.backoff_count = entry.summary, max(0, history.backoff_count - 1)
+        if entry.outputs or summary.reused_tile_count or summary.total_seconds > _compute_fast_seconds(entry):
+            history.launch_seconds = float("inf")
+        else:
+            history.launch_seconds = max(summary.slowest_block[0], summary.total_seconds / executor_count)
+
+    def record_waste(self, members: Iterable[Entry]) -> None:
+        """A chain has been undone for a reason that may recur."""
+        for history in {id(item): item for item in map(self._get_history, members) if item}.values():
+            history.backoff_count = history.next_backoff_count
+            history.next_backoff_count *= BACKOFF_FACTOR
+
+    def forget_times(self) -> None:
+        """After a failure, a retry must find the finished tiles of its launch."""
+        for history in self._histories.values():
+            history.launch_seconds = None
+
+    def get_chain_limit(self, entry: Entry) -> int:
+        """Return how many launches like entry a chain may have. This is 0 before one has been measured.
+
+        It changes nothing, so the user's thread may call it too.
+        """
+        if (key := self._get_key(entry)) is None:
+            return 1
+        history = self._histories.get(key) or _FunctionHistory()
+        if history.backoff_count:
+            return 1
+        if (seconds := history.launch_seconds) is None:
+            return 0
+        return max(1, int(min(MAX_CHAIN_LAUNCHES, MAX_CHAIN_SECONDS / max(seconds, 1e-6))))
+
+    def is_held(self, entry: Entry, producer: Entry, waiting_count: int, now: float) -> bool:
+        """Whether entry should wait for the unfinished producer. waiting_count launches are queued."""
+        max_length = self.get_chain_limit(entry)
+        if 0 < max_length <= waiting_count or find_forwarded_operand(producer, entry) is None:
+            return False
+        if max_length:
+            return now < producer.dispatch_time + MAX_CHAIN_SECONDS
+        block_count = entry.records[0].stage.loop.placement.block_count
+        hold_seconds = MIN_HOLD_SECONDS + _compute_fast_seconds(entry) / block_count
+        return now < producer.dispatch_time + min(hold_seconds, MAX_CHAIN_SECONDS)
+
+    def plan_chain(self, entries: Iterable[Entry], limit: Load, prediction_limit: Load) -> ChainPlan | None:
+        """Return the longest chain at the start of entries, which are the queued ones and then predictions.
+
+        A chain of real launches ends where the program has dropped every intermediate. For a chain that ends
+        in predictions, that is assumed.
+        """
+        selected, held, serials = list[Entry](), HeldVersions(), set[int]()
+        last, operand_index, load, max_length, count = None, None, Load(), MAX_CHAIN_LAUNCHES, 0
+        for entry in entries:
+            if entry.records:
+                load, max_length = load.add(entry.load), min(max_length, self.get_chain_limit(entry))
+                if max(1, len(serials)) >= max_length or not load.is_within(
+                    limit if entry.origin else prediction_limit
+                ):
+                    break
+                if last is not None:
+                    index = find_forwarded_operand(last, entry)
+                    if index is None or operand_index not in (None, index):
+                        break
+                    operand_index = index
+                last = entry
+                serials.add(get_result_serial(entry))
+            selected.append(entry)
+            held.record_writes(entry, serials)
+            if last and len(serials) > 1 and (not last.origin or held.holds_only(get_result_serial(last))):
+                count = len(selected)
+        return None if operand_index is None or not count else ChainPlan(selected[:count], operand_index)

@@ -1,0 +1,40 @@
+"""Makes the fusion of launches independent of the load of the host."""
+
+from reorder.driver.core import chains, fusion_policy
+from reorder.driver.frontend import block_policy
+from reorder.driver.runahead import repetition
+
+
+def force_fusion(client, monkeypatch, source):
+    """Let every function count as fast. source is "repetition", "fork" or "deferred"."""
+    for name in ("FAST_SECONDS_PER_BLOCK", "MAX_CHAIN_SECONDS", "MIN_HOLD_SECONDS"):
+        monkeypatch.setattr(fusion_policy, name, 1000)
+    monkeypatch.setattr(chains, "RUNNING_TIMEOUT_SECONDS", 30)
+    monkeypatch.setattr(chains, "IDLE_TIMEOUT_SECONDS", 1)
+    monkeypatch.setattr(block_policy, "MAX_MEAN_BLOCK_SECONDS", 0)
+    monkeypatch.setattr(repetition, "MAX_BLOCK_SECONDS", 1000 if source == "repetition" else 0)
+    runahead, core = client.session.runahead, client.session.core
+    if source != "fork":
+        monkeypatch.setattr(runahead, "_can_fork", lambda *arguments: False)
+        return
+
+    def is_held(entry, *arguments):
+        """Dispatch the first prediction only once the fork has ended."""
+        return entry.origin is None and runahead._attempt is not None and not runahead._attempt.is_drained
+
+    def run_ahead(entry, is_done):
+        is_first = not runahead._fork_count
+        if is_first:
+            runahead._start_fork(entry, entry.origin.call_site, 0)
+        if is_first and not runahead.is_child:
+            client.session.wait_until(lambda: runahead._attempt.is_drained and is_done())
+
+    monkeypatch.setattr(
+        core.window, "_is_held", lambda entry, now: is_held(entry) or bool(core.window.running)
+    )
+    monkeypatch.setattr(runahead, "run_ahead", run_ahead)
+
+
+def get_fusion_counts(client):
+    statistics = client.get_stats()
+    return statistics["launches_fused"], statistics["chains_undone"]

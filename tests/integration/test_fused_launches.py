@@ -1,0 +1,265 @@
+"""Consecutive per-tile launches run as one stage, and nothing but the time shows it."""
+
+import os
+import signal
+import threading
+import time
+import warnings
+import weakref
+
+import numpy as np
+import pytest
+
+import reorder as ro
+from reorder.driver.core import chains, fusion_policy
+from reorder.driver.runahead import loops
+from tests.fusion_support import force_fusion, get_fusion_counts
+from tests.support import connect_to_empty_cluster, wait_until
+
+VALUES = np.arange(48.0).reshape(6, 8) * 1000
+CHUNKS = (2, 2)
+
+
+@pytest.fixture(params=["repetition", "fork", "deferred"])
+def fusing_client(request, shared_cluster, monkeypatch):
+    """One client for each way in which the next launches become known."""
+    mode = "deferred" if request.param == "deferred" else "precise"
+    with connect_to_empty_cluster(shared_cluster, mode=mode, min_block_elements=1) as client:
+        force_fusion(client, monkeypatch, request.param)
+        yield client
+
+
+@pytest.fixture
+def repeating_client(client, monkeypatch):
+    force_fusion(client, monkeypatch, "repetition")
+    return client
+
+
+def create_array():
+    return ro.asarray(VALUES, chunks=CHUNKS)
+
+
+def increment_tile(tile):
+    return tile + 1
+
+
+def iterate_steps(count):
+    """Unlike a range in the for statement, this hides the end of the loop from the predictor."""
+    return iter(range(count))
+
+
+@pytest.mark.parametrize("step_count", [21, 40])
+def test_loop_gives_the_values_of_numpy(fusing_client, step_count):
+    def relax_tile(tile, weights):
+        return tile * 0.999 + weights / tile.sum()
+
+    array, weights = ro.asarray(VALUES + 1, chunks=CHUNKS), create_array()
+    for _ in iterate_steps(step_count):
+        array = ro.map_blocks(relax_tile, array, weights, dtype=float)
+    expected = VALUES + 1
+    for key in [np.s_[row : row + 2, column : column + 2] for row in (0, 2, 4) for column in (0, 2, 4, 6)]:
+        for _ in range(step_count):
+            expected[key] = relax_tile(expected[key].copy(), VALUES[key])
+    np.testing.assert_array_equal(array, expected)
+    assert get_fusion_counts(fusing_client)[0] > 0
+
+
+def test_loop_over_a_range_is_not_predicted_beyond_its_end(repeating_client):
+    array, step_count = create_array(), 20
+    for _ in range(step_count):
+        array = ro.map_blocks(increment_tile, array, dtype=float)
+    assert array.sum().compute() == (VALUES + 20).sum()
+    assert get_fusion_counts(repeating_client) == (18, 0)
+    assert repeating_client.get_stats()["predictions_squashed"] == 0
+
+
+def test_loop_that_breaks_inside_a_chain(repeating_client):
+    array = create_array()
+    for index in range(20):
+        array = ro.map_blocks(increment_tile, array, dtype=float)
+        if index == 9:
+            break
+    np.testing.assert_array_equal(ro.map_blocks(np.negative, array, dtype=float), -VALUES - 10)
+    assert get_fusion_counts(repeating_client)[1] == 1
+
+
+@pytest.mark.parametrize("call", ["cancel", "nothing"])
+def test_launches_that_have_returned_commit_although_their_chain_is_unfinished(repeating_client, call):
+    array = create_array()
+    for _ in iterate_steps(5):
+        array = ro.map_blocks(increment_tile, array, dtype=float)
+    if call == "cancel":
+        assert repeating_client.cancel() is None
+    core = repeating_client.session.core
+    wait_until(lambda: core.statistics["launches_committed"] == 6)
+    assert get_fusion_counts(repeating_client)[1] == 1
+    np.testing.assert_array_equal(array, VALUES + 5)
+
+
+def test_least_failure_is_raised_with_the_state_before_it(fusing_client):
+    def advance_tile(tile):
+        # Run tile by tile, the first tile would fail first, although it fails in a later launch.
+        if tile[0, 0] in (15, 20012, 38012):
+            raise KeyError(tile[0, 0])
+        return tile + 1
+
+    array, returned_count = create_array(), 0
+    with pytest.raises(KeyError, match="20012") as caught:
+        for _ in range(20):
+            array = ro.map_blocks(advance_tile, array, dtype=float)
+            returned_count += 1
+        fusing_client.sync()
+    fault = ro.get_fault(caught.value)
+    assert (fault.tile_index, fault.launch_index) == ((1, 2), 14)
+    assert get_fusion_counts(fusing_client)[1] > 0
+    if fusing_client.session.mode == "precise":
+        assert returned_count == 12
+        np.testing.assert_array_equal(array, VALUES + 12)
+    else:
+        (restored,) = fault.arrays.values()
+        np.testing.assert_array_equal(restored, VALUES + 12)
+
+
+@pytest.mark.parametrize("use", ["keep", "view", "reduce", "read"])
+def test_intermediate_that_the_program_uses_has_its_value(fusing_client, use):
+    array, kept = create_array(), None
+    for index in range(20):
+        array = ro.map_blocks(increment_tile, array, dtype=float)
+        if index == 11:
+            kept = array if use == "keep" else array[::-1] if use == "view" else array.max(axis=0)
+            kept = np.asarray(kept) if use == "read" else kept
+    np.testing.assert_array_equal(array, VALUES + 20)
+    expected = {"keep": VALUES, "view": VALUES[::-1]}.get(use, VALUES[-1])
+    np.testing.assert_array_equal(kept, expected + 12)
+    assert any(get_fusion_counts(fusing_client))
+
+
+def test_loop_that_keeps_every_result_stops_being_fused(repeating_client):
+    arrays = [create_array()]
+    for _ in range(30):
+        arrays.append(ro.map_blocks(increment_tile, arrays[-1], dtype=float))
+    np.testing.assert_array_equal(np.stack(arrays), VALUES + np.arange(31)[:, None, None])
+    assert get_fusion_counts(repeating_client) == (0, 1)
+
+
+def test_output_and_warnings_appear_once_and_in_order(fusing_client, capsys):
+    def advance_tile(tile):
+        if tile[0, 0] in (14, 20010, 20016, 25):
+            print(int(tile[0, 0]))
+        if tile[0, 0] == 12:
+            warnings.warn("step 12", stacklevel=1)
+        return tile + 1
+
+    array = create_array()
+    with warnings.catch_warnings(record=True) as records:
+        warnings.simplefilter("always")
+        for _ in iterate_steps(20):
+            array = ro.map_blocks(advance_tile, array, dtype=float)
+        np.testing.assert_array_equal(array, VALUES + 20)
+    assert capsys.readouterr().out.split() == ["20010", "14", "20016"]
+    assert [str(record.message) for record in records] == ["step 12"]
+    assert get_fusion_counts(fusing_client)[1] > 0
+
+
+def test_endless_younger_launch_does_not_hide_an_error(fusing_client, monkeypatch):
+    def advance_tile(tile):
+        if tile[0, 0] % 1000 == 13:
+            time.sleep(600)
+        if tile[0, 0] == 38012:
+            raise KeyError("last tile")
+        return tile + 1
+
+    monkeypatch.setattr(chains, "RUNNING_TIMEOUT_SECONDS", 0.3)
+    array = create_array()
+    with pytest.raises(KeyError, match="last tile") as caught:
+        for _ in range(20):
+            array = ro.map_blocks(advance_tile, array, dtype=float)
+        fusing_client.sync()
+    assert ro.get_fault(caught.value).launch_index == 14
+    assert get_fusion_counts(fusing_client)[1] > 0
+
+
+def test_interrupt_of_a_running_chain_keeps_the_launches_before_it(repeating_client):
+    def advance_tile(tile):
+        if tile[0, 0] == 8:
+            time.sleep(600)
+        return tile + 1
+
+    def interrupt_chain():
+        wait_until(lambda: repeating_client.session.core.window.prediction_count > 10)
+        os.kill(os.getpid(), signal.SIGINT)
+
+    array, returned_count, thread = create_array(), 0, threading.Thread(target=interrupt_chain)
+    thread.start()
+    with pytest.raises(KeyboardInterrupt):
+        for _ in range(20):
+            array = ro.map_blocks(advance_tile, array, dtype=float)
+            returned_count += 1
+    thread.join()
+    np.testing.assert_array_equal(array, VALUES + returned_count)
+    assert get_fusion_counts(repeating_client) == (0, 1)
+
+
+def test_function_receives_what_a_stored_tile_would_be(fusing_client):
+    def advance_tile(tile, step, block_id=None):
+        first_value = block_id[0] * 16 + block_id[1] * 2
+        actual = type(tile), tile.dtype, tile.flags.c_contiguous, tile.flags.writeable, tile[0, 0] // 1000
+        if actual != (np.ndarray, np.int32, True, False, first_value):
+            raise ValueError(actual)
+        results = [np.asfortranarray(tile + step), (tile + step).tolist(), (tile + step).astype(np.int64)]
+        return results[tile[0, 0] % 3]
+
+    array = ro.asarray(VALUES.astype(np.int32), chunks=CHUNKS)
+    for _ in range(20):
+        array = ro.map_blocks(advance_tile, array, 1, dtype=np.int32)
+    np.testing.assert_array_equal(array, VALUES + 20)
+    fused_count, undone_count = get_fusion_counts(fusing_client)
+    assert fused_count > 0
+    assert undone_count == 0
+
+
+def test_function_with_an_effect_in_one_step_has_it_once(fusing_client, tmp_path):
+    def advance_tile(tile, encoded_path):
+        if tile[0, 0] in (12, 25):
+            with open(bytes(encoded_path), "a") as file:
+                print(int(tile[0, 0]), file=file)
+        return tile + 1
+
+    array, path = create_array(), tmp_path / "effects"
+    for _ in iterate_steps(20):
+        array = ro.map_blocks(advance_tile, array, tuple(bytes(path)), dtype=float)
+    np.testing.assert_array_equal(array, VALUES + 20)
+    assert path.read_text() == "12\n"
+    assert get_fusion_counts(fusing_client)[1] > 0
+
+
+def test_slow_function_is_not_fused(client, monkeypatch):
+    def advance_tile(tile):
+        time.sleep(4 * fusion_policy.FAST_SECONDS_PER_BLOCK)
+        return tile + 1
+
+    array = ro.zeros(6, chunks=1) + 0
+    with ro.deferred():
+        for _ in range(12):
+            array = ro.map_blocks(advance_tile, array, dtype=float)
+    np.testing.assert_array_equal(array, 12)
+    assert get_fusion_counts(client) == (0, 0)
+
+
+def test_remaining_iterations_are_read_without_keeping_variables_alive():
+    def count_remaining():
+        return loops.count_remaining_iterations(__file__, count_remaining.__code__.co_firstlineno + 1)
+
+    counts, stop, values = [], 3, np.zeros(1)
+    for _ in range(stop):
+        counts.append(count_remaining())
+    for _ in range(10, stop, -3):
+        counts.append(count_remaining())
+    for _ in range(stop, 5):
+        counts.append(count_remaining())
+    for _ in range(stop - 2):
+        counts.append(count_remaining())
+    assert counts == [2, 1, 0, 2, 1, 0, 1, 0, None]
+    reference = weakref.ref(values)
+    del values
+    assert reference() is None
