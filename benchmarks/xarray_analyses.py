@@ -139,6 +139,15 @@ def find_error(run: Run, expected: list[float]) -> str | None:
     return "the result differs from NumPy's"
 
 
+def prepare_inputs(input_directory: Path, size: str) -> Path:
+    """Return the directory of the inputs of size, which exists only once they are complete."""
+    if not (path := input_directory / size).exists():
+        input_directory.mkdir(parents=True, exist_ok=True)
+        create_inputs(partial_path := Path(mkdtemp(dir=input_directory)), size)
+        partial_path.rename(path)
+    return path
+
+
 def print_speedups(seconds: dict[str, dict[str, float]], variants: list[str]) -> dict[str, float]:
     """Print the median and range of each system, and return the speedup over the best peer."""
     speedups = {}
@@ -170,10 +179,16 @@ def print_speedups(seconds: dict[str, dict[str, float]], variants: list[str]) ->
 @click.command(help=__doc__, context_settings={"default_map": {"node_count": 3, "core_count": 6}})
 @click.option("--size", "sizes", type=click.Choice(list(SIZES)), multiple=True, default=list(SIZES))
 @click.option("--analysis", "names", type=click.Choice(list(ANALYSES)), multiple=True, default=list(ANALYSES))
+@click.option(
+    "--input-directory",
+    type=click.Path(file_okay=False, resolve_path=True, path_type=Path),
+    help="Keeps the inputs, for later runs and for groups of analyses that run side by side after the first.",
+)
 @comparison.add_comparison_options(["reorder", *PEERS], default=",".join(["reorder", *PEERS]))
 def main(
     sizes: list[str],
     names: list[str],
+    input_directory: Path | None,
     output: Path | None,
     warmup_count: int,
     round_count: int,
@@ -183,19 +198,29 @@ def main(
     variants = [f"{size} {name}" for size in sizes for name in names]
     with TemporaryDirectory() as directory:
         for size in sizes:
-            create_inputs(Path(directory, size), size)
+            Path(directory, size).symlink_to(
+                prepare_inputs(input_directory or Path(directory, "inputs"), size)
+            )
         expected = {variant: run_analysis(directory, variant, "numpy")["summary"] for variant in variants}
+
+        def verify_run(run: Run) -> Run:
+            """Print an error at once, so that the output of an interrupted series can be used."""
+            if not (error := find_error(run, expected[run["variant"]])):
+                return run
+            print_line(f"  failed: {error}")
+            return run | {"error": error}
+
         # The warm-up runs are verified and reported too.
         parameters |= {"directory": directory, "warmup_count": 0, "round_count": warmup_count + round_count}
         runs = comparison.compare_systems(
-            "xarray_analyses", {"reorder": variants, "peer": variants}, parameters
+            "xarray_analyses", {"reorder": variants, "peer": variants}, parameters, verify_run
         )
     errors: dict[str, str] = {}
     timed_runs: dict[str, list[Run]] = {}
     for name, group in runs.items():
         for index, run in enumerate(group):
-            if error := find_error(run, expected[run["variant"]]):
-                errors[name] = error
+            if "error" in run:
+                errors[name] = run["error"]
             elif index >= warmup_count:
                 timed_runs.setdefault(name, []).append(run)
     for name, error in errors.items():
