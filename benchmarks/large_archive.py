@@ -212,6 +212,7 @@ ANALYSES: dict[str, Callable[[xr.DataArray, Path | None], xr.DataArray | Path]] 
     "rolling": lambda field, _: field.rolling(time=5).sum().max("time"),
     "cumsum": lambda field, _: field.cumsum("time").mean("time"),
     "ffill": lambda field, _: add_gaps(field).ffill("time").mean("time"),
+    "fill-both": lambda field, _: add_gaps(field).ffill("time").bfill("time").mean("time"),
     "interpolate-na": lambda field, _: rechunk_to_series(add_gaps(field)).interpolate_na("time").mean("time"),
     "interp-nearest": lambda field, _: interpolate_steps(field, "nearest"),
     "interp-cubic": lambda field, _: interpolate_steps(rechunk_to_series(field), "cubic"),
@@ -225,8 +226,8 @@ ANALYSES: dict[str, Callable[[xr.DataArray, Path | None], xr.DataArray | Path]] 
     "five-day-rain": lambda field, _: compute_indicator("max_n_day_precipitation_amount", field, window=5),
     "dry-spells": lambda field, _: compute_indicator("maximum_consecutive_dry_days", field, thresh="10 mm/d"),
 }
-NEEDS_EXTRAS = ("ffill", "five-day-rain", "dry-spells")
-"""They run only if named. The first needs numbagg or bottleneck, and the others need xclim."""
+NEEDS_EXTRAS = ("ffill", "fill-both", "five-day-rain", "dry-spells")
+"""They run only if named. The first two need numbagg or bottleneck, and the others need xclim."""
 
 
 def sample_result(result: xr.DataArray | Path) -> np.ndarray:

@@ -8,11 +8,13 @@ import pytest
 import xarray as xr
 
 import reorder as ro
+from reorder.array.reductions import scans
 from reorder.driver.frontend.session import Session
 from reorder.primitives.execution import PartReader
 from reorder.primitives.expressions import (
     Expression,
     evaluate_region,
+    file_reads,
     get_read_grid,
     get_versions,
     has_source,
@@ -294,3 +296,21 @@ def test_fill_of_wide_rows(shared_cluster, dtype, limit):
     with ro.connect(shared_cluster.address):
         actual = field.chunk(time=5).ffill("time", limit).values
     np.testing.assert_array_equal(actual, fill_forward(field.astype(float), "time", limit).values)
+
+
+@pytest.mark.parametrize(("is_mixed", "max_sweep_count"), [(False, 1), (True, 8)])
+def test_reversed_scan_does_not_restart_for_each_piece(open_field, monkeypatch, is_mixed, max_sweep_count):
+    """Against its direction, a scan takes about log2(120) sweeps for 120 pieces. Restarts would take 60."""
+    values = open_field("steps", 8 * 4 * 80).data  # There is no room for a stored carry.
+    result = values[::-1].cumsum(0)[::-1] + (values.cumsum(0) if is_mixed else 0)
+    expression, lengths, accumulate = result.get_expression(), [], scans.accumulate_values
+    monkeypatch.setattr(
+        scans, "accumulate_values", lambda *args: (lengths.append(len(args[2]) - 1), accumulate(*args))
+    )
+    monkeypatch.setattr(file_reads, "MAX_PIECE_ELEMENTS", 4 * 80)
+    actual = evaluate_region(expression, ((0, 240), (0, 8), (0, 10)), PartReader({}))
+    expected = make_field().values
+    np.testing.assert_array_equal(
+        actual, expected[::-1].cumsum(0)[::-1] + (expected.cumsum(0) if is_mixed else 0)
+    )
+    assert 200 < sum(lengths) <= 240 * (max_sweep_count + is_mixed)

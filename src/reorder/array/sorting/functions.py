@@ -19,6 +19,9 @@ from reorder.array.core.safety import are_numeric
 from reorder.array.elementwise.functions import apply_numpy_elementwise
 from reorder.array.manipulation.shapes import moveaxis
 from reorder.array.sorting.columnsort import SORTABLE_KINDS, sort_long_lanes
+from reorder.primitives.strips import CACHE_STRIP_ELEMENTS, iterate_strips
+
+MAX_COMPARED_EDGES = 32
 
 
 def _sort_along_axis(function: Callable[..., Any], array: Array, axis: int | None, **options: Any) -> Array:
@@ -151,7 +154,24 @@ def searchsorted(a: Any, v: Any, side: str = "left", sorter: Any = None) -> Arra
 
 @implements(np.digitize)
 def digitize(x: Any, bins: Any, right: bool = False) -> Array:
-    return look_up_keys("digitize", partial(np.digitize, right=right), x, [bins])
+    return look_up_keys("digitize", partial(_find_bins, right=right), x, [bins])
+
+
+def _find_bins(keys: NDArray[Any], edges: NDArray[Any], right: bool) -> Any:
+    """np.digitize. With few increasing edges, comparing with each is faster than a binary search."""
+    is_real = keys.dtype.kind in "iuf" and edges.dtype.kind in "iuf"
+    is_short = edges.ndim == 1 and 1 < edges.size <= MAX_COMPARED_EDGES < keys.size
+    if not (is_real and is_short and (edges[:-1] < edges[1:]).all()):
+        return np.digitize(keys, edges, right)
+    dtype, compare = np.promote_types(keys.dtype, edges.dtype), np.less_equal if right else np.less
+    result = np.empty(keys.shape, np.intp)
+    for strip in iterate_strips(keys.shape, CACHE_STRIP_ELEMENTS):
+        values = keys[strip].astype(dtype, copy=False)
+        counts = np.full(values.shape, edges.size, np.uint8)  # NaN is in the last bin.
+        for edge in edges.astype(dtype):
+            counts -= compare(values, edge).view(np.uint8)
+        result[strip] = counts
+    return result
 
 
 @implements(np.interp)

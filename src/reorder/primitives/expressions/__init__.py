@@ -10,6 +10,7 @@ from reorder.primitives.expressions.file_reads import (
     collect_source_reads,
     get_read_amplification,
     get_read_grid,
+    order_pieces,
     split_file_region,
 )
 from reorder.primitives.expressions.graph_nodes import Graph, Reference
@@ -87,6 +88,7 @@ __all__ = [
     "make_map",
     "measure_expression",
     "migrate_expressions",
+    "order_pieces",
     "replace_sources",
     "split_file_region",
 ]

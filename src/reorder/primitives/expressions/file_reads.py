@@ -13,7 +13,7 @@ from reorder.primitives.expressions.kernel_nodes import Blockwise, Scan
 from reorder.primitives.expressions.leaf_nodes import Source
 from reorder.primitives.expressions.nodes import Expression
 from reorder.primitives.expressions.selection_nodes import Gather, Reshape, Strided, Take
-from reorder.primitives.expressions.traversal import has_source, is_kernel
+from reorder.primitives.expressions.traversal import has_source, is_kernel, iterate_nodes
 from reorder.primitives.tiling import (
     get_max_chunk,
     get_strided_tiles,
@@ -253,4 +253,22 @@ def split_file_region(expression: Expression, region: Region) -> list[Region]:
             stack += candidates[0]
         else:
             pieces.append(piece)
-    return pieces
+    return order_pieces(expression, pieces)
+
+
+def order_pieces(expression: Expression, pieces: list[Region]) -> list[Region]:
+    """Return pieces, reversed if a scan then continues from each to the next, as under a reversed view."""
+    if len(pieces) < 2 or not any(type(node) is Scan for node in iterate_nodes(expression)):
+        return pieces
+    first, second = (_sum_scan_positions(expression, piece) for piece in (pieces[0], pieces[-1]))
+    return pieces[::-1] if first > second else pieces
+
+
+def _sum_scan_positions(expression: Expression, region: Region) -> int:
+    total, stack = 0, [(expression, region)]
+    while stack:
+        node, part = stack.pop()
+        if type(node) is Scan:
+            total += part[node.rule.axis][0]
+        stack += node.get_continued_regions(part)
+    return total

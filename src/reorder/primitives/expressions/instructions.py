@@ -12,6 +12,7 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
+from reorder.primitives.expressions.blending import select_values
 from reorder.primitives.expressions.warning_sites import ConditionLog, WarningSite
 from reorder.primitives.payload import Payload
 from reorder.primitives.strips import CACHE_STRIP_ELEMENTS, iterate_strips
@@ -39,6 +40,7 @@ class Instruction(Struct, frozen=True, array_like=True, gc=False):
 def run_instructions(instructions: Sequence[Instruction], operands: Sequence[Any], out: NDArray[Any]) -> None:
     """Write the last result to out. operands are Python scalars, or arrays that broadcast against out."""
     functions = [instruction.function.load() for instruction in instructions]
+    functions = [select_values if function is np.where else function for function in functions]
     sites = [WarningSite(item.warning_mask, item.filename, item.lineno) for item in instructions]
     last_uses = {argument: index for index, item in enumerate(instructions) for argument in item.arguments}
     operands = [np.broadcast_to(value, out.shape) if np.ndim(value) else value for value in operands]

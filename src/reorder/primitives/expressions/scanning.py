@@ -6,6 +6,7 @@ from itertools import pairwise
 from math import prod
 from typing import Any
 
+import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
@@ -23,6 +24,9 @@ Returns the results and the carry after them. A carry has length 1 along the axi
 
 STEP_DIVISOR = 4
 """On the way to a region, one call of the kernel reads this fraction of max_bytes, or one cell."""
+
+_LATEST = -1
+"""In the key of the carry after the latest region, whose position precedes it in the entry."""
 
 
 class ScanRule(Struct, array_like=True, eq=False, gc=False):
@@ -66,8 +70,13 @@ def evaluate_scan(
         block = values.evaluate(step, get_task_reader(reader))
         with attribute_warnings(WarningSite(0, "", 0)):
             carry = rule.kernel.load()(block, step[axis][0], carry)[1]
-        memo.add_arrays(_make_key(rule, region, step[axis][1]), carry, rule.max_bytes)
-    memo.pop_arrays(_make_key(rule, region, start))
+        # With a carry wherever the distance has halved, a consumer that runs backward takes n log n steps.
+        if position + start <= 2 * step[axis][1] < 2 * start:
+            position = step[axis][1]
+            memo.add_arrays(_make_key(rule, region, position), carry, rule.max_bytes)
+    bounds = get_bounds(rule.cells[axis])
+    for position in bounds[bisect_left(bounds, start) : bisect_left(bounds, stop)]:
+        memo.pop_arrays(_make_key(rule, region, position))
     # A region that is one step shares its reads with other nodes.
     for step in rule.iterate_steps(region, itemsize, divisor=1):
         low, high = step[axis]
@@ -75,7 +84,7 @@ def evaluate_scan(
         with attribute_warnings(rule.site):
             results, carry = rule.kernel.load()(block, low, carry)
         out[(*[slice(None)] * axis, slice(low - start, high - start))] = results
-    memo.add_arrays(_make_key(rule, region, stop), carry, rule.max_bytes)
+    memo.add_arrays(_make_key(rule, region, _LATEST), (np.array(stop), *carry), rule.max_bytes)
 
 
 def _make_key(rule: ScanRule, region: Region, position: int) -> Any:
@@ -89,9 +98,15 @@ def _find_carry(
     start, bounds = region[rule.axis][0], get_bounds(rule.cells[rule.axis])
     segment, segment_start = rule.find_segment(start)
     memo = get_task_memo(reader)
-    for position in (start, *bounds[bisect_right(bounds, segment_start) : bisect_left(bounds, start)][::-1]):
+    latest = memo.pop_arrays(_make_key(rule, region, _LATEST))
+    if latest and not segment_start <= latest[0] <= start:
+        latest = None
+    first = bisect_right(bounds, int(latest[0]) if latest else segment_start)
+    for position in bounds[first : bisect_right(bounds, start)][::-1]:
         if carry := memo.get_arrays(_make_key(rule, region, position)):
             return position, carry
+    if latest:
+        return int(latest[0]), latest[1:]
     if not segment:
         return 0, ()
     part = replace_range(region, rule.axis, segment - 1, segment)
