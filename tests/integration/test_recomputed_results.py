@@ -122,7 +122,7 @@ def test_program_has_the_same_effects_at_any_capacity(shared_cluster, tmp_path, 
         np.testing.assert_allclose(zarr.open_array(tmp_path / "result")[...], expected, 1e-9, 1e-9)
         assert [str(item.message) for item in caught_warnings] == ["tile reported"]
         assert sorted(capsys.readouterr().out.splitlines()) == [f"0 {i} {j}" for i, j in np.ndindex(5, 5)]
-        assert bool(count_recomputed_tiles(client)) == (capacity < 20)
+        assert bool(count_recomputed_tiles(client) + client.get_stats()["cache_hits"]) == (capacity < 20)
 
 
 @pytest.mark.long

@@ -133,7 +133,7 @@ class Channel:
         return tile if tile is not None and tile.key[0] == sequence else None
 
     def get_statistics(self) -> dict[str, int]:
-        return dict(self._core.statistics)
+        return {**self._core.statistics, "bytes_cached": self._core.cached_versions.count_bytes()}
 
     def get_committed_values(self) -> dict[str, Value]:
         """Return the arrays that earlier drivers left, by key. Call this before the first submission."""

@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 
 from reorder.driver.call_site import WarningState
 from reorder.driver.launch import Origin, Value
+from reorder.primitives.expressions import Expression
 from reorder.primitives.stage import Descriptor, Environment, Operand, Stage
 from reorder.protocol.identifiers import LaunchPosition, SequenceNumber
 from reorder.protocol.messages import LaunchSummary, TaskFault, TaskOutput, TaskProperties
@@ -46,6 +47,39 @@ class StageRecord(Struct, eq=False, gc=False):
     """If not empty, a fault names regions of these instead of the stage's operands."""
 
 
+class CachedResult(Struct, eq=False):
+    """Versions without a backup that hold values of an expression, and that may be evicted together."""
+
+    versions: list[Version]
+    nbytes: int
+    owners: set[Version]
+    """The expression is dead once any of these is."""
+
+    @property
+    def is_on_nodes(self) -> bool:
+        return all(version.id for version in self.versions)
+
+
+class CachePlan(Struct, eq=False):
+    """Stages that write the same versions as the ordinary ones of an entry, and use the cache."""
+
+    records: list[StageRecord]
+    load: Load
+    """Without the bytes of fills."""
+    reads: list[CachedResult]
+    fills: list[CachedResult]
+    originals: dict[Expression, Expression]
+    """For the expression of each of reads, one that computes its values."""
+    ordinary_ends: list[int]
+    """For each of records, how many ordinary records it takes to finish the same stage of the launch."""
+    ordinary_records: list[StageRecord] = field(default_factory=list)
+    ordinary_load: Load = Load()
+
+    @property
+    def results(self) -> list[CachedResult]:
+        return [*self.reads, *self.fills]
+
+
 class EntryState(IntEnum):
     QUEUED = 0
     DISPATCHED = 1
@@ -76,6 +110,8 @@ class Entry(Struct, eq=False):
     """Collect the exception of every tile in tile_faults. Such an entry is cancelled, never confirmed."""
     split: Callable[[int], tuple["Entry", "Entry"]] | None = None
     """For a batch: return new entries for the launches before a launch index, and for the others."""
+    cache_plan: CachePlan | None = None
+    """A dispatch either makes it the plan of records and load, or clears it."""
     context: Any = None
     """Belongs to the front end."""
     is_confirmed: bool = True
@@ -143,6 +179,11 @@ class Entry(Struct, eq=False):
 
     def get_output_versions(self) -> list[Version]:
         return [output.version for record in self.records for output in record.stage.outputs]
+
+    def get_cached_versions(self) -> set[Version]:
+        """Return the outputs that belong to the cache."""
+        fills = self.cache_plan.fills if self.cache_plan else ()
+        return {version for result in fills for version in result.versions}
 
     def get_kept_versions(self) -> list[Version]:
         return [version for versions in self.kept_outputs.values() for version in versions]

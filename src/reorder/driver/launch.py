@@ -167,6 +167,7 @@ class Launch:
 
     __slots__ = (
         "_exit_reference",
+        "cache_plan",
         "cost",
         "module_name",
         "operation",
@@ -201,6 +202,8 @@ class Launch:
         """Why the results have to be stored, for the error if they do not fit."""
         self.cost: MeasuredCost | None = None
         """What the duration of this launch is a sample of."""
+        self.cache_plan: Any = None
+        """The entry.CachePlan that the session has found for it, if any."""
         self.writes: list[tuple[Register, Value]] = []
         self.uploads: dict[Version, NDArray[Any]] = {}
 

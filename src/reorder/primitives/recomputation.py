@@ -116,6 +116,19 @@ def is_recomputed(expression: Expression) -> bool:
     return type(expression) is Blockwise and expression.call.is_verified
 
 
+def get_digest_version(node: Expression) -> Version | None:
+    """Return the digests against which node verifies the results of one function, if it does."""
+    digests = node.operands[1] if type(node) is Blockwise and node.call.is_verified else None
+    return digests.version if type(digests) is Stored else None
+
+
+def get_recorded_serial(node: Expression) -> int | None:
+    """If the kernel of node is record_tiles, return the serial of the digests that it records."""
+    if type(node) is not Blockwise or not node.call.is_verified or get_digest_version(node):
+        return None
+    return int(node.call.kernel.load().args[0])
+
+
 def make_refusal(stage: Stage, cause: str) -> UnrepeatableResultError:
     """Return the error for a stage that keeps only the digests of a function that cannot be run again."""
     nbytes = sum(output.version.nbytes for output in stage.digested or ())

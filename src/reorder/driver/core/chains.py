@@ -32,7 +32,7 @@ def get_fusible_manifest(entry: Entry) -> CodeManifest | None:
     stage = entry.records[0].stage
     if not stage.per_tile or stage.kernel is None or len(stage.kernel.data) > MAX_KERNEL_BYTES:
         return None
-    if entry.runs_alone or entry.runs_to_end or entry.is_replay or entry.properties:
+    if entry.runs_alone or entry.runs_to_end or entry.is_replay or entry.properties or entry.cache_plan:
         return None
     if len(stage.outputs) != 1 or stage.base or stage.digested or stage.lazy_operands:
         return None

@@ -6,6 +6,7 @@ Only the driver's I/O thread calls it. The user's thread reaches it through driv
 from collections import Counter, deque
 from collections.abc import Callable
 
+from reorder.driver.core.cached_versions import CachedVersions
 from reorder.driver.core.commit import Committer
 from reorder.driver.core.cut_policy import CutPolicy, CutUrgency
 from reorder.driver.core.dispatch import Dispatcher
@@ -66,6 +67,7 @@ class DriverCore:
         self.timeline: deque[TimelineEvent] = deque(maxlen=10_000)
         self.versions = VersionTable()
         fusion = FusionPolicy(is_enabled=settings.commit_interval > 0)
+        self.cached_versions = CachedVersions(self.versions, self.statistics)
         self.window = Window(self.versions, self.statistics, self._record_squash, fusion)
         self.observations = ObservationTracker(trusts_replay=settings.commit_interval > 0)
         self.recovery = RecoveryPolicy(settings)
@@ -196,7 +198,7 @@ class DriverCore:
             self._end_epoch(view)
             self.recovery.handle_epoch(self._has_work() and not is_growth and not has_progress)
         elif view.members:
-            self.tables = RenameTables(view.catalog, self.versions)
+            self.tables = RenameTables(view.catalog, self.versions, self.cached_versions)
             self.committer = Committer(self.tables, self.link, self._cut_policy, self.statistics)
             self._requests = RequestQueue(
                 self.window, self.committer, self.tables, self.observations, self._reader
@@ -231,6 +233,7 @@ class DriverCore:
         self.window.count_departed_tiles([i for i, member in enumerate(old_members) if member not in members])
         self.committer.handle_epoch(self.window.dispatcher)
         self._replay.end_epoch(self._now)
+        self.cached_versions.free_results()
         self.statistics["recoveries"] += 1
 
     def handle_tick(self, now: float) -> None:
@@ -284,12 +287,19 @@ class DriverCore:
         if window.dispatcher.can_dispatch and replay.admits_dispatch:
             if self.versions.freed_bytes > MAX_DELAYED_FREE_BYTES or not window.awaits_predictions:
                 window.dispatcher.send_frees(self.versions.take_freed())
-            prediction_limit = self.limits.get_prediction_limit(self.tables.stored_bytes)
+            prediction_limit = self.limits.get_prediction_limit(
+                self.tables.stored_bytes + self.cached_versions.count_bytes()
+            )
             window.dispatch_entries(
-                self._admit_effects, self.limits.window, prediction_limit, replay.load, now
+                self._admit_effects, self._make_room, self.limits.window, prediction_limit, replay.load, now
             )
             if window.running and not window.running[0].records:
                 self._advance_pipeline()
+
+    def _make_room(self, entry: Entry) -> bool:
+        return self.cached_versions.prepare_dispatch(
+            entry, self.window, self.limits, self.tables.stored_bytes
+        )
 
     def _retire_and_commit(self) -> None:
         committer, dispatcher = self.committer, self.window.dispatcher
@@ -450,6 +460,8 @@ class DriverCore:
             entry.can_reuse = False
             self.statistics["stale_reissues"] += 1
             self.window.requeue_entries()
+        elif fault.kind == FaultKind.STORAGE_FULL and self.cached_versions.count_bytes():
+            self.cached_versions.handle_full_storage(entry, self.window)
         elif fault.kind != FaultKind.DATA_LOST or self.recovery.has_data_loss_timed_out:
             origin = entry.records[fault.key[1]].origin
             # The launches of a batch that precede the failed one must stay. Part of an observed batch has no

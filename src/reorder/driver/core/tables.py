@@ -4,6 +4,7 @@ from collections import Counter
 from collections.abc import Container
 from typing import NamedTuple
 
+from reorder.driver.core.cached_versions import CachedVersions
 from reorder.driver.core.descriptions import DescriptionTable
 from reorder.driver.core.reduced_versions import ReducedVersions
 from reorder.driver.core.versions import VersionTable
@@ -45,7 +46,8 @@ def make_cut_message(cut: PendingCut, durable: DurablePart) -> Cut:
 class RenameTables:
     """A version is released as soon as neither table, nor the cut in progress, refers to it."""
 
-    def __init__(self, catalog: Catalog, versions: VersionTable) -> None:
+    def __init__(self, catalog: Catalog, versions: VersionTable, cached_versions: CachedVersions) -> None:
+        self._cached_versions = cached_versions
         self.reduced_versions = ReducedVersions(versions)
         versions.add_committed(catalog.versions.values())
         self._replicated: set[Version] = set()
@@ -85,6 +87,9 @@ class RenameTables:
         self.reduced_versions.retire_entry(entry)
         counts = self._reference_counts
         unreferenced = entry.get_output_versions()
+        if entry.cache_plan is not None:
+            cached = entry.get_cached_versions()
+            unreferenced = [version for version in unreferenced if version not in cached]
         for version in unreferenced:
             self._added[version] = None
             self.stored_bytes += version.nbytes
@@ -117,6 +122,7 @@ class RenameTables:
 
     def _release_version(self, version: Version) -> None:
         self.stored_bytes -= version.nbytes
+        self._cached_versions.release_owner(version)
         self.reduced_versions.release_version(version)
 
     def is_live(self, version: Version) -> bool:

@@ -63,6 +63,10 @@ class Window:
         return not (self.complete or self.running or self.queued)
 
     @property
+    def dispatched_bytes(self) -> int:
+        return self._dispatched_load.nbytes
+
+    @property
     def prediction_count(self) -> int:
         return len(self.running_predictions) + len(self.queued_predictions)
 
@@ -169,6 +173,8 @@ class Window:
         versions, predicted_versions = entry.get_output_versions(), prediction.get_output_versions()
         if len(versions) != len(predicted_versions) or entry.runs_alone or entry.runs_to_end:
             return False
+        if entry.cache_plan is not None:
+            return False
         if entry.encode_uploads() != prediction.encode_uploads():
             return False
         self._versions.transfer_ids(predicted_versions, versions)
@@ -207,6 +213,7 @@ class Window:
     def dispatch_entries(
         self,
         admit_effects: Callable[[Entry], bool],
+        make_room: Callable[[Entry], bool],
         limit: Load,
         prediction_limit: Load,
         replay_load: Load,
@@ -224,6 +231,8 @@ class Window:
                 if self.fault is not None or entry.abort_cause is not None or self._is_running_effects():
                     return
                 if entry.runs_alone and (self.complete or self.running or not admit_effects(entry)):
+                    return
+                if not make_room(entry):
                     return
                 is_occupied = self._dispatched_load.launches or replay_load.launches
                 if is_occupied and not self._dispatched_load.add(entry.load).is_within(limit):

@@ -33,7 +33,11 @@ class FailedLaunch:
             index for index, record in enumerate(entry.records) if is_same_stage(record, self.records[-1])
         )
         self.repeated_records = entry.records[: last_index + 1]
-        """records, followed by the remaining passes of the failed stage."""
+        """records, followed by the remaining passes of the failed stage. They do not read the cache."""
+        self._originals: dict[Expression, Expression] = {}
+        if plan := entry.cache_plan:
+            self.repeated_records = plan.ordinary_records[: plan.ordinary_ends[stage_index]]
+            self._originals = plan.originals
         self.uploads: dict[Version, NDArray[Any]] = entry.uploads
         self.arguments: list[PassedArray] = entry.context or []
         self.has_effects = entry.runs_alone
@@ -77,7 +81,9 @@ class FailedLaunch:
         return replace(self.stage, operands=tuple(operands))
 
     def _inline_temporaries(self, expression: Expression) -> Expression:
-        """The outputs of the earlier stages were squashed with the launch."""
+        """The outputs of the earlier stages were squashed with the launch, and cached ones may be evicted."""
+        if expression in self._originals:
+            return self._inline_temporaries(self._originals[expression])
         if type(expression) is not Stored:
             return expression.replace_children(
                 tuple(map(self._inline_temporaries, expression.get_children()))

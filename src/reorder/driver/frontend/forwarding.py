@@ -20,6 +20,7 @@ from reorder.driver.core.requests import SyncLevel
 from reorder.driver.entry import Entry, EntryState, Failure, Load
 from reorder.driver.frontend.atomic import Step, apply_steps
 from reorder.driver.frontend.batch import LogRecord, build_entry, make_log_record
+from reorder.driver.frontend.cache_planning import CacheItem
 from reorder.driver.frontend.forwarding_plan import (
     ForwardedPass,
     ForwardingPlanner,
@@ -28,11 +29,12 @@ from reorder.driver.frontend.forwarding_plan import (
     make_launch_plan,
     replace_versions,
 )
+from reorder.driver.frontend.result_cache import ResultCache
 from reorder.driver.frontend.submission import LaunchQueue
 from reorder.driver.frontend.waiting import Waiter
 from reorder.driver.launch import Launch, LaunchProperties, LaunchSink, Origin, Register, Value
 from reorder.primitives.expressions import Stored, get_versions
-from reorder.primitives.recomputation import RECORDED_CHANNEL, FirstRun
+from reorder.primitives.recomputation import RECORDED_CHANNEL, FirstRun, get_recorded_serial
 from reorder.primitives.stage import Stage, count_peak_bytes, encode_inline, make_decoder
 from reorder.protocol.identifiers import VersionSerial
 from reorder.protocol.messages import FIRST_TASK_KEY, TaskFault, TaskOutput
@@ -57,12 +59,13 @@ class ForwardingSession(LaunchSink, Protocol):
 
     queue: LaunchQueue
     waiter: Waiter
+    result_cache: ResultCache
 
     def get_free_bytes(self) -> int: ...
 
     def allocate_temporary_serial(self) -> VersionSerial: ...
 
-    def add_passes(self, launch: Launch) -> bool: ...
+    def add_passes(self, launch: Launch, caller: CallerState) -> bool: ...
 
     def create_entry(self, launch: Launch, record: LogRecord) -> Entry: ...
 
@@ -74,6 +77,8 @@ class _Result(NamedTuple):
     registers: dict[int, Register]
     """Of a consumer, by the serial of the version whose value each holds."""
     outputs: list[tuple[str, Any]]
+    cache_items: Sequence[CacheItem] = ()
+    """Of a producer: its values, as far as the pass has cached them."""
 
 
 class _HeldLaunch(NamedTuple):
@@ -148,7 +153,7 @@ class Forwarder:
         session = self._session
         if not self._get_held_launches():
             session.queue.flush_batch()
-        session.add_passes(launch)
+        session.add_passes(launch, caller)
         record = make_log_record(launch, caller)
         record.entry = session.create_entry(launch, record)
         session.queue.hold_launch(launch, record)
@@ -183,6 +188,8 @@ class Forwarder:
         steps = [self._plan_output(item.record, result) for item, result in adopted.values()]
         apply_steps([(setattr, queue, "batch", batch), *steps])
         queue.flush_batch()
+        for item, result in adopted.values():
+            self._session.result_cache.adopt_items(result.cache_items, item.plan.results)
         self.forwarded_count += len(adopted)
         return results[-1] if consumer else None
 
@@ -252,15 +259,16 @@ class Forwarder:
             return results
         launch, registers = self._describe_pass(origin, forwarded, is_writer and forwarded.has_results)
         may_stall = len(first_runs) > 1 or any(stage.per_tile for stage in launch.stages)
-        session.add_passes(launch)
+        session.add_passes(launch, caller)
         record = make_log_record(launch, caller)
         environments = {
             id(stage.kernel): item
             for stage, item in zip(forwarded.consumer.stages, forwarded.consumer.environments, strict=True)
         }
-        for item in record.stages:
+        for item in (*record.stages, *(launch.cache_plan.records if launch.cache_plan else ())):
             item.environment = environments.get(id(item.stage.kernel), forwarded.consumer.environments[0])
             item.warning_state = None
+        cache_items = session.result_cache.take_forwarded_items()
         outputs = self._run_unseen_launch(launch, record, may_stall)
         shapes = {
             int(output.version.serial): output.version.shape
@@ -274,7 +282,9 @@ class Forwarder:
             self._failed_calls.extend(_identify_call(plans[index]) for index in forwarded.producers.values())
             return results
         for serial, index in forwarded.producers.items():
-            results[index] = _Result(producer_results[serial].digests, {}, producer_results[serial].outputs)
+            digests, producer_outputs = producer_results[serial]
+            items = [item for item in cache_items if get_recorded_serial(item.node) == serial]
+            results[index] = _Result(digests, {}, producer_outputs, items)
         own_outputs = [(item.channel, item.text) for item in outputs if item.channel != RECORDED_CHANNEL]
         if forwarded.has_results:
             results[-1] = _Result(None, registers, own_outputs)
@@ -301,9 +311,9 @@ class Forwarder:
     def _run_unseen_launch(self, launch: Launch, record: LogRecord, may_stall: bool) -> list[TaskOutput]:
         """Run launch ahead of the batch, and return its outputs. There are none if it has been withdrawn."""
         queue, entry = self._session.queue, build_entry([record])
-        entry.stages_files = launch.properties.stages_files
+        entry.stages_files, entry.cache_plan = launch.properties.stages_files, launch.cache_plan
         is_stalled = _watch_progress(entry, queue.backend.get_time) if may_stall else bool
-        outcomes: list[list[TaskOutput]] = []
+        outcomes: list[tuple[list[TaskOutput], float]] = []
 
         def is_own_failure(failure: Failure) -> bool:
             return failure.entry is entry and isinstance(failure.cause, TaskFault)
@@ -311,7 +321,7 @@ class Forwarder:
         def collect_outcome() -> bool:
             """Runs on the I/O thread, where no new epoch can reset entry meanwhile."""
             if entry.state == EntryState.COMPLETE:
-                outcomes.append(sorted(entry.outputs, key=lambda output: output.key))
+                outcomes.append((sorted(entry.outputs, key=lambda output: output.key), entry.dispatch_time))
             return bool(outcomes) or is_stalled()
 
         try:
@@ -323,7 +333,7 @@ class Forwarder:
             queue.withdraw_entry()
         # From now on a replay must reproduce the results that belong to the recorded digests.
         self._session.waiter.wait_for_level(SyncLevel.OBSERVABLE, includes_batch=False)
-        return outcomes[0] if outcomes else []
+        return outcomes[0][0] if outcomes and outcomes[0][1] == entry.dispatch_time else []
 
     # Adoption
 
@@ -344,6 +354,7 @@ class Forwarder:
             self._session.waiter.wait_for_level(SyncLevel.OBSERVABLE)  # Older output comes first.
         queue = self._session.queue
         queue.add_safe_launch(launch.origin, writes, adopted, [self._plan_output(record, result)])
+        self._session.result_cache.adopt_items(result.cache_items, [value.expression for _, value in writes])
         self.forwarded_count += result.digests is not None
         queue.output_release.release_outputs()
 

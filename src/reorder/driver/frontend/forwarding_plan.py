@@ -31,7 +31,7 @@ from reorder.primitives.recomputation import (
     FirstRun,
     RecordedTiles,
     discard_values,
-    is_recomputed,
+    get_digest_version,
     record_tiles,
 )
 from reorder.primitives.shared_reads import get_loop_box, has_kernel
@@ -89,8 +89,7 @@ def _replace_operands(stage: Stage, function: Callable[[Expression], Expression]
 
 
 def _get_digest_serial(node: Expression) -> int | None:
-    digests = node.get_children()[1] if is_recomputed(node) else None
-    return digests.version.serial if type(digests) is Stored else None
+    return digests.serial if (digests := get_digest_version(node)) else None
 
 
 def is_stateless(stage: Stage) -> bool:

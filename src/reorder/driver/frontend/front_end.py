@@ -31,6 +31,7 @@ from reorder.driver.frontend.forwarding import Forwarder
 from reorder.driver.frontend.interrupts import add_tile_note
 from reorder.driver.frontend.passes import PassPlanner, count_shared_bytes
 from reorder.driver.frontend.registers import RegisterFile
+from reorder.driver.frontend.result_cache import ResultCache, copy_launch
 from reorder.driver.frontend.submission import LaunchQueue, Runahead
 from reorder.driver.frontend.waiting import Waiter
 from reorder.driver.launch import Launch, LaunchProperties, Origin, Register
@@ -90,6 +91,7 @@ class FrontEnd:
         self.waiter = Waiter(queue, self.faults)
         self.admission = Admission(queue, self.waiter, self.faults)
         self.forwarder = Forwarder(self)
+        self.result_cache = ResultCache(self)
         self._block_policy = BlockPolicy(queue.stop_runahead)
 
     @property
@@ -233,7 +235,8 @@ class FrontEnd:
         if caller is not None and record.properties.is_fallible:
             if self.forwarder.submit_launch(launch, record, caller, self._is_deferred(record)):
                 return
-            if record.properties.reads_sources and self.add_passes(launch):
+            is_producer = any(stage.digested for stage in launch.stages)
+            if (record.properties.reads_sources or is_producer) and self.add_passes(launch, caller):
                 record = make_log_record(launch, caller)
         self.admission.admit_launch(launch.origin, record, launch.refusal_reason)
         if caller is not None and record.properties.is_fallible:
@@ -241,19 +244,43 @@ class FrontEnd:
         else:
             self.queue.add_safe_launch(launch.origin, launch.writes, record)
 
-    def add_passes(self, launch: Launch) -> bool:
-        """Buffer the reads that the tasks of launch would repeat. Return whether there are any."""
-        if not (shared_bytes := count_shared_bytes(launch.stages)):
+    def add_passes(self, launch: Launch, caller: CallerState) -> bool:
+        """Buffer the reads that the tasks of launch would repeat, and set its cache_plan.
+
+        Return whether its stages have changed.
+        """
+        shared_bytes = count_shared_bytes(launch.stages)
+        may_use_cache = self.result_cache.is_relevant(launch, shared_bytes)
+        if not (shared_bytes or may_use_cache):
             return False
         result_bytes = count_bytes_per_copy(
             launch.stages, [value for _, value in launch.writes], self.channel.limits.replica_count
         )
-        if shared_bytes > self.get_buffer_bytes(result_bytes) and not self.forwarder.awaits_consumer:
+        if not self.forwarder.awaits_consumer:
             # What earlier launches and dropped arrays still hold would make the passes smaller.
-            self.waiter.wait_for_level(SyncLevel.OBSERVABLE)
-        buffer_bytes = self.get_buffer_bytes(result_bytes)
-        PassPlanner(launch, buffer_bytes, self.allocate_temporary_serial).rewrite_launch()
-        return True
+            if may_use_cache:
+                self._wait_for_retirement()
+            if shared_bytes > max(0, self.get_buffer_bytes(result_bytes)):
+                self.waiter.wait_for_level(SyncLevel.OBSERVABLE)
+        buffer_bytes, unplanned, writes = (
+            self.get_buffer_bytes(result_bytes),
+            copy_launch(launch),
+            launch.writes,
+        )
+        planner = PassPlanner(launch, buffer_bytes, self.allocate_temporary_serial)
+        planner.rewrite_launch()
+        if may_use_cache and launch.writes is writes:
+            launch.cache_plan = self.result_cache.plan_launch(
+                unplanned, caller, buffer_bytes, planner.stage_indices
+            )
+        return bool(shared_bytes)
+
+    def _wait_for_retirement(self) -> None:
+        queue = self.queue
+        if queue.is_predicting:
+            queue.stop_runahead("result that is not stored")
+        queue.flush_batch()
+        self.waiter.wait_until(lambda: queue.channel.retired_load == queue.submitted_load)
 
     def _is_deferred(self, record: LogRecord) -> bool:
         return self.mode == "deferred" and not record.properties.is_synchronous
@@ -262,6 +289,7 @@ class FrontEnd:
         """Return the entry of a fallible launch."""
         self.queue.last_fallible_index = launch.origin.launch_index
         entry = build_entry([record])
+        entry.cache_plan = launch.cache_plan
         entry.side_effects = record.properties.has_side_effects
         entry.stages_files = record.properties.stages_files
         entry.is_deferred = self._is_deferred(record)

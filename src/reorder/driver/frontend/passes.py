@@ -6,7 +6,7 @@ and the release of the buffers. The buffers of the next pass wait for that barri
 of tiles, so the least (stage, tile) that fails is the least tile.
 """
 
-from collections.abc import Callable, Hashable, Sequence
+from collections.abc import Callable, Collection, Hashable, Sequence
 from itertools import product
 from math import prod
 
@@ -72,9 +72,19 @@ class PassPlanner:
     """Replaces the stages of one launch. Their outputs keep their versions, unless those would not fit."""
 
     def __init__(
-        self, launch: Launch, buffer_bytes: int, allocate_serial: Callable[[], VersionSerial]
+        self,
+        launch: Launch,
+        buffer_bytes: int,
+        allocate_serial: Callable[[], VersionSerial],
+        cached_versions: Collection[Version] = (),
     ) -> None:
-        """An output of up to buffer_bytes is assembled from its passes. A larger one concatenates them."""
+        """An output of up to buffer_bytes is assembled from its passes. A larger one concatenates them.
+
+        So does each of cached_versions.
+        """
+        self.stage_indices: list[int] = []
+        """For each new stage, the index of the stage that it is a part of."""
+        self._cached_versions = cached_versions
         self._launch = launch
         self._buffer_bytes = buffer_bytes
         self._allocate_serial = allocate_serial
@@ -88,26 +98,28 @@ class PassPlanner:
         for index, stage in enumerate(stages):
             if self._joined:
                 stage.operands = tuple(
-                    [Operand(self._replace_joined(item.expression), item.axes) for item in stage.operands]
+                    [Operand(self.replace_joined(item.expression), item.axes) for item in stage.operands]
                 )
             results = self._add_stage(stage, reported.get(index), self._buffer_bytes, stage is stages[-1])
             for output, result in zip(stage.outputs, results, strict=False):
                 if type(result) is Stored and result.version is output.version:
                     continue
-                if len(stage.outputs) * output.version.nbytes <= self._buffer_bytes:
-                    self._assemble_version(output.version, result)
-                else:
+                is_large = len(stage.outputs) * output.version.nbytes > self._buffer_bytes
+                if is_large or output.version in self._cached_versions:
                     self._joined[output.version] = result
-        if self._joined:
+                else:
+                    self._assemble_version(output.version, result)
+            self.stage_indices += [index] * (len(launch.stages) - len(self.stage_indices))
+        if any(version in self._joined for _, value in launch.writes for version in value.versions):
             launch.writes = [
                 (
                     register,
-                    Value(self._replace_joined(value.expression), value.tiles, value.origin, value.views),
+                    Value(self.replace_joined(value.expression), value.tiles, value.origin, value.views),
                 )
                 for register, value in launch.writes
             ]
 
-    def _replace_joined(self, node: Expression) -> Expression:
+    def replace_joined(self, node: Expression) -> Expression:
         return replace_versions(node, self._joined.get)
 
     def _add_stage(
@@ -121,6 +133,7 @@ class PassPlanner:
         """Add stage with buffers of at most budget bytes, and return its outputs."""
         shared = find_shared_reads(stage)
         can_regroup = stage.per_tile or is_buffer or stage is self._launch.regrouped_stage
+        can_regroup |= any(output.version in self._cached_versions for output in stage.outputs)
         boxes, inner_budget = self._plan_boxes(stage, shared, budget, can_regroup)
         if not boxes:
             return self._append_stage(stage, reported, is_buffer)

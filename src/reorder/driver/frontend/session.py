@@ -64,6 +64,9 @@ STATISTIC_NAMES = (
     "tasks_reused",
     "tasks_recomputed",
     "tasks_stolen",
+    "bytes_cached",
+    "cache_hits",
+    "cache_evictions",
 )
 RUNAHEAD_OFF_STATISTICS = {
     "runahead_state": "off",

@@ -1,0 +1,106 @@
+"""Keeps the versions of cached results on the nodes, without a backup, until their storage is needed.
+
+No register and no cut refers to them, and the front end plans as if they took no storage. An entry that reads
+or fills the cache also has a plan that does neither, so any of them may be freed between two dispatches.
+See journal/result-cache.md.
+"""
+
+from collections import Counter
+from collections.abc import Iterable
+
+from reorder.driver.core.limits import Limits
+from reorder.driver.core.versions import VersionTable
+from reorder.driver.core.window import Window
+from reorder.driver.entry import CachedResult, CachePlan, Entry
+from reorder.protocol.messages import TaskProperties
+from reorder.protocol.version import Version
+
+WORKING_BYTES_FACTOR = 2
+"""A byte that a launch allocates reserves this many: for its backup, or for the transfers of a shuffle."""
+
+
+class CachedVersions:
+    def __init__(self, versions: VersionTable, statistics: Counter[str]) -> None:
+        self._versions = versions
+        self._statistics = statistics
+        self._results: dict[CachedResult, None] = {}
+        """From their first dispatch on, least recently used first."""
+
+    def count_bytes(self) -> int:
+        """Any thread may call this."""
+        return sum([result.nbytes for result in list(self._results) if result.is_on_nodes])
+
+    def prepare_dispatch(self, entry: Entry, window: Window, limits: Limits, stored_bytes: int) -> bool:
+        """Select the plan of entry, and evict what it has no room for. Return False if it has to wait."""
+        if not self._results and entry.cache_plan is None:
+            return True
+        self._results = {result: None for result in self._results if result.is_on_nodes}
+        factor = max(WORKING_BYTES_FACTOR, limits.replica_count)
+        max_bytes = limits.replica_count * (limits.capacity_bytes - stored_bytes)
+        if plan := entry.cache_plan:
+            # A replay may have to reproduce the digest of the ordinary plan.
+            is_usable = entry.retired_digest is None and all(result.is_on_nodes for result in plan.reads)
+            needed_bytes = factor * plan.load.nbytes + _sum_bytes(plan.results)
+            self._select_plan(entry, plan if is_usable and needed_bytes <= max_bytes else None)
+        own = entry.cache_plan.results if entry.cache_plan else []
+        max_bytes -= factor * (window.dispatched_bytes + entry.load.nbytes)
+        if _sum_bytes({*self._results, *own}) > max_bytes:
+            older = (*window.complete, *window.running)
+            kept = {
+                *own,
+                *(result for item in older if item.cache_plan for result in item.cache_plan.results),
+            }
+            if _sum_bytes(kept) > max(0, max_bytes):
+                return False
+            for result in [result for result in self._results if result not in kept]:
+                if _sum_bytes({*self._results, *own}) > max_bytes:
+                    self._free_result(result)
+                    self._statistics["cache_evictions"] += 1
+            window.dispatcher.send_frees(self._versions.take_freed())
+        for result in own:
+            self._results.pop(result, None)
+            self._results[result] = None
+        return True
+
+    def _select_plan(self, entry: Entry, plan: CachePlan | None) -> None:
+        """Give entry the records of plan. With None, it has its ordinary plan from now on."""
+        assert entry.cache_plan is not None
+        uses_cache = entry.records is entry.cache_plan.records
+        if plan is not None and not uses_cache:
+            plan.ordinary_records, plan.ordinary_load = entry.records, entry.load
+            entry.records, entry.load = plan.records, plan.load
+            # The two plans have different digests, so the program must not see it before its commit.
+            entry.properties |= TaskProperties.IRREPRODUCIBLE
+            self._statistics["cache_hits"] += len(plan.reads)
+        elif plan is None and uses_cache:
+            entry.records, entry.load = entry.cache_plan.ordinary_records, entry.cache_plan.ordinary_load
+            for version in entry.get_kept_versions():
+                self._versions.free_version(version)
+            entry.kept_outputs = {}
+        entry.cache_plan = plan
+
+    def handle_full_storage(self, entry: Entry, window: Window) -> None:
+        """A task of the oldest entry has found no storage. Empty the cache, and run entry again."""
+        window.requeue_entries()
+        if entry.cache_plan is not None:
+            self._select_plan(entry, None)
+        self.free_results()
+
+    def release_owner(self, version: Version) -> None:
+        """version is dead, and so is every expression that contains it."""
+        for result in [result for result in self._results if version in result.owners]:
+            self._free_result(result)
+
+    def free_results(self) -> None:
+        """No entry may be dispatched."""
+        for result in list(self._results):
+            self._free_result(result)
+
+    def _free_result(self, result: CachedResult) -> None:
+        del self._results[result]
+        for version in result.versions:
+            self._versions.free_version(version)
+
+
+def _sum_bytes(results: Iterable[CachedResult]) -> int:
+    return sum([result.nbytes for result in results])

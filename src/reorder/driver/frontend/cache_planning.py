@@ -1,0 +1,302 @@
+"""Plans the variant of a launch that reads unstored results from the cache, and that adds them to it.
+
+The launch keeps its ordinary plan, and the I/O thread selects one of the two at each dispatch.
+See journal/result-cache.md.
+"""
+
+from bisect import bisect_right
+from collections.abc import Callable, Hashable, Iterator, Sequence
+from math import prod
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from reorder.driver.core.cached_versions import WORKING_BYTES_FACTOR
+from reorder.driver.entry import CachedResult
+from reorder.driver.frontend.passes import PassPlanner, count_shared_bytes, find_shared_reads
+from reorder.driver.launch import Launch
+from reorder.primitives.buffers import make_region_view, plan_buffer_loop
+from reorder.primitives.expressions import (
+    Blockwise,
+    Concatenate,
+    Expression,
+    Source,
+    Stored,
+    get_read_grid,
+    get_structure_key,
+    get_versions,
+    has_source,
+    is_kernel,
+    iterate_nodes,
+)
+from reorder.primitives.planning import get_output_blocks
+from reorder.primitives.recomputation import get_digest_version, get_recorded_serial, is_recomputed
+from reorder.primitives.shared_reads import get_loop_box
+from reorder.primitives.stage import Axes, Loop, Operand, Output, Stage, make_identity_axes
+from reorder.protocol.grid import encode_chunks, get_bounds, get_region_shape, make_full_region, replace_range
+from reorder.protocol.identifiers import VersionSerial
+from reorder.protocol.version import Version, encode_dtype
+
+MIN_CACHED_FRACTION = 1 / 3
+"""Of a result. A smaller part would take all free storage, and save little of a consumer's time."""
+
+MIN_BUFFER_FRACTION = 1 / 3
+"""Of the ordinary buffers. A whole cached result leaves this much, and so at most triples the passes."""
+
+
+class CacheItem(NamedTuple):
+    node: Expression
+    values: Expression
+    """Of node, or of a leading part of one of its axes. It reads only the versions of result."""
+    result: CachedResult
+
+    def get_replacement(self, node: Expression) -> Expression:
+        """Return an expression with the value of node, which equals self.node."""
+        if self.values.shape == node.shape:
+            return self.values
+        axis = next(axis for axis, length in enumerate(node.shape) if length != self.values.shape[axis])
+        start, stop = self.values.shape[axis], node.shape[axis]
+        remainder = make_region_view(node, replace_range(make_full_region(node.shape), axis, start, stop))
+        lengths = encode_chunks([start, stop - start])
+        return Concatenate(node.shape, encode_dtype(node.dtype), (self.values, remainder), axis, lengths)
+
+    def get_original(self) -> Expression:
+        """Return an expression with the value of self.values that does not read the cache."""
+        return make_region_view(self.node, make_full_region(self.values.shape))
+
+
+def get_cache_key(node: Expression) -> Hashable:
+    """Return a key that only expressions with the values of node have, for as long as node is alive."""
+    if type(node) is Blockwise and (digests := get_digest_version(node)):
+        return digests, node.output_index
+    # A file that was opened again may have changed.
+    payload_ids = tuple([id(item.source) for item in iterate_nodes(node) if type(item) is Source])
+    return get_structure_key(node), payload_ids
+
+
+def get_owners(node: Expression) -> set[Version]:
+    """Return versions that every expression with the key of node keeps alive."""
+    return {digests} if (digests := get_digest_version(node)) else set(get_versions(node))
+
+
+def count_node_bytes(node: Expression) -> int:
+    return prod(node.shape) * node.dtype.itemsize
+
+
+class StorageBudget(NamedTuple):
+    cache_bytes: int
+    """For cached results and buffers, which have no backup."""
+    buffer_bytes: int
+    """What the ordinary plan may use for buffers."""
+    min_node_bytes: int
+    """A smaller expression would have been stored at its line if that paid, unless it is recomputed."""
+
+
+class CachePlanner:
+    """Rewrites the stages of launch, which is a copy that has not been divided into passes."""
+
+    def __init__(
+        self,
+        launch: Launch,
+        items: dict[Hashable, CacheItem],
+        budget: StorageBudget,
+        allocate_serial: Callable[[], VersionSerial],
+    ) -> None:
+        self._launch = launch
+        self._items = dict(items)
+        self._budget = budget
+        self._allocate_serial = allocate_serial
+        self._originals: dict[int, Expression] = {}
+        """By the id of a node some of whose descendants have been replaced."""
+        self._rewritten: list[Expression] = []
+        """Keeps those ids unique."""
+        self.reads: list[CacheItem] = []
+        self.fills: list[CacheItem] = []
+        self.stage_indices: list[int] = []
+        """For each stage of the result, the index of the stage of the unplanned launch that it serves."""
+
+    def _get_free_bytes(self) -> int:
+        return self._budget.cache_bytes - sum(item.result.nbytes for item in (*self.reads, *self.fills))
+
+    def rewrite_launch(self) -> bool:
+        """Return whether the launch uses the cache, and still writes the same versions."""
+        launch, indices = self._launch, list[int]()
+        stages, reported, writes = launch.stages, launch.reported_operands, launch.writes
+        launch.stages, launch.reported_operands = [], {}
+        for index, stage in enumerate(stages):
+            self._add_stage(stage, reported.get(index))
+            indices += [index] * (len(launch.stages) - len(indices))
+        if not (self.reads or self.fills) or self._get_free_bytes() < 0:
+            return False
+        cached_versions = {version for item in self.fills for version in item.result.versions}
+        buffer_bytes = min(self._budget.buffer_bytes, self._get_free_bytes() // WORKING_BYTES_FACTOR)
+        if buffer_bytes < int(MIN_BUFFER_FRACTION * self._count_buffer_bytes(launch.stages)) - 1:
+            return False
+        planner = PassPlanner(launch, buffer_bytes, self._allocate_serial, cached_versions)
+        planner.rewrite_launch()
+        self.stage_indices = [indices[index] for index in planner.stage_indices]
+        self.fills = [item._replace(values=planner.replace_joined(item.values)) for item in self.fills]
+        for item in self.fills:
+            item.result.versions = get_versions(item.values)
+        return launch.writes is writes
+
+    def _count_buffer_bytes(self, stages: Sequence[Stage]) -> int:
+        return min(self._budget.buffer_bytes, max(count_shared_bytes([stage]) for stage in stages))
+
+    def _add_stage(self, original: Stage, reported: tuple[Operand, ...] | None) -> None:
+        stage = self._read_cache(original)
+        if stage.digested:
+            stage = self._add_value_outputs(stage)
+        # A writer is usually the last consumer.
+        if not self._launch.properties.stages_files:
+            for node in self._find_candidates(stage):
+                stage = self._fill_cache(stage, node)
+        self._append_stage(stage, reported or original.operands)
+        if original is self._launch.regrouped_stage:
+            self._launch.regrouped_stage = stage
+
+    def _append_stage(self, stage: Stage, reported: tuple[Operand, ...]) -> None:
+        self._launch.reported_operands[len(self._launch.stages)] = reported
+        self._launch.stages.append(stage)
+
+    # Reading
+
+    def _read_cache(self, stage: Stage) -> Stage:
+        """A file is replaced only where stage would buffer it. Other readers report a change of it."""
+        is_buffered = bool(find_shared_reads(stage).nodes)
+        shapes = {item.node.shape for item in self._items.values()}
+
+        def find_item(node: Expression) -> CacheItem | None:
+            if node.shape not in shapes or not (is_buffered or is_kernel(node)):
+                return None
+            item = self._items.get(get_cache_key(node))
+            if item is not None and all(item.result is not other.result for other in self.reads + self.fills):
+                self.reads.append(item)
+            return item
+
+        return self._replace_operands(stage, find_item)
+
+    def _replace_operands(self, stage: Stage, find_item: Callable[[Expression], CacheItem | None]) -> Stage:
+        def replace_node(node: Expression) -> Expression:
+            if not has_source(node):
+                return node
+            original = self._originals.get(id(node), node)
+            if (item := find_item(original)) is not None and item.values.shape == node.shape:
+                return item.values
+            if (children := tuple(map(replace_node, node.get_children()))) != node.get_children():
+                self._rewritten.append(node := node.replace_children(children))
+                self._originals[id(node)] = original
+            return node if item is None else item.get_replacement(node)
+
+        operands = [Operand(replace_node(item.expression), item.axes) for item in stage.operands]
+        return replace(stage, operands=tuple(operands))
+
+    # Filling
+
+    def _add_value_outputs(self, stage: Stage) -> Stage:
+        """Let a stage that keeps digests also write its results, if they all fit."""
+        assert stage.digested
+        digests = stage.outputs[0].version
+        nodes = {
+            node.output_index: node
+            for _, value in self._launch.writes
+            if type(node := value.expression) is Blockwise and get_digest_version(node) is digests
+        }
+        reserved_bytes = WORKING_BYTES_FACTOR * MIN_BUFFER_FRACTION * self._count_buffer_bytes([stage])
+        nbytes = sum(map(count_node_bytes, nodes.values()))
+        if len(nodes) < len(stage.digested) or nbytes + reserved_bytes > self._get_free_bytes():
+            return stage
+        outputs = [
+            self._add_item(nodes[index], nodes[index], stage.loop, output.axes)
+            for index, output in enumerate(stage.digested)
+        ]
+        return replace(stage, outputs=(*stage.outputs, *outputs))
+
+    def _add_item(self, node: Expression, values: Expression, loop: Loop, axes: Axes) -> Output:
+        """Return the output of loop that caches values, which is node or a leading part of it."""
+        blocks = get_output_blocks(loop, axes, values.shape)
+        version = Version(self._allocate_serial(), encode_dtype(node.dtype), blocks, loop.placement)
+        item = CacheItem(node, Stored(version), CachedResult([version], version.nbytes, get_owners(node)))
+        self.fills.append(item)
+        self._items[get_cache_key(node)] = item
+        return Output(version, axes)
+
+    def _find_candidates(self, stage: Stage) -> list[Expression]:
+        """Return the outermost recomputed results and buffered expressions that stage reads whole."""
+        shared, candidates = find_shared_reads(stage), {}
+        result_bytes = sum(output.version.nbytes for output in stage.outputs[: 1 if stage.digested else None])
+        for node in _iterate_covered_nodes(
+            stage, lambda item: is_recomputed(item) or shared.is_selected(item)
+        ):
+            nbytes = count_node_bytes(node)
+            min_bytes = (
+                result_bytes if is_recomputed(node) else max(result_bytes, self._budget.min_node_bytes)
+            )
+            if nbytes > min_bytes and _has_stable_key(self._originals.get(id(node), node)):
+                candidates[get_cache_key(self._originals.get(id(node), node))] = node
+        return [node for key, node in candidates.items() if key not in self._items]
+
+    def _fill_cache(self, stage: Stage, node: Expression) -> Stage:
+        """Add a stage that caches as much of node as fits, and return stage with operands that read it."""
+        fill = self._plan_fill(node, stage)
+        buffer_bytes = WORKING_BYTES_FACTOR * self._count_buffer_bytes([fill])
+        other_nodes = [item for item in find_shared_reads(stage).nodes.values() if item.shape != node.shape]
+        buffer_bytes += WORKING_BYTES_FACTOR * min(
+            self._budget.buffer_bytes, sum(map(count_node_bytes, other_nodes))
+        )
+        if count_node_bytes(node) + MIN_BUFFER_FRACTION * buffer_bytes > self._get_free_bytes():
+            fraction = (self._get_free_bytes() - buffer_bytes) / count_node_bytes(node)
+            if not is_recomputed(node) or (part := _select_leading_part(node, fraction)) is None:
+                return stage
+            fill = self._plan_fill(part, stage)
+        original, (operand,) = self._originals.get(id(node), node), fill.operands
+        fill.outputs = (self._add_item(original, operand.expression, fill.loop, operand.axes),)
+        item, key = self.fills[-1], get_cache_key(original)
+        self._append_stage(fill, (Operand(item.get_original(), operand.axes),))
+        return self._replace_operands(
+            stage, lambda other: item if other.shape == node.shape and get_cache_key(other) == key else None
+        )
+
+    def _plan_fill(self, values: Expression, consumer: Stage) -> Stage:
+        launch = self._launch
+        loop = plan_buffer_loop(
+            launch.session.cluster_shape, values, consumer.loop.tiles, launch.origin.launch_index
+        )
+        return Stage(loop, (Operand(values, make_identity_axes(len(values.shape))),), ())
+
+
+def _has_stable_key(node: Expression) -> bool:
+    """Return whether later launches can find node, and would compute the same values or raise."""
+    return (type(node) is Blockwise and node.call.is_verified) or all(
+        item.is_verified if type(item) is Source else get_recorded_serial(item) is None
+        for item in iterate_nodes(node)
+    )
+
+
+def _iterate_covered_nodes(stage: Stage, is_candidate: Callable[[Expression], bool]) -> Iterator[Expression]:
+    """Yield the outermost candidates of which stage reads every element."""
+    box = get_loop_box(stage.loop)
+    stack = [(item.expression, item.get_region(stage.loop, box)) for item in stage.operands]
+    while stack:
+        node, region = stack.pop()
+        if get_region_shape(region) != node.shape or not has_source(node):
+            continue
+        if is_candidate(node):
+            yield node
+            continue
+        # The region of a sparse selection is a bounding box.
+        stack += [
+            (child, part)
+            for child, part in node.get_child_regions(region)
+            if is_kernel(node) or prod(child.shape) <= prod(node.shape)
+        ]
+
+
+def _select_leading_part(node: Expression, max_fraction: float) -> Expression | None:
+    """Return at most max_fraction of node, in whole cells of its first axis that has several."""
+    for axis, bounds in enumerate(map(get_bounds, get_read_grid(node))):
+        if len(bounds) > 2:
+            length = bounds[max(0, bisect_right(bounds, max_fraction * bounds[-1]) - 1)]
+            region = replace_range(make_full_region(node.shape), axis, 0, length)
+            return make_region_view(node, region) if length >= MIN_CACHED_FRACTION * bounds[-1] else None
+    return None

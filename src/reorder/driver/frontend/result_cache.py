@@ -1,0 +1,164 @@
+"""Finds the cached blocks of results that are not stored, and gives a launch the plan that uses them.
+
+driver.core.cached_versions decides how long they stay on the nodes.
+"""
+
+from collections.abc import Hashable, Sequence
+from copy import copy
+from typing import Protocol
+
+from msgspec.structs import replace
+
+from reorder.driver.call_site import CallerState
+from reorder.driver.core.cached_versions import WORKING_BYTES_FACTOR
+from reorder.driver.entry import CachePlan, Load
+from reorder.driver.frontend.batch import make_log_record
+from reorder.driver.frontend.cache_planning import (
+    CacheItem,
+    CachePlanner,
+    StorageBudget,
+    get_cache_key,
+    get_owners,
+)
+from reorder.driver.frontend.submission import LaunchQueue
+from reorder.driver.launch import Launch
+from reorder.primitives.expressions import Blockwise, Expression, has_source, iterate_nodes
+from reorder.primitives.recomputation import get_recorded_serial, is_recomputed
+from reorder.primitives.stage import Stage, count_peak_bytes
+from reorder.protocol.cluster import View
+from reorder.protocol.grid import split_region
+from reorder.protocol.identifiers import VersionSerial
+
+USABLE_FRACTION = 0.98
+"""Of the free storage. The rest is for the small results that follow, which would evict a full cache."""
+
+WORKING_SET_FACTOR = 3
+"""Operations on a stored array store their results too, so it must leave room for them."""
+
+
+class CachingSession(Protocol):
+    """The part of a session that a ResultCache uses."""
+
+    queue: LaunchQueue
+
+    def get_free_bytes(self) -> int: ...
+
+    def allocate_temporary_serial(self) -> VersionSerial: ...
+
+
+def copy_launch(launch: Launch) -> Launch:
+    """Return a launch with the same results, whose stages can be rewritten separately."""
+    result = copy(launch)
+    result.stages = [replace(stage) for stage in launch.stages]
+    pairs = zip(launch.stages, result.stages, strict=True)
+    result.regrouped_stage = next((new for old, new in pairs if old is launch.regrouped_stage), None)
+    result.properties = launch.properties._replace(is_fallible=True)
+    return result
+
+
+class ResultCache:
+    def __init__(self, session: CachingSession) -> None:
+        self._session = session
+        self._items: dict[Hashable, CacheItem] = {}
+        self._forwarded_items: list[CacheItem] = []
+        """Filled by the last forwarded pass. They have a key once their launches have adopted its digests."""
+
+    def is_relevant(self, launch: Launch, shared_bytes: int) -> bool:
+        """Return whether launch may read or fill the cache. Its tasks share reads of shared_bytes."""
+        if launch.properties.has_side_effects:
+            return False
+        shapes = {item.node.shape for item in self._items.values() if item.result.is_on_nodes}
+        channel = self._session.queue.channel
+        return (
+            WORKING_SET_FACTOR * shared_bytes > channel.limits.capacity_bytes - channel.stored_bytes
+            or any(
+                stage.digested
+                or any(
+                    is_recomputed(node) or (node.shape in shapes and has_source(node))
+                    for operand in stage.operands
+                    for node in iterate_nodes(operand.expression)
+                )
+                for stage in launch.stages
+            )
+        )
+
+    def plan_launch(
+        self, launch: Launch, caller: CallerState, buffer_bytes: int, stage_indices: Sequence[int]
+    ) -> CachePlan | None:
+        """Return the plan that uses the cache, if there is one. launch is from copy_launch, and is changed.
+
+        buffer_bytes and stage_indices are those of the PassPlanner of the ordinary plan.
+        """
+        session, queue = self._session, self._session.queue
+        self._items = {key: item for key, item in self._items.items() if item.result.is_on_nodes}
+        replica_count, free_bytes = queue.channel.limits.replica_count, session.get_free_bytes()
+        cache_bytes = int(USABLE_FRACTION * replica_count * free_bytes)
+        cache_bytes -= max(WORKING_BYTES_FACTOR, replica_count) * count_peak_bytes(launch.stages)
+        budget = StorageBudget(cache_bytes, buffer_bytes, free_bytes // WORKING_SET_FACTOR)
+        planner = CachePlanner(launch, self._items, budget, session.allocate_temporary_serial)
+        if not planner.rewrite_launch():
+            return None
+        record, items = make_log_record(launch, caller), [*planner.reads, *planner.fills]
+        nbytes = _count_working_bytes(launch.stages, planner.fills)
+        if view := queue.channel.view:
+            nbytes += _count_copied_bytes(view, launch.stages, items) // WORKING_BYTES_FACTOR
+        ends = {index: end for end, index in enumerate(stage_indices, 1)}
+        self._add_items(planner.fills)
+        return CachePlan(
+            list(record.stages),
+            Load(1, record.load.tasks, nbytes),
+            [item.result for item in planner.reads],
+            [item.result for item in planner.fills],
+            {item.values: item.get_original() for item in planner.reads},
+            [ends[index] for index in planner.stage_indices],
+        )
+
+    def _add_items(self, items: Sequence[CacheItem]) -> None:
+        self._forwarded_items = [item for item in items if get_recorded_serial(item.node) is not None]
+        self._items.update(
+            (get_cache_key(item.node), item) for item in items if get_recorded_serial(item.node) is None
+        )
+
+    def take_forwarded_items(self) -> list[CacheItem]:
+        items, self._forwarded_items = self._forwarded_items, []
+        return items
+
+    def adopt_items(self, items: Sequence[CacheItem], results: Sequence[Expression]) -> None:
+        """Give items, which a forwarded pass has filled, to the results of the launch that it has run."""
+        for item in items:
+            assert type(item.node) is Blockwise
+            node = results[item.node.output_index]
+            item.result.owners = get_owners(node)
+            self._items[get_cache_key(node)] = item._replace(node=node)
+
+
+def _count_working_bytes(stages: Sequence[Stage], fills: Sequence[CacheItem]) -> int:
+    """Return the peak bytes of stages, without what they add to the cache."""
+    cached = {version for item in fills for version in item.result.versions}
+    return count_peak_bytes(
+        replace(stage, outputs=tuple([item for item in stage.outputs if item.version not in cached]))
+        for stage in stages
+    )
+
+
+def _count_copied_bytes(view: View, stages: Sequence[Stage], items: Sequence[CacheItem]) -> int:
+    """Estimate the cached bytes that streaming tasks, which hold all of their inputs, copy between hosts."""
+    cached = {version for item in items for version in item.result.versions}
+    executor_count = sum(member.executor_count for member in view.members)
+
+    def get_domain(shard: int) -> object:
+        holders = view.shards[shard].holders if shard < len(view.shards) else ()
+        return view.members[holders[0]].memory_domain if holders else None
+
+    def count_stage_bytes(stage: Stage) -> int:
+        placement = stage.loop.placement
+        domain = get_domain(placement.get_shard(block := placement.block_count // 2))
+        return min(executor_count, placement.block_count) * sum(
+            version.get_region_nbytes(part)
+            for version, region in set(stage.get_block_reads(block))
+            if version in cached
+            for index, part in split_region(version.blocks, region)
+            if get_domain(version.placement.get_shard(index)) != domain
+        )
+
+    return max((count_stage_bytes(stage) for stage in stages if stage.lazy_operands), default=0)
