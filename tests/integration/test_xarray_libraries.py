@@ -83,6 +83,17 @@ def test_interpolation_at_the_known_coordinates_is_exact():
     xr.testing.assert_identical(local.chunk(x=20).interp(x=local.x.values).compute(), local)
 
 
+@pytest.mark.parametrize("chunk_size", [20, -1])
+def test_interpolation_between_equal_values_is_exact(chunk_size):
+    """xclim counts the values above a percentile that it interpolates from 365 to 366 days."""
+    local = xr.DataArray(
+        np.tile(make_values((4,)), (50, 1)), {"x": np.linspace(1, 51, 50), "y": np.arange(4)}
+    )
+    targets = np.arange(53)
+    actual = local.chunk(x=chunk_size).interp(x=targets).compute()
+    xr.testing.assert_identical(actual, local.interp(x=targets))
+
+
 def make_temperature(calendar="standard"):
     times = xr.date_range("2001", periods=730, calendar=calendar, use_cftime=calendar != "standard")
     coordinates = {"time": times, "lat": np.arange(4.0), "lon": np.arange(6.0)}

@@ -132,8 +132,11 @@ def _blend_neighbors(
 ) -> Any:
     """Unlike the form with a slope, this is exact at the known coordinates and keeps an infinite neighbor."""
     with np.errstate(invalid="ignore"):
-        result = high * high_weights
+        result = np.asarray(high * high_weights)
         result += low * low_weights
+    # The rounded products of equal neighbors need not add up to their value. NaN weights mean out of range.
+    if (is_constant := low == high).any():
+        np.copyto(result, low, where=is_constant & (result == result))
     return result
 
 
