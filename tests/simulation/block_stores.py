@@ -4,6 +4,7 @@ Memory is recycled and poisoned, so a stale lease or an early release yields wro
 cluster shares one StorageRegistry, which also checks that all copies of a key are equal.
 """
 
+from functools import cache
 from itertools import count
 
 from reorder.protocol.messages import Location
@@ -26,6 +27,8 @@ class StorageRegistry:
     def __init__(self, scheduler):
         self.random = scheduler.random
         self.numbers = count(1)
+        self.array_owners = {}
+        """The SimulatedBulk of each driver that has leased an array, by access key."""
         self.stores = {}
         """By arena token, including the stores of dead nodes."""
         self.segments = {}
@@ -198,6 +201,17 @@ class SimulatedStore:
             self._post_callback(lambda: callback(self._registry.read_segment(buffer.location.path)))
         else:
             callback(self.get_memory(buffer))
+
+    def start_job(self, function, buffers, callback):
+        @cache
+        def run_job():
+            return function([self.get_memory(buffer) for buffer in buffers])
+
+        def finish_job():
+            self._post_callback(callback, run_job())
+
+        self._post_callback(finish_job)
+        return run_job
 
     def copy_from(self, location, epoch, buffer, callback):
         def finish_copy():

@@ -18,13 +18,15 @@ MAX_PAUSE_SECONDS = 0.5
 
 class SimulatedBulk:
     def __init__(self, cluster, shell, store=None):
-        self.access_key = str(store and store.token).encode()
+        self.access_key = str(store.token if store else shell.process.name).encode()
+        self.arrays = []
         self.open_reads = {}
         """Whether each has been cancelled."""
         self._cluster = cluster
         self._scheduler = cluster.scheduler
         self._random = cluster.scheduler.random
         self._shell = shell
+        self.process = shell.process
         self._store = store
         self.failure_probability = self._random.choice(FAILURE_PROBABILITIES)
 
@@ -35,18 +37,24 @@ class SimulatedBulk:
             delay += self._random.uniform(0, MAX_PAUSE_SECONDS)
         self._scheduler.call_later(delay, self._run_read, read, self._scheduler.now + delay + LINK_TIMEOUT)
 
+    def lease_array(self, values):
+        self._cluster.storage.array_owners[self.access_key] = self
+        self.arrays.append(values)
+        return Location("", 0, values.nbytes, len(self.arrays) - 1)
+
     def cancel_read(self, read):
         if read in self.open_reads:
             self.open_reads[read] = True
 
     def _run_read(self, read, deadline):
-        process, owner = self._shell.process, self._cluster.storage.stores[int(read.access_key)]
+        process, storage = self.process, self._cluster.storage
+        owner = storage.array_owners.get(read.access_key) or storage.stores[int(read.access_key)]
         if not process.is_alive:
             return
         is_silent = owner.process.is_paused or owner.process.is_silent
         data = error = None
-        members = self._shell.machine.view.members
-        if not any(member.address == read.peer for member in members):
+        view = self._shell.machine.view
+        if read.peer not in (view.driver, *(member.address for member in view.members)):
             error = ConnectionAbortedError()  # As BulkClient.disconnect does at a new view.
         elif is_silent or not self._cluster.network.can_dial(process.name, read.peer):
             if self._scheduler.now < deadline and not self.open_reads[read]:
@@ -66,7 +74,9 @@ class SimulatedBulk:
     def _read_source(self, owner, source):
         if not owner.process.is_alive:
             return None
-        if source.location.is_segment:
+        if isinstance(owner, SimulatedBulk):
+            memory = owner.arrays[source.location.token].tobytes()
+        elif source.location.is_segment:
             memory = self._cluster.storage.read_segment(source.location.path)
         else:
             memory = owner.slots[source.location.offset] if owner.epoch == source.epoch else None

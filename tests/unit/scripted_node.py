@@ -1,6 +1,7 @@
 """A scheduler and its transfer layer on a real store. The test supplies every event and the time."""
 
 from contextlib import chdir
+from functools import cache
 from math import inf
 
 import numpy as np
@@ -75,6 +76,9 @@ class ScriptedNode:
 
     def __init__(self, store, index=0, executor_count=1, memory_bytes=1 << 20, names="ab"):
         self.store, self.index = store, index
+        self.jobs, store.start_job = [], self._queue_job
+        """advance finishes them, unless holds_jobs is set."""
+        self.holds_jobs = False
         self.members = tuple(
             Member(name, 0, name, name, name, executor_count, memory_bytes, 0, ()) for name in names
         )
@@ -100,6 +104,11 @@ class ScriptedNode:
 
     def cancel_read(self, read):
         self.cancelled_reads.append(read)
+
+    def _queue_job(self, function, buffers, callback):
+        run_job = cache(lambda: function([self.store.get_memory(buffer) for buffer in buffers]))
+        self.jobs.append(lambda: callback(run_job()))
+        return run_job
 
     def begin_epoch(self, driver="driver", holders=(0, 1)):
         if self.context is not None:
@@ -142,12 +151,14 @@ class ScriptedNode:
         self.advance()
 
     def advance(self):
+        while self.jobs and not self.holds_jobs:
+            self.jobs.pop(0)()
         for event in self.transfers.advance():
             if isinstance(event, InputResolved):
                 self._perform_actions(self.scheduler.handle_event(event))
         self._perform_actions(self.scheduler.advance(self.now))
         self.scheduler.result_receiver.request_results()
-        if self.transfers.events:
+        if self.transfers.events or (self.jobs and not self.holds_jobs):
             self.advance()
 
     def pass_time(self, seconds, *current_tiles):

@@ -262,6 +262,23 @@ def test_running_tile_survives_an_epoch(node):
     assert (calls, node.read_block(output)) == (VALUES.tolist(), EXPECTED)
 
 
+def test_tiles_that_a_job_is_still_copying_survive_an_epoch(node):
+    source = node.add_version(1, VALUES, (8,))
+    output = start_launch(node, 1, source, 2)
+    node.split_first_task()
+    node.holds_jobs = True
+    node.finish_all_tasks()
+    assert node.jobs
+    assert (output.id, 0) not in node.store
+    node.begin_epoch()
+    late_callbacks, node.jobs, node.holds_jobs = node.jobs, [], False
+    output = start_launch(node, 1, source, 3, serial=2)
+    node.finish_all_tasks()
+    for callback in late_callbacks:
+        callback()
+    assert (calls, node.read_block(output)) == (VALUES.tolist(), EXPECTED)
+
+
 @pytest.mark.parametrize("is_replayed", [False, True])
 def test_task_of_an_earlier_epoch_is_killed_if_no_replay_needs_it(node, is_replayed):
     source = node.add_version(1, VALUES, (8,))

@@ -8,16 +8,21 @@ from collections import deque
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from math import prod
-from typing import Protocol
+from typing import Any, Protocol
 
 from msgspec import Struct
+from numpy.typing import NDArray
 
 from reorder.protocol.cluster import Member
 from reorder.protocol.grid import Region, get_region_shape
-from reorder.protocol.identifiers import Epoch, RequestId
+from reorder.protocol.identifiers import Epoch, RequestId, SequenceNumber
 from reorder.protocol.messages import Lease, Location, Message, make_pull
-from reorder.protocol.version import Version
+from reorder.protocol.version import BlockKey, Version
 
+MAX_REMOTE_INLINE_BYTES = 1 << 16
+"""Up to this size, bytes travel in a message. A lease costs another round trip and a data connection."""
+MAX_READ_ATTEMPTS = 5
+"""For bytes that have only one source. After the last attempt, a new epoch replays their launch."""
 MAX_STALL_COUNT = 2
 """Of a part's first source. A stall takes a whole timeout, whereas a dead transfer process shows at once."""
 
@@ -37,6 +42,10 @@ class LeasedRegion(Struct, frozen=True, array_like=True, gc=False):
         pull = make_pull(lease.epoch, lease.request_id, version, block, region)
         return cls(lease.epoch, lease.location, pull.block_shape, pull.itemsize, pull.region)
 
+    @classmethod
+    def from_buffer(cls, epoch: Epoch, location: Location) -> "LeasedRegion":
+        return cls(epoch, location, (location.nbytes,), 1, ((0, location.nbytes),))
+
     @property
     def nbytes(self) -> int:
         return prod(get_region_shape(self.region)) * self.itemsize
@@ -53,6 +62,24 @@ class BufferLease(Struct, frozen=True, array_like=True):
 
 class ReleaseBuffers(Message):
     request_id: RequestId
+
+
+class Upload(Message):
+    """A block that the driver supplies for the launch with this sequence number."""
+
+    sequence: SequenceNumber
+    key: BlockKey
+    source: LeasedRegion | bytes
+    """A small block is given as its bytes."""
+    access_key: bytes = b""
+
+
+class ConnectionRequest(Struct, tag=True, array_like=True):
+    """Asks the driver, which does not listen, to dial service at the sender and to serve its leases there."""
+
+    service: str
+    follows_failure: bool
+    """The previous connection has stalled, so the driver should look for another route."""
 
 
 @dataclass(eq=False, slots=True)
@@ -80,6 +107,11 @@ class BulkNetwork(Protocol):
 
     def cancel_read(self, read: BulkRead) -> None:
         """End read soon. Its target must stay allocated until on_end."""
+
+
+class DriverBulkNetwork(BulkNetwork, Protocol):
+    def lease_array(self, values: NDArray[Any]) -> Location:
+        """Let peers read values, in C order, for as long as the caller keeps it. It must not change."""
 
 
 class RetrySources:

@@ -43,3 +43,8 @@ class FragmentAssembler:
             memory[offset : offset + len(data)] = data
         self.missing_bytes -= len(data)
         return not self.missing_bytes
+
+
+def copy_bytes(target: memoryview, source: bytes | memoryview) -> None:
+    """Unlike an assignment to target, this releases the GIL."""
+    np.copyto(np.frombuffer(target, np.uint8), np.frombuffer(source, np.uint8))

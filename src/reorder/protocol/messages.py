@@ -67,6 +67,17 @@ class TaskOutput(Struct, frozen=True, array_like=True):
     """A str, or on RESULT_CHANNEL also bytes. msgspec cannot decode a union of the two."""
 
 
+class ResultLease(Struct, frozen=True, array_like=True):
+    """Replaces a large TaskOutput on RESULT_CHANNEL. The driver reads it, and then sends ReleaseBuffers."""
+
+    epoch: Epoch
+    key: TaskKey
+    address: str
+    request_id: RequestId
+    location: Location
+    access_key: bytes
+
+
 class InterruptedTile(Struct, frozen=True, array_like=True):
     """A tile that was running when its whole launch was squashed."""
 
@@ -226,6 +237,7 @@ class Report(Message):
     task_digests: dict[SequenceNumber, bytearray] = field(default_factory=dict)
     """Records of tree.TASK_DIGEST_DTYPE, for the same tasks as summaries."""
     listings: list[BlockListing] = field(default_factory=list)
+    result_leases: list[ResultLease] = field(default_factory=list)
 
 
 class Pull(Message):

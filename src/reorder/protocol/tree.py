@@ -27,6 +27,7 @@ from reorder.protocol.messages import (
     ListBlocks,
     Replicate,
     Report,
+    ResultLease,
     Squash,
     TaskFault,
     TaskKey,
@@ -129,6 +130,7 @@ class RetireTree:
         self.launches = Watermark()
         self.replicas = Watermark()
         self.outputs: list[TaskOutput] = []
+        self.result_leases: list[ResultLease] = []
         self.tile_faults: list[TaskFault] = []
         self.interrupted_tile: InterruptedTile | None = None
         """The longest-running tile that the last Squash has stopped."""
@@ -203,6 +205,7 @@ class RetireTree:
         if report.interrupted_tile is not None:
             self.record_interrupted_tile(report.interrupted_tile)
         self.outputs += report.outputs
+        self.result_leases += report.result_leases
         self.tile_faults += report.tile_faults
         for sequence, summary in report.summaries.items():
             self._add_summary(sequence, summary)
@@ -242,6 +245,7 @@ class RetireTree:
             or tile
             or has_advanced
             or has_results
+            or self.result_leases
             or (includes_progress and (self.summaries or self.statistics))
         ):
             outputs = _remove_repeated_warnings(self.outputs) if self.outputs else []
@@ -249,6 +253,7 @@ class RetireTree:
             report.summaries, report.statistics = self.summaries, dict(self.statistics)
             report.tile_faults, self.tile_faults = self.tile_faults, []
             report.task_digests, self.task_digests = self.task_digests, defaultdict(bytearray)
+            report.result_leases, self.result_leases = self.result_leases, []
             report.listings, self.listings = self.listings, []
             report.interrupted_tile, last.interrupted_tile = tile, self.interrupted_tile
             self._network.send(parent, report)

@@ -4,8 +4,7 @@ from collections.abc import Callable
 from functools import partial
 from itertools import pairwise
 
-import numpy as np
-
+from reorder.protocol.fragments import copy_bytes
 from reorder.protocol.identifiers import Epoch
 from reorder.protocol.messages import Location
 from reorder.storage.arena_mapping import ArenaMapping, PeerArenas
@@ -72,7 +71,7 @@ class Copier:
 
 def _copy_range(source: memoryview, arena: ArenaMapping, target: memoryview, offset: int) -> None:
     arena.prepare_write(offset, len(target))
-    np.copyto(np.frombuffer(target, np.uint8), np.frombuffer(source, np.uint8))  # Releases the GIL.
+    copy_bytes(target, source)
 
 
 def _copy_segment(source: Location, arena: ArenaMapping, target: memoryview, offset: int) -> bool:

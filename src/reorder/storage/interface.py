@@ -1,11 +1,13 @@
 """The block store as a node uses it, so that a simulator can substitute its own."""
 
 from collections.abc import Callable, Iterable
-from typing import Protocol
+from typing import Protocol, TypeVar
 
 from reorder.protocol.identifiers import Epoch, VersionId
 from reorder.protocol.messages import Location
 from reorder.protocol.version import BlockKey
+
+Result = TypeVar("Result")
 
 CACHE_VERSION_ID = VersionId(0)
 """No version has this id. Its keys name blocks that the store discards before it refuses an allocation."""
@@ -79,6 +81,18 @@ class Store(Protocol):
 
     def get_memory(self, buffer: Buffer) -> memoryview:
         """Return the writable bytes of a freshly allocated buffer."""
+
+    def start_job(
+        self,
+        function: Callable[[list[memoryview]], Result],
+        buffers: list[Buffer],
+        callback: Callable[[Result], None],
+    ) -> Callable[[], None]:
+        """Run function on a worker thread, with the writable bytes of freshly allocated buffers.
+
+        Keep buffers pinned until callback, which runs after this method returns, or until the returned
+        function has been called. That blocks until function has run.
+        """
 
     def open_memory(self, buffer: Buffer, callback: Callable[[memoryview | None], None]) -> None:
         """Pass the bytes of a pinned buffer to callback, or None if its segment is corrupt or missing.

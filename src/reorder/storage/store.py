@@ -16,14 +16,10 @@ from reorder.storage.mapping import round_up
 from reorder.storage.persistence import Persistence
 from reorder.storage.segment import SegmentFile, get_segment_disk_bytes, map_segment, scan_segments
 from reorder.storage.table import BlockTable
-from reorder.storage.workers import Scheduler, WorkerPool
+from reorder.storage.workers import Result, Scheduler, WorkerPool
 
 READER_THREAD_COUNT = 4
 COPIER_THREAD_COUNT = 8
-MINIMUM_HUGE_PART_BYTES = 64 << 10
-"""For what the node writes itself. It is a single writer, so even the parts of a shuffle gain."""
-MAXIMUM_HUGE_PART_BYTES = 128 << 20
-"""The request blocks the node's loop, and with it the heartbeats, for up to 1 ms per MiB."""
 
 
 class BlockStore:
@@ -39,9 +35,10 @@ class BlockStore:
         segment_files = scan_segments(self._directory)
         self._readers = WorkerPool("read", READER_THREAD_COUNT, call_soon_threadsafe)
         copiers = WorkerPool("copy", COPIER_THREAD_COUNT, call_soon_threadsafe)
+        self._jobs = WorkerPool("job", COPIER_THREAD_COUNT, call_soon_threadsafe)
         writer = WorkerPool("write", 1, call_soon_threadsafe)
         cleaner = WorkerPool("clean", 1, call_soon_threadsafe)
-        self._pools = [self._readers, copiers, writer, cleaner]
+        self._pools = [self._readers, copiers, self._jobs, writer, cleaner]
         self._overflow = OverflowArena(self._directory, disk_bytes, cleaner)
         self._memory = MemoryArena(memory_bytes)
         self._table = BlockTable(self._memory, self._overflow, disk_bytes, cleaner)
@@ -126,11 +123,22 @@ class BlockStore:
         ]
 
     def get_memory(self, buffer: Buffer) -> memoryview:
-        block = cast(Block, buffer)
-        if block.nbytes <= MAXIMUM_HUGE_PART_BYTES:
-            mapping = block.get_arena().mapping
-            mapping.prepare_write(block.location.offset, block.nbytes, MINIMUM_HUGE_PART_BYTES)
-        return block.get_arena_view()
+        return cast(Block, buffer).get_arena_view()
+
+    def start_job(
+        self,
+        function: Callable[[list[memoryview]], Result],
+        buffers: list[Buffer],
+        callback: Callable[[Result], None],
+    ) -> Callable[[], None]:
+        targets = [(cast(Block, buffer).get_arena().mapping, buffer.location) for buffer in buffers]
+
+        def run_job() -> Result:
+            for mapping, location in targets:
+                mapping.prepare_write(location.offset, location.nbytes)
+            return function([mapping.get_view(location) for mapping, location in targets])
+
+        return self._jobs.submit(run_job, callback)
 
     def open_memory(self, buffer: Buffer, callback: Callable[[memoryview | None], None]) -> None:
         block = cast(Block, buffer)

@@ -24,10 +24,15 @@ class WorkerPool:
         self._call_soon_threadsafe = call_soon_threadsafe
         self.is_closed = False
 
-    def submit(self, function: Callable[[], Result], callback: Callable[[Result], None]) -> None:
-        if not self.is_closed:
-            future = self._executor.submit(function)
-            future.add_done_callback(lambda _: self.schedule(partial(self._deliver, future, callback)))
+    def submit(
+        self, function: Callable[[], Result], callback: Callable[[Result], None]
+    ) -> Callable[[], None]:
+        """Return a function that blocks until function has run."""
+        if self.is_closed:
+            return lambda: None
+        future = self._executor.submit(function)
+        future.add_done_callback(lambda _: self.schedule(partial(self._deliver, future, callback)))
+        return partial(_wait_for_future, future)
 
     def submit_read(self, function: Callable[[], Result], callback: Callable[[Result | None], None]) -> None:
         """Like submit, with the result None if the segment that function reads is corrupt or unreadable.
@@ -62,3 +67,7 @@ class WorkerPool:
     @staticmethod
     def _deliver(future: Future[Result], callback: Callable[[Result], None]) -> None:
         callback(future.result())
+
+
+def _wait_for_future(future: Future[Result]) -> None:
+    future.result()

@@ -21,6 +21,7 @@ from reorder.node.scheduling.task import (
     ProbeTask,
     find_block_task,
 )
+from reorder.protocol.fragments import copy_bytes
 from reorder.protocol.messages import TaskSummary
 from reorder.storage.interface import Buffer, StorageFullError, Store
 
@@ -133,23 +134,16 @@ class ResultAdopter:
         self, split: SplitBlock, cached: CachedResult, matches: NDArray[np.bool_], index: int
     ) -> None:
         """Copy the cached blocks from index on, which may be on disk. If one is gone, adopt nothing."""
-        task = split.task
         if index == len(cached.keys):
-            if check := task.check:
-                task.check = check._replace(digest=split.compute_tiles_digest(check.units))
-                matches[check.units.start : check.units.stop] = False
-            split.result, split.is_pending = cached.result.select_units(matches), ~matches
-            reused_count = task.reported_count = int(np.count_nonzero(matches))
-            task.launch.context.tree.record_summary(task.key, TaskSummary(), reused_count, 0.0, reused_count)
+            checked_ranks = split.task.check.units if split.task.check else None
+            on_end = partial(self._finish_adoption, split, cached, matches)
+            split.start_job(partial(split.compute_tiles_digest, checked_ranks), on_end)
         elif (source := self._store.acquire(cached.keys[index])) is not None:
-            self._store.open_memory(source, partial(self._finish_copy, split, cached, matches, index, source))
-            return
+            self._store.open_memory(source, partial(self._start_copy, split, cached, matches, index, source))
         else:
-            task.check = None
-        self._cache.discard_result(cached)
-        self._table.resolved.append(task)
+            self._abandon_adoption(split.task, cached)
 
-    def _finish_copy(
+    def _start_copy(
         self,
         split: SplitBlock,
         cached: CachedResult,
@@ -158,12 +152,34 @@ class ResultAdopter:
         source: Buffer,
         memory: memoryview | None,
     ) -> None:
-        if not split.task.is_cancelled:
-            if memory is None:
-                split.task.check = None
-                self._cache.discard_result(cached)
-                self._table.resolved.append(split.task)
-            else:
-                self._store.get_memory(split.buffers[index])[:] = memory
+        def finish_copy(_: None) -> None:
+            self._store.release(source)
+            if not split.task.is_cancelled:
                 self._copy_output(split, cached, matches, index + 1)
+
+        if memory is not None and not split.task.is_cancelled:
+            split.start_job(lambda targets: copy_bytes(targets[index], memory), finish_copy)
+            return
+        if not split.task.is_cancelled:
+            self._abandon_adoption(split.task, cached)
         self._store.release(source)
+
+    def _abandon_adoption(self, task: BlockTask, cached: CachedResult) -> None:
+        task.check = None
+        self._cache.discard_result(cached)
+        self._table.resolved.append(task)
+
+    def _finish_adoption(
+        self, split: SplitBlock, cached: CachedResult, matches: NDArray[np.bool_], checked_digest: int | None
+    ) -> None:
+        task = split.task
+        if task.is_cancelled:
+            return
+        if check := task.check:
+            task.check = check._replace(digest=checked_digest)
+            matches[check.units.start : check.units.stop] = False
+        split.result, split.is_pending = cached.result.select_units(matches), ~matches
+        reused_count = task.reported_count = int(np.count_nonzero(matches))
+        task.launch.context.tree.record_summary(task.key, TaskSummary(), reused_count, 0.0, reused_count)
+        self._cache.discard_result(cached)
+        self._table.resolved.append(task)

@@ -2,6 +2,7 @@
 
 from collections import deque
 from collections.abc import Container
+from functools import partial
 
 from reorder.executor.messages import TaskResult, TaskStatus
 from reorder.node.context import EpochContext
@@ -107,22 +108,31 @@ class TaskTable:
                 self.cancel_task(task)
             else:
                 self._issue.add_task(task)
-        elif not split.open_subtasks:
-            if task.check is not None and not task.check.is_confirmed(
-                split.compute_tiles_digest(task.check.units), split.result
-            ):
-                self._reject_kept_results(task)
-                return
-            split.result.digest = split.compute_digest()
-            if not self.verify_digest(task, split.result.digest):
-                return
+        elif not split.open_subtasks and not split.jobs:
+            checked_ranks = task.check.units if task.check else None
+            split.start_job(partial(split.compute_digests, checked_ranks), partial(self._finish_split, split))
+
+    def _resume_split(self, split: SplitBlock) -> None:
+        """A subtask or a job has ended. While tiles are pending, the task of split is queued already."""
+        if not split.task.is_cancelled and not split.is_pending.any():
+            self.continue_split(split)
+
+    def _finish_split(self, split: SplitBlock, digests: tuple[int | None, int]) -> None:
+        task = split.task
+        if task.is_cancelled:
+            return
+        if task.check is not None and not task.check.is_confirmed(digests[0], split.result):
+            self._reject_kept_results(task)
+            return
+        split.result.digest = digests[1]
+        if self.verify_digest(task, split.result.digest):
             task.output_buffers = self.splits.pop(task).buffers
             self.name_outputs(task)
             self.complete_result(task, split.result)
 
     def add_run(self, split: SplitBlock, task: Task, result: TaskResult) -> int:
         """Record and report the tiles of split that task has run, and return their number."""
-        tile_count = split.add_run(task, result)
+        tile_count = split.add_run(task, result, partial(self._resume_split, split))
         split.task.reported_count += tile_count
         task.launch.context.tree.record_summary(task.key, TaskSummary(), tile_count, task.seconds)
         task.seconds = 0.0
@@ -133,8 +143,7 @@ class TaskTable:
         self.add_run(split, subtask, result)
         self.end_task(subtask)
         self._close_subtask(subtask)
-        if not split.task.is_cancelled and not split.is_pending.any():
-            self.continue_split(split)
+        self._resume_split(split)
 
     def _close_subtask(self, subtask: Subtask) -> None:
         self.splits[subtask.parent].open_subtasks.discard(subtask)
@@ -143,6 +152,7 @@ class TaskTable:
     def _close_cancelled_split(self, task: BlockTask) -> None:
         if task.is_cancelled and task in self.splits and not self.splits[task].open_subtasks:
             split = self.splits.pop(task)
+            split.wait_for_jobs()
             self._cache.add_result(task, split.result, split.buffers)
             task.launch.context.release_buffers(split.buffers)
 
