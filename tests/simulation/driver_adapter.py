@@ -2,8 +2,22 @@
 
 from math import inf
 
-from reorder.driver.core import commit, cut_policy, dispatch, reduced_versions, replay, replay_plan
+from reorder.driver.core import (
+    commit,
+    cut_policy,
+    dispatch,
+    fusion_policy,
+    reduced_versions,
+    replay,
+    replay_plan,
+)
 from reorder.driver.entry import Load
+
+FREQUENT_FUSION_CONSTANTS = (
+    (fusion_policy, "FAST_SECONDS_PER_BLOCK", 10),
+    (fusion_policy, "BACKOFF_LAUNCHES", 1),
+    (fusion_policy, "BACKOFF_FACTOR", 1),
+)
 
 
 def draw_constants(random):

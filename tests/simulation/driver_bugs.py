@@ -2,7 +2,7 @@
 
 from unittest.mock import patch
 
-from reorder.driver.core import cut_policy, observation, tables, window
+from reorder.driver.core import chains, cut_policy, observation, tables, window
 from reorder.driver.core import machine as core
 from reorder.protocol import network, tree
 from tests.simulation.node_bugs import accept_old_epochs
@@ -74,7 +74,17 @@ def never_force_cut():
     return patch.object(cut_policy.CutPolicy, "get_urgency", get_urgency_of_idle_client)
 
 
+def ignore_kept_intermediate():
+    return patch.object(chains.HeldVersions, "record_writes", lambda *arguments: None)
+
+
+def accept_output_of_chain():
+    return patch.object(chains.Chain, "has_valid_result", True)
+
+
 PLANTED_BUGS = {
+    ignore_kept_intermediate: "fused_loops",
+    accept_output_of_chain: "fused_loops",
     skip_digest_check: "hidden_noise",
     observe_irreproducible_launch: "observed_values",
     never_force_cut: "forced_cut",

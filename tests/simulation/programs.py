@@ -67,6 +67,8 @@ class Step(NamedTuple):
     kind: str
     seed: int
     noise_slot: int = 0
+    is_iteration: bool = False
+    """The result replaces the first variable, which is also the operand, as in the body of a loop."""
 
 
 class OperationFactory:
@@ -238,7 +240,7 @@ class OperationFactory:
         )
 
     def _transform_tiles(self, error=None, **keywords):
-        step, prints = self._step.index, self._random.random() < 0.25
+        step, prints = self._step.index, self._random.random() < (0.03 if self._step.is_iteration else 0.25)
         tiles = product(*map(range, self._first.numblocks)) if prints else ()
         return self._map_tiles(
             kernels.transform_tile,
@@ -344,6 +346,8 @@ COMMAND_WEIGHTS = {
 """Steps that wait or involve the session, at which a prediction ends."""
 RETRY_KINDS = ("damage", "check", "read", "repair", "check")
 """The steps for which the kind "retry" stands. They have one seed and one operand."""
+LOOP_WEIGHTS = {"map": 30, "failure": 1, "slow_map": 0.5, "crash": 0.2}
+"""The kind "loop" stands for several such steps, which can be fused."""
 
 
 def generate_steps(random, kinds):
@@ -357,6 +361,12 @@ def generate_steps(random, kinds):
     steps, noise_count, step_count = [], 0, random.randint(8, 36)
     while len(steps) < step_count:
         (kind,), seed = random.choices(list(weights), list(weights.values())), random.getrandbits(32)
+        if kind == "loop":
+            for kind in random.choices(
+                list(LOOP_WEIGHTS), list(LOOP_WEIGHTS.values()), k=random.randint(2, 9)
+            ):
+                steps.append(Step(len(steps), kind, random.getrandbits(32), is_iteration=True))
+            continue
         if kind.endswith("noise") and noise_count == NOISE_SLOT_COUNT:
             kind = "map"
         for step_kind in RETRY_KINDS if kind == "retry" else [kind]:
@@ -377,6 +387,8 @@ class Statement:
         self.target = first_name if kind == "drop" else random.randrange(VARIABLE_COUNT)
         if kind in RETRY_KINDS:
             first_name, self.target = names[0], VARIABLE_COUNT - 1
+        elif step.is_iteration and variables:
+            first_name = self.target = names[0]
         self._variables = variables
         self.first, self.second = first, _ = variables.get(first_name), variables.get(second_name)
         self._view = random.choice(_VIEWS) if kind == "view" else None

@@ -3,6 +3,7 @@
 from typing import NamedTuple
 
 from tests.simulation.cluster_faults import Profile
+from tests.simulation.driver_adapter import FREQUENT_FUSION_CONSTANTS
 
 
 class Scenario(NamedTuple):
@@ -15,6 +16,8 @@ class Scenario(NamedTuple):
     """(name, value) pairs of Settings."""
     has_faults: bool = True
     mean_task_time: float | None = None
+    constants: tuple = ()
+    """(module, name, value) triples."""
 
 
 MIXED_SCENARIOS = tuple(
@@ -64,6 +67,25 @@ SCENARIOS = {
         (*["source", "read"] * 2, "chain", "fill", "map", "change_source", "overwrite_source", "settle"),
         ("restart_node", "restart_node", "kill_driver"),
         _RARE_COMMITS,
+    ),
+    "fused_loops": Scenario(
+        Profile.SINGLE,
+        (
+            *["loop"] * 6,
+            "copy",
+            "view",
+            "chain",
+            "fill",
+            "upload",
+            "read",
+            "read",
+            "sleep",
+            "cancel",
+            "settle",
+        ),
+        ("restart_node", "restart_node", "kill_driver", "kill_executor", "add_node", "stagger_epoch"),
+        (("max_window_launches", 4096), ("max_window_tasks", 1 << 20)),
+        constants=FREQUENT_FUSION_CONSTANTS,
     ),
     "retries": Scenario(
         Profile.SINGLE,

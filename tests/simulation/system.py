@@ -33,6 +33,8 @@ def run_seed(seed, scenario_name=None, trace=lambda *items: None, replay_kind=No
                 resources.enter_context(patch.object(*replacement))
         for replacement in driver_adapter.get_replay_constants(replay_kind) if replay_kind else ():
             resources.enter_context(patch.object(*replacement))
+        for replacement in scenario.constants:
+            resources.enter_context(patch.object(*replacement))
         stdout = resources.enter_context(redirect_stdout(io.StringIO()))
         # The time at which an array is dropped must not depend on what the process allocated earlier.
         gc.freeze()

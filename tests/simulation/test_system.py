@@ -38,6 +38,11 @@ def test_scenario(scenario_name):
     assert scenario_name != "stolen_tasks" or totals["tasks_stolen"] >= 20
 
 
+def test_fused_loops_under_faults():
+    totals = sum((run_seed(seed, "fused_loops") for seed in range(30)), Counter())
+    assert min(totals[name] for name in ("launches_fused", "chains_undone", "recoveries", "TileError")) > 0
+
+
 def test_seed_determines_the_run():
     def record_trace(seed):
         lines = []

@@ -26,6 +26,7 @@ FAST_SECONDS_PER_BYTE = 4e-9
 """A function is fast if its tasks take less than the sum of these three terms."""
 MIN_HOLD_SECONDS = 0.02
 """A launch waits for its producer to finish for at least this long, so that its consumers can join it."""
+BACKOFF_LAUNCHES = 32
 BACKOFF_FACTOR = 8
 MAX_FUNCTIONS = 256
 
@@ -36,7 +37,7 @@ class _FunctionHistory:
     """Of the latest launch, or None before the first. It is infinite if that launch was not fast."""
     backoff_count: int = 0
     """Launches that must complete before the next chain."""
-    next_backoff_count: int = MAX_CHAIN_LAUNCHES
+    waste_count: int = 0
 
 
 class ChainPlan(NamedTuple):
@@ -85,8 +86,8 @@ class FusionPolicy:
     def record_waste(self, members: Iterable[Entry]) -> None:
         """A chain has been undone for a reason that may recur."""
         for history in {id(item): item for item in map(self._get_history, members) if item}.values():
-            history.backoff_count = history.next_backoff_count
-            history.next_backoff_count *= BACKOFF_FACTOR
+            history.backoff_count = BACKOFF_LAUNCHES * BACKOFF_FACTOR**history.waste_count
+            history.waste_count += 1
 
     def forget_times(self) -> None:
         """After a failure, a retry must find the finished tiles of its launch."""

@@ -2,11 +2,18 @@
 
 import copy
 
-from reorder.driver.entry import Entry, Failure
+from reorder.driver.entry import UNKNOWN_DIGEST, Entry, Failure
 from reorder.driver.frontend.failed_launch import FailedLaunch, is_same_stage
 from reorder.driver.frontend.faults import Fault, describe_fault, locate_tile, make_fault
 from reorder.driver.launch import Origin
-from reorder.errors import ClusterError, ClusterMemoryError, DataLostError, ExecutorCrashError, NodeLostError
+from reorder.errors import (
+    ClusterError,
+    ClusterMemoryError,
+    DataLostError,
+    ExecutorCrashError,
+    NodeLostError,
+    RecomputationError,
+)
 from reorder.primitives.exceptions import break_reference_cycles, decode_exception, decode_task_output
 from reorder.primitives.execution import DtypeMismatchError
 from reorder.protocol.messages import FaultKind, TaskFault
@@ -46,6 +53,11 @@ def build_task_error(entry: Entry, cause: TaskFault) -> tuple[BaseException, Fau
         task_error = error
         if entry.is_replay:
             error = NodeLostError("a launch that had returned failed when it was run again after a node loss")
+        elif entry.retired_digest == UNKNOWN_DIGEST:
+            error = RecomputationError(
+                "a launch that had succeeded in a fused chain failed when it was run again by itself, so its "
+                "function is not reproducible. Mark it with declare_irreproducible, which prevents fusion"
+            )
         else:
             error = ClusterError("a launch that had returned as safe failed")
         error.__cause__ = task_error
