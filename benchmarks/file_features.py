@@ -23,7 +23,7 @@ import reorder as ro
 from benchmarks.harness import cluster, comparison
 from benchmarks.harness.comparison import Run
 from benchmarks.harness.report import write_report
-from benchmarks.harness.s3_server import BUCKET_URL, latency_option, start_s3_server
+from benchmarks.harness.s3_server import BUCKET_URL, latency_option, minio_option, start_s3_server
 from benchmarks.peers import start_peer
 from benchmarks.xarray_analyses import print_speedups
 from benchmarks.xarray_workloads import make_field
@@ -174,13 +174,14 @@ def serve_system(
     directory: str,
     sizes: list[str],
     latency_seconds: float,
+    minio_path: str | None,
     node_count: int,
     core_count: int,
     **_: Any,
 ) -> Iterator[Callable[[str], Run]]:
     warnings.simplefilter("ignore")
     with ExitStack() as stack:
-        file_system = stack.enter_context(start_s3_server(latency_seconds))
+        file_system = stack.enter_context(start_s3_server(latency_seconds, minio_path))
         for size in sizes:
             file_system.put(f"{directory}/{size}/input.zarr", f"{BUCKET_URL}/{size}.zarr", recursive=True)
         if system == "reorder":
@@ -210,6 +211,7 @@ serve_reorder = serve_peer = serve_system
 )
 @comparison.add_comparison_options(["reorder", "dask"], default="reorder,dask")
 @latency_option
+@minio_option
 def main(prefixes: tuple[str, ...], output: Path | None, **parameters: Any) -> None:
     if parameters["address"]:
         raise click.UsageError("the nodes of --address cannot reach a server on the loopback interface")

@@ -1,6 +1,6 @@
 """The main job from and to an S3 server with added latency, beside Dask. Every result is verified.
 
-Each system has a server of its own on the loopback interface, on the same cores. Both need s3fs and moto.
+Each system has its own server on the loopback interface and the same cores. Both need s3fs, and moto or MinIO.
 """
 
 import time
@@ -19,7 +19,7 @@ import reorder as ro
 from benchmarks.harness import cluster, comparison
 from benchmarks.harness.comparison import Run
 from benchmarks.harness.report import print_line, write_report
-from benchmarks.harness.s3_server import BUCKET_URL, latency_option, start_s3_server
+from benchmarks.harness.s3_server import BUCKET_URL, latency_option, minio_option, start_s3_server
 from benchmarks.harness.stored_results import SERIES_NAME, start_verifier
 from benchmarks.main_job import ARCHIVE_NAME, create_run_directory, print_step_table
 from benchmarks.peers import start_peer
@@ -34,9 +34,11 @@ OUTPUT_URL = f"{BUCKET_URL}/run"
 
 
 @contextmanager
-def serve_archive(directory: str, latency_seconds: float) -> Iterator[Callable[[Any], None]]:
+def serve_archive(
+    directory: str, latency_seconds: float, minio_path: str | None
+) -> Iterator[Callable[[Any], None]]:
     """Yield a function that moves the outputs of a run, and its two series, to where they are verified."""
-    with start_s3_server(latency_seconds) as file_system:
+    with start_s3_server(latency_seconds, minio_path) as file_system:
         file_system.put(f"{directory}/{ARCHIVE_NAME}", ARCHIVE_URL, recursive=True)
 
         def download_outputs(series: Any) -> None:
@@ -54,11 +56,17 @@ def open_output_prefix() -> Any:
 
 @contextmanager
 def serve_reorder(
-    shape: Any, tile_shape: Any, directory: str, latency_seconds: float, node_count: int, **_: Any
+    shape: Any,
+    tile_shape: Any,
+    directory: str,
+    latency_seconds: float,
+    minio_path: str | None,
+    node_count: int,
+    **_: Any,
 ) -> Iterator[Callable[[str], Run]]:
     inputs = GeneratedArchive(tuple(shape), 0).make_inputs(tuple(tile_shape))
     with (
-        serve_archive(directory, latency_seconds) as download_outputs,
+        serve_archive(directory, latency_seconds, minio_path) as download_outputs,
         cluster.open_client(None, node_count) as client,
     ):
 
@@ -73,12 +81,18 @@ def serve_reorder(
 
 @contextmanager
 def serve_peer(
-    shape: Any, tile_shape: Any, directory: str, latency_seconds: float, core_count: int, **_: Any
+    shape: Any,
+    tile_shape: Any,
+    directory: str,
+    latency_seconds: float,
+    minio_path: str | None,
+    core_count: int,
+    **_: Any,
 ) -> Iterator[Callable[[str], Run]]:
     archive, da = GeneratedArchive(tuple(shape), 0), import_module("dask.array")
     inputs = archive.make_inputs(tuple(tile_shape))
     with (
-        serve_archive(directory, latency_seconds) as download_outputs,
+        serve_archive(directory, latency_seconds, minio_path) as download_outputs,
         start_peer("dask", core_count) as peer,
     ):
 
@@ -98,6 +112,7 @@ def serve_peer(
 @click.option("--shape", type=int, nargs=3, default=(240, 361, 720), show_default=True)
 @click.option("--tile-shape", type=click.IntRange(min=1), nargs=2, default=(91, 92), show_default=True)
 @latency_option
+@minio_option
 def main(output: Path | None, **parameters: Any) -> None:
     if parameters["address"]:
         raise click.UsageError("the nodes of --address cannot reach a server on the loopback interface")

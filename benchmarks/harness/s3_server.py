@@ -1,13 +1,16 @@
-"""An S3 server (moto) on the loopback interface, which delays each request."""
+"""An S3 server (moto or MinIO) on the loopback interface, which delays each request."""
 
 import logging
 import os
+import socket
 import subprocess
 import sys
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager, suppress
+from tempfile import TemporaryDirectory
 from typing import Any
+from urllib.request import urlopen
 
 import click
 import fsspec
@@ -24,24 +27,63 @@ latency_option = click.option(
 )
 
 
+minio_option = click.option(
+    "--minio",
+    "minio_path",
+    type=click.Path(exists=True, dir_okay=False),
+    help="The executable of a MinIO server, to use instead of moto. It keeps its objects in /dev/shm.",
+)
+
+
 @contextmanager
-def start_s3_server(latency_seconds: float) -> Iterator[Any]:
+def start_s3_server(latency_seconds: float, minio_path: str | None = None) -> Iterator[Any]:
     """Yield the file system of an empty bucket. Processes that start later find it in their environment."""
-    command = [sys.executable, "-m", __name__, str(latency_seconds)]
-    # moto would keep each object above 16 MiB in a temporary file.
-    environment = os.environ | {"MOTO_S3_DEFAULT_KEY_BUFFER_SIZE": str(1 << 30)}
-    with subprocess.Popen(command, stdout=subprocess.PIPE, env=environment) as process:
+    with ExitStack() as stack:
+        command = [sys.executable, "-m", __name__, str(latency_seconds)]
+        if minio_path is not None:
+            port = stack.enter_context(_start_minio(minio_path))
+            command = [
+                sys.executable,
+                "-m",
+                "benchmarks.harness.delay_proxy",
+                str(latency_seconds),
+                str(port),
+            ]
+        # moto would keep each object above 16 MiB in a temporary file.
+        environment = os.environ | {"MOTO_S3_DEFAULT_KEY_BUFFER_SIZE": str(1 << 30)}
+        process = stack.enter_context(subprocess.Popen(command, stdout=subprocess.PIPE, env=environment))
+        stack.callback(process.kill)
+        assert process.stdout is not None
+        os.environ.update(
+            AWS_ENDPOINT_URL=f"http://127.0.0.1:{int(process.stdout.readline())}",
+            AWS_ACCESS_KEY_ID="benchmark",
+            AWS_SECRET_ACCESS_KEY="benchmark",
+            AWS_DEFAULT_REGION="us-east-1",
+            AWS_EC2_METADATA_DISABLED="true",
+        )
+        (file_system := fsspec.filesystem("s3", use_listings_cache=False)).mkdir(BUCKET_URL)
+        yield file_system
+
+
+@contextmanager
+def _start_minio(path: str) -> Iterator[int]:
+    """Yield the port of a server that is ready."""
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        port = listener.getsockname()[1]
+    environment = os.environ | {"MINIO_ROOT_USER": "benchmark", "MINIO_ROOT_PASSWORD": "benchmark"}
+    environment |= dict.fromkeys(["MINIO_BROWSER", "MINIO_CALLHOME_ENABLE", "MINIO_UPDATE"], "off")
+    with (
+        TemporaryDirectory(prefix="minio-", dir="/dev/shm") as directory,
+        subprocess.Popen(
+            [path, "server", "--quiet", "--address", f"127.0.0.1:{port}", directory], env=environment
+        ) as process,
+    ):
         try:
-            assert process.stdout is not None
-            os.environ.update(
-                AWS_ENDPOINT_URL=f"http://127.0.0.1:{int(process.stdout.readline())}",
-                AWS_ACCESS_KEY_ID="benchmark",
-                AWS_SECRET_ACCESS_KEY="benchmark",
-                AWS_DEFAULT_REGION="us-east-1",
-                AWS_EC2_METADATA_DISABLED="true",
-            )
-            (file_system := fsspec.filesystem("s3", use_listings_cache=False)).mkdir(BUCKET_URL)
-            yield file_system
+            while process.poll() is None:
+                with suppress(OSError), urlopen(f"http://127.0.0.1:{port}/minio/health/cluster"):
+                    break
+                time.sleep(0.1)
+            yield port
         finally:
             process.kill()
 
