@@ -1,6 +1,6 @@
 """The main job from and to an S3 server with added latency, beside Dask. Every result is verified.
 
-Each system has its own server on the loopback interface and the same cores. Both need s3fs, and moto or MinIO.
+Each system has its own server on the loopback interface and the same cores. Both need s3fs.
 """
 
 import time

@@ -20,8 +20,21 @@ stores its values.
 Cleaning an old log is a pure function of each command and of the snapshot, so replicas agree without a message. The pickle
 of a published object is an array of bytes whose length is in its description, so the cleaned pickle is padded to that length.
 
-Not removable: a secret that another library's reader held in 0.2 without any URL. It cannot be told from the reader's other
-strings, and dropping all such readers would break stored arrays. A token in the path of a URL is also just a path.
+## Values that no list can judge
+
+Three leaks remained: a password in `attrs`, a token in the path of a URL, and a secret that a custom reader of 0.2 held without
+any URL. None can be told from the other strings beside it, and a later client needs all of them.
+
+| Option | Result |
+| --- | --- |
+| Store the pickle of a published object as blocks | A durable commit writes it to the nodes' disks instead. Without one, a restart loses a published archive that survives today |
+| Drop the custom readers of 0.2 | Stored arrays no longer open |
+| Encrypt each description in the driver | Needs the key in the driver and, for old logs, a deterministic cipher in the replicas. Names and labels stay readable |
+| Encrypt the file of the log (chosen) | One wrapper of the disk. Opening rewrites the file anyway, which migrates old logs |
+
+The key derives from the cluster's secret, to which a data directory was already bound, so no state can be lost that could be
+recovered before. Whoever has that secret can read the same values through the cluster. The allow-list stays, so that even a
+later client of the same cluster does not get an earlier one's keys. A wrong key raises: read as damage, it would discard the log.
 
 ## Identity
 

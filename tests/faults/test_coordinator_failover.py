@@ -123,7 +123,10 @@ async def test_replica_that_lost_a_cut_forms_no_quorum(cluster, disk_state, tmp_
         shutil.copytree(tmp_path / "backup", directory, dirs_exist_ok=True)
     if disk_state == "corrupt":
         log_path = directory / "record.log"
-        log_path.write_bytes(log_path.read_bytes().replace(b"new", b"bad"))
+        data = bytearray(log_path.read_bytes())
+        # The first record after the backup holds the new value, or precedes it.
+        data[(tmp_path / "backup/record.log").stat().st_size + 20] ^= 1
+        log_path.write_bytes(data)
     cluster.start_replica(first)
     cluster.start_replica(second)
     with pytest.raises(ClusterError, match=r"no leader|reachable"):

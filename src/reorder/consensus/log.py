@@ -16,7 +16,10 @@ from msgspec.structs import replace
 logger = logging.getLogger(__name__)
 
 FORMAT_VERSION = 2
-"""Version 2 adds fields to the commands and the state. Their defaults give version 1 its meaning."""
+"""Version 2 adds fields to the commands and the state. Their defaults give version 1 its meaning.
+
+Number 3 is taken by encrypted_disk, which wraps a file of this format.
+"""
 MIN_COMPACTION_BYTES = 1 << 20
 
 _MAGIC = b"REORDLOG"
@@ -35,8 +38,9 @@ Migration = Callable[[bytes, bool], bytes]
 class Disk(Protocol):
     """One file. Writes become durable in the order of the calls."""
 
-    error: str | None
-    """Why writes fail at present. They stay pending until they succeed."""
+    @property
+    def error(self) -> str | None:
+        """Why writes fail at present. They stay pending until they succeed."""
 
     def read(self) -> tuple[bytes, bool]:
         """Return the content, and whether it is known to be the last that a voting replica wrote."""

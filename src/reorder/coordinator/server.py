@@ -8,6 +8,7 @@ import time
 from contextlib import closing
 
 from reorder.consensus.disk import FileDisk
+from reorder.consensus.encrypted_disk import EncryptedDisk
 from reorder.coordinator.config import CoordinatorConfig
 from reorder.coordinator.coordinator import TICK_INTERVAL, Coordinator, CoordinatorMessage
 from reorder.transport.address import parse_address
@@ -47,7 +48,7 @@ async def _serve(config: CoordinatorConfig) -> None:
             config.address,
             config,
             endpoint,
-            disk,
+            EncryptedDisk(disk, config.connection.credentials.secret),
             random.SystemRandom(),
             time.process_time,
             tuple(config.connection.coordinators) if config.bootstrap else (),

@@ -1,0 +1,34 @@
+"""Values and requests that the tests of stores share."""
+
+import numpy as np
+import pytest
+import zarr
+
+from reorder.files.object_store import clients
+
+s3fs = pytest.importorskip("s3fs")
+
+SECRET = "dummy-secret-key"
+VALUES = np.arange(1.0, 49).reshape(8, 6)
+
+
+request_hooks = {}
+"""By method and the end of the path and query. The server removes a hook and calls it before that request."""
+
+UPLOAD_REQUEST = ("POST", "store.zarr/c/2/0?uploads")
+COMPLETION_REQUEST = ("POST", "store.zarr/c/2/0?uploadId")
+
+
+def read_objects(url, options):
+    file_system = s3fs.S3FileSystem(**options, use_listings_cache=False)
+    return {path: file_system.cat(path) for path in file_system.find(url)}
+
+
+def make_store_client(url, options):
+    return clients.make_client(zarr.storage.FsspecStore.from_url(url, storage_options=options))
+
+
+def list_uploads(url, options):
+    prefix = url.removeprefix("s3://bucket/")
+    page = s3fs.S3FileSystem(**options).call_s3("list_multipart_uploads", Bucket="bucket", Prefix=prefix)
+    return page.get("Uploads", [])

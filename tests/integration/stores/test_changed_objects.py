@@ -1,0 +1,132 @@
+"""A changed object, an incomplete listing or a failed request gives an error and no wrong value."""
+
+import functools
+import http.server
+import shutil
+import threading
+import time
+import types
+
+import numpy as np
+import pytest
+import s3fs
+import xarray as xr
+import zarr
+
+import reorder as ro
+from reorder.errors import CorruptSourceError, SourceChangedError
+from reorder.files.object_store import snapshots
+from reorder.files.object_store.fsspec_clients import S3Client
+from tests.integration.stores.s3_requests import SECRET, VALUES
+
+pytestmark = pytest.mark.filterwarnings("ignore::zarr.errors.ZarrUserWarning")
+
+
+@pytest.mark.parametrize("change", ["modified", "removed"])
+def test_changed_object_is_named(url, options, change):
+    stored = zarr.create_array(url, data=VALUES, chunks=(4, 6), storage_options=options)
+    array = ro.from_zarr(url, storage_options=options)
+    stored[4:] = 0 if change == "removed" else 7
+    assert array[:4].sum().item() == VALUES[:4].sum()
+    with pytest.raises(SourceChangedError, match=f"{url}/c/1/0 was {change}"):
+        array.sum()
+
+
+def test_cached_listing_does_not_hide_a_store(url, options):
+    store = zarr.storage.FsspecStore.from_url(url, storage_options={**options, "use_listings_cache": True})
+    dataset = xr.Dataset({"t": (("time", "x"), VALUES)}).chunk()
+    for group in ("a", "b"):
+        dataset.to_zarr(store, group=group, mode="a", consolidated=False)
+        assert group in xr.open_datatree(store, engine="zarr", consolidated=False)
+        assert group in xr.open_datatree(url, engine="zarr", storage_options=options, consolidated=False)
+    np.testing.assert_array_equal(
+        xr.open_zarr(url, group="a", storage_options=options, consolidated=False).t, VALUES
+    )
+
+
+def test_changed_netcdf_object_is_named(url, options):
+    pytest.importorskip("h5netcdf")
+    file_system, dataset = s3fs.S3FileSystem(**options), xr.Dataset({"t": (("time", "x"), VALUES)})
+    file_system.pipe(url, bytes(dataset.to_netcdf(engine="h5netcdf")))
+    opened = xr.open_dataset(url, engine="h5netcdf", chunks={"time": 4}, storage_options=options)
+    assert opened.t.sum().item() == VALUES.sum()
+    assert SECRET.encode() not in opened.t.data.get_expression().source.public_payload.data
+    file_system.pipe(url, bytes((-dataset).to_netcdf(engine="h5netcdf")))
+    with pytest.raises(SourceChangedError, match=url):
+        opened.t.sum().item()
+
+
+def test_changes_are_detected_without_a_listing(tmp_path, monkeypatch):
+    monkeypatch.setattr(
+        snapshots, "time", types.SimpleNamespace(time=lambda: time.time() + 600, sleep=time.sleep)
+    )
+    stored = zarr.create_array(tmp_path, shape=(12, 6), dtype=float, chunks=(4, 6))
+    stored[:8] = VALUES
+    handler = functools.partial(http.server.SimpleHTTPRequestHandler, directory=tmp_path)
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), handler) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        array = ro.from_zarr(f"http://127.0.0.1:{server.server_port}")
+        assert array.sum().item() == VALUES.sum()
+        stored[4] = 1
+        with pytest.raises(SourceChangedError, match="c/1/0 was modified"):
+            array.sum()
+        shutil.rmtree(tmp_path)
+        with pytest.raises(SourceChangedError, match=r"zarr\.json was removed"):
+            array[:4].sum()
+        server.shutdown()
+
+
+def test_zip_store_is_written_read_and_checked(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+
+    def write_archive(values):
+        xr.Dataset({"t": (("time", "x"), values)}).chunk(time=3).to_zarr(
+            store := zarr.storage.ZipStore("a.zip", mode="w")
+        )
+        store.close()
+
+    write_archive(VALUES)
+    opened = xr.open_zarr(zarr.storage.ZipStore("a.zip"))
+    np.testing.assert_array_equal(opened.t, VALUES)
+    write_archive(-VALUES[:7])
+    with pytest.raises(SourceChangedError, match=r"a\.zip"):
+        opened.t.sum().item()
+
+
+@pytest.mark.parametrize("omitted_name", ["zarr.json", "c/1/0"])
+def test_incomplete_listing_gives_no_fill_values(url, options, monkeypatch, omitted_name):
+    zarr.create_array(url, data=VALUES, chunks=(4, 6), storage_options=options)
+    list_objects = S3Client.list_objects
+
+    async def list_some_objects(client, prefix):
+        objects = await list_objects(client, prefix)
+        return (
+            {}
+            if omitted_name == "zarr.json" and not prefix
+            else {name: info for name, info in objects.items() if name != omitted_name}
+        )
+
+    monkeypatch.setattr(S3Client, "list_objects", list_some_objects)
+    array = ro.from_zarr(url, storage_options=options)
+    if omitted_name == "c/1/0":
+        with pytest.raises(SourceChangedError, match="missing from the listing"):
+            array.compute()
+        return
+    np.testing.assert_array_equal(array.compute(), VALUES)
+    with pytest.raises(OSError, match=r"omits zarr\.json"):
+        ro.to_zarr(ro.zeros(3), url, overwrite=True, storage_options=options)
+
+
+def test_error_of_the_service_is_not_corruption(tmp_path):
+    class OverloadedHandler(http.server.SimpleHTTPRequestHandler):
+        def do_GET(self):
+            return self.send_error(400) if self.path.endswith("/c/1/0") else super().do_GET()
+
+    zarr.create_array(tmp_path, data=VALUES, chunks=(4, 6))
+    handler = functools.partial(OverloadedHandler, directory=tmp_path)
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), handler) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        with pytest.raises(OSError, match="400") as caught:
+            ro.from_zarr(f"http://127.0.0.1:{server.server_port}").compute()
+        server.shutdown()
+    assert not isinstance(caught.value, CorruptSourceError | SourceChangedError)

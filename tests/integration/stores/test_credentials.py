@@ -1,0 +1,130 @@
+"""Credentials reach the tasks, and no log, representation or coordinator."""
+
+import contextlib
+import re
+import traceback
+import zlib
+from pathlib import Path
+
+import numpy as np
+import pytest
+import s3fs
+import xarray as xr
+
+import reorder as ro
+from reorder.consensus.encrypted_disk import decrypt_log
+from reorder.files.locations import add_s3_variables
+from reorder.transport.credentials import read_connection_file
+from tests.integration.stores.s3_requests import SECRET, VALUES, read_objects
+
+pytestmark = pytest.mark.filterwarnings("ignore::zarr.errors.ZarrUserWarning")
+
+
+def read_log(cluster, path):
+    return decrypt_log(path.read_bytes(), read_connection_file(cluster.address).credentials.secret)
+
+
+def test_published_attribute_is_unreadable_without_the_connection_file(client, cluster):
+    dataset = xr.Dataset({"t": ("x", VALUES[0])}, attrs={"password": "dummy-password"})
+    client.publish("archive", dataset)
+    client.sync(durable=True)
+    xr.testing.assert_identical(client.get_published("archive"), dataset)
+    client.unpublish("archive")
+
+    def has_password(data):
+        parts = [data]
+        for match in re.finditer(b"\x78\x01", data):
+            with contextlib.suppress(zlib.error):
+                parts.append(zlib.decompressobj().decompress(data[match.start() :]))
+        return b"dummy-password" in b"".join(parts)
+
+    directories = [*cluster.coordinator_directories, *cluster.node_directories]
+    paths = [path for directory in directories for path in Path(directory).rglob("*.*")]
+    assert any(has_password(read_log(cluster, path)) for path in paths if path.name == "record.log")
+    for path in paths:
+        with contextlib.suppress(FileNotFoundError, IsADirectoryError):
+            assert not has_password(path.read_bytes()), path
+
+
+@pytest.mark.long
+def test_nodes_read_and_write_and_no_credential_is_stored(client, cluster, url, options):
+    ro.to_zarr(ro.asarray(VALUES, chunks=(4, 3)), url, storage_options=options)
+    array = ro.from_zarr(url, storage_options=options)
+    assert array.sum().item() == VALUES.sum()
+    ro.to_zarr(array[:4] * 2, url, overwrite=True, storage_options=options)
+    np.testing.assert_array_equal(array.compute(), VALUES)
+    assert len(read_objects(url, options)) == 3
+    array = ro.from_zarr(url, storage_options=options)
+    np.testing.assert_array_equal(array.persist().compute(), VALUES[:4] * 2)
+    array = ro.from_zarr(url, storage_options=options)
+    client.sync()
+    assert client.get_stats()["effect_reissues"] == 0
+    catalog_keys = client.session.inspect_core(lambda core: list(core.tables.descriptions._use_counts))
+    assert catalog_keys
+    assert SECRET.encode() in array.get_expression().source.data
+    assert SECRET.encode() not in array.get_expression().source.public_payload.data
+    public_source = array.get_expression().source.public_payload.load()
+    assert public_source.snapshot.client.store.fs.storage_options["endpoint_url"] == options["endpoint_url"]
+    for directory in cluster.coordinator_directories:
+        assert SECRET.encode() not in read_log(cluster, Path(directory, "record.log"))
+
+
+def test_failed_overwrite_of_the_source_changes_nothing_and_shows_no_credential(
+    client, cluster, url, options
+):
+    xr.Dataset({"t": (("time", "x"), VALUES)}).chunk(time=2).to_zarr(url, storage_options=options)
+    opened, before = xr.open_zarr(url, storage_options=options), read_objects(url, options)
+    encoding = {"t": {"dtype": "int8", "_FillValue": -1}}
+    with pytest.raises(ValueError, match="cannot be stored") as caught:
+        (opened * 3).to_zarr(url, mode="w", encoding=encoding, storage_options=options)
+    assert read_objects(url, options) == before
+    np.testing.assert_array_equal(opened.t, VALUES)
+    fault = client.get_faults()[-1]
+    texts = [
+        repr(opened),
+        opened._repr_html_(),
+        repr(fault),
+        str(fault),
+        fault.output,
+        repr(client.list_arrays()),
+    ]
+    assert SECRET not in "".join([*texts, *traceback.format_exception(caught.value)])
+    for directory in (*cluster.coordinator_directories, *cluster.node_directories):
+        logs = list(Path(directory).rglob("*.log"))
+        assert logs
+        assert not [path for path in logs if SECRET.encode() in read_log(cluster, path)]
+
+
+@pytest.mark.parametrize("is_url", [True, False])
+def test_variables_set_after_the_start_of_the_nodes_reach_the_tasks(
+    client, url, options, monkeypatch, is_url
+):
+    monkeypatch.setenv("AWS_ACCESS_KEY_ID", options["key"])
+    monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", SECRET)
+    # The explicit endpoint keeps every request on this host, whatever the nodes receive.
+    endpoint = {"endpoint_url": options["endpoint_url"]}
+    store = url if is_url else s3fs.S3FileSystem(**endpoint, skip_instance_cache=True).get_mapper(url)
+    keywords = {"storage_options": endpoint} if is_url else {}
+    ro.to_zarr(ro.asarray(VALUES, chunks=(4, 3)), store, **keywords)
+    array = ro.from_zarr(store, **keywords)
+    assert array.sum().item() == VALUES.sum()
+    assert SECRET.encode() not in array.get_expression().source.public_payload.data
+
+
+def test_explicit_options_outrank_variables(monkeypatch):
+    monkeypatch.setenv("AWS_ACCESS_KEY_ID", "variable")
+    monkeypatch.setenv("AWS_PROFILE", "variable")
+    monkeypatch.setenv("AWS_ENDPOINT_URL", "http://127.0.0.1:1")
+    assert add_s3_variables({"anon": True}) == {"anon": True, "endpoint_url": "http://127.0.0.1:1"}
+    explicit = {"client_kwargs": {"aws_access_key_id": "explicit", "endpoint_url": "http://127.0.0.1:2"}}
+    assert add_s3_variables(explicit) == explicit
+    assert "profile" not in add_s3_variables({})
+
+
+def test_credentials_of_a_session_reach_the_tasks_and_no_coordinator(url, options):
+    (session := pytest.importorskip("aiobotocore.session").AioSession()).set_credentials("dummy", SECRET)
+    session_options = {"session": session, "endpoint_url": options["endpoint_url"]}
+    ro.to_zarr(ro.asarray(VALUES, chunks=(4, 3)), url, storage_options=session_options)
+    array = ro.from_zarr(url, storage_options=session_options)
+    assert array.sum().item() == VALUES.sum()
+    assert SECRET.encode() not in array.get_expression().source.public_payload.data
