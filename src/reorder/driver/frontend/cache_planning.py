@@ -30,7 +30,12 @@ from reorder.primitives.expressions import (
     iterate_nodes,
 )
 from reorder.primitives.planning import get_output_blocks
-from reorder.primitives.recomputation import get_digest_version, get_recorded_serial, is_recomputed
+from reorder.primitives.recomputation import (
+    get_digest_version,
+    get_recorded_serial,
+    is_recomputed,
+    make_placeholder,
+)
 from reorder.primitives.shared_reads import get_loop_box
 from reorder.primitives.stage import Axes, Loop, Operand, Output, Stage, make_identity_axes
 from reorder.protocol.grid import encode_chunks, get_bounds, get_region_shape, make_full_region, replace_range
@@ -42,6 +47,8 @@ MIN_CACHED_FRACTION = 1 / 3
 
 MIN_BUFFER_FRACTION = 1 / 3
 """Of the ordinary buffers. A whole cached result leaves this much, and so at most triples the passes."""
+
+_NO_RESULT = CachedResult([], 0, set())
 
 
 class CacheItem(NamedTuple):
@@ -224,37 +231,38 @@ class CachePlanner:
     def _find_candidates(self, stage: Stage) -> list[Expression]:
         """Return the outermost recomputed results and buffered expressions that stage reads whole."""
         shared, candidates = find_shared_reads(stage), {}
-        result_bytes = sum(output.version.nbytes for output in stage.outputs[: 1 if stage.digested else None])
+        # After a launch with a large result, a program usually continues from that.
+        min_bytes = 2 * sum(item.version.nbytes for item in stage.outputs)
         for node in _iterate_covered_nodes(
             stage, lambda item: is_recomputed(item) or shared.is_selected(item)
         ):
-            nbytes = count_node_bytes(node)
-            min_bytes = (
-                result_bytes if is_recomputed(node) else max(result_bytes, self._budget.min_node_bytes)
-            )
-            if nbytes > min_bytes and _has_stable_key(self._originals.get(id(node), node)):
-                candidates[get_cache_key(self._originals.get(id(node), node))] = node
+            original, nbytes = self._originals.get(id(node), node), count_node_bytes(node)
+            is_unstored = is_recomputed(node) or nbytes > self._budget.min_node_bytes
+            if is_unstored and nbytes > min_bytes and _has_stable_key(original):
+                candidates[get_cache_key(original)] = node
         return [node for key, node in candidates.items() if key not in self._items]
 
     def _fill_cache(self, stage: Stage, node: Expression) -> Stage:
         """Add a stage that caches as much of node as fits, and return stage with operands that read it."""
         fill = self._plan_fill(node, stage)
-        buffer_bytes = WORKING_BYTES_FACTOR * self._count_buffer_bytes([fill])
-        other_nodes = [item for item in find_shared_reads(stage).nodes.values() if item.shape != node.shape]
-        buffer_bytes += WORKING_BYTES_FACTOR * min(
-            self._budget.buffer_bytes, sum(map(count_node_bytes, other_nodes))
-        )
+        original = self._originals.get(id(node), node)
+        placeholder = CacheItem(original, Stored(make_placeholder(node.shape, node.dtype)), _NO_RESULT)
+        remaining_stages = [fill, self._substitute_item(stage, placeholder)]
+        buffer_bytes = WORKING_BYTES_FACTOR * self._count_buffer_bytes(remaining_stages)
         if count_node_bytes(node) + MIN_BUFFER_FRACTION * buffer_bytes > self._get_free_bytes():
             fraction = (self._get_free_bytes() - buffer_bytes) / count_node_bytes(node)
             if not is_recomputed(node) or (part := _select_leading_part(node, fraction)) is None:
                 return stage
             fill = self._plan_fill(part, stage)
-        original, (operand,) = self._originals.get(id(node), node), fill.operands
+        (operand,) = fill.operands
         fill.outputs = (self._add_item(original, operand.expression, fill.loop, operand.axes),)
-        item, key = self.fills[-1], get_cache_key(original)
-        self._append_stage(fill, (Operand(item.get_original(), operand.axes),))
+        self._append_stage(fill, (Operand(self.fills[-1].get_original(), operand.axes),))
+        return self._substitute_item(stage, self.fills[-1])
+
+    def _substitute_item(self, stage: Stage, item: CacheItem) -> Stage:
+        shape, key = item.node.shape, get_cache_key(item.node)
         return self._replace_operands(
-            stage, lambda other: item if other.shape == node.shape and get_cache_key(other) == key else None
+            stage, lambda node: item if node.shape == shape and get_cache_key(node) == key else None
         )
 
     def _plan_fill(self, values: Expression, consumer: Stage) -> Stage:
