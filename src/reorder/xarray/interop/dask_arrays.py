@@ -4,6 +4,7 @@ A library decides between its eager and its lazy code with isinstance(data, dask
 would gather an Array. The lazy code calls functions of dask.array, so those dispatch on their arguments.
 """
 
+import importlib
 import inspect
 import sys
 from functools import partial
@@ -70,6 +71,9 @@ _NAMESPACES = [
     (dask.array, (reorder, np)),
     (dask.array.fft, (np.fft,)),
     (dask.array.linalg, (reorder.linalg, np.linalg)),
+    (dask.array.overlap, (reorder,)),
+    (dask.array.lib.stride_tricks, ()),
+    (importlib.import_module("dask.array.gufunc"), (reorder,)),
 ]
 
 PATCHES = [
@@ -89,6 +93,6 @@ def list_patches() -> list[Patch]:
             if inspect.isfunction(function)
             and function.__globals__["__name__"].startswith("dask.array")
             and not name.startswith("_")
-            and (module is dask.array or function.__globals__ is vars(module))
+            and (module in (dask.array, dask.array.lib.stride_tricks) or function.__globals__ is vars(module))
         ]
     )

@@ -127,6 +127,18 @@ def _convert_array(array: Array, chunks: Any = None, **graph_options: Any) -> Ar
     return reorder.asarray(array, chunks=chunks)
 
 
+def _broadcast_array(array: Array, shape: Any, chunks: Any = None, meta: Any = None) -> Array:
+    return reorder.asarray(np.broadcast_to(array, shape), chunks=chunks)
+
+
+def _find_missing(array: Array) -> Any:
+    return xr.Variable(list(map(str, range(array.ndim))), array).isnull().data
+
+
+def _view_windows(array: Array, window_shape: Any, axis: Any = None, automatic_rechunk: bool = True) -> Any:
+    return np.lib.stride_tricks.sliding_window_view(array, window_shape, axis)
+
+
 def _compute_cholesky(array: Array, lower: bool = False) -> Any:
     return np.linalg.cholesky(array, upper=not lower)
 
@@ -144,6 +156,11 @@ _ADAPTERS: dict[str, Callable[..., Any]] = {
     "asanyarray": reorder.asarray,
     "blockwise": _apply_blockwise,
     "array": lambda array, dtype=None: reorder.asarray(array, dtype).copy(),
+    "broadcast_to": _broadcast_array,
+    "isnull": _find_missing,
+    "notnull": lambda array: ~_find_missing(array),
+    "solve": lambda matrix, values, sym_pos=None, assume_a="gen": np.linalg.solve(matrix, values),
+    "sliding_window_view": _view_windows,
     "cholesky": _compute_cholesky,
     "svd": _compute_svd,
     "from_array": _convert_array,
