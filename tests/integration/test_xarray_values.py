@@ -226,3 +226,26 @@ def test_vectors_of_a_local_store_are_read_as_by_zarr(client, tmp_path, zarr_for
     for key in (slice(None), slice(None, None, -2), 3, [4, 0, 0], xr.Variable(("a", "b"), [[1], [3]])):
         opened = xr.open_zarr(tmp_path / "store", chunks=None, consolidated=False)
         xr.testing.assert_identical(opened.isel(x=key).load(), dataset.isel(x=key))
+
+
+def test_variables_of_a_dataset_are_gathered_by_one_launch(client, tmp_path):
+    rng = np.random.default_rng(0)
+    local = xr.Dataset({name: (("time", "x"), rng.random((6, 5))) for name in "uvw"})
+    local.to_zarr(tmp_path / "store", encoding={"u": {"chunks": (2, 2)}}, consolidated=False)
+
+    def derive_variables(dataset, stored):
+        selected = dataset.isel(time=slice(1, 4))
+        extra = {"sum": selected.u + stored, "point": dataset.v[0, 0], "empty": ("y", stored.data[:0])}
+        return selected.assign(first=stored, second=stored.copy(), **extra)
+
+    stored = xr.DataArray(np.arange(5.0), dims="x")
+    dataset = derive_variables(xr.open_zarr(tmp_path / "store", consolidated=False), stored.chunk())
+    client.sync()
+    launch_count = client.get_stats()["launches_dispatched"]
+    actual = dataset.compute()
+    assert client.get_stats()["launches_dispatched"] == launch_count + 1
+    xr.testing.assert_identical(actual, derive_variables(local, stored))
+    assert not np.shares_memory(actual["first"].data, actual["second"].data)
+    (tmp_path / "store/w/c/0/0").write_bytes(b"changed")
+    with pytest.raises(ro.SourceChangedError):
+        dataset.compute()

@@ -16,6 +16,7 @@ from reorder.array.core.array import Array
 from reorder.array.core.blockwise import apply_blockwise
 from reorder.array.core.chunking import normalize_chunks
 from reorder.array.core.lowering import create_array
+from reorder.array.core.reading import gather_expressions
 from reorder.driver.frontend.session import get_session
 from reorder.errors import ClusterError
 from reorder.files.object_store.credentials import pack_source
@@ -86,6 +87,13 @@ def rechunk_array(data: Array, chunks: Any) -> Array:
     result = creation.asarray(data, chunks=chunks, copy=True)
     result.is_opened_variable = data.is_opened_variable
     return result
+
+
+def gather_arrays(arrays: Sequence[Array]) -> list[NDArray[Any]]:
+    """Gather the variables of a dataset concurrently."""
+    if len({array.session for array in arrays}) != 1:
+        return [array.compute() for array in arrays]
+    return gather_expressions(arrays[0].session, [(array.get_expression(), array.tiles) for array in arrays])
 
 
 def unify_chunks(*args: Any) -> tuple[dict[Any, Any], list[Array]]:

@@ -52,8 +52,10 @@ class ReorderManager(ChunkManagerEntrypoint[Any]):
         return _map_magnitude(self._operations.rechunk_array, data, chunks)
 
     def compute(self, *data: Any, **dask_options: Any) -> tuple[Any, ...]:
+        arrays = [_get_magnitude(item) for item in data if self.is_chunked_array(item)]
+        values = iter(self._operations.gather_arrays(arrays))
         return tuple(
-            _map_magnitude(self.array_cls.compute, item) if self.is_chunked_array(item) else item
+            _map_magnitude(lambda _: next(values), item) if self.is_chunked_array(item) else item
             for item in data
         )
 

@@ -1,4 +1,4 @@
-"""Decodes the files of a narrow selection of a formula on different executors, instead of one after another.
+"""Decodes the files of a narrow selection on different executors, instead of one after another.
 
 See journal/xarray-from-files.md.
 """
@@ -6,7 +6,7 @@ See journal/xarray-from-files.md.
 from math import prod
 
 from reorder.driver.launch import Launch, OutputSpec
-from reorder.primitives.expressions import Expression, collect_source_reads, has_source, is_formula
+from reorder.primitives.expressions import Expression, Stored, collect_source_reads, has_source, is_formula
 from reorder.primitives.expressions.file_reads import count_decoded_elements
 from reorder.primitives.stage import Loop, Operand, make_identity_axes
 from reorder.protocol.grid import Grid, make_full_region
@@ -39,12 +39,19 @@ def store_file_operands(launch: Launch, expression: Expression, tiles: Grid) -> 
         if keys & source_keys or sum(count_decoded_elements(*read) for read in reads) < min_count:
             return expression
         source_keys |= keys
-    stored = {}
-    for index, child in enumerate(files):
-        # The blocks of a loop are spread evenly, so those of the next operand lie between them.
-        shift = index * cluster.shard_count // (block_count * len(files))
-        offset = (loop.placement.offset + shift) % cluster.shard_count
-        placed = Loop(loop.tiles, loop.blocks, Placement(block_count, cluster.shard_count, offset))
-        output = OutputSpec(child.shape, child.dtype, axes)
-        (stored[id(child)],) = launch.add_stage(placed, None, [Operand(child, axes)], [output])
+    stored = {
+        id(child): add_shifted_stage(launch, child, loop, index, len(files))
+        for index, child in enumerate(files)
+    }
     return expression.replace_children(tuple([stored.get(id(child), child) for child in expression.operands]))
+
+
+def add_shifted_stage(launch: Launch, expression: Expression, loop: Loop, index: int, count: int) -> Stored:
+    """Store expression as stage index of count concurrent ones, each of which starts at another shard."""
+    block_count, shard_count = loop.placement.block_count, loop.placement.shard_count
+    # The blocks of a loop are spread evenly, so those of the other stages lie between them.
+    offset = (loop.placement.offset + index * shard_count // (block_count * count)) % shard_count
+    shifted = Loop(loop.tiles, loop.blocks, Placement(block_count, shard_count, offset))
+    axes = make_identity_axes(len(loop.tiles))
+    output = OutputSpec(expression.shape, expression.dtype, axes)
+    return launch.add_stage(shifted, None, [Operand(expression, axes)], [output])[0]

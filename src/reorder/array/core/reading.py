@@ -1,25 +1,31 @@
 """Gathers the value of an expression into the driver."""
 
+from collections.abc import Sequence
 from math import prod
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
-from reorder.array.core.parallel_operands import store_file_operands
+from reorder.array.core.parallel_operands import add_shifted_stage, store_file_operands
 from reorder.array.core.views import Shape, select_region_expression
 from reorder.driver.frontend.session import Session
 from reorder.primitives.buffers import choose_read_tiles, iterate_slabs
 from reorder.primitives.execution import PartReader
 from reorder.primitives.expressions import (
     Expression,
+    Stored,
     evaluate_region,
     has_source,
     is_formula,
     iterate_nodes,
 )
+from reorder.primitives.stage import Operand, make_identity_axes
 from reorder.primitives.tiling import get_box_region, slice_grid
 from reorder.protocol.grid import Grid, get_region_slices, make_full_region
+
+MAX_BATCH_BYTES = 256 << 20
+"""Of the arrays that are gathered together. Larger ones use every executor by themselves."""
 
 
 def check_gather_size(session: Session, shape: Shape, dtype: np.dtype[Any]) -> None:
@@ -53,6 +59,46 @@ def gather_expression(session: Session, expression: Expression, tiles: Grid) -> 
         slab = select_region_expression(expression, region)
         values[get_region_slices(region)] = _read_in_tasks(session, slab, slice_grid(tiles, region))
     return values
+
+
+def gather_expressions(session: Session, items: Sequence[tuple[Expression, Grid]]) -> list[NDArray[Any]]:
+    """Like gather_expression for each item. If all are small, they share one launch and one round trip."""
+    indices = [
+        index
+        for index, (expression, _) in enumerate(items)
+        if (type(expression) is Stored or has_source(expression))
+        and 0 not in expression.shape
+        and not expression.dtype.hasobject
+    ]
+    nbytes = sum(prod(items[index][0].shape) * items[index][0].dtype.itemsize for index in indices)
+    results = {}
+    if len(indices) > 1 and nbytes <= min(
+        MAX_BATCH_BYTES, session.max_gather_bytes, session.get_free_bytes() // 2
+    ):
+        results = dict(
+            zip(indices, _read_together(session, [items[index] for index in indices]), strict=True)
+        )
+    return [
+        results[index] if index in results else gather_expression(session, *item)
+        for index, item in enumerate(items)
+    ]
+
+
+def _read_together(session: Session, items: Sequence[tuple[Expression, Grid]]) -> list[NDArray[Any]]:
+    expressions = [expression for expression, _ in items]
+    file_indices = [index for index, expression in enumerate(expressions) if type(expression) is not Stored]
+    with session.lock:
+        registers = {}
+        if file_indices:
+            with session.begin_launch("read") as launch:
+                for rank, index in enumerate(file_indices):
+                    expression, tiles = expressions[index], choose_read_tiles(*items[index])
+                    loop = launch.plan_loop(tiles, [Operand(expression, make_identity_axes(len(tiles)))])
+                    stored = add_shifted_stage(launch, expression, loop, rank, len(file_indices))
+                    registers[index] = launch.create_register(stored, tiles)
+        for index, register in registers.items():
+            expressions[index] = register.get_value().expression
+        return session.read_regions([(item, make_full_region(item.shape)) for item in expressions])
 
 
 def _read_in_tasks(session: Session, expression: Expression, tiles: Grid) -> NDArray[Any]:

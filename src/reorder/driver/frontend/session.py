@@ -202,13 +202,28 @@ class Session(FrontEnd):
         return request.reader
 
     def read_region(self, expression: Expression, region: Region) -> NDArray[Any]:
-        self.check_versions(get_versions(expression))
+        return self.read_regions([(expression, region)])[0]
+
+    def read_regions(self, items: Sequence[tuple[Expression, Region]]) -> list[NDArray[Any]]:
+        """Fetch all items concurrently. No result shares memory with another."""
         reads: Reads = []
-        collect_reads(expression, region, reads)
-        values = evaluate_region(expression, region, self._fetch_regions(reads))
-        self._bytes_gathered += values.nbytes
-        is_private = values.flags.owndata and values.flags.writeable and bool(reads)
-        return values if is_private else np.array(values, order="C")
+        for expression, region in items:
+            self.check_versions(get_versions(expression))
+            collect_reads(expression, region, reads)
+        reader = self._fetch_regions(reads)
+        results: dict[int, NDArray[Any]] = {}
+        for expression, region in items:
+            values = evaluate_region(expression, region, reader)
+            self._bytes_gathered += values.nbytes
+            is_private = (
+                values.flags.owndata
+                and values.flags.writeable
+                and bool(get_versions(expression))
+                and bool(reads)
+            )
+            values = values if is_private and id(values) not in results else np.array(values, order="C")
+            results[id(values)] = values
+        return list(results.values())
 
     def prepare_rerun(self, launch: FailedLaunch, tile: int) -> Callable[[], Any]:
         """Gather the inputs of one task, and return a function that runs it here."""
