@@ -5,6 +5,7 @@ from enum import IntEnum
 from typing import Any, NamedTuple
 
 from msgspec import Struct, field
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from reorder.driver.call_site import WarningState
@@ -138,6 +139,8 @@ class Entry(Struct, eq=False):
     """For a step of a restricted replay. See Dispatch."""
     kept_outputs: dict[int, list[Version]] = field(default_factory=dict)
     """While it is queued, by stage: its outputs in an earlier epoch, whose finished blocks are kept."""
+    finished_stage_count: int = 0
+    """The stages of passes that finished in an earlier epoch. Their results have kept their ids."""
     lost_tile_count: int = 0
     """The most tasks that had finished when a dispatch was undone."""
     departed_tile_count: int = 0
@@ -192,9 +195,12 @@ class Entry(Struct, eq=False):
         return {version.serial: values.tobytes() for version, values in self.uploads.items()}
 
     def make_descriptor(self) -> Descriptor:
-        return Descriptor(
-            [record.stage for record in self.records], [record.environment for record in self.records]
-        )
+        stages = [record.stage for record in self.records]
+        for index in range(self.finished_stage_count):
+            if not (stage := stages[index]).is_upload:
+                loop = replace(stage.loop, placement=stage.loop.placement.assign_blocks({}))
+                stages[index] = replace(stage, loop=loop)
+        return Descriptor(stages, [record.environment for record in self.records])
 
 
 class Prediction(Struct, array_like=True):

@@ -52,6 +52,11 @@ TASK_DIGEST_DTYPE = np.dtype([("stage", "<u4"), ("tile", "<u8"), ("digest", "<u8
 _pack_task_digest = struct.Struct("<IQQ").pack
 
 
+def weight_digest(digest: int, stage_index: int) -> int:
+    """The odd factor tells equal outputs of different stages apart, and loses no bit of the digest."""
+    return digest * (2 * stage_index + 1) % DIGEST_MODULUS
+
+
 def _split_members(members: range, fan_out: int) -> list[range]:
     count = len(members) if len(members) <= fan_out else min(fan_out, isqrt(len(members) - 1) + 1)
     bounds = [members.start + index * len(members) // max(count, 1) for index in range(count + 1)]
@@ -173,12 +178,10 @@ class RetireTree:
         """Count finished tiles, each exactly once and before their launch is finished."""
         if summary.digest:
             self.task_digests[key[0]] += _pack_task_digest(key[1], key[2], summary.digest)
-        # The odd factor tells equal outputs of different stages apart, and loses no bit of the digest.
-        digest = summary.digest * (2 * key[1] + 1) % DIGEST_MODULUS
         self._add_summary(
             key[0],
             LaunchSummary(
-                digest,
+                weight_digest(summary.digest, key[1]),
                 summary.properties,
                 tile_count,
                 1,

@@ -384,7 +384,8 @@ class Window:
 
     def _dispatch_entry(self, entry: Entry, now: float) -> bool:
         """Return False, and set abort_cause, if entry cannot be encoded."""
-        self._versions.assign_ids(entry.get_output_versions())
+        outputs = entry.get_output_versions()
+        self._versions.assign_ids([v for v in outputs if not v.id] if entry.finished_stage_count else outputs)
         for record in entry.records:
             if not all(version.id for version in record.inputs):
                 raise RuntimeError(f"launch {record.origin} reads a version that has been freed")
@@ -501,6 +502,7 @@ class Window:
         entry.state, entry.sequence, entry.outputs = EntryState.QUEUED, SequenceNumber(0), []
         entry.lost_tile_count = max(entry.lost_tile_count, entry.summary.tile_count)
         entry.summary, entry.task_digests, entry.tile_faults = LaunchSummary(), bytearray(), []
+        entry.finished_stage_count = 0
 
     def _drop_entries(self, entries: deque[Entry]) -> None:
         while entries:
