@@ -6,7 +6,9 @@ the policy, so that a run of seconds forces several cuts.
 
 import time
 from contextlib import ExitStack
+from itertools import product
 from pathlib import Path
+from random import Random
 from typing import Any
 from unittest.mock import patch
 
@@ -19,9 +21,10 @@ from benchmarks.harness.report import check_equal, output_option, print_line, wr
 from benchmarks.job_recovery import wait_for_members
 from reorder.driver.core import cut_policy
 
-POLICIES = {"default": 1, "4x rarer": 4, "never": 1e6}
+POLICIES = {"4x more often": 0.25, "default": 1, "4x rarer": 4, "never": 1e6}
 """The factor on the interval between forced cuts."""
-KILL_FRACTIONS = (0.45, 0.85)
+KILL_RANGES = ((0.3, 0.55), (0.7, 0.95))
+"""Each round draws one fraction of the steps from each."""
 COUNTERS = ("cuts_committed", "bytes_replicated", "tasks_committed", "tasks_recomputed", "replays_full")
 TILE_LENGTH = 512
 
@@ -50,9 +53,9 @@ def run_loop(
     workload: str,
     side: int,
     step_count: int,
-    has_kills: bool,
+    kill_fractions: list[float],
 ) -> Any:
-    kill_steps = [int(fraction * step_count) for fraction in KILL_FRACTIONS] if has_kills else []
+    kill_steps = [int(fraction * step_count) for fraction in kill_fractions]
     with ro.connect(local_cluster.address, commit_interval=commit_interval) as client:
         array = ro.map_blocks(
             increment_tile, ro.zeros((side, side), np.float32, chunks=TILE_LENGTH), dtype=np.float32
@@ -78,6 +81,7 @@ def run_loop(
 @click.option("--side", type=int, default=16384, show_default=True, help="Of the square float32 array.")
 @click.option("--steps", "step_count", type=click.IntRange(min=4), default=200, show_default=True)
 @click.option("--commit-interval", type=float, default=0.02, show_default=True)
+@click.option("--rounds", "round_count", type=click.IntRange(min=1), default=3, show_default=True)
 @cluster.make_nodes_option(16)
 @cluster.cores_option
 @output_option
@@ -86,23 +90,25 @@ def main(
     side: int,
     step_count: int,
     commit_interval: float,
+    round_count: int,
     node_count: int,
     core_count: int,
     output: Path | None,
 ) -> None:
-    runs = {}
+    runs: dict[str, list[Any]] = {}
     with ro.LocalCluster(node_count, hosts=node_count) as local_cluster:
-        run_loop(local_cluster, commit_interval, workload, side, 4, False)
-        for name, factor in POLICIES.items():
-            for has_kills in (False, True):
+        run_loop(local_cluster, commit_interval, workload, side, 4, [])
+        for round_index, (name, factor) in product(range(round_count), POLICIES.items()):
+            random = Random(round_index)
+            for fractions in ([], [random.uniform(*bounds) for bounds in KILL_RANGES]):
                 with ExitStack() as stack:
                     for constant, power in (("COPY_TIME", 1), ("FAILURE_INTERVAL", 2), ("MAX_INTERVAL", 1)):
                         value = getattr(cut_policy, f"{constant}_FACTOR") * factor**power
                         stack.enter_context(patch.object(cut_policy, f"{constant}_FACTOR", value))
-                    run = run_loop(local_cluster, commit_interval, workload, side, step_count, has_kills)
-                runs[label := name + ", two kills" * has_kills] = run
+                    run = run_loop(local_cluster, commit_interval, workload, side, step_count, fractions)
+                runs.setdefault(label := name + ", two kills" * bool(fractions), []).append(run)
                 print_line(
-                    f"{workload} {label:<20}{run['seconds']:6.1f} s, {run['cuts_committed']} cuts, "
+                    f"{workload} {label:<26}{run['seconds']:6.1f} s, {run['cuts_committed']} cuts, "
                     f"{run['bytes_replicated'] / 1e9:.1f} GB copied, full={run['replays_full']}, "
                     f"{run['tasks_recomputed'] / run['tasks_committed']:.1%} repeated"
                 )

@@ -5,10 +5,11 @@ every result is checked.
 """
 
 import os
+import tempfile
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -18,6 +19,7 @@ import numpy as np
 
 import reorder as ro
 from benchmarks.harness.report import output_option, print_line, write_report
+from benchmarks.retry_routes import ROUTES, ArrayRoute
 from reorder.driver.settings import Settings
 
 TILE_LENGTH = 16
@@ -46,10 +48,13 @@ class Trial:
         self.clean_seconds = 0.0
         self.statistics: dict[str, int] = {}
 
-    def upload_array(self, bad_tiles: list[int]) -> ro.Array:
+    def make_values(self, bad_tiles: list[int]) -> Any:
         values = self.values.copy()
         values[[tile * TILE_LENGTH for tile in bad_tiles]] = -1
-        array = ro.asarray(values, chunks=TILE_LENGTH)
+        return values
+
+    def upload_array(self, bad_tiles: list[int]) -> ro.Array:
+        array = ro.asarray(self.make_values(bad_tiles), chunks=TILE_LENGTH)
         self.client.sync()
         return array
 
@@ -84,19 +89,6 @@ class Trial:
             seconds = self.measure(lambda: self.run_chain(length))
             injection.result()
         return seconds
-
-    def measure_retries(self, bad_tiles: list[int]) -> float:
-        array = self.upload_array(bad_tiles)
-
-        def retry_until_success() -> Any:
-            while True:
-                try:
-                    return self.launch(array).compute() - 1
-                except ValueError as error:
-                    slices = ro.get_fault(error).tile_slices
-                    array[slices] = self.values[slices]
-
-        return self.measure(retry_until_success)
 
     def get_scattered_tiles(self, count: int) -> list[int]:
         return sorted(np.random.default_rng(0).choice(self.tile_count, count, replace=False).tolist())
@@ -138,24 +130,28 @@ def measure_doubling(trial: Trial) -> float:
     return trial.measure(trial.run_chain)
 
 
-def measure_xarray_retries(trial: Trial, bad_tiles: list[int]) -> float:
-    import xarray as xr
+def measure_retries(trial: Trial, route_type: type[ArrayRoute], bad_count: int) -> float:
+    bad_tiles = trial.get_scattered_tiles(bad_count) if bad_count > 1 else [trial.tile_count - 1]
+    function = partial(increment_slowly, seconds=trial.seconds)
 
-    def apply_function(field: Any) -> Any:
-        options = {"kwargs": {"seconds": trial.seconds}, "dask": "parallelized", "output_dtypes": [float]}
-        return xr.apply_ufunc(increment_slowly, field, **options).values - 1
+    def measure_route(tiles: list[int]) -> float:
+        def retry_until_success() -> Any:
+            for tile in tiles:
+                with suppress(ValueError):
+                    route.compute_result()
+                    raise AssertionError(f"tile={tile} did not fail")
+                slices = slice(tile * TILE_LENGTH, (tile + 1) * TILE_LENGTH)
+                route.repair_tile(slices, trial.values[slices])
+            return route.compute_result() - 1
 
-    def retry_until_success() -> Any:
-        while True:
-            try:
-                return apply_function(field)
-            except ValueError as error:
-                indexers = ro.get_fault(error).indexers
-                field[indexers] = trial.values[indexers["time"]]
+        with tempfile.TemporaryDirectory() as directory:
+            route = route_type(trial.make_values(tiles), TILE_LENGTH, function, Path(directory, "input.zarr"))
+            trial.client.sync()
+            return trial.measure(retry_until_success)
 
-    trial.clean_seconds = trial.measure(lambda: apply_function(xr.DataArray(trial.array, dims="time")))
-    field = xr.DataArray(trial.upload_array(bad_tiles), dims="time")
-    return trial.measure(retry_until_success)
+    if route_type is not ArrayRoute:
+        trial.clean_seconds = measure_route([])
+    return measure_route(bad_tiles)
 
 
 def measure_find_failures(trial: Trial) -> float:
@@ -183,10 +179,11 @@ SCENARIOS: dict[str, Callable[[Trial], float]] = {
     "drain-half": lambda trial: measure_drain(trial, trial.cluster.node_count // 2),
     "slow-node": measure_slow_node,
     "doubling": measure_doubling,
-    "last-tile": lambda trial: trial.measure_retries([trial.tile_count - 1]),
-    "five-tiles": lambda trial: trial.measure_retries(trial.get_scattered_tiles(5)),
-    "last-tile-xarray": lambda trial: measure_xarray_retries(trial, [trial.tile_count - 1]),
-    "five-tiles-xarray": lambda trial: measure_xarray_retries(trial, trial.get_scattered_tiles(5)),
+    **{
+        name + suffix: partial(measure_retries, route_type=route_type, bad_count=bad_count)
+        for suffix, route_type in ROUTES.items()
+        for name, bad_count in (("last-tile", 1), ("five-tiles", 5))
+    },
     "find-failures": measure_find_failures,
 }
 
@@ -224,7 +221,7 @@ def main(
             ratio = SCENARIOS[name](trial) / trial.clean_seconds
         counts = trial.statistics
         runs[name].append({"clean_seconds": trial.clean_seconds, "ratio": ratio, **counts})
-        print_line(f"{name:<18} clean {trial.clean_seconds:6.2f} s  ratio {ratio:5.2f}  {counts}")
+        print_line(f"{name:<24} clean {trial.clean_seconds:6.2f} s  ratio {ratio:5.2f}  {counts}")
     write_report("fault_cost R1 R2 R3", {"runs": runs}, output)
 
 
