@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 from reorder.array.core.array import Array
 from reorder.array.core.chunking import normalize_chunks
 from reorder.array.core.dispatch import implements
+from reorder.array.core.lazy_results import add_or_defer_stage
 from reorder.array.core.lowering import (
     convert_input,
     copy_expression,
@@ -182,8 +183,8 @@ def generate_array(operation: str, kernel: Payload, shape: Shape, dtype: np.dtyp
     tiles = normalize_chunks(chunks, shape, dtype)
     with get_session().begin_launch(operation) as launch:
         output = OutputSpec(shape, dtype, make_identity_axes(len(shape)))
-        (stored,) = launch.add_stage(launch.plan_loop(tiles, ()), kernel, (), [output], takes_context=True)
-        return create_array(launch, stored, tiles)
+        (result,) = add_or_defer_stage(launch, kernel, tiles, (), [output])
+        return create_array(launch, result, tiles)
 
 
 def arange(start: Any, stop: Any = None, step: Any = None, dtype: Any = None, *, chunks: Any = None) -> Array:

@@ -2,15 +2,19 @@
 
 from collections.abc import Sequence
 from math import prod
+from typing import cast
 
 import numpy as np
+from msgspec.structs import replace
 
 from reorder.array.core.formulas import make_warning_site
 from reorder.array.core.materialization import MaterializationPolicy, get_nbytes
 from reorder.array.core.redistribution import get_policy
 from reorder.array.core.streaming import get_state_limit
 from reorder.driver.call_site import raises_on_floating_point
-from reorder.driver.launch import Launch, OutputSpec
+from reorder.driver.frontend.batch import count_bytes_per_copy
+from reorder.driver.frontend.session import Session
+from reorder.driver.launch import Launch, OutputSpec, Value
 from reorder.primitives.expressions import (
     Blockwise,
     Expression,
@@ -22,7 +26,7 @@ from reorder.primitives.expressions import (
 )
 from reorder.primitives.payload import Payload
 from reorder.primitives.planning import ClusterShape
-from reorder.primitives.stage import AxisMap, Operand
+from reorder.primitives.stage import AxisMap, Operand, count_peak_bytes
 from reorder.primitives.tiling import get_max_chunk, get_tile_elements, split_chunks
 from reorder.protocol.grid import (
     Chunks,
@@ -79,6 +83,61 @@ def defer_kernel(
     call = results[0].call
     tile_bytes = call.count_box_bytes(results[0].operands, ((0, 1),) * len(tiles))
     return None if tile_bytes > cluster.executor_bytes // 2 or policy.is_oversized(results[0]) else results
+
+
+def add_or_defer_stage(
+    launch: Launch,
+    kernel: Payload,
+    tiles: Grid,
+    operands: Sequence[Operand],
+    outputs: Sequence[OutputSpec],
+    *,
+    takes_context: bool = True,
+    per_tile: bool = False,
+) -> Sequence[Expression]:
+    """Return the outputs of a built-in kernel, which are stored if they fit."""
+    if deferred := defer_kernel(launch, kernel, tiles, operands, outputs, takes_context=takes_context):
+        return [_call_per_tile(node) for node in deferred] if per_tile else deferred
+    loop = launch.plan_loop(tiles, operands, per_tile)
+    return launch.add_stage(loop, kernel, operands, outputs, takes_context=takes_context, per_tile=per_tile)
+
+
+def discard_unfit_stages(launch: Launch, first_index: int, results: Sequence[Expression]) -> bool:
+    """If launch would be refused, remove its stages from first_index on, and return True."""
+    session = cast(Session, launch.session)
+    if count_peak_bytes(launch.stages) <= session.get_free_bytes():
+        return False
+    values = [Value(result, (), launch.origin) for result in results]
+    nbytes = count_bytes_per_copy(launch.stages, values, session.channel.limits.replica_count)
+    if get_policy(launch).can_store(nbytes) or raises_on_floating_point():
+        return False
+    del launch.stages[first_index:]
+    launch.reported_operands = {
+        index: operands for index, operands in launch.reported_operands.items() if index < first_index
+    }
+    return True
+
+
+def make_tile_calls(
+    launch: Launch,
+    kernel: Payload,
+    tiles: Grid,
+    operands: Sequence[Operand],
+    outputs: Sequence[OutputSpec],
+    *,
+    takes_context: bool = True,
+) -> list[Blockwise]:
+    """Return the outputs of a built-in kernel that is called once per tile, as expressions."""
+    cluster, site = launch.session.cluster_shape, make_warning_site(launch.origin)
+    results = make_blockwise(
+        cluster, kernel, tiles, operands, outputs, takes_context=takes_context, site=site
+    )
+    return list(map(_call_per_tile, results))
+
+
+def _call_per_tile(node: Blockwise) -> Blockwise:
+    cells = make_unit_tiles(get_chunk_counts(node.call.tiles))
+    return replace(node, call=replace(node.call, cells=cells, max_bytes=0))
 
 
 def make_blockwise(

@@ -7,6 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from reorder.array.core.array import Array
+from reorder.array.core.lazy_results import add_or_defer_stage
 from reorder.array.core.lowering import Input, create_array, find_session, load_input, pack_cached
 from reorder.array.core.views import Shape, reshape_expression, transpose_expression
 from reorder.array.core.writing import begin_write, load_value, write_expression
@@ -66,10 +67,9 @@ def select_masked(array: Array, axis: int, mask: Input) -> Array:
     with array.session.begin_launch("getitem") as launch:
         operands = _load_flattened(launch, array, axis, mask, tiles)
         output = OutputSpec(shape, array.dtype, axes)
-        (stored,) = launch.add_stage(
-            launch.plan_loop(tiles, operands), pack_cached(_compress_block, axis), operands, [output]
-        )
-        return create_array(launch, stored, (*tiles[:axis], merge_runs(counts), *tiles[axis + 1 :]))
+        kernel = pack_cached(_compress_block, axis)
+        (result,) = add_or_defer_stage(launch, kernel, tiles, operands, [output], takes_context=False)
+        return create_array(launch, result, (*tiles[:axis], merge_runs(counts), *tiles[axis + 1 :]))
 
 
 def _compress_block(axis: int, values: NDArray[Any], mask: NDArray[np.bool_]) -> NDArray[Any]:

@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 from reorder.array.core.array import Array
 from reorder.array.core.creation import asarray, empty
 from reorder.array.core.dispatch import implements
+from reorder.array.core.lazy_results import add_or_defer_stage
 from reorder.array.core.lowering import convert_input, create_array, pack_cached, pack_kernel
 from reorder.array.elementwise.functions import apply_elementwise, store_output
 from reorder.array.indexing.masks import count_selected
@@ -31,12 +32,9 @@ def _find_nonzero(array: Array, shape: tuple[int, ...]) -> tuple[Array, ...]:
     tiles, counts, result_shape, axes = count_selected(mask, 0, mask)
     with mask.session.begin_launch("nonzero") as launch:
         operands = [Operand(mask.get_expression(), make_identity_axes(1))]
-        results = launch.add_stage(
-            launch.plan_loop(tiles, operands),
-            pack_cached(_find_block_nonzero, shape),
-            operands,
-            [OutputSpec(result_shape, np.dtype(np.intp), axes)] * len(shape),
-            takes_context=True,
+        outputs = [OutputSpec(result_shape, np.dtype(np.intp), axes)] * len(shape)
+        results = add_or_defer_stage(
+            launch, pack_cached(_find_block_nonzero, shape), tiles, operands, outputs
         )
         return tuple(create_array(launch, result, (merge_runs(counts),)) for result in results)
 

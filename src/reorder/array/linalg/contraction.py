@@ -10,6 +10,7 @@ import numpy as np
 from reorder.array.core.array import Array
 from reorder.array.core.blockwise import Labels, apply_blockwise, get_label_sizes, make_operands
 from reorder.array.core.creation import zeros
+from reorder.array.core.lazy_results import discard_unfit_stages, make_tile_calls
 from reorder.array.core.lowering import (
     Input,
     Tiled,
@@ -24,14 +25,14 @@ from reorder.array.core.materialization import MaterializationPolicy, get_nbytes
 from reorder.array.core.partial_sums import add_block_sum
 from reorder.array.core.redistribution import get_policy, store_file_chunks
 from reorder.array.core.safety import are_numeric
-from reorder.array.core.streaming import choose_streaming_tiles
+from reorder.array.core.streaming import choose_streaming_tiles, get_state_limit
 from reorder.array.core.views import transpose_expression
 from reorder.array.core.writing import cast_expression
 from reorder.array.linalg.einsum_kernel import Subscripts, evaluate_einsum
-from reorder.driver.launch import Launch
-from reorder.primitives.expressions import Strided, get_structure_key, has_source
+from reorder.driver.launch import Launch, OutputSpec
+from reorder.primitives.expressions import BoxContext, Strided, get_structure_key, has_source
 from reorder.primitives.planning import get_output_blocks
-from reorder.primitives.stage import Loop, Operand, make_identity_axes
+from reorder.primitives.stage import AxisMap, Loop, Operand, make_identity_axes
 from reorder.primitives.tiling import get_max_chunk
 from reorder.protocol.grid import get_chunk_counts, get_grid_shape, make_regular_chunks
 from reorder.protocol.version import Placement
@@ -44,6 +45,9 @@ MAX_STREAMING_IMBALANCE = 1.4
 
 MIN_STREAMED_SHARES = 4
 """A task reads at least this many times as much of a file as it holds of a partial result."""
+
+MAX_TASK_BLOCKS = 8
+"""The size of the operands and the result of a task."""
 
 MIN_TASK_MULTIPLICATIONS = 1 << 23
 NEGLIGIBLE_ELEMENTS = 1 << 14
@@ -91,7 +95,7 @@ def _plan_streaming_loop(
 
 
 def _plan_balanced_loop(
-    launch: Launch, inputs: Sequence[tuple[Tiled, Subscripts]], output: Subscripts
+    launch: Launch, inputs: Sequence[tuple[Tiled, Subscripts]], output: Subscripts, max_elements: int
 ) -> tuple[Loop, Subscripts]:
     """Repeatedly split the label that leaves a task the fewest elements to read and write."""
     cluster = launch.session.cluster_shape
@@ -107,7 +111,7 @@ def _plan_balanced_loop(
         return input_count + _count_elements(output, block_sizes) * (3 if is_partial else 1)
 
     block_sizes, task_count = sizes, 1
-    while task_count < min_task_count or count_task_elements(block_sizes) > 8 * cluster.max_block_elements:
+    while task_count < min_task_count or count_task_elements(block_sizes) > max_elements:
         # Tasks take equally long, so their count should be a multiple of the executor count.
         remaining = min_task_count // gcd(min_task_count, task_count)
         factor = next((prime for prime in (2, 3, 5, 7) if remaining % prime == 0), 2)
@@ -174,7 +178,9 @@ def _add_contraction(
         return _add_contraction(launch, _contract_cheapest_pair(launch, inputs, output, dtype), output, dtype)
     if plan is None:
         inputs = _buffer_files(launch, list(map(_remove_transposition, inputs)))
-    loop, loop_labels = plan or _plan_balanced_loop(launch, inputs, output)
+    loop, loop_labels = plan or _plan_balanced_loop(
+        launch, inputs, output, MAX_TASK_BLOCKS * launch.session.cluster_shape.max_block_elements
+    )
     sizes = get_label_sizes(inputs)
     trailing = [label for label in output if label not in loop_labels]
     stored_labels = (*(label for label in loop_labels if label in output), *trailing)
@@ -214,6 +220,35 @@ def _contract_cheapest_pair(
     return [*others, (_add_contraction(launch, pair, kept, dtype), kept)]
 
 
+def _defer_products(
+    launch: Launch, inputs: Sequence[tuple[Tiled, Subscripts]], output: Subscripts, dtype: np.dtype[Any]
+) -> Array:
+    """Return the contraction of each tile as an expression. A summed label that is split adds a last axis.
+
+    BLAS rounds by the shape of its operands, so every consumer computes the same tiles.
+    """
+    max_elements = get_state_limit(launch.session.cluster_shape) // dtype.itemsize
+    loop, labels = _plan_balanced_loop(launch, inputs, output, max_elements)
+    counts = get_chunk_counts(loop.tiles)
+    split_axes = [
+        AxisMap(axis, ((1, counts[axis]),)) for axis in range(len(output), len(labels)) if counts[axis] > 1
+    ]
+    tiles = (*loop.tiles[: len(output)], *[axis.chunks for axis in split_axes if axis.chunks])
+    spec = OutputSpec(get_grid_shape(tiles), dtype, (*make_identity_axes(len(output)), *split_axes))
+    kernel = pack_kernel(_contract_tile, tuple(subscripts for _, subscripts in inputs), output)
+    (result,) = make_tile_calls(launch, kernel, loop.tiles, make_operands(inputs, labels), [spec])
+    return create_array(launch, result, tiles)
+
+
+def _contract_tile(
+    subscripts: Sequence[Subscripts], output: Subscripts, context: BoxContext, *blocks: Any
+) -> None:
+    """The rounding also depends on the strides, which differ between a file and a buffer."""
+    (target,) = context.outputs
+    blocks = tuple([np.asarray(block, order="C") for block in blocks])
+    target[...] = evaluate_einsum(subscripts, output, target.dtype, *blocks).reshape(target.shape)
+
+
 def contract_arrays(
     operation: str, inputs: Sequence[tuple[Input, Labels]], output_labels: Labels, dtype: np.dtype[Any]
 ) -> Array:
@@ -243,8 +278,14 @@ def contract_arrays(
         loaded = [
             (load_input(launch, value), labels) for value, labels in zip(values, subscripts, strict=True)
         ]
-        if dtype != np.float16:
-            return create_array(launch, *_add_contraction(launch, loaded, output, dtype))
         # NumPy sums in float32. Partial results in float16 would be rounded, and could overflow.
-        expression, tiles = _add_contraction(launch, loaded, output, np.dtype(np.float32))
-        return evaluate_array(launch, cast_expression(expression, dtype), tiles)
+        sum_dtype, first_index = np.dtype(np.float32) if dtype == np.float16 else dtype, len(launch.stages)
+        expression, tiles = _add_contraction(launch, loaded, output, sum_dtype)
+        if fallible or not discard_unfit_stages(launch, first_index, [expression]):
+            if dtype == sum_dtype:
+                return create_array(launch, expression, tiles)
+            return evaluate_array(launch, cast_expression(expression, dtype), tiles)
+        products: Any = _defer_products(launch, loaded, output, sum_dtype)
+    if products.ndim > len(output):
+        products = products.sum(tuple(range(len(output), products.ndim)), sum_dtype)
+    return products.astype(dtype, copy=False)  # type: ignore[no-any-return]

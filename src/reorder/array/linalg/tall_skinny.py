@@ -4,7 +4,7 @@ Each group of rows is factored by itself, one task factors the stacked triangles
 factor is multiplied by its part of that task's result.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import Any
 
 import numpy as np
@@ -13,8 +13,11 @@ from numpy.typing import NDArray
 from reorder.array.core.array import Array
 from reorder.array.core.blockwise import add_blockwise
 from reorder.array.core.core_axes import check_task_size, is_long_axis
+from reorder.array.core.lazy_results import make_tile_calls
 from reorder.array.core.lowering import Tiled, create_array, pack_cached
+from reorder.array.core.redistribution import get_policy
 from reorder.driver.launch import OutputSpec
+from reorder.primitives.expressions import Expression
 from reorder.primitives.stage import AxisMap, Operand
 from reorder.primitives.tiling import make_single_tile, merge_runs
 from reorder.protocol.grid import get_chunk_counts
@@ -42,6 +45,11 @@ def compute_reduced_svd(matrix: NDArray[Any]) -> Any:
     return np.linalg.svd(matrix, full_matrices=False)
 
 
+def _rotate_vectors(rows: NDArray[Any], factor: NDArray[Any]) -> Any:
+    """Factor a group of rows again, because its orthogonal factor is not stored."""
+    return np.linalg.qr(rows).Q @ factor
+
+
 def decompose_tall_matrix(matrix: Array, function: Callable[..., Any]) -> list[Array]:
     """Return the results of function: np.linalg.qr, np.linalg.svdvals, or one of the two above."""
     session, (row_count, column_count) = matrix.session, matrix.shape
@@ -66,11 +74,12 @@ def decompose_tall_matrix(matrix: Array, function: Callable[..., Any]) -> list[A
     ) as launch:
         operands = [Operand(matrix.get_expression(), row_axes)]
         loop = launch.plan_loop(tiles, operands, per_tile=True)
+        stores_vectors = has_vectors and get_policy(launch).can_store(2 * matrix.size * dtype.itemsize)
         *vectors, stack = launch.add_stage(
             loop,
-            pack_cached(np.linalg.qr if has_vectors else compute_triangle),
+            pack_cached(np.linalg.qr if stores_vectors else compute_triangle),
             operands,
-            [*[vector_spec] * has_vectors, OutputSpec(stack_shape, dtype, stack_axes)],
+            [*[vector_spec] * stores_vectors, OutputSpec(stack_shape, dtype, stack_axes)],
             per_tile=True,
         )
         outputs = [
@@ -80,9 +89,17 @@ def decompose_tall_matrix(matrix: Array, function: Callable[..., Any]) -> list[A
         stacked = Tiled(stack, make_single_tile(stack_shape))
         results = add_blockwise(launch, pack_cached(function), [(stacked, "sc")], outputs, whole="sc")
         if has_vectors:
-            operands = [Operand(vectors[0], row_axes), Operand(results[0].expression, stack_axes)]
-            (product,) = launch.add_stage(
-                loop, pack_cached(np.matmul), operands, [vector_spec], per_tile=True
-            )
-            results[0] = Tiled(product, (tiles[0], ((column_count, 1),)))
+            factors = Operand(results[0].expression, stack_axes)
+            products: Sequence[Expression]
+            if stores_vectors:
+                operands = [Operand(vectors[0], row_axes), factors]
+                products = launch.add_stage(
+                    loop, pack_cached(np.matmul), operands, [vector_spec], per_tile=True
+                )
+            else:
+                kernel = pack_cached(_rotate_vectors)
+                products = make_tile_calls(
+                    launch, kernel, tiles, [*operands, factors], [vector_spec], takes_context=False
+                )
+            results[0] = Tiled(products[0], (tiles[0], ((column_count, 1),)))
         return [create_array(launch, *result) for result in results]

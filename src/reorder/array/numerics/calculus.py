@@ -11,7 +11,7 @@ from reorder.array.core.array import Array
 from reorder.array.core.core_axes import apply_to_axes, check_task_size
 from reorder.array.core.creation import asarray
 from reorder.array.core.dispatch import implements
-from reorder.array.core.lazy_results import defer_kernel, make_unit_tiles
+from reorder.array.core.lazy_results import add_or_defer_stage, defer_kernel, make_unit_tiles
 from reorder.array.core.lowering import (
     call_on_driver,
     convert_input,
@@ -221,10 +221,9 @@ def convolve(a: Any, v: Any, mode: str = "full") -> Array:
             Operand(signal.get_expression(), (AxisMap(0, None, width - 1),)),
             Operand(weights.get_expression(), (None,)),
         ]
-        loop = launch.plan_loop(signal.tiles, operands)
         outputs = [OutputSpec((stop - start,), dtype, (AxisMap(0, chunks),))]
         kernel = pack_kernel(_convolve_block, start)
-        (result,) = launch.add_stage(loop, kernel, operands, outputs, takes_context=True)
+        (result,) = add_or_defer_stage(launch, kernel, signal.tiles, operands, outputs)
         return create_array(launch, result, (merge_runs(chunks),))
 
 

@@ -18,7 +18,8 @@ from reorder.array.core.partial_sums import sum_over_blocks
 from reorder.array.core.safety import are_numeric
 from reorder.array.elementwise.functions import apply_numpy_elementwise
 from reorder.array.manipulation.shapes import moveaxis
-from reorder.array.sorting.columnsort import SORTABLE_KINDS, sort_long_lanes
+from reorder.array.sorting.buckets import defer_long_sort
+from reorder.array.sorting.columnsort import SORTABLE_KINDS, store_columnsort
 from reorder.primitives.strips import CACHE_STRIP_ELEMENTS, iterate_strips
 
 MAX_COMPARED_EDGES = 32
@@ -34,11 +35,18 @@ def _sort_along_axis(function: Callable[..., Any], array: Array, axis: int | Non
         lanes = moveaxis(array, axis, -1)
         is_stable = bool(options.get("stable")) or str(options["kind"])[0] in "sSmM"
         reverse = _reverse_order if options.get("descending") else asarray
-        result = sort_long_lanes(reverse(lanes.reshape(-1, length)), function is np.argsort, is_stable)
+        result = _sort_long_lanes(reverse(lanes.reshape(-1, length)), function is np.argsort, is_stable)
         result = result if function is np.argsort else reverse(result)
         return moveaxis(result.reshape(lanes.shape), -1, axis)
     kernel = pack_kernel(function, axis=axis, **options)
     return apply_to_axes(function.__name__, kernel, array, [axis], array.shape, dtype, fallible=False)
+
+
+def _sort_long_lanes(lanes: Array, return_indices: bool, is_stable: bool) -> Array:
+    # Only the indices keep -0.0 and 0.0, which compare equal, in their order.
+    carries_indices = return_indices or (is_stable and lanes.dtype.kind == "f")
+    result = store_columnsort(lanes, return_indices, carries_indices)
+    return defer_long_sort(lanes, return_indices, carries_indices) if result is None else result
 
 
 def _reverse_order(array: Array) -> Array:

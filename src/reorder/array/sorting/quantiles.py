@@ -16,6 +16,7 @@ from reorder.array.core.core_axes import check_task_size, is_long_axis
 from reorder.array.core.creation import asarray
 from reorder.array.core.dispatch import implements
 from reorder.array.core.lowering import call_on_driver, convert_input, pack_kernel
+from reorder.array.core.materialization import MaterializationPolicy
 from reorder.array.core.weights import align_weights
 from reorder.array.elementwise.functions import store_output
 from reorder.array.manipulation.shapes import expand_dims, moveaxis
@@ -91,8 +92,12 @@ def _estimate_block(estimator: _Estimator, axes: tuple[int, ...], block: NDArray
 def _estimate_long_lanes(estimator: _Estimator, array: Array, axes: tuple[int, ...], length: int) -> Array:
     """Select or sort across tasks. The driver reads only counts, and two elements per quantile."""
     moved = moveaxis(array, axes, range(-len(axes), 0))
-    is_selectable = (
-        supports_radix_select(array.dtype) and 0 < estimator.fractions.size <= MAX_SELECTED_QUANTILES
+    is_selectable = supports_radix_select(array.dtype) and (
+        0 < estimator.fractions.size <= MAX_SELECTED_QUANTILES
+        or (
+            estimator.fractions.size
+            and not MaterializationPolicy(array.session).can_keep(array.get_expression())
+        )
     )
     if length == array.size and is_selectable:
         selected, count = select_ranks(array, lambda count: estimator.locate_ranks(np.array([count]))[0][0])

@@ -9,9 +9,11 @@ from numpy.typing import NDArray
 
 from reorder.array.core.array import Array
 from reorder.array.core.partial_sums import sum_over_blocks
+from reorder.array.core.streaming import MAX_TASKS_PER_EXECUTOR
+from reorder.driver.frontend.session import Session
 from reorder.primitives.strips import CACHE_STRIP_ELEMENTS
 
-DIGIT_BITS = 11
+MIN_DIGIT_BITS, DIGIT_BITS = 3, 11
 MAX_SELECTED_QUANTILES = 16
 """Each quantile adds a comparison per element and pass. For more of them, sorting is faster."""
 
@@ -37,6 +39,13 @@ def _count_digits(
     return counts
 
 
+def _choose_digit_bits(session: Session, prefix_count: int) -> int:
+    """Shorten the digits if the partial counts of the tasks would not fit."""
+    task_count = MAX_TASKS_PER_EXECUTOR * session.cluster_shape.executor_count
+    max_digit_count = session.get_free_bytes() // (2 * task_count * prefix_count * np.dtype(np.intp).itemsize)
+    return min(DIGIT_BITS, max(MIN_DIGIT_BITS, max_digit_count.bit_length() - 1))
+
+
 def select_ranks(array: Array, choose_ranks: Callable[[int], NDArray[np.intp]]) -> tuple[NDArray[Any], int]:
     """Return the elements whose ranks are choose_ranks(count), and count, which excludes NaN.
 
@@ -45,11 +54,11 @@ def select_ranks(array: Array, choose_ranks: Callable[[int], NDArray[np.intp]]) 
     bit_dtype, labels = np.dtype(f"u{array.itemsize}"), range(array.ndim)
     searches: list[tuple[int, int]] = []
     """For each element: its known leading bits, and its rank among the elements that have them."""
-    element_count = 0
-    for prefix_shift in range(8 * array.itemsize, 0, -DIGIT_BITS):
-        shift = max(0, prefix_shift - DIGIT_BITS)
-        digits = np.arange(1 << prefix_shift - shift)
+    element_count, shift = 0, 8 * array.itemsize
+    while prefix_shift := shift:
         prefixes = sorted({prefix for prefix, _ in searches}) or [0]
+        shift = max(0, prefix_shift - _choose_digit_bits(array.session, len(prefixes)))
+        digits = np.arange(1 << prefix_shift - shift)
         function = partial(_count_digits, prefixes, prefix_shift, shift)
         shape, dtype = (len(prefixes), len(digits)), np.dtype(np.intp)
         counts = sum_over_blocks(

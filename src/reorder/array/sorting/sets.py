@@ -13,7 +13,8 @@ from reorder.array.core.lowering import convert_input
 from reorder.array.core.partial_sums import sum_over_blocks
 from reorder.array.elementwise.functions import apply_numpy_elementwise
 from reorder.array.sorting.columnsort import SORTABLE_KINDS, differs_ignoring_nan
-from reorder.array.sorting.functions import argsort, look_up_keys, sort, take_along_axis
+from reorder.array.sorting.functions import argsort, look_up_keys, searchsorted, sort, take_along_axis
+from reorder.array.sorting.tile_uniques import find_tile_uniques
 
 
 @implements(np.unique)
@@ -30,6 +31,43 @@ def find_unique(
     array = asarray(ar)
     if axis is not None and (array.ndim != 1 or axis not in (0, -1)):
         raise TypeError(f"unique of reorder.Array does not accept axis={axis} for ndim={array.ndim}")
+    flags = return_index, return_inverse, return_counts
+    # The inverse is looked up, which cannot tell one NaN from another.
+    can_look_up = equal_nan or not return_inverse or array.dtype.kind in "biu"
+    candidates = find_tile_uniques(array, return_index, equal_nan) if can_look_up else None
+    if candidates is None:
+        results = _sort_unique(array, *flags, equal_nan)
+    else:
+        results = _merge_candidates(array, candidates, *flags, equal_nan)
+    return tuple(results) if len(results) > 1 else results[0]
+
+
+def _merge_candidates(
+    array: Array,
+    candidates: list[Any],
+    return_index: bool,
+    return_inverse: bool,
+    return_counts: bool,
+    equal_nan: bool,
+) -> list[Any]:
+    """candidates come from find_tile_uniques."""
+    if return_index:
+        order = argsort(candidates[2])
+        candidates = [take_along_axis(item, order) for item in candidates]
+    values, first, inverse = _sort_unique(candidates[0], True, True, False, equal_nan)
+    results = [values]
+    if return_index:
+        results.append(take_along_axis(candidates[2], first))
+    if return_inverse:
+        results.append(searchsorted(values.compute(), array))
+    if return_counts:
+        results.append(np.bincount(inverse, candidates[1]).astype(np.intp))
+    return results
+
+
+def _sort_unique(
+    array: Array, return_index: bool, return_inverse: bool, return_counts: bool, equal_nan: bool
+) -> list[Any]:
     values = sort(array, axis=None)
     differs = apply_numpy_elementwise(
         differs_ignoring_nan if equal_nan else np.not_equal, values[1:], values[:-1]
@@ -44,7 +82,7 @@ def find_unique(
             results.append(take_along_axis(is_first.cumsum() - 1, argsort(order)).reshape(array.shape))
     if return_counts:
         results.append(np.diff(np.flatnonzero(is_first), append=array.size))  # type: ignore[arg-type]
-    return tuple(results) if len(results) > 1 else results[0]
+    return results
 
 
 def _find_unique_fields(result_type: Any, x: Array, /) -> Any:

@@ -121,6 +121,10 @@ class BoxContext(NamedTuple):
     operand_regions: Sequence[Region]
 
     @property
+    def tile_index(self) -> tuple[int, ...]:
+        return tuple([start for start, _ in self.tile_ranges])
+
+    @property
     def region(self) -> Region:
         """The box in elements of the loop."""
         tiles = self.call.tiles
