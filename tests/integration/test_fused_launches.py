@@ -83,6 +83,24 @@ def test_loop_that_breaks_inside_a_chain(repeating_client):
     assert get_fusion_counts(repeating_client)[1] == 1
 
 
+@pytest.mark.parametrize("change", ["argument", "operand", "error state"])
+def test_launch_that_differs_from_its_completed_prediction_raises_at_its_line(repeating_client, change):
+    def divide_tile(tile, divisors, scale):
+        return tile + 1 + np.isinf(1 / divisors).sum() * 0 + 0 // scale + int(1 / (divisors.max() + 1)) * 0
+
+    array, zeros, minus_ones = create_array(), create_array() * 0, create_array() * 0 - 1
+    with pytest.raises(ArithmeticError):
+        for index in range(20):
+            is_changed = index == 9
+            divisors = minus_ones if is_changed and change == "operand" else zeros
+            scale = 0 if is_changed and change == "argument" else 1
+            with np.errstate(divide="raise" if is_changed and change == "error state" else "ignore"):
+                array = ro.map_blocks(divide_tile, array, divisors, scale, dtype=float)
+    assert index == 9
+    np.testing.assert_array_equal(array, VALUES + 9)
+    assert get_fusion_counts(repeating_client)[1] == 1
+
+
 @pytest.mark.parametrize("call", ["cancel", "nothing"])
 def test_launches_that_have_returned_commit_although_their_chain_is_unfinished(repeating_client, call):
     array = create_array()

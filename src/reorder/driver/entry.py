@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 from reorder.driver.call_site import WarningState
 from reorder.driver.launch import Origin, Value
 from reorder.primitives.expressions import Expression
+from reorder.primitives.payload import Payload
 from reorder.primitives.stage import Descriptor, Environment, Operand, Stage
 from reorder.protocol.identifiers import LaunchPosition, SequenceNumber
 from reorder.protocol.messages import LaunchSummary, TaskFault, TaskOutput, TaskProperties
@@ -147,6 +148,8 @@ class Entry(Struct, eq=False):
     """The tasks that nodes had finished when they were lost."""
     retired_digest: int | None = None
     """The digest with which the entry last retired. Completion in a chain sets it to UNKNOWN_DIGEST."""
+    successors: tuple[int, Sequence[Payload]] | None = None
+    """If predictions have completed in its chain: the index of their forwarded operand, and their kernels."""
     abort_cause: Exception | None = None
     """The entry fails with this as soon as it is the oldest."""
     descriptor: bytes = b""

@@ -1,8 +1,8 @@
 """The kernel of fused launches: it calls their functions one after another on each tile."""
 
-import pickle
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
+from sys import getrefcount
 from typing import Any
 
 import numpy as np
@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 
 from reorder.primitives.execution import store_values
 from reorder.primitives.payload import Payload, copy_manifest, pack_importable
+from reorder.user_code.number_arguments import load_functions
 
 
 @dataclass(frozen=True)
@@ -21,27 +22,20 @@ class TileChain:
     """Of the argument that the previous result replaces. It has the shape and the dtype of every result."""
     takes_context: bool
     exact_dtypes: bool
-    is_stateless: bool
-    """No function can keep or reuse the memory of its result, which therefore needs no copy."""
     is_stateless_adapter = True
     """As in user_code.purity."""
 
     def __call__(self, *arguments: Any) -> NDArray[Any]:
-        items, index, ndarray, is_stateless = (
-            list(arguments),
-            self.argument_index,
-            np.ndarray,
-            self.is_stateless,
-        )
+        items, index, ndarray = list(arguments), self.argument_index, np.ndarray
         tile: NDArray[Any] = items[index]
         shape, dtype = tile.shape, tile.dtype
         for function in self.functions:
             tile = function(*items)
-            if type(tile) is not ndarray or tile.dtype != dtype or tile.shape != shape:
+            if type(tile) is not ndarray or tile.dtype is not dtype or tile.shape != shape:
                 tile = self._convert_result(tile, arguments)
-            elif not (is_stateless and tile.flags.c_contiguous):
-                tile = tile.copy()
-            tile.setflags(write=False)
+            elif getrefcount(tile) > 2 or tile.base is not None or not tile.flags.c_contiguous:
+                tile = tile.copy()  # Memory that has another owner might be overwritten by the next call.
+            tile.setflags(False)  # type: ignore[call-arg]  # The keyword would take three times as long.
             items[index] = tile
         return tile
 
@@ -64,7 +58,7 @@ class _PickledChain:
 
 
 def _load_chain(pickles: Sequence[bytes], indices: Sequence[int], *fields: Any) -> TileChain:
-    functions = list(map(pickle.loads, pickles))
+    functions = load_functions(pickles)
     return TileChain(tuple([functions[index] for index in indices]), *fields)
 
 
@@ -72,7 +66,7 @@ def pack_chain(
     kernels: Sequence[Payload], operand_index: int, takes_context: bool, exact_dtypes: bool
 ) -> Payload:
     """Return the kernel that runs kernels in order. The manifest of the first must describe them all."""
-    manifest, pickles = kernels[0].get_manifest(), dict[bytes, int]()
+    pickles: dict[bytes, int] = {}
     indices = [pickles.setdefault(kernel.data, len(pickles)) for kernel in kernels]
-    fields = operand_index + takes_context, takes_context, exact_dtypes, manifest and manifest.is_stateless
+    fields = operand_index + takes_context, takes_context, exact_dtypes
     return copy_manifest(kernels[0], pack_importable(_PickledChain(list(pickles), indices, *fields)))

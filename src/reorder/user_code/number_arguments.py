@@ -3,9 +3,10 @@
 A number has no identity and no part in a CodeManifest, so the function is the same with any other number.
 """
 
+import io
 import pickle
-from collections.abc import Callable
-from functools import partial
+from collections.abc import Callable, Iterable
+from functools import cache, partial
 from typing import Any
 
 from reorder.user_code.function_keys import NUMBER_TYPES
@@ -38,8 +39,22 @@ def bind_numbers(data: bytes, numbers: list[Any]) -> bytes:
     return pickle.dumps(_NumberBinding(data, numbers), protocol=5)
 
 
-def _load_with_numbers(data: bytes, numbers: list[Any]) -> object:
-    return _replace_numbers(pickle.loads(data), partial(next, iter(numbers)))
+def load_functions(pickles: Iterable[bytes]) -> list[Any]:
+    """Unpickle each of pickles. Those that differ only in their bound numbers share one function."""
+    load_with_numbers = partial(_load_with_numbers, load=cache(pickle.loads))
+
+    class SharingUnpickler(pickle.Unpickler):
+        def find_class(self, module_name: str, name: str) -> Any:
+            value = super().find_class(module_name, name)
+            return load_with_numbers if value is _load_with_numbers else value
+
+    return [SharingUnpickler(io.BytesIO(data)).load() for data in pickles]
+
+
+def _load_with_numbers(
+    data: bytes, numbers: list[Any], load: Callable[[bytes], Any] = pickle.loads
+) -> object:
+    return _replace_numbers(load(data), partial(next, iter(numbers)))
 
 
 def _replace_numbers(function: Any, replace_number: Callable[[Any], Any]) -> Any:

@@ -85,6 +85,24 @@ def find_forwarded_operand(producer: Entry, consumer: Entry) -> int | None:
     return index if len({(version.dtype_code, version.shape) for version in versions}) == 1 else None
 
 
+def inherit_success(previous: Entry, entry: Entry) -> bool:
+    """Return whether entry, which directly follows previous, has already succeeded in the chain of previous.
+
+    Its call then need not wait for the I/O thread. Call this on the user's thread, before entry is submitted.
+    """
+    if previous.successors is None or len(entry.records) != 1:
+        return False
+    operand_index, kernels = previous.successors
+    kernel = entry.records[0].stage.kernel
+    if not (
+        kernel and kernel.data == kernels[0].data and find_forwarded_operand(previous, entry) == operand_index
+    ):
+        return False
+    entry.retired_digest = UNKNOWN_DIGEST
+    entry.successors = (operand_index, kernels[1:]) if len(kernels) > 1 else None
+    return True
+
+
 class HeldVersions:
     """The registers that hold any of some versions, as of the last entry that has been recorded."""
 
@@ -115,6 +133,7 @@ class Chain:
         self.fused_entry = Entry([replace(members[0].records[0], stage=stage)], {}, members[0].load)
         """What the nodes run and report on. Having no origin, it is confined like a prediction."""
         self.length = len(members)
+        self._operand_index, self._kernels = operand_index, kernels
         self.members: list[Entry] = []
         """The real ones."""
         self.last_entry: Entry | None = None
@@ -168,6 +187,8 @@ class Chain:
         entry.retired_digest, self._deadline = UNKNOWN_DIGEST, None
         if is_last:
             entry.task_digests = self.fused_entry.task_digests
+        elif entry is self.members[-1]:
+            entry.successors = self._operand_index, self._kernels[len(self.members) :]
 
     def has_timed_out(self, now: float) -> bool:
         """Call this on each tick while the first member is the oldest entry of the window."""

@@ -301,10 +301,13 @@ class FrontEnd:
 
     def _run_fallible_launch(self, launch: Launch, record: LogRecord, caller: CallerState) -> None:
         queue = self.queue
+        queue.yield_to_backend()
         queue.flush_batch(wakes=False)
         entry = self.create_entry(launch, record)
         if entry.is_deferred or queue.is_predicting:
             queue.submit_returned_launch(launch, entry)
+            return
+        if queue.submit_fused_launch(launch, entry):
             return
         try:
             queue.submit_unconfirmed_entry(entry)
@@ -312,6 +315,7 @@ class FrontEnd:
             if caller.has_error_handler and not queue.is_predicting:
                 _call_error_handler(entry, caller)
             may_have_outputs = bool(entry.outputs) or entry.is_replay
+            queue.last_fused_entry = entry if entry.successors else None
             queue.confirm_launch(launch, entry)
         except BaseException as error:
             sequence = entry.sequence

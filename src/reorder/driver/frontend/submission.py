@@ -11,6 +11,7 @@ from typing import Any, Protocol
 
 from reorder.driver.backend import Backend
 from reorder.driver.channel import Channel, CoreCall
+from reorder.driver.core.chains import inherit_success
 from reorder.driver.entry import Entry, Failure, Load
 from reorder.driver.frontend.atomic import Step, apply_steps, plan_assignments
 from reorder.driver.frontend.batch import LogRecord, build_entry, make_write_record
@@ -24,6 +25,7 @@ MAX_BATCH_STAGES = 128
 BATCH_IDLE_SECONDS = 0.001
 MAX_BATCH_SECONDS = 0.05
 MAX_PREDICTED_BATCH_SECONDS = 0.25
+YIELD_INTERVAL_SECONDS = 0.004
 MAX_HOLD_SECONDS = 1.0
 """A deferred launch that keeps only digests waits this long for a consumer. See forwarding.py."""
 
@@ -65,6 +67,8 @@ class LaunchQueue:
         self.is_closed = False
         self.launch_count = 0
         self.last_fallible_index = 0
+        self.last_fused_entry: Entry | None = None
+        """The latest fallible launch, if predicted successors have completed together with it."""
         self.ordinal = 0
         self.batch: list[LogRecord] = []
         self.submitted_load = Load()
@@ -72,7 +76,7 @@ class LaunchQueue:
         """submitted_load plus the load of batch."""
         self._withdrawal_steps: list[Step] = []
         self._batch_stage_count = 0
-        self._batch_start = self._batch_end = self._hold_deadline = 0.0
+        self._batch_start = self._batch_end = self._hold_deadline = self._yield_time = 0.0
         self._is_batch_timer_armed = False
 
     @property
@@ -181,6 +185,27 @@ class LaunchQueue:
         self._record_return(launch, entry)
         self._submit_entry(entry, self._plan_writes(launch.origin, launch.writes))
 
+    def submit_fused_launch(self, launch: Launch, entry: Entry) -> bool:
+        """Submit a fallible launch without a wait if it has already succeeded. Return whether it has."""
+        previous, self.last_fused_entry = self.last_fused_entry, None
+        if previous is None or previous.ordinal != self.ordinal or self.channel.failure is not None:
+            return False
+        if self.runahead is None or not inherit_success(previous, entry):
+            return False
+        self.submit_returned_launch(launch, entry)
+        self.last_fused_entry = entry if entry.successors else None
+        self.runahead.run_ahead(entry, lambda: True)
+        return True
+
+    def yield_to_backend(self) -> None:
+        """Let the I/O thread run its pending commands, in a loop of launches that do not wait.
+
+        Each launch releases the GIL for a moment, which restarts the interval after which CPython switches.
+        """
+        if self.channel.commands and not self.is_predicting and self.backend.get_time() > self._yield_time:
+            self.backend.wait_until(lambda: True, YIELD_INTERVAL_SECONDS)
+            self._yield_time = self.backend.get_time() + YIELD_INTERVAL_SECONDS
+
     def submit_unconfirmed_entry(self, entry: Entry) -> None:
         """Submit an entry that cannot retire before confirm_launch. It precedes the batch.
 
@@ -238,6 +263,7 @@ class LaunchQueue:
             batch=[],
             _batch_stage_count=0,
             launch_count=launch_count,
+            last_fused_entry=None,
             submitted_load=self.channel.retired_load,
             load=self.channel.retired_load,
             _withdrawal_steps=[],

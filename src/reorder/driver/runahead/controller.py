@@ -90,6 +90,7 @@ class RunaheadController:
         self.repetition = RepetitionPredictor(self._core.window.fusion.get_chain_limit)
         self._initial_hit_count = 0
         """When the repetition became active."""
+        self._fused_hit_count = 0
         self._has_refused_repetition = False
         """Set on the I/O thread after a misprediction or a squash."""
         self._unreaped: list[Predictor] = []
@@ -104,11 +105,15 @@ class RunaheadController:
             self._shell.events.register("post_execute", self._handle_cell_end)
 
     def run_ahead(self, entry: Entry, is_done: Callable[[], bool]) -> None:
+        self._fused_hit_count += entry.is_confirmed
         if self._predict_repetition(entry):
             return
         if (attempt := self._attempt) is not None:
             attempt.predictor.driver_ordinal = entry.ordinal
-            self._front_end.wait_until(lambda: is_done() or self._find_end_reason(attempt, entry) is not None)
+            if not entry.is_confirmed:
+                self._front_end.wait_until(
+                    lambda: is_done() or self._find_end_reason(attempt, entry) is not None
+                )
             if (reason := self._find_end_reason(attempt, entry)) is None:
                 attempt.wait_count += 1
                 return
@@ -143,7 +148,7 @@ class RunaheadController:
         if not repetition.is_active:
             if _is_debugger_attached():
                 return False
-            self._initial_hit_count = self._core.statistics["runahead_hits"]
+            self._initial_hit_count = self._count_hits()
         self.policy.record_repetition(entry.origin.call_site)
         for prediction in repetition.predict_launches():
             self._core.commands.append(partial(self._deliver_repetition, prediction))
@@ -156,10 +161,14 @@ class RunaheadController:
         is_active, self._has_refused_repetition = self.repetition.is_active, False
         if is_active:
             self._front_end.channel.post(self._core.discard_predictions)
-        hit_count = self._core.statistics["runahead_hits"] - self._initial_hit_count
+        hit_count = self._count_hits() - self._initial_hit_count
         self.repetition.reset(
             is_active and hit_count < MIN_REPETITION_HITS and reason not in _EXTERNAL_REASONS
         )
+
+    def _count_hits(self) -> int:
+        """A launch that had already succeeded counts here too, since the I/O thread may lag behind."""
+        return self._core.statistics["runahead_hits"] + self._fused_hit_count
 
     def _can_fork(self, entry: Entry, is_done: Callable[[], bool]) -> bool:
         return self._is_confinable and not entry.side_effects and not is_done()
@@ -200,9 +209,7 @@ class RunaheadController:
         seconds = time.thread_time() - start
         predictor = Predictor(fork, entry.ordinal, self._post_prediction, self._post_end)
         statistics = self._core.statistics
-        self._attempt = _Attempt(
-            predictor, line, statistics["runahead_hits"], statistics["runahead_mispredictions"]
-        )
+        self._attempt = _Attempt(predictor, line, self._count_hits(), statistics["runahead_mispredictions"])
         self._unreaped = [*(other for other in self._unreaped if not other.wait_until_reaped(0)), predictor]
         self._fork_count += 1
         self._fork_seconds += seconds
@@ -255,7 +262,7 @@ class RunaheadController:
         self._attempt = None
         is_mispredicted = self._is_mispredicted(attempt)
         self._record_stop("misprediction" if is_mispredicted else attempt.predictor.end_reason or reason)
-        adopted_count = min(attempt.wait_count, self._core.statistics["runahead_hits"] - attempt.initial_hits)
+        adopted_count = min(attempt.wait_count, self._count_hits() - attempt.initial_hits)
         if adopted_count or reason not in _EXTERNAL_REASONS:
             self.policy.record_outcome(attempt.line, adopted_count, attempt.blocking_seconds, is_mispredicted)
         if attempt.repetition_count >= max(MIN_REPETITION_HITS, attempt.wait_count // 2):

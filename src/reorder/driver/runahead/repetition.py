@@ -12,7 +12,7 @@ from operator import sub
 from msgspec.structs import replace
 
 from reorder.driver.core.chains import find_forwarded_operand
-from reorder.driver.entry import Entry, EntryState, Prediction
+from reorder.driver.entry import UNKNOWN_DIGEST, Entry, EntryState, Prediction
 from reorder.driver.runahead.loops import count_remaining_iterations
 from reorder.primitives.expressions import Expression, Stored
 from reorder.primitives.stage import Descriptor, Operand, Output, Stage
@@ -174,6 +174,8 @@ def _list_code(entry: Entry) -> list[object]:
 
 
 def _is_short(entry: Entry) -> bool:
+    if entry.retired_digest == UNKNOWN_DIGEST:
+        return True
     return entry.state >= EntryState.COMPLETE and entry.summary.slowest_block[0] < MAX_BLOCK_SECONDS
 
 
