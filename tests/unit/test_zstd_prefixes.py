@@ -47,6 +47,8 @@ def test_blocks_that_are_not_full():
     split = encode_raw_blocks(data, [1000, MAX_BLOCK_BYTES - 1100, *[MAX_BLOCK_BYTES] * 9])
     prefix = decode_prefix(split, len(data), 2 * MAX_BLOCK_BYTES)
     assert 2 * MAX_BLOCK_BYTES <= len(prefix) < len(data) and data.startswith(prefix)
+    fragmented = encode_raw_blocks(data, [*[100] * 8, MAX_BLOCK_BYTES - 900, *[MAX_BLOCK_BYTES] * 9])
+    assert decode_prefix(fragmented, len(data), MAX_BLOCK_BYTES) is None
     shifted = encode_raw_blocks(data, [MAX_BLOCK_BYTES - 100, *[MAX_BLOCK_BYTES] * 9])
     assert numcodecs.Zstd().decode(shifted) == data
     assert decode_prefix(shifted, len(data), MAX_BLOCK_BYTES) is None

@@ -4,6 +4,7 @@ numcodecs decodes only whole frames, so the leading blocks are given a frame hea
 """
 
 import struct
+from math import ceil
 from typing import Any
 
 import numcodecs
@@ -14,6 +15,7 @@ MAX_PREFIX_FRACTION = 0.9
 """A longer prefix does not repay the copy of its blocks."""
 MAX_UNSIZED_FRACTION = 0.6
 """The same for a frame without a content size, which takes 1.6 times as long per byte."""
+SPLIT_BLOCK_MARGIN = 1.1
 
 _SINGLE_SEGMENT_FLAG = 0x20
 _FOUR_BYTE_SIZE_FLAG = 0x80
@@ -26,7 +28,7 @@ def decode_prefix(data: Any, length: int, stop: int) -> bytes | None:
     """Return at least the first stop bytes of a frame that decodes to length bytes.
 
     Return None if the whole frame should be decoded: it has a checksum or a dictionary, it is malformed,
-    or most of it is needed.
+    most of it is needed, or its leading blocks are shorter than estimated.
     """
     if stop + MAX_BLOCK_BYTES > MAX_PREFIX_FRACTION * length:
         return None
@@ -44,9 +46,9 @@ def decode_prefix(data: Any, length: int, stop: int) -> bytes | None:
         prefix_count = -(-stop // MAX_BLOCK_BYTES)
         header = struct.pack("<IBI", magic, descriptor | _SINGLE_SEGMENT_FLAG, prefix_count * MAX_BLOCK_BYTES)
     else:
-        # Of blocks that the encoder has split, only the maximum size is known.
-        prefix_count = block_count - (length - stop) // MAX_BLOCK_BYTES
-        if not 0 < prefix_count <= MAX_UNSIZED_FRACTION * block_count:
+        # The encoder has split blocks, as release 1.5.7 does. Their sizes are unknown, so assume equal ones.
+        prefix_count = ceil(SPLIT_BLOCK_MARGIN * block_count * stop / length) + 1
+        if prefix_count > MAX_UNSIZED_FRACTION * block_count:
             return None
         header = struct.pack("<IBB", magic, 0, length.bit_length() - _MIN_WINDOW_LOG << 3)
     frame = b"".join([header, view[start : bounds[prefix_count]], _EMPTY_LAST_BLOCK])
