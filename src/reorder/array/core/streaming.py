@@ -29,6 +29,7 @@ from reorder.primitives.shared_reads import SharedReads, get_loop_box
 from reorder.primitives.stage import Loop, Operand
 from reorder.primitives.tiling import count_tiles, get_tile_elements, subdivide_tiles
 from reorder.protocol.grid import (
+    Chunks,
     Grid,
     Region,
     get_bounds,
@@ -154,7 +155,8 @@ def plan_streaming_loop(
     while True:
         reduced_blocks = _split_tile_counts(get_chunk_counts(reduced_tiles), split_count)
         blocks = tuple(
-            (reduced_blocks if axis in reduced_axes else kept_blocks)[axis] for axis in range(len(tiles))
+            _balance_chunks((reduced_blocks if axis in reduced_axes else kept_blocks)[axis])
+            for axis in range(len(tiles))
         )
         if count_tiles(blocks) >= loop.placement.block_count or split_count > 2 * count_tiles(reduced_tiles):
             return loop
@@ -225,6 +227,16 @@ def _split_tile_counts(tile_counts: Sequence[int], block_count: int) -> Grid:
         blocks.append(make_regular_chunks(tile_count, size))
         block_count //= -(-tile_count // size)
     return tuple(blocks)
+
+
+def _balance_chunks(chunks: Chunks) -> Chunks:
+    """Return as many chunks, whose sizes differ by at most 1. The last, which may hold a short tile, is long.
+
+    After a short block, an executor would take its neighbor's next one, and miss the decoded cache.
+    """
+    chunk_count = sum(count for _, count in chunks)
+    size, long_count = divmod(get_bounds(chunks)[-1], chunk_count)
+    return tuple(run for run in ((size, chunk_count - long_count), (size + 1, long_count)) if run[1])
 
 
 def _count_stored_bytes(loop: Loop, operands: Sequence[Operand]) -> int:
