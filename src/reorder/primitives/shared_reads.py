@@ -20,11 +20,13 @@ from reorder.primitives.expressions import (
 )
 from reorder.primitives.expressions.file_reads import count_cell_elements, count_decoded_elements
 from reorder.primitives.layout import count_leaf_elements
+from reorder.primitives.planning import plan_tile_loop
 from reorder.primitives.recomputation import is_recomputed
 from reorder.primitives.remote import reads_remote_source
 from reorder.primitives.stage import Loop, Operand
 from reorder.primitives.stencils import find_stencil_inputs
 from reorder.protocol.grid import (
+    Grid,
     Region,
     get_chunk_counts,
     get_region_shape,
@@ -53,15 +55,20 @@ def _count_elements(region: Region) -> int:
 
 def is_operand_amplified(loop: Loop, operand: Operand) -> bool:
     """Return whether too many blocks of loop would decode the same file chunks of operand."""
-    if not has_source(operand.expression):
-        return False
+    expression = operand.expression
+    return has_source(expression) and (
+        get_read_amplification(expression, _get_operand_blocks(loop, operand)) > MAX_READ_AMPLIFICATION
+    )
+
+
+def _get_operand_blocks(loop: Loop, operand: Operand) -> Grid:
     blocks = [
         ((length, 1),)
         if axis is None
         else group_chunks(axis.chunks or loop.tiles[axis.loop_axis], loop.blocks[axis.loop_axis])
         for axis, length in zip(operand.axes, operand.expression.shape, strict=True)
     ]
-    return get_read_amplification(operand.expression, tuple(blocks)) > MAX_READ_AMPLIFICATION
+    return tuple(blocks)
 
 
 def has_kernel(expression: Expression) -> bool:
@@ -74,6 +81,20 @@ def has_map(expression: Expression) -> bool:
 
 def needs_confinement(node: Expression) -> bool:
     return type(node) is Blockwise and node.call.needs_confinement
+
+
+def _find_exchanged_operands(node: Expression) -> list[Expression]:
+    """Return the kernels whose tiles node, a kernel that is called per tile, cuts across."""
+    if type(node) is not Blockwise or node.call.max_bytes:
+        return []
+    loop = plan_tile_loop(node.call.tiles, 1)
+    return [
+        child
+        for child, axes in zip(node.operands, node.call.operand_axes, strict=True)
+        if is_kernel(child)
+        and get_read_amplification(child, _get_operand_blocks(loop, Operand(child, axes)))
+        >= MAX_READ_AMPLIFICATION
+    ]
 
 
 class SharedReads:
@@ -101,6 +122,8 @@ class SharedReads:
         """By structure key. One may lie inside another."""
         self.required_keys: set[Hashable] = set()
         """Those of nodes that must be stored."""
+        self.exchange_keys: set[Hashable] = set()
+        """Those of nodes that a single task would compute again for each tile of a kernel that reads them."""
         for operand in operands:
             expression = operand.expression
             is_amplified = not is_streaming and is_operand_amplified(loop, operand)
@@ -129,6 +152,9 @@ class SharedReads:
             has_source(node) and (has_map(node) or 0 < 2 * count_leaf_elements(node) <= prod(node.shape))
         ):
             self._interior_ids.add(id(node))
+            for child in _find_exchanged_operands(node):
+                self.nodes[self.get_key(child)] = child
+                self.exchange_keys.add(self.get_key(child))
             for child in node.get_children():
                 self._scan_node(child, is_user_input or is_recomputed(node), is_confined)
         elif is_user_input and reads_remote_source(node):

@@ -24,7 +24,7 @@ from reorder.primitives.expressions import (
     has_source,
     iterate_leaves,
 )
-from reorder.primitives.planning import ClusterShape, plan_loop
+from reorder.primitives.planning import ClusterShape, plan_loop, plan_tile_loop
 from reorder.primitives.shared_reads import SharedReads, get_loop_box
 from reorder.primitives.stage import Loop, Operand
 from reorder.primitives.tiling import count_tiles, get_tile_elements, subdivide_tiles
@@ -138,6 +138,8 @@ def plan_streaming_loop(
     tiles = limit_state_size(cluster, tiles, reduced_axes, state_bytes)
     loop = launch.plan_loop(tiles, operands)
     if (shared := SharedReads(loop, operands, is_streaming=True)).nodes:
+        if shared.exchange_keys:  # Any part of a tile needs a whole exchange, so a longer block may not fit.
+            return plan_tile_loop(tiles, cluster.shard_count)
         return _plan_buffered_loop(launch, loop, reduced_axes, shared.count_bytes(get_loop_box(loop)))
     if loop.placement.block_count <= cluster.executor_count:
         return _rotate_by_source(cluster, loop, operands)

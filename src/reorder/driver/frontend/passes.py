@@ -134,6 +134,7 @@ class PassPlanner:
         shared = find_shared_reads(stage)
         can_regroup = stage.per_tile or is_buffer or stage is self._launch.regrouped_stage
         can_regroup |= any(output.version in self._cached_versions for output in stage.outputs)
+        can_regroup |= stage.kernel is None and bool(shared.exchange_keys)
         boxes, inner_budget = self._plan_boxes(stage, shared, budget, can_regroup)
         if not boxes:
             return self._append_stage(stage, reported, is_buffer)
@@ -184,7 +185,7 @@ class PassPlanner:
             units = tuple([((1, count),) for _, count in whole]) if can_regroup else loop.blocks
             boxes = _find_slabs(shared, loop.tiles, units, own_budget)
             is_useful = len(boxes) == 1 or len(boxes) < loop.placement.block_count
-            if boxes and (is_useful or shared.required_keys):
+            if boxes and (is_useful or shared.required_keys or shared.exchange_keys):
                 return boxes, budget - max(map(shared.count_bytes, boxes))
             if not (optional := [key for key in regions if key not in shared.required_keys]):
                 return _find_slabs(shared, loop.tiles, units, None), 0
