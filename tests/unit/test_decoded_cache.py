@@ -20,7 +20,7 @@ def find_rows(cache, start, stop, key=b"a"):
 def cache():
     cache = DecodedCache()
     cache.set_capacity(VALUES[:6].nbytes)
-    cache.can_read = True
+    cache.begin_task(can_read=True, can_add=True)
     return cache
 
 
@@ -52,3 +52,16 @@ def test_the_least_recently_used_entry_is_evicted(cache):
         False,
         False,
     ]
+
+
+def test_a_miss_does_not_evict_the_chunks_that_its_scan_reads_next(cache):
+    for key in (b"a", b"b"):
+        for start in range(4):
+            add_rows(cache, start, start + 1, key)
+    cache.begin_task(can_read=True, can_add=True)
+    missed_rows = []
+    for start in range(4):
+        if find_rows(cache, start, start + 1) is None:
+            missed_rows.append(start)
+            add_rows(cache, start, start + 1)
+    assert missed_rows == [0, 1]

@@ -109,8 +109,7 @@ class TaskRunner:
         if monitor.is_executor_stale(request, stage, manifest):
             return TaskResult(TaskStatus.STALE_EXECUTOR, 0, b"", [])
         call_runner.run_call = partial(run_recorded_call, monitor, self._capture, request)
-        decoded_cache.can_read = (manifest or get_user_manifest(stage)) is None
-        decoded_cache.can_add = decoded_cache.can_read and stage.lazy_operands
+        decoded_cache.begin_task((manifest or get_user_manifest(stage)) is None, stage.lazy_operands)
         network_access.can_move_task = monitor.is_confined and manifest is None
         blocks: list[ref[NDArray[Any]]] = []
         read_counter.has_unverified_read = False

@@ -31,7 +31,8 @@ def get_cache_capacity(heap_bytes: int) -> int:
 
 
 class DecodedCache:
-    """The regions of one source are disjoint. The least recently used one is evicted first.
+    """The regions of one source are disjoint. The least recently used one is evicted first, of the sources
+    that the current task does not read if there are any.
 
     A key is the pickle of a source, which includes the state of its file at opening.
     """
@@ -39,8 +40,13 @@ class DecodedCache:
     def __init__(self) -> None:
         self._capacity_bytes = self._used_bytes = 0
         self._entries: dict[tuple[bytes, Region], NDArray[Any]] = {}
-        self.can_read = self.can_add = False
-        """For the current task."""
+        self._can_read = self._can_add = False
+        self._task_keys: set[bytes] = set()
+        """Those that the current task has looked up."""
+
+    def begin_task(self, can_read: bool, can_add: bool) -> None:
+        self._can_read, self._can_add = can_read, can_read and can_add
+        self._task_keys.clear()
 
     def set_capacity(self, capacity_bytes: int) -> None:
         self._capacity_bytes = min(capacity_bytes, MAX_CAPACITY_BYTES)
@@ -48,7 +54,10 @@ class DecodedCache:
 
     def find_values(self, key: bytes, region: Region) -> NDArray[Any] | None:
         """Return the values of region if all of them are cached."""
-        parts = self._find_overlaps(key, region) if self.can_read else []
+        if not self._can_read:
+            return None
+        self._task_keys.add(key)
+        parts = self._find_overlaps(key, region)
         if not parts or sum(prod(get_region_shape(part)) for _, part in parts) < prod(
             get_region_shape(region)
         ):
@@ -65,7 +74,7 @@ class DecodedCache:
         return result
 
     def can_hold(self, nbytes: int) -> bool:
-        return self.can_add and MIN_ENTRY_BYTES <= nbytes <= self._capacity_bytes
+        return self._can_add and MIN_ENTRY_BYTES <= nbytes <= self._capacity_bytes
 
     def add_values(self, key: bytes, region: Region, values: NDArray[Any]) -> None:
         """Make values read-only and keep them. They must not be a view of a larger array."""
@@ -83,7 +92,9 @@ class DecodedCache:
 
     def _evict_entries(self) -> None:
         while self._used_bytes > self._capacity_bytes or len(self._entries) > MAX_ENTRY_COUNT:
-            self._used_bytes -= self._entries.pop(next(iter(self._entries))).nbytes
+            # Otherwise each miss of a scan would evict a chunk that the scan is about to read.
+            unrelated = (entry for entry in self._entries if entry[0] not in self._task_keys)
+            self._used_bytes -= self._entries.pop(next(unrelated, None) or next(iter(self._entries))).nbytes
 
 
 decoded_cache = DecodedCache()
