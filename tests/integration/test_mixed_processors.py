@@ -4,15 +4,19 @@ import os
 import platform
 import subprocess
 import sys
+import time
 from contextlib import contextmanager
 
 import numpy as np
 import pytest
 
 import reorder as ro
-from reorder.coordinator.admin import wait_for_members
+from reorder.coordinator.admin import get_status, wait_for_members
 from reorder.executor.dispatch_level import get_dispatch_level
+from reorder.protocol.link import HEARTBEAT_INTERVAL
 from reorder.transport.credentials import read_connection_file
+from tests.capacity_support import connect_with_capacity
+from tests.support import wait_until
 
 TILE_COUNT = 16
 
@@ -74,3 +78,28 @@ def test_a_replay_with_other_kernels_never_changes_an_observed_value(part):
             cluster.kill_node(0)
             with pytest.raises(ro.NodeLostError, match="map_blocks"):
                 rows.compute()
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("is_committed", [False, True])
+def test_a_node_without_avx_waits_while_a_result_is_computed_again(is_committed):
+    with (
+        ro.LocalCluster(nodes=2, executors_per_node=1, memory_limit="256MiB") as cluster,
+        connect_with_capacity(cluster, 2, commit_interval=3600) as client,
+    ):
+        connection = read_connection_file(cluster.address)
+        seeds = ro.asarray(np.zeros((TILE_COUNT, 1), np.float32), chunks=1)
+        rows = ro.map_blocks(compute_inexact_values, seeds, chunks=(1, 3 * 4096), dtype=np.float32)
+        expected = rows[5].compute()
+        if is_committed:
+            client.sync()
+        time.sleep(2 * HEARTBEAT_INTERVAL)
+        with add_node_without_avx(cluster, 2):
+            wait_until(lambda: get_status(connection).joining_nodes)
+            with pytest.raises(ro.ClusterError, match="1 nodes are waiting to join"):
+                wait_for_members(connection, 3, 3)
+            assert (rows[:, ::64].compute() == expected[::64]).all()
+            assert client.get_stats()["tiles_recomputed"]
+            del rows
+            client.sync()
+            wait_for_members(connection, 3, 60)

@@ -323,3 +323,29 @@ def test_dispatch_level_rises_only_for_a_new_driver_of_an_empty_catalog(has_data
     second = cluster.start_driver()
     cluster.scheduler.run_until(lambda: second.view)
     assert second.view.dispatch_level == (low if has_data else high)
+
+
+@pytest.mark.parametrize("pin", ["heartbeat", "catalog"])
+@pytest.mark.parametrize("release", ["unpinned", "too few members"])
+def test_node_with_a_lower_level_waits_while_the_level_is_pinned(pin, release):
+    low, high = DispatchLevel("x86_64", ("A",), ""), DispatchLevel("x86_64", ("A", "B"), "")
+    cluster = LinkCluster(node_count=0, expected_node_count=2)
+    nodes = [cluster.start_node(index, dispatch_level=high) for index in range(2)]
+    driver = cluster.start_driver()
+    cluster.scheduler.run_until(lambda: driver.view)
+    driver.link.pins_level = pin == "heartbeat"
+    binding = Binding("x", b"1", pins_level=pin == "catalog")
+    driver.link.request_commit(driver.view.epoch, Cut(1, bindings={"x": binding}))
+    cluster.scheduler.run_for(1)
+    cluster.start_node(2, dispatch_level=low)
+    nodes.append(cluster.start_node(3, dispatch_level=high))
+    cluster.scheduler.run_for(10)
+    assert (get_member_ids(cluster), driver.view.dispatch_level) == (["node-0", "node-1", "node-3"], high)
+    if release == "unpinned":
+        driver.link.pins_level = False
+        driver.link.request_commit(driver.view.epoch, Cut(2, bindings={"x": None}))
+    else:
+        nodes[0].process.kill()
+        nodes[1].process.kill()
+    cluster.scheduler.run_for(10)
+    assert ("node-2" in get_member_ids(cluster), driver.view.dispatch_level) == (True, low)

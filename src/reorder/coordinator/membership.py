@@ -8,6 +8,7 @@ from reorder.coordinator.congestion import CongestionEstimator
 from reorder.coordinator.driver_slot import DriverSlot
 from reorder.coordinator.handover import Handover
 from reorder.coordinator.leases import LeaseTable
+from reorder.coordinator.level_pin import LevelPin
 from reorder.coordinator.link_monitor import LinkMonitor
 from reorder.coordinator.record import EpochPlan, Record, StartEpoch
 from reorder.coordinator.repair import RepairTracker
@@ -49,6 +50,7 @@ class Membership:
         self._handover = handover
         self._links = LinkMonitor(network, sessions, repair.has_copies_without)
         self.leases = LeaseTable(record, now + settings.failure_timeout)
+        self._level_pin = LevelPin(record, sessions)
         self._congestion = CongestionEstimator(settings.failure_timeout)
         self._start_time = now
         self._has_probed_members = False
@@ -283,7 +285,7 @@ class Membership:
 
     def _verify_candidate(self, member: Member, now: float) -> None:
         """Schedule the join of member if it has proved reachable. A restarted member needs no proof."""
-        if self._links.policy.is_quarantined(member.node_id, now):
+        if self._links.policy.is_quarantined(member.node_id, now) or self._would_change_level(member):
             return
         if member.address not in self._verified_addresses and not (
             self.is_forming or member.node_id in self._record.members
@@ -296,6 +298,12 @@ class Membership:
                 return
         self._verified_addresses.add(member.address)
         self._debounce(JOIN_DEBOUNCE, now)
+
+    def _would_change_level(self, member: Member) -> bool:
+        """A cluster with too few members to commit takes any node."""
+        live_count = len(self._record.members) - len(self._failures)
+        has_enough_members = not self.is_forming and live_count >= self._settings.replica_count
+        return has_enough_members and self._level_pin.excludes_node(member)
 
     def _probe_member(self, address: str) -> None:
         if address not in self._probed_addresses:
@@ -374,6 +382,7 @@ class Membership:
                 and (address in self._verified_addresses or member.node_id in self._record.members)
                 and (member.node_id not in self._record.members or member.node_id in causes)
                 and (address not in self._member_ids or self._member_ids[address] in causes)
+                and not self._would_change_level(member)
             ):
                 joined.setdefault(member.node_id, member)
         return list(joined.values())

@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 
 from reorder.driver.call_site import get_source_name
 from reorder.errors import DiscardedArrayError
-from reorder.primitives.expressions import Expression, Stored, get_versions
+from reorder.primitives.expressions import Expression, Stored, get_versions, iterate_nodes
 from reorder.primitives.payload import Payload
 from reorder.primitives.planning import (
     ClusterShape,
@@ -21,6 +21,7 @@ from reorder.primitives.planning import (
     plan_loop,
     plan_merged_loop,
 )
+from reorder.primitives.recomputation import is_recomputed
 from reorder.primitives.stage import Axes, Loop, Operand, Output, Stage, make_identity_axes
 from reorder.protocol.grid import Grid, Region, get_grid_shape
 from reorder.protocol.identifiers import VersionSerial
@@ -62,9 +63,15 @@ class Value(Struct, eq=False, gc=False):
     """If the program holds only views of the register, their encoding. See frontend.views."""
     versions: tuple[Version, ...] = ()
     """Derived from expression, once per occurrence."""
+    is_recomputed: bool = False
+    """Derived from expression: reading it may run a function again and verify its digests."""
 
     def __post_init__(self) -> None:
         self.versions = tuple(get_versions(self.expression))
+        # The function and its digests are two versions.
+        self.is_recomputed = len(self.versions) > 1 and any(
+            map(is_recomputed, iterate_nodes(self.expression))
+        )
 
 
 class Register:

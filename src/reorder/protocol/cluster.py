@@ -66,6 +66,8 @@ class Binding(Struct, frozen=True, array_like=True):
     value: bytes
     is_durable: bool = False
     """The array was confirmed as saved, so each later value must be on disk before it commits."""
+    pins_level: bool = False
+    """Its readers run a function again, which must keep its rounding. See coordinator.level_pin."""
 
 
 class Cut(Struct):

@@ -104,6 +104,8 @@ class NodeHeartbeat(Heartbeat):
 class DriverHeartbeat(Heartbeat):
     identity: DriverIdentity
     has_uncommitted_work: bool = False
+    pins_level: bool = False
+    """As in a Binding, for any value of the driver that is live or being computed."""
 
 
 class DetachRequest(ControlMessage):

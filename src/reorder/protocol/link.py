@@ -76,6 +76,7 @@ class CoordinatorLink:
         self.is_commit_requested = False
         """Nodes wait to leave or to take over shards. The driver should commit whatever retires."""
         self.has_uncommitted_work = False
+        self.pins_level = False
         """Kept current by the driver. While it is true, primaries move only if they must."""
         self.lease_deadline = -inf
         """Until this time, the node may run tasks with external effects."""
@@ -341,7 +342,7 @@ class CoordinatorLink:
         common = (self._epoch, self._term, self._leader_time, list(self._suspects), self._metrics, self._now)
         heartbeat: Heartbeat
         if isinstance(self._identity, DriverIdentity):
-            heartbeat = DriverHeartbeat(*common, self._identity, self.has_uncommitted_work)
+            heartbeat = DriverHeartbeat(*common, self._identity, self.has_uncommitted_work, self.pins_level)
         else:
             shards = sorted(self._repaired_shards), sorted(self._former_shards)
             heartbeat = NodeHeartbeat(

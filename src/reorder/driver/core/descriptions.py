@@ -152,7 +152,7 @@ def _encode_value(value: Value, is_durable: bool, payloads: dict[str, Payload]) 
     body = msgpack.encode(
         (value.expression, value.tiles, fields, value.views), enc_hook=partial(_encode_payload, payloads)
     )
-    return Binding(_escape_text(origin.label), _wrap_body(body), is_durable)
+    return Binding(_escape_text(origin.label), _wrap_body(body), is_durable, value.is_recomputed)
 
 
 def _escape_text(text: str) -> str:

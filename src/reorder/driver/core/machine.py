@@ -5,6 +5,7 @@ Only the driver's I/O thread calls it. The user's thread reaches it through driv
 
 from collections import Counter, deque
 from collections.abc import Callable
+from itertools import chain
 
 from reorder.driver.core.cached_versions import CachedVersions
 from reorder.driver.core.commit import Committer
@@ -243,6 +244,10 @@ class DriverCore:
             recovery.handle_tick(now, self.link.last_contact_time)
             return
         self.link.has_uncommitted_work = bool(window.get_oldest_entry() or self.committer.get_oldest_entry())
+        written = (value for entry in window.get_entries() for value in entry.writes.values() if value)
+        self.link.pins_level = any(
+            item.is_recomputed for item in chain(self.tables.retired.values(), written)
+        )
         self.link.set_metrics(window.measure_progress(now))
         reader = self._requests.reader
         is_input_lost = window.fault is not None and window.fault.kind == FaultKind.DATA_LOST
