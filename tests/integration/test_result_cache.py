@@ -52,6 +52,7 @@ def test_consumers_read_the_cache_and_not_the_file(shared_cluster, tmp_path, mod
         read_bytes = get_statistic(client, "bytes_read")
         assert_same(result.max(axis=2), 2 * VALUES.max(axis=2))
         assert_same(result[:, [3, 19], [0, 7]], 2 * VALUES[:, [3, 19], [0, 7]])
+        assert_same(result, 2 * VALUES)
         ro.to_zarr(result, tmp_path / "result")
         np.testing.assert_array_equal(zarr.open_array(tmp_path / "result")[...], 2 * VALUES)
         assert count_recomputed_tiles(client) == 0

@@ -50,7 +50,7 @@ def gather_expression(session: Session, expression: Expression, tiles: Grid) -> 
         return session.read(expression)
     if has_source(expression):
         tiles = choose_read_tiles(expression, tiles)
-    max_elements = session.get_free_bytes() // (2 * max(1, expression.dtype.itemsize))
+    max_elements = session.result_cache.get_spare_bytes(expression) // (2 * max(1, expression.dtype.itemsize))
     if prod(expression.shape) <= max_elements:
         return _read_in_tasks(session, expression, tiles)
     values = np.empty(expression.shape, expression.dtype)

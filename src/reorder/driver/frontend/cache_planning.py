@@ -72,6 +72,9 @@ class CacheItem(NamedTuple):
         return make_region_view(self.node, make_full_region(self.values.shape))
 
 
+_ItemFinder = Callable[[Expression], CacheItem | None]
+
+
 def get_cache_key(node: Expression) -> Hashable:
     """Return a key that only expressions with the values of node have, for as long as node is alive."""
     if type(node) is Blockwise and (digests := get_digest_version(node)):
@@ -113,10 +116,8 @@ class CachePlanner:
         self._items = dict(items)
         self._budget = budget
         self._allocate_serial = allocate_serial
-        self._originals: dict[int, Expression] = {}
-        """By the id of a node some of whose descendants have been replaced."""
-        self._rewritten: list[Expression] = []
-        """Keeps those ids unique."""
+        self._originals: dict[Expression, Expression] = {}
+        """Of the nodes some of whose descendants have been replaced."""
         self.reads: list[CacheItem] = []
         self.fills: list[CacheItem] = []
         self.stage_indices: list[int] = []
@@ -183,20 +184,22 @@ class CachePlanner:
 
         return self._replace_operands(stage, find_item)
 
-    def _replace_operands(self, stage: Stage, find_item: Callable[[Expression], CacheItem | None]) -> Stage:
-        def replace_node(node: Expression) -> Expression:
-            if not has_source(node):
-                return node
-            original = self._originals.get(id(node), node)
-            if (item := find_item(original)) is not None and item.values.shape == node.shape:
-                return item.values
-            if (children := tuple(map(replace_node, node.get_children()))) != node.get_children():
-                self._rewritten.append(node := node.replace_children(children))
-                self._originals[id(node)] = original
-            return node if item is None else item.get_replacement(node)
-
-        operands = [Operand(replace_node(item.expression), item.axes) for item in stage.operands]
+    def _replace_operands(self, stage: Stage, find_item: _ItemFinder) -> Stage:
+        operands = [
+            Operand(self._replace_node(item.expression, find_item), item.axes) for item in stage.operands
+        ]
         return replace(stage, operands=tuple(operands))
+
+    def _replace_node(self, node: Expression, find_item: _ItemFinder) -> Expression:
+        if not has_source(node):
+            return node
+        original = self._originals.get(node, node)
+        if (item := find_item(original)) is not None and item.values.shape == node.shape:
+            return item.values
+        children = tuple([self._replace_node(child, find_item) for child in node.get_children()])
+        if children != node.get_children():
+            self._originals[node := node.replace_children(children)] = original
+        return node if item is None else item.get_replacement(node)
 
     # Filling
 
@@ -236,7 +239,7 @@ class CachePlanner:
         for node in _iterate_covered_nodes(
             stage, lambda item: is_recomputed(item) or shared.is_selected(item)
         ):
-            original, nbytes = self._originals.get(id(node), node), count_node_bytes(node)
+            original, nbytes = self._originals.get(node, node), count_node_bytes(node)
             is_unstored = is_recomputed(node) or nbytes > self._budget.min_node_bytes
             if is_unstored and nbytes > min_bytes and _has_stable_key(original):
                 candidates[get_cache_key(original)] = node
@@ -245,7 +248,7 @@ class CachePlanner:
     def _fill_cache(self, stage: Stage, node: Expression) -> Stage:
         """Add a stage that caches as much of node as fits, and return stage with operands that read it."""
         fill = self._plan_fill(node, stage)
-        original = self._originals.get(id(node), node)
+        original = self._originals.get(node, node)
         placeholder = CacheItem(original, Stored(make_placeholder(node.shape, node.dtype)), _NO_RESULT)
         remaining_stages = [fill, self._substitute_item(stage, placeholder)]
         buffer_bytes = WORKING_BYTES_FACTOR * self._count_buffer_bytes(remaining_stages)

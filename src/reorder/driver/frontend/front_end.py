@@ -259,7 +259,7 @@ class FrontEnd:
         if not self.forwarder.awaits_consumer:
             # What earlier launches and dropped arrays still hold would make the passes smaller.
             if may_use_cache:
-                self._wait_for_retirement()
+                self.result_cache.wait_for_free_storage()
             if shared_bytes > max(0, self.get_buffer_bytes(result_bytes)):
                 self.waiter.wait_for_level(SyncLevel.OBSERVABLE)
         buffer_bytes, unplanned, writes = (
@@ -274,13 +274,6 @@ class FrontEnd:
                 unplanned, caller, buffer_bytes, planner.stage_indices
             )
         return bool(shared_bytes)
-
-    def _wait_for_retirement(self) -> None:
-        queue = self.queue
-        if queue.is_predicting:
-            queue.stop_runahead("result that is not stored")
-        queue.flush_batch()
-        self.waiter.wait_until(lambda: queue.channel.retired_load == queue.submitted_load)
 
     def _is_deferred(self, record: LogRecord) -> bool:
         return self.mode == "deferred" and not record.properties.is_synchronous

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from reorder.driver.call_site import CallerState
 from reorder.driver.core.cached_versions import WORKING_BYTES_FACTOR
+from reorder.driver.core.requests import SyncLevel
 from reorder.driver.entry import CachePlan, Load
 from reorder.driver.frontend.batch import make_log_record
 from reorder.driver.frontend.cache_planning import (
@@ -21,8 +22,9 @@ from reorder.driver.frontend.cache_planning import (
     get_owners,
 )
 from reorder.driver.frontend.submission import LaunchQueue
+from reorder.driver.frontend.waiting import Waiter
 from reorder.driver.launch import Launch
-from reorder.primitives.expressions import Blockwise, Expression, has_source, iterate_nodes
+from reorder.primitives.expressions import Blockwise, Expression, has_source, is_kernel, iterate_nodes
 from reorder.primitives.recomputation import get_recorded_serial, is_recomputed
 from reorder.primitives.stage import Stage, count_peak_bytes
 from reorder.protocol.cluster import View
@@ -40,6 +42,7 @@ class CachingSession(Protocol):
     """The part of a session that a ResultCache uses."""
 
     queue: LaunchQueue
+    waiter: Waiter
 
     def get_free_bytes(self) -> int: ...
 
@@ -81,6 +84,26 @@ class ResultCache:
                 for stage in launch.stages
             )
         )
+
+    def wait_for_free_storage(self) -> None:
+        """Wait until earlier launches have retired, and until large arrays that were dropped are freed."""
+        session, queue = self._session, self._session.queue
+        if queue.is_predicting:
+            queue.stop_runahead("result that is not stored")
+        queue.flush_batch()
+        session.waiter.wait_until(lambda: queue.channel.retired_load >= queue.submitted_load)
+        dead_bytes = queue.channel.inspect_core(lambda core: core.tables.reclaimable_bytes)
+        if dead_bytes > (1 - USABLE_FRACTION) * session.get_free_bytes():
+            session.waiter.wait_for_level(SyncLevel.COMMITTED)
+
+    def get_spare_bytes(self, expression: Expression) -> int:
+        """Return the capacity for one copy that a reader of expression can use beside its cached inputs."""
+        free_bytes = self._session.get_free_bytes()
+        kernels = filter(is_kernel, iterate_nodes(expression)) if self._items else ()
+        results = {item.result for node in kernels if (item := self._items.get(get_cache_key(node)))}
+        cached_bytes = sum(result.nbytes for result in results if result.is_on_nodes)
+        spare_bytes = free_bytes - cached_bytes // self._session.queue.channel.limits.replica_count
+        return max(spare_bytes, int((1 - USABLE_FRACTION) * free_bytes))
 
     def plan_launch(
         self, launch: Launch, caller: CallerState, buffer_bytes: int, stage_indices: Sequence[int]
