@@ -145,9 +145,9 @@ def test_rare_difference_never_enters_the_cache(client, series, tmp_path):
     evict_cache(client)
     for _ in range(2):
         with pytest.raises(ro.RecomputationError, match=r"other values for tile \(0, 3, 2\)"):
-            result.max(axis=0).compute()
+            result.max(axis=(0, 1)).compute()
     path.write_text("0")
-    assert_same(result.max(axis=0), VALUES.max(axis=0))
+    assert_same(result.max(axis=(0, 1)), VALUES.max(axis=(0, 1)))
     assert client.get_stats()["bytes_cached"] == VALUES.nbytes
     assert_same(result, VALUES)
 
