@@ -32,10 +32,44 @@ A log of numbered plans would need no lock, but leaves objects in the store for 
 The test pauses a writer before each request in turn, lets another client settle the plan and write again, and resumes it.
 It found that the server answers a repeated completion with 500, not 404, so any error now leads to a check of the decision.
 
-Left open: only the clients for s3fs and gcsfs delete conditionally. The S3 test server ignores that condition, so it has been
-checked only in its emulated form. On S3, an identical chunk that a later write creates at the same key has the same ETag.
+## Requests that no service refuses
 
-## Cost
+That left three holes. MinIO ignores the ETag of a deletion, and obstore and adlfs send none. On S3 a later chunk with identical
+bytes has the same ETag. A copy through the client cannot be revoked once the bytes are read.
+
+| Option | Why not |
+| --- | --- |
+| A client with `If-Match` for each service | Does nothing for MinIO or for identical bytes |
+| Overwrite with fill values instead of deleting | The metadata of a removed variable, and the lock, must still be deleted |
+| Presign each request with an expiry, and wait that out | Rests on a clock, and only S3 has it |
+| Announce the keys, and have later writers avoid them (chosen) | Costs one round trip for a plan that removes objects. A client that is killed on another host in that step blocks writes of those keys until the user removes its announcement |
+
+The runner writes its announcement and then reads the decision; a later writer lists announcements after that decision became
+"applied". So one sees the other. The lock cannot be treated so, because every write needs it. Its claim has a key that is never
+reused and is listed by writers and readers, so losing the lock to a late deletion loses nothing.
+
+## Round trips
+
+Against MinIO behind a proxy that delays each exchange by 50 ms, a 2 MB write took 1.45 s. moto had hidden the largest item,
+because it sleeps once per request.
+
+| Change | Round trips saved |
+| --- | --- |
+| No `Expect: 100-continue` up to 32 MiB. botocore sends it with every PUT | 6, and 1 per further task of an executor |
+| MinIO's refusal of a conditional write is recognized. s3fs reports `EINVAL` | 2 |
+| Two concurrent creations of the marker check the service, with the first reads | 1 |
+| Metadata is staged while the tasks run | 1 |
+| Uploads are confirmed while the lock is taken. MinIO lists them only by exact key, so that takes two | 1 |
+| The lock is not read after the decision. An abort is instead kept while its owner may resume | 1 |
+| The lock and the rest of the attempt are deleted together | 1 |
+| An update reads its group's metadata and coordinates in two batches | 4 |
+| `from_zarr` reads the lock and the metadata together | 1 |
+
+Eleven remain: look, begin the uploads, send them, lock, validate, decide, complete, metadata, mark, fence, unlock. The last three
+could follow the return, but then another tool would find the staging directory in a finished store. Dask, which writes in place
+and is not atomic, needs about five, so a small write stays slower.
+
+## Cost of the protocol before those changes
 
 `ro.to_zarr` of a new store on moto with 50 ms per request, two executors, three runs after a warm-up, at a load average near
 100, so the request counts are firmer than the seconds.
@@ -46,6 +80,3 @@ checked only in its emulated form. On S3, an identical chunk that a later write 
 | | Present | 32 | 2, neither of a chunk | 1.55 to 1.87 |
 | 134 MB in 32 chunks | First | 78 | 33 | 3.5 to 4.2 |
 | | Present | 128 | 2, neither of a chunk | 3.6 to 4.2 |
-
-The check of the service, the decision and its confirmation add about six round trips in sequence. The check could overlap the
-tasks, and the last two deletions each other. A new way of staging needs only a writer and an entry in the plan.

@@ -131,8 +131,29 @@ def test_failed_raster_write_keeps_the_old_files(tmp_path, name, driver):
     np.testing.assert_array_equal(rioxarray.open_rasterio(path)[0], VALUES[:4] + 1)
 
 
-@pytest.mark.parametrize("offset_seconds", [-600, 600])
-def test_change_is_detected_whatever_the_clock_of_a_file_server(tmp_path, monkeypatch, offset_seconds):
+def test_failed_append_of_a_subdataset_keeps_the_old_file(tmp_path):
+    rioxarray = pytest.importorskip("rioxarray")
+    raster = xr.DataArray(VALUES, {"y": np.arange(8.0)[::-1], "x": np.arange(6.0)}, ("y", "x"))
+    raster.to_dataset(name="t").chunk(y=4).to_zarr(source := tmp_path / "source.zarr")
+    (source / "t/c/1/0").write_bytes(b"garbage")
+    raster.rio.to_raster(path := tmp_path / "a.tif")
+    old_data = path.read_bytes()
+    with pytest.raises(OSError, match="c/1/0"):
+        xr.open_zarr(source).t.rio.to_raster(path, APPEND_SUBDATASET="YES")
+    assert path.read_bytes() == old_data
+    (raster + 1).chunk().rio.to_raster(path, APPEND_SUBDATASET="YES")
+    for index in (0, 1):
+        np.testing.assert_array_equal(
+            rioxarray.open_rasterio(f"GTIFF_DIR:{index + 1}:{path}")[0], VALUES + index
+        )
+
+
+@pytest.mark.parametrize(
+    ("offset_seconds", "layout"), [(-600, "plain"), (600, "plain"), (600, "many files"), (600, "link")]
+)
+def test_change_is_detected_whatever_the_clock_of_a_file_server(
+    tmp_path, monkeypatch, offset_seconds, layout
+):
     offset = offset_seconds * 10**9
     clock = types.SimpleNamespace(
         time_ns=lambda: time.time_ns() + offset,
@@ -140,6 +161,12 @@ def test_change_is_detected_whatever_the_clock_of_a_file_server(tmp_path, monkey
         sleep=time.sleep,
     )
     stored = zarr.create_array(tmp_path, data=VALUES, chunks=(4, 6))
+    if layout == "many files":
+        for index in range(10_001):
+            (tmp_path / f"c/0/{index + 1}").touch()
+    elif layout == "link":
+        (tmp_path / "c/0").rename(tmp_path / "moved")
+        (tmp_path / "c/0").symlink_to(tmp_path / "moved")
     with monkeypatch.context() as patch:
         patch.setattr(fingerprints, "time", clock)
         patch.setattr(fingerprints, "_is_network_mount", lambda device: True)

@@ -28,6 +28,8 @@ from reorder.files.posix.fingerprints import (
 from reorder.primitives.source_io import read_counter
 
 _MAX_PATH_LENGTH = 4096
+_MAX_SCANNED_ENTRIES = 100_000
+"""A reader may name a directory that it does not read, such as the user's home directory."""
 _PATH_SEPARATORS = re.compile(r'://|/vsi[a-z0-9]+/|[:!"{}]')
 """They surround a path in names such as zip://a.zip!b.tif and NETCDF:"a.nc":t."""
 
@@ -132,7 +134,9 @@ def identify_reader(reader: object) -> ReaderIdentity:
     directories = {os.path.abspath(name) for name in names if os.path.isdir(name)} - {os.sep}
     with combine_clock_waits():
         fingerprints = tuple(map(take_fingerprint, files))
-        thresholds = tuple((path, get_change_threshold(path)) for path in sorted(directories))
+        thresholds = tuple(
+            (path, get_change_threshold(path, _MAX_SCANNED_ENTRIES)) for path in sorted(directories)
+        )
     directory = None if all(map(os.path.isabs, names)) else os.getcwd()
     paths = tuple(map(os.path.realpath, files))
     return ReaderIdentity(secrets.token_bytes(16), fingerprints, paths, directory, thresholds)

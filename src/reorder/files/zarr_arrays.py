@@ -3,6 +3,7 @@
 import errno
 import os
 from collections.abc import Mapping
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -24,7 +25,7 @@ from reorder.files.object_store.publication import PLACEHOLDER
 from reorder.files.posix.fingerprints import combine_clock_waits
 from reorder.files.sessions import WriteBarrier
 from reorder.files.zarr_metadata import get_chunk_grid
-from reorder.files.zarr_opening import is_readable_by_tasks, make_source, wait_for_writers
+from reorder.files.zarr_opening import is_readable_by_tasks, make_source, open_published_node
 from reorder.files.zarr_options import choose_storage_options
 from reorder.files.zarr_transaction import begin_transaction, check_writable
 from reorder.primitives.expressions import Source
@@ -49,8 +50,7 @@ def from_zarr(
     """
     location, node_path = resolve_location(path, storage_options)
     node_path = join_key(node_path, (component or "").strip("/"))
-    wait_for_writers(location, node_path)
-    stored = _open_array(location, node_path)
+    stored = open_published_node(location, node_path, partial(_open_array, location, node_path))
     if stored.dtype.hasobject:
         return asarray(np.asarray(stored[...], object), chunks=chunks)
     dtype = stored.dtype.newbyteorder("=")

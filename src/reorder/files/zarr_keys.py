@@ -7,6 +7,9 @@ METADATA_NAMES = (*NODE_METADATA_NAMES, ".zattrs", ".zmetadata")
 
 STAGING_PREFIX = ".reorder-"
 
+STAGING_ROOT = f"{STAGING_PREFIX}staging"
+"""Holds the staged objects and the locks of an object store."""
+
 
 def is_metadata_key(key: str) -> bool:
     return key.rpartition("/")[2] in METADATA_NAMES

@@ -3,10 +3,12 @@
 import json
 import os
 import pickle
+from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import replace
 from math import prod
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 
 import zarr
 from zarr.core.buffer import default_buffer_prototype
@@ -16,7 +18,7 @@ from reorder.errors import SourceChangedError
 from reorder.files.chunk_files import Snapshot
 from reorder.files.locations import Location, join_key, resolve_location
 from reorder.files.object_store.clients import make_client
-from reorder.files.object_store.event_loop import wait_for, wait_for_all
+from reorder.files.object_store.event_loop import wait_for, wait_for_all, wait_for_both
 from reorder.files.object_store.publication import PLACEHOLDER, is_publishing, wait_for_publication
 from reorder.files.object_store.snapshots import take_object_snapshot
 from reorder.files.object_store.store_client import StoreClient
@@ -26,6 +28,8 @@ from reorder.files.zarr_keys import NODE_METADATA_NAMES
 from reorder.files.zarr_metadata import get_layout
 from reorder.files.zarr_source import ZarrSource
 
+Node = TypeVar("Node")
+
 
 def wait_for_writers(location: Location, node_path: str) -> None:
     """Return once no update of the node is partly published. Call this before reading its metadata."""
@@ -33,6 +37,19 @@ def wait_for_writers(location: Location, node_path: str) -> None:
         wait_for_publications(os.path.join(location, node_path).rstrip("/"))
     else:
         wait_for_publication(make_client(location))
+
+
+def open_published_node(location: Location, node_path: str, open_node: Callable[[], Node]) -> Node:
+    """Like wait_for_writers followed by open_node, whose requests to an object store are concurrent."""
+    if not isinstance(location, str) and (client := make_client(location)).is_writable_by_tasks:
+        client.invalidate_cache()
+        # The error may be due to an update in progress. Otherwise it recurs.
+        with suppress(Exception):
+            node, has_lock = wait_for_both(open_node, is_publishing(client))
+            if not has_lock:
+                return node
+    wait_for_writers(location, node_path)
+    return open_node()
 
 
 def find_zarr_format(location: Location, node_path: str) -> int | None:

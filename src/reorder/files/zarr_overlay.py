@@ -1,7 +1,7 @@
 """A zarr Store that shows a target with staged changes on top, and never writes to the target."""
 
 import copy
-from collections.abc import AsyncIterator, Iterable
+from collections.abc import AsyncIterator, Iterable, Sequence
 from typing import Self
 
 import xxhash
@@ -10,7 +10,7 @@ from zarr.core.buffer import Buffer, BufferPrototype, default_buffer_prototype
 from zarr.storage import MemoryStore, StorePath
 
 from reorder.files.locations import join_key
-from reorder.files.object_store.event_loop import run_concurrently
+from reorder.files.object_store.event_loop import run_all, run_concurrently
 from reorder.files.zarr_keys import is_at_or_below, is_foreign_entry
 
 MAX_BUFFERED_BYTES = 16 << 20
@@ -80,6 +80,9 @@ class OverlayStore(Store):
         if byte_range is None and self._buffers.reserve_bytes(value):
             self._buffers.target_values[key] = value
         return value
+
+    async def prefetch_values(self, keys: Iterable[str]) -> Sequence[Buffer | None]:
+        return await run_all(*map(self._read_target, keys))
 
     async def _read_staged(self, key: str, byte_range: ByteRequest | None) -> Buffer | None:
         if key in self._buffers.staged_values:

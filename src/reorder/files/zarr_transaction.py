@@ -23,9 +23,9 @@ from reorder.files.locations import Location, join_key
 from reorder.files.object_store.client_staging import ClientStagingArea
 from reorder.files.object_store.clients import IcechunkClient, make_client
 from reorder.files.object_store.credentials import pack_source
-from reorder.files.object_store.event_loop import wait_for, wait_for_all
+from reorder.files.object_store.event_loop import run_all, wait_for, wait_for_all, wait_for_both
 from reorder.files.object_store.icechunk_staging import IcechunkStagingArea
-from reorder.files.object_store.staging import begin_object_staging
+from reorder.files.object_store.staging import ObjectStagingArea, begin_object_staging
 from reorder.files.patching import surround_patch
 from reorder.files.posix.filesystem import remove_tree
 from reorder.files.posix.staging import StagedFileWriter
@@ -33,7 +33,7 @@ from reorder.files.posix.zarr_staging import begin_directory_staging
 from reorder.files.sessions import WriteBarrier
 from reorder.files.streaming import stream_array
 from reorder.files.task_results import Sink, run_staging_tasks
-from reorder.files.zarr_keys import NODE_METADATA_NAMES
+from reorder.files.zarr_keys import METADATA_NAMES, NODE_METADATA_NAMES
 from reorder.files.zarr_layout import ZarrLayout, iterate_cells, make_selection
 from reorder.files.zarr_metadata import get_chunk_grid, get_file_grid, get_layout
 from reorder.files.zarr_opening import make_source
@@ -54,8 +54,8 @@ class StagingArea(Protocol):
 
     target: Store
     staged: StorePath
-    is_known_empty: bool
-    """Whether opening the area has shown that the target has no entries."""
+    is_empty: bool | None
+    """Whether the target had no entries, if opening the area has shown that."""
 
     def get_path(self, key: str) -> str:
         """Return the name by which a source knows a key of the target."""
@@ -107,7 +107,7 @@ class ZarrTransaction:
         self._client_writes: list[Callable[[], None]] = []
         self._written_keys: set[str] = set()
         self._partly_written_files: list[tuple[Snapshot, list[str]]] = []
-        self.is_new = area.is_known_empty or not self.has_entries("")
+        self.is_new = not self.has_entries("") if area.is_empty is None else area.is_empty
         if self.is_new:
             self.store.replaced_prefixes.add("")
 
@@ -119,6 +119,23 @@ class ZarrTransaction:
 
     def is_node(self, prefix: str) -> bool:
         return any(wait_for_all(*[self.store.exists(join_key(prefix, name)) for name in NODE_METADATA_NAMES]))
+
+    def prefetch_group(
+        self, prefix: str, member_names: Collection[str], index_names: Collection[str]
+    ) -> None:
+        """Read concurrently what xarray reads in sequence before it updates a group of an object store."""
+        if self.is_new or not isinstance(self._area, ObjectStagingArea):
+            return
+        keys = [join_key(prefix, name) for name in METADATA_NAMES]
+        (document, *_), _ = wait_for_all(
+            self.store.prefetch_values(keys), _has_item(self.store.list_dir(prefix))
+        )
+        documents, first_chunk = (
+            (["zarr.json"], "c/0") if document else ([".zarray", ".zattrs", ".zgroup"], "0")
+        )
+        names = [f"{member}/{name}" for member in member_names for name in documents]
+        names += [f"{member}/{first_chunk}" for member in index_names]
+        wait_for(self.store.prefetch_values([join_key(prefix, name) for name in names]))
 
     def check_replaceable(self, prefix: str) -> None:
         """Raise if prefix holds anything other than a Zarr array or group."""
@@ -193,21 +210,36 @@ class ZarrTransaction:
                 key for key in self.store.changed_keys | self._written_keys if not self.store.is_replaced(key)
             )
             self._barrier.protect_readers(replaced_paths, list(map(self.get_path, keys)))
+        if isinstance(area := self._area, ObjectStagingArea):
+            if self._client_writes:
+                self._write_in_client()
+            # Tasks read nothing that the client stages.
+            task_results, _ = wait_for_both(
+                self._run_tasks, run_all(self.store.flush_values(), area.prepare_publication())
+            )
+        else:
+            self._write_in_client()
+            task_results = self._run_tasks()
+        self._barrier.commit_launches()
+        area.publish(self.store.replaced_prefixes, self._check_conflicts, task_results)
+
+    def _write_in_client(self) -> None:
         wait_for(self.store.flush_values())
         for write in self._client_writes:
             write()
+
+    def _run_tasks(self) -> list[str]:
+        """Return the results of the writers."""
         self._area.prepare_tasks(self.store.replaced_prefixes, self.store.changed_keys)
-        task_results = []
-        if self._task_writes:
-            self._barrier.start_commits()
-            sinks = [write.describe_sink() for write in self._task_writes]
-            task_results = run_staging_tasks(self._task_writes[0].array.session, "to_zarr", sinks)
-            receipts = {text for text in task_results if text.startswith("#")}
-            for task_write in self._task_writes:
-                task_write.check_receipts(receipts)
-            task_results = [text for text in task_results if text not in receipts]
-        self._barrier.commit_launches()
-        self._area.publish(self.store.replaced_prefixes, self._check_conflicts, task_results)
+        if not self._task_writes:
+            return []
+        self._barrier.start_commits()
+        sinks = [write.describe_sink() for write in self._task_writes]
+        task_results = run_staging_tasks(self._task_writes[0].array.session, "to_zarr", sinks)
+        receipts = {text for text in task_results if text.startswith("#")}
+        for task_write in self._task_writes:
+            task_write.check_receipts(receipts)
+        return [text for text in task_results if text not in receipts]
 
     def _check_conflicts(self) -> None:
         """Raise if another writer has changed a file from which the staged files were derived."""

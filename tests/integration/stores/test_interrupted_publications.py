@@ -137,9 +137,9 @@ def test_writer_that_resumes_at_any_request_changes_no_later_store(url, options,
 
             return pause_and_call
 
-    async def settle_with_pause(client, lock, proposal):
+    async def settle_with_pause(client, lock, proposal, *args):
         is_owner = proposal.state == "committed"
-        return await settle_publication(PausingClient(client) if is_owner else client, lock, proposal)
+        return await settle_publication(PausingClient(client) if is_owner else client, lock, proposal, *args)
 
     monkeypatch.setattr(publication, "settle_publication", settle_with_pause)
     for pause_index in itertools.count():

@@ -25,7 +25,7 @@ class ApplyingClient(StoreClient):
 class ClientStagingArea:
     """The values pass through a temporary directory."""
 
-    is_known_empty = False
+    is_empty: bool | None = None
 
     def __init__(self, client: StoreClient, directory: str) -> None:
         self._client = client

@@ -61,6 +61,10 @@ class ObstoreClient(StoreClient):
     def is_writable_by_tasks(self) -> bool:  # type: ignore[override]
         return type(self.store.store).__name__ not in ("MemoryStore", "HTTPStore")
 
+    @property
+    def has_server_copies(self) -> bool:  # type: ignore[override]
+        return type(self.store.store).__name__ != "AzureStore"
+
     async def read_object(self, key: str, byte_range: ByteRequest | None = None) -> bytes | None:
         with _translate_obstore_errors():
             return await super().read_object(key, byte_range)
@@ -85,7 +89,7 @@ class ObstoreClient(StoreClient):
         return float((await self.store.store.head_async(key))["last_modified"].timestamp())
 
     async def copy_object(self, source_key: str, destination_key: str) -> None:
-        if type(self.store.store).__name__ == "AzureStore":
+        if not self.has_server_copies:
             await super().copy_object(source_key, destination_key)
         else:
             await self.store.store.copy_async(source_key, destination_key)

@@ -3,6 +3,7 @@
 import asyncio
 import threading
 from collections.abc import Awaitable, Callable, Coroutine, Iterable
+from contextlib import suppress
 from typing import Any, TypeVar
 
 from zarr.core.sync import _get_loop
@@ -12,6 +13,7 @@ MAX_CONCURRENT_COPIES = 128
 """The server does the work of a copy, and one client requests those of the whole cluster."""
 
 Item = TypeVar("Item")
+Other = TypeVar("Other")
 
 
 async def run_concurrently(
@@ -62,12 +64,30 @@ def wait_for(coroutine: Coroutine[Any, Any, Item]) -> Item:
     return tasks[0].result()
 
 
-def wait_for_all(*coroutines: Awaitable[Any]) -> list[Any]:
+async def run_all(*coroutines: Awaitable[Any]) -> list[Any]:
     """Run coroutines concurrently. None is still running when an error is raised."""
-    results: list[Any] = [None] * len(coroutines)
-
-    async def store_result(index: int) -> None:
-        results[index] = await coroutines[index]
-
-    wait_for(run_concurrently(store_result, range(len(coroutines)), len(coroutines)))
+    results = await asyncio.gather(*coroutines, return_exceptions=True)
+    for result in results:
+        if isinstance(result, BaseException):
+            raise result
     return results
+
+
+def wait_for_all(*coroutines: Awaitable[Any]) -> list[Any]:
+    return wait_for(run_all(*coroutines))
+
+
+def wait_for_both(function: Callable[[], Item], coroutine: Coroutine[Any, Any, Other]) -> tuple[Item, Other]:
+    """Call function in this thread while coroutine runs. The error of function takes precedence."""
+    future = asyncio.run_coroutine_threadsafe(coroutine, _get_loop())
+
+    async def get_result() -> Other:
+        return await asyncio.wrap_future(future)
+
+    try:
+        result = function()
+    except BaseException:
+        with suppress(Exception):
+            wait_for(get_result())
+        raise
+    return result, wait_for(get_result())

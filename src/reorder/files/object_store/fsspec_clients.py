@@ -7,6 +7,7 @@ from contextlib import suppress
 from datetime import datetime
 from email.utils import parsedate_to_datetime
 from functools import lru_cache
+from importlib import import_module
 from typing import Any
 
 from zarr.abc.store import ByteRequest, OffsetByteRequest, RangeByteRequest, SuffixByteRequest
@@ -19,6 +20,8 @@ from reorder.primitives.public_pickles import remove_credentials
 
 _MAX_S3_DELETE_COUNT = 1000
 _MAX_S3_PART_BYTES = 1 << 30
+_MAX_IMMEDIATE_BODY_BYTES = 32 << 20
+"""A larger body waits for the service's consent ("100 Continue"), which costs a round trip."""
 _UPLOAD_TOKEN_NAME = "reorder-upload"
 
 
@@ -75,7 +78,9 @@ class FsspecClient(StoreClient):
     async def read_modification_time(self, key: str) -> float | None:
         self.invalidate_cache()
         fields = await self.store.fs._info(self._get_path(key))
-        return _parse_date(fields.get("LastModified") or fields.get("Last-Modified"))
+        return _parse_date(
+            fields.get("LastModified") or fields.get("Last-Modified") or fields.get("last_modified")
+        )
 
     async def read_server_time(self, key: str) -> float | None:
         if "http" not in get_protocols(self.store):
@@ -91,6 +96,8 @@ class FsspecClient(StoreClient):
 
 class GcsClient(FsspecClient):
     """Takes the generation of an object from the response to its read. gcsfs would list to find it."""
+
+    has_server_copies = has_unique_versions = True
 
     async def _call_service(self, *args: Any, **options: Any) -> Any:
         try:
@@ -133,6 +140,15 @@ class GcsClient(FsspecClient):
         fields = await self._call_service("GET", "b/{}/o/{}", *self._split_key(key), json_out=True)
         return str(fields["generation"])
 
+    async def read_modification_time(self, key: str) -> float | None:
+        fields = await self._call_service("GET", "b/{}/o/{}", *self._split_key(key), json_out=True)
+        # The time of the server is known only in whole seconds.
+        return float(int(datetime.fromisoformat(fields["updated"]).timestamp()))
+
+    async def read_server_time(self, key: str) -> float | None:
+        headers, _ = await self._call_service("GET", "b/{}/o/{}", *self._split_key(key))
+        return _parse_date(headers.get("Date"))
+
     async def list_objects(self, prefix: str) -> dict[str, ObjectInfo]:
         bucket, root = self._split_key(prefix)
         root, objects = root and root + "/", {}
@@ -156,7 +172,7 @@ class GcsClient(FsspecClient):
 class S3Client(FsspecClient):
     """Makes one request per operation. s3fs precedes each read and copy with a HEAD request."""
 
-    has_uploads = True
+    has_server_copies = has_uploads = True
 
     def __getstate__(self) -> dict[str, Any]:
         file_system = self.store.fs
@@ -168,13 +184,17 @@ class S3Client(FsspecClient):
     def get_metadata_store(self) -> FsspecStore:
         """With a higher max_concurrency, s3fs sends a HEAD request first, and lists if that finds nothing."""
         file_system = self.store.fs
-        options = {**file_system.storage_options, "max_concurrency": 1}
+        options = {**_get_wide_options(file_system), "max_concurrency": 1}
         return FsspecStore(type(file_system)(*file_system.storage_args, **options), path=self.store.path)
 
     async def _call_object(self, method: str, key: str, **options: Any) -> Any:
         """s3fs adds those of s3_additional_kwargs that method accepts."""
         file_system = _widen_connection_pool(self.store.fs)
         bucket, path, _ = file_system.split_path(self._get_path(key))
+        if "Body" in options:
+            await file_system.set_session()
+            events = (await file_system.get_s3(bucket)).meta.events
+            events.register("before-sign.s3", _remove_expectation, unique_id="reorder-expectation")
         return await file_system._call_s3(method, Bucket=bucket, Key=path, **file_system.req_kw, **options)
 
     async def read_with_version(
@@ -196,7 +216,19 @@ class S3Client(FsspecClient):
         return (await self.read_with_version(key, byte_range))[0]
 
     async def write_object(self, key: str, data: bytes) -> None:
-        await _widen_connection_pool(self.store.fs)._pipe_file(self._get_path(key), data)
+        if len(data) > _MAX_IMMEDIATE_BODY_BYTES:
+            await _widen_connection_pool(self.store.fs)._pipe_file(self._get_path(key), data)
+        else:
+            await self._call_object("put_object", key, Body=data)
+
+    async def create_object(self, key: str, data: bytes) -> None:
+        try:
+            await self._call_object("put_object", key, Body=data, IfNoneMatch="*")
+        except OSError as error:
+            # s3fs recognizes the refusal only with a detail that other services than S3 omit.
+            if getattr(error.__cause__, "response", {}).get("Error", {}).get("Code") == "PreconditionFailed":
+                raise FileExistsError(self.get_url(key)) from error
+            raise
 
     async def read_version(self, key: str) -> str:
         return make_object_info(await self._call_object("head_object", key)).version
@@ -360,10 +392,23 @@ def _parse_date(date: datetime | str | None) -> float | None:
 
 @lru_cache(maxsize=8)
 def _widen_connection_pool(file_system: Any) -> Any:
-    """Return a file system with the same options. The default pool has 10 connections."""
-    config = {"max_pool_connections": MAX_CONCURRENT_COPIES, **file_system.config_kwargs}
-    options = {**file_system.storage_options, "config_kwargs": config, "use_listings_cache": False}
+    options = {**_get_wide_options(file_system), "use_listings_cache": False}
     return type(file_system)(*file_system.storage_args, **options)
+
+
+def _get_wide_options(file_system: Any) -> dict[str, Any]:
+    """Return the options of file_system with a larger pool. The default one has 10 connections."""
+    config = {"max_pool_connections": MAX_CONCURRENT_COPIES, **file_system.config_kwargs}
+    return {**file_system.storage_options, "config_kwargs": config}
+
+
+def _remove_expectation(request: Any, **_: Any) -> None:
+    """botocore frames a body that has a trailing checksum, and then states its length in a header."""
+    if "Expect" in request.headers:
+        get_length = import_module("botocore.utils").determine_content_length
+        length = request.headers.get("X-Amz-Decoded-Content-Length") or get_length(request.data)
+        if length is not None and int(length) <= _MAX_IMMEDIATE_BODY_BYTES:
+            del request.headers["Expect"]
 
 
 def _get_range_option(byte_range: ByteRequest | None) -> dict[str, str]:

@@ -6,8 +6,9 @@
 3. The plan is applied. The staged update stays complete until the last step has been confirmed.
 4. The decision is marked as applied, the staged objects are removed, and the lock is released.
 
-A client that resumes after step 4 changes nothing: the source of each copy is gone, an upload completes only
-once, and each removal is conditional on the version that the plan names.
+A client that resumes after step 4 changes nothing: the source of each copy is gone, and an upload completes
+only once. See late_changes for the requests that a service cannot refuse. Another is the deletion of a later
+writer's lock, so each lock has a copy under a key that is never reused, its claim, which excludes others too.
 """
 
 import asyncio
@@ -21,16 +22,17 @@ from msgspec import Struct, field, json
 
 from reorder.files.locations import join_key
 from reorder.files.object_store.clients import make_client
-from reorder.files.object_store.event_loop import MAX_CONCURRENT_COPIES, run_concurrently, wait_for
+from reorder.files.object_store.event_loop import MAX_CONCURRENT_COPIES, run_all, run_concurrently, wait_for
+from reorder.files.object_store.late_changes import Announcement, announce_changes
 from reorder.files.object_store.store_client import StoreClient, Upload
-from reorder.files.owners import LOCK_IDLE_TIMEOUT, has_owner_ended
-from reorder.files.zarr_keys import STAGING_PREFIX, get_publication_rank, is_metadata_key
+from reorder.files.owners import LOCK_IDLE_TIMEOUT, has_owner_ended, make_owner_name
+from reorder.files.zarr_keys import STAGING_ROOT, get_publication_rank, is_metadata_key
 
-STAGING_ROOT = f"{STAGING_PREFIX}staging"
 LOCK_KEY = f"{STAGING_ROOT}/plan.json"
 LOCK_FORMAT = 2
 PLACEHOLDER = b"reorder is replacing this node; open the root of the store with reorder to complete that"
 
+_CLAIM_DIRECTORY = f"{STAGING_ROOT}/claims"
 _POLL_SECONDS = 0.2
 _RETRY_SECONDS = (0.5, 2.0, 8.0)
 _DELETE_BATCH_SIZE = 4000
@@ -65,13 +67,32 @@ class Lock(Struct, omit_defaults=True):
         return f"{self.attempt_prefix}/decision-{self.retry_count}.json"
 
     @property
+    def claim_key(self) -> str:
+        return f"{_CLAIM_DIRECTORY}/{self.attempt_prefix.rpartition('/')[2]}-{self.retry_count}"
+
+    @property
     def placeholder_key(self) -> str:
         """The object that is copied over invalidated metadata."""
         return f"{self.attempt_prefix}/placeholder"
 
 
-async def read_lock(client: StoreClient) -> Lock | None:
-    return _decode_lock(client, await client.read_object(LOCK_KEY))
+async def read_other_claims(client: StoreClient, own_lock: Lock | None) -> list[Lock]:
+    keys = {f"{_CLAIM_DIRECTORY}/{name}" for name in await client.list_objects(_CLAIM_DIRECTORY)}
+    keys.discard(own_lock.claim_key if own_lock else "")
+    contents = await asyncio.gather(*map(client.read_object, sorted(keys)))
+    return [lock for data in contents if (lock := _decode_lock(client, data))]
+
+
+async def read_locks(client: StoreClient) -> list[Lock]:
+    """Return the lock and the claims, which are normally equal."""
+
+    async def read_permitted_claims() -> list[Lock]:
+        with suppress(PermissionError):
+            return await read_other_claims(client, None)
+        return []
+
+    data, claims = await asyncio.gather(client.read_object(LOCK_KEY), read_permitted_claims())
+    return [lock for lock in (_decode_lock(client, data), *claims) if lock is not None]
 
 
 def _decode_lock(client: StoreClient, data: bytes | None) -> Lock | None:
@@ -85,30 +106,39 @@ def _decode_lock(client: StoreClient, data: bytes | None) -> Lock | None:
 
 
 async def acquire_lock(client: StoreClient, lock: Lock) -> bool:
-    return await client.create_or_read(LOCK_KEY, data := json.encode(lock)) == data
+    """After True, the caller must also find no other claim."""
+    data = json.encode(lock)
+    holder, _ = await run_all(
+        client.create_or_read(LOCK_KEY, data), client.write_object(lock.claim_key, data)
+    )
+    if holder != data:
+        await client.delete_objects([lock.claim_key])
+    return bool(holder == data)
 
 
-async def settle_publication(client: StoreClient, lock: Lock, proposal: Plan) -> bool:
-    """Propose a decision, apply the one that wins, and release lock. Return whether an update was applied."""
+async def settle_publication(
+    client: StoreClient, lock: Lock, proposal: Plan, runner_name: str, final_keys: Collection[str] = ()
+) -> bool:
+    """Propose a decision, apply the one that wins, and release lock. Return whether an update was applied.
+
+    runner_name is a new owner name of the calling thread. Only the owner of lock passes final_keys, which are
+    removed with the lock of an applied update.
+    """
     plan = json.decode(await client.create_or_read(lock.decision_key, json.encode(proposal)), type=Plan)
-    data, version = await client.read_with_version(LOCK_KEY, None)
-    if _decode_lock(client, data) != lock:
-        # Another client has settled it, or the decision was created after its attempt had been removed.
-        outcome = await read_plan(client, lock)
-        if outcome is None and proposal.state == "committed":
-            raise OSError(
-                f"another program removed the staging area of {client.get_url()} during its publication"
-            )
-        return outcome is not None and outcome.state == "applied"
+    if lock.steps and lock not in await read_locks(client):
+        # Any client may commit a plan of format 1, also after it has been applied and removed.
+        return False
+    run = _PlanRun(client, lock, plan, runner_name)
     if plan.state == "committed":
-        await _PlanRun(client, lock, plan).apply_plan()
-    if plan.state != "aborted":
-        keys = plan.copied if plan.state == "committed" else await client.list_objects(lock.staged_prefix)
-        await client.delete_objects([join_key(lock.staged_prefix, key) for key in keys])
-    if version is not None:
-        await client.delete_versions({LOCK_KEY: version})
-    elif await read_lock(client) == lock:
-        await client.delete_objects([LOCK_KEY])
+        await run.apply_plan()
+    if plan.state == "aborted" or not final_keys:
+        await run.release_lock()
+    else:
+        # The update is complete, and the next client that finds the lock releases it.
+        for _ in range(2):
+            with suppress(Exception):
+                await run.release_lock(final_keys)
+                break
     return plan.state != "aborted"
 
 
@@ -122,14 +152,53 @@ class _AlreadyAppliedError(Exception):
 
 
 class _PlanRun:
-    def __init__(self, client: StoreClient, lock: Lock, plan: Plan) -> None:
+    def __init__(self, client: StoreClient, lock: Lock, plan: Plan, runner_name: str) -> None:
         self._client = client
         self._lock = lock
         self._plan = plan
+        self._runner_name = runner_name
+        self._announcement_keys: list[str] = []
+
+    async def release_lock(self, final_keys: Collection[str] = ()) -> None:
+        client, lock, plan = self._client, self._lock, self._plan
+        names = await client.list_objects(lock.staged_prefix) if plan.state == "applied" else plan.copied
+        keys = [*(join_key(lock.staged_prefix, name) for name in names), *self._announcement_keys]
+        _, (data, version) = await run_all(
+            client.delete_objects(keys), client.read_with_version(LOCK_KEY, None)
+        )
+        requests = [client.delete_objects([lock.claim_key, *final_keys])]
+        if _decode_lock(client, data) == lock:
+            requests.append(
+                client.delete_objects([LOCK_KEY])
+                if version is None
+                else client.delete_versions({LOCK_KEY: version})
+            )
+        await run_all(*requests)
+
+    async def _announce_changes(self) -> None:
+        client, plan = self._client, self._plan
+        announcement = Announcement(
+            [] if client.has_unique_versions else list(plan.removed),
+            [] if client.has_server_copies else plan.copied,
+        )
+        if announcement.deleted or announcement.copied:
+            self._announcement_keys = [await announce_changes(client, self._runner_name, announcement)]
+        if announcement.copied:
+            await self._check_committed()
 
     async def apply_plan(self) -> None:
+        try:
+            await self._run_steps()
+        except BaseException:
+            # This run sends no further request.
+            with suppress(Exception):
+                await self._client.delete_objects(self._announcement_keys)
+            raise
+
+    async def _run_steps(self) -> None:
         client, plan = self._client, self._plan
         with suppress(_AlreadyAppliedError):
+            await self._announce_changes()
             for keys in _group_by_rank(plan.invalidated, reverse=True):
                 await run_concurrently(self._invalidate_key, keys, MAX_CONCURRENT_COPIES)
             if plan.invalidated:
@@ -207,23 +276,24 @@ async def _convert_steps(client: StoreClient, steps: Mapping[str, list[str]]) ->
     return Plan(removed=await read_versions(client, removed), copied=steps["copied"])
 
 
-async def settle_for_owner(client: StoreClient, lock: Lock) -> None:
+def settle_for_owner(client: StoreClient, lock: Lock) -> None:
     """Complete the update of lock if it has committed, and abort it otherwise."""
-    await settle_publication(client, lock, await _convert_steps(client, lock.steps))
+    proposal = wait_for(_convert_steps(client, lock.steps))
+    wait_for(settle_publication(client, lock, proposal, make_owner_name()))
 
 
 async def is_publishing(client: StoreClient) -> bool:
     with suppress(PermissionError):
-        return client.is_writable_by_tasks and await read_lock(client) is not None
+        return client.is_writable_by_tasks and bool(await read_locks(client))
     return False
 
 
-def wait_for_publication(client: StoreClient) -> None:
-    """Return once no update is being published. Settle one whose owner has ended or takes too long."""
+def wait_for_publication(client: StoreClient, own_lock: Lock | None = None) -> None:
+    """Return once no other update is being published. Settle one whose owner has ended or takes too long."""
     awaited_lock, deadline = None, 0.0
     while client.is_writable_by_tasks:
         try:
-            lock = wait_for(read_lock(client))
+            lock = next((lock for lock in wait_for(read_locks(client)) if lock != own_lock), None)
         except PermissionError:
             # S3 answers so for an absent object if listing is not permitted.
             return
@@ -236,7 +306,7 @@ def wait_for_publication(client: StoreClient) -> None:
             time.sleep(_POLL_SECONDS)
             continue
         try:
-            wait_for(settle_for_owner(make_client(client.store.with_read_only(False)), lock))
+            settle_for_owner(make_client(client.store.with_read_only(False)), lock)
         except PermissionError as error:
             plan = wait_for(read_plan(client, lock))
             if not any(lock.steps.values()) and (plan is None or plan.state != "committed"):

@@ -3,23 +3,25 @@
 import asyncio
 import time
 from collections.abc import Callable, Collection, Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
+from functools import partial
 from itertools import count
+from typing import Any
 
 from msgspec import json
 from msgspec.structs import replace
-from zarr.storage import StorePath
+from zarr.core.buffer import Buffer
+from zarr.storage import StorePath, WrapperStore
 
 from reorder.files.chunk_files import FileWriter, make_conflict_error
 from reorder.files.locations import join_key
-from reorder.files.object_store import publication
-from reorder.files.object_store.event_loop import wait_for, wait_for_all
-from reorder.files.object_store.publication import LOCK_FORMAT, PLACEHOLDER, STAGING_ROOT, Lock, Plan
-from reorder.files.object_store.store_client import ObjectInfo, StoreClient
+from reorder.files.object_store import late_changes, publication
+from reorder.files.object_store.event_loop import run_all, wait_for, wait_for_all, wait_for_both
+from reorder.files.object_store.publication import LOCK_FORMAT, PLACEHOLDER, Lock, Plan
+from reorder.files.object_store.store_client import ObjectInfo, StoreClient, Upload
 from reorder.files.object_store.writers import CopyWriter, UploadWriter, WriteReport, abort_uploads
 from reorder.files.owners import STAGING_IDLE_TIMEOUT, has_owner_ended, make_owner_name
-from reorder.files.zarr_keys import NODE_METADATA_NAMES, is_foreign_entry, is_metadata_key
+from reorder.files.zarr_keys import NODE_METADATA_NAMES, STAGING_ROOT, is_foreign_entry, is_metadata_key
 
 _MARKER_NAME = "active"
 """Is removed before the other objects of an attempt, so that its owner never publishes a part of them."""
@@ -28,6 +30,17 @@ _MANIFEST_DIRECTORY = "uploads"
 
 _STAGING_TIMEOUT = 7 * STAGING_IDLE_TIMEOUT
 """Seconds from the beginning of a write on another host to its removal, after which it cannot commit."""
+
+
+class _StagingStore(WrapperStore[Any]):
+    """Writes through a client, which needs fewer round trips than the store."""
+
+    def __init__(self, client: StoreClient) -> None:
+        super().__init__(client.store)
+        self._client = client
+
+    async def set(self, key: str, value: Buffer) -> None:
+        await self._client.write_object(key, value.to_bytes())
 
 
 class ObjectStagingArea:
@@ -39,12 +52,11 @@ class ObjectStagingArea:
         self._lock = Lock(owner_name, f"{self._prefix}/staged", LOCK_FORMAT)
         self._client_keys: Collection[str] = ()
         self._initial_versions: dict[str, str] | None = None
-        self._remaining_keys: set[str] | None = None
-        """Once the update is applied, the objects of this attempt."""
+        self._is_applied = False
         self._unused_manifest_keys: set[str] = set()
-        self.is_known_empty = False
+        self.is_empty: bool | None = None
         self.target = client.get_metadata_store()
-        self.staged = StorePath(client.store, self._lock.staged_prefix)
+        self.staged = StorePath(_StagingStore(client), self._lock.staged_prefix)
 
     def get_path(self, key: str) -> str:
         return self._client.get_url(key)
@@ -56,122 +68,150 @@ class ObjectStagingArea:
 
     def prepare_tasks(self, replaced: Collection[str], staged_keys: Collection[str]) -> None:
         self._client_keys = staged_keys
-        if self._client.has_uploads and not self.is_known_empty:
+        if self._client.has_uploads and not self.is_empty:
             # With versioning, an object that is written after an upload has begun outranks that upload.
             self._initial_versions = wait_for(self._list_replaced(replaced))
 
     def begin(self) -> None:
         (client := self._client).invalidate_cache()
-        objects, lock, has_entries, _ = wait_for_all(
+        objects, locks, has_entries, _ = wait_for_all(
             client.list_objects(STAGING_ROOT),
-            publication.read_lock(client),
+            publication.read_locks(client),
             client.has_root_entries(),
-            client.write_object(self._marker_key, PLACEHOLDER),
+            self._check_service(),
         )
-        self._check_service()
-        self.is_known_empty = lock is None and not has_entries
-        if lock is not None:
+        if locks:
             publication.wait_for_publication(client)
+        else:
+            self.is_empty = not has_entries
         for name in {key.partition("/")[0] for key in objects}:
             start_time, prefix = name.partition("-")[0], f"{STAGING_ROOT}/{name}"
-            if (
-                prefix != self._prefix
-                and start_time.isdigit()
-                and (has_owner_ended(name) or time.time() - int(start_time) > _STAGING_TIMEOUT)
-            ):
+            if prefix == self._prefix or not start_time.isdigit():
+                continue
+            if has_owner_ended(name):
                 self._remove_attempt(prefix)
+            elif time.time() - int(start_time) > _STAGING_TIMEOUT and any(
+                key.startswith(f"{name}/") and not key.startswith(f"{name}/decision-") for key in objects
+            ):
+                self._remove_attempt(prefix, has_ended=False)
 
-    def _check_service(self) -> None:
-        """Make each kind of request that a plan needs, so that a refusal comes before any change."""
+    async def _check_service(self) -> None:
+        """Create the marker, and make the requests that releasing a lock needs."""
         client = self._client
 
         async def is_creation_refused() -> bool:
-            with suppress(OSError):
-                try:
-                    await client.create_object(self._marker_key, b"overwritten")
-                except FileExistsError:
-                    return True
-            return await client.create_or_read(self._marker_key, b"overwritten") == PLACEHOLDER
+            try:
+                await client.create_object(self._marker_key, PLACEHOLDER)
+            except PermissionError:
+                raise
+            except OSError as error:
+                return isinstance(error, FileExistsError)
+            return False
 
-        is_refused, _, _ = wait_for_all(
-            is_creation_refused(),
-            client.copy_object(self._marker_key, self._lock.placeholder_key),
-            client.delete_objects([f"{self._prefix}/absent"]),
+        # A service that checks the condition normally refuses one of two concurrent creations.
+        *refusals, _ = await run_all(
+            is_creation_refused(), is_creation_refused(), client.delete_objects([f"{self._prefix}/absent"])
         )
-        if not is_refused:
+        if any(refusals):
+            return
+        await client.create_or_read(self._marker_key, PLACEHOLDER)
+        if await client.create_or_read(self._marker_key, b"overwritten") != PLACEHOLDER:
             raise NotImplementedError(
                 f"the service of {client.get_url()} ignores conditional writes (If-None-Match), without "
                 "which a write cannot be published safely"
             )
 
+    async def prepare_publication(self) -> None:
+        """The copy also shows that the service permits those of the plan."""
+        await self._client.copy_object(self._marker_key, self._lock.placeholder_key)
+
     def publish(
         self, replaced: Collection[str], validate: Callable[[], None], task_results: Sequence[str]
     ) -> None:
-        client, reports = self._client, [json.decode(text, type=WriteReport) for text in task_results]
+        reports = [json.decode(text, type=WriteReport) for text in task_results]
+        uploads = {key: upload for report in reports for key, upload in report.uploads.items()}
+        used_keys = {key for report in reports for key in report.manifest_keys}
         for retry_count in count():
             self._lock = replace(self._lock, retry_count=retry_count)
-            while not wait_for(publication.acquire_lock(client, self._lock)):
-                publication.wait_for_publication(client)
-            client.invalidate_cache()
-            with ThreadPoolExecutor(1) as pool:
-                planning = pool.submit(self._make_plan, replaced, reports)
-                validate()
-            objects, plan = planning.result()
-            if self._settle_publication(plan):
-                break
-        keys = {join_key(self._prefix, name) for name in objects if not name.startswith("staged/")}
-        used_keys = {key for report in reports for key in report.manifest_keys}
-        self._unused_manifest_keys = set(filter(_is_manifest_key, keys)) - used_keys
-        removals = {join_key(self._prefix, name) for name, info in objects.items() if info.size == 0}
-        self._remaining_keys = keys | used_keys | removals | {self._lock.decision_key}
+            lock_and_plan = partial(self._lock_and_plan, replaced, validate, reports, uploads)
+            result, has_uploads = wait_for_both(lock_and_plan, self._client.confirm_uploads(uploads))
+            objects, plan = result
+            if not has_uploads:
+                raise self._make_staging_error()
+            # An empty staged object marks a removal, and is not removed with those that the plan copies.
+            keys = {
+                join_key(self._prefix, name)
+                for name, info in objects.items()
+                if info.size == 0 or not name.startswith("staged/")
+            }
+            self._unused_manifest_keys = set(filter(_is_manifest_key, keys)) - used_keys
+            final_keys = (keys | used_keys | {self._lock.decision_key}) - self._unused_manifest_keys
+            if self._settle_publication(plan, final_keys):
+                return
 
-    def _settle_publication(self, plan: Plan) -> bool:
+    def _settle_publication(self, plan: Plan, final_keys: Collection[str]) -> bool:
         """Return whether plan was applied. After an error the caller would repeat an applied append."""
-        client = self._client
+        client, runner_name = self._client, make_owner_name()
         try:
-            return wait_for(publication.settle_publication(client, self._lock, plan))
+            settlement = publication.settle_publication(client, self._lock, plan, runner_name, final_keys)
+            self._is_applied = wait_for(settlement)
         except Exception as error:
             with suppress(Exception):
-                wait_for(publication.settle_for_owner(client, self._lock))
+                publication.settle_for_owner(client, self._lock)
             with suppress(Exception):
                 outcome = wait_for(publication.read_plan(client, self._lock))
-                if outcome is not None and outcome.state == "applied":
-                    return True
+                self._is_applied = outcome is not None and outcome.state == "applied"
+            if self._is_applied:
+                with suppress(Exception):
+                    self._remove_attempt(self._prefix)
+                return True
             error.add_note(
                 f"The update of {client.get_url()} may have committed. If so, it is completed by the next "
                 "reorder program that opens the store. Check the store before you repeat the write."
             )
             raise
+        return self._is_applied
 
-    def _make_plan(
-        self, replaced: Collection[str], reports: Sequence[WriteReport]
+    def _lock_and_plan(
+        self,
+        replaced: Collection[str],
+        validate: Callable[[], None],
+        reports: Sequence[WriteReport],
+        uploads: dict[str, Upload],
     ) -> tuple[dict[str, ObjectInfo], Plan]:
-        """Confirm that the whole update is staged. Also return the objects of this attempt."""
+        """Confirm that the staged objects exist. Also return all objects of this attempt."""
         client = self._client
-        uploads = {key: upload for report in reports for key, upload in report.uploads.items()}
-        objects, marker, has_uploads, old_versions = wait_for_all(
-            client.list_objects(self._prefix),
-            client.read_object(self._marker_key),
-            client.confirm_uploads(uploads),
-            self._list_replaced(replaced),
-        )
+        while not wait_for(publication.acquire_lock(client, self._lock)):
+            publication.wait_for_publication(client)
+        while True:
+            client.invalidate_cache()
+            _, (objects, marker, old_versions, claims, announcements) = wait_for_both(
+                validate,
+                run_all(
+                    client.list_objects(self._prefix),
+                    client.read_object(self._marker_key),
+                    self._list_replaced(replaced),
+                    publication.read_other_claims(client, self._lock),
+                    late_changes.read_announcements(client),
+                ),
+            )
+            if not claims:
+                break
+            publication.wait_for_publication(client, self._lock)
         sizes = {
             name.removeprefix("staged/"): info.size
             for name, info in objects.items()
             if name.startswith("staged/")
         }
         expected_keys = {*self._client_keys, *(key for report in reports for key in report.copied)}
-        if marker is None or not has_uploads or _MARKER_NAME not in objects or expected_keys - sizes.keys():
-            raise FileNotFoundError(
-                f"staged objects of {client.get_url()} were removed during the write or are not listed, so "
-                "the write was discarded"
-            )
+        if marker is None or _MARKER_NAME not in objects or expected_keys - sizes.keys():
+            raise self._make_staging_error()
         if self._initial_versions not in (None, old_versions):
             raise make_conflict_error(client.get_url())
-        # An empty staged object marks a removal.
         removals = {key for key, size in sizes.items() if size == 0}
         removals.update(key for report in reports for key in report.removed)
         written = (sizes.keys() - removals) | uploads.keys()
+        late_changes.wait_for_announced_changes(client, announcements, written, removals, replaced)
         removed = old_versions | wait_for(publication.read_versions(client, removals - written))
         return objects, Plan(
             invalidated=[key for key in old_versions if is_metadata_key(key) and key in written],
@@ -180,11 +220,17 @@ class ObjectStagingArea:
             uploads=uploads,
         )
 
+    def _make_staging_error(self) -> FileNotFoundError:
+        return FileNotFoundError(
+            f"staged objects of {self._client.get_url()} were removed during the write or are not listed, so "
+            "the write was discarded"
+        )
+
     async def _list_replaced(self, replaced: Collection[str]) -> dict[str, str]:
         """Return the version of each object. An object that the listing omitted would outlast the write."""
         client, versions = self._client, dict[str, str]()
         for prefix in replaced:
-            keys = [] if self.is_known_empty else [join_key(prefix, name) for name in NODE_METADATA_NAMES]
+            keys = [] if self.is_empty else [join_key(prefix, name) for name in NODE_METADATA_NAMES]
             objects, metadata = await asyncio.gather(
                 client.list_objects(prefix), publication.read_versions(client, keys)
             )
@@ -196,23 +242,26 @@ class ObjectStagingArea:
     def close(self) -> None:
         """Settle a publication that was interrupted, and remove the objects of this attempt."""
         client = self._client
-        if self._remaining_keys is not None:
+        if self._is_applied:
             # The update is complete, and a later write removes what remains of this attempt.
             with suppress(Exception):
                 wait_for(abort_uploads(client, self._unused_manifest_keys))
-                wait_for(client.delete_objects(self._remaining_keys))
+                wait_for(client.delete_objects(self._unused_manifest_keys))
             return
-        if wait_for(publication.read_lock(client)) == self._lock:
-            wait_for(publication.settle_for_owner(client, self._lock))
+        if self._lock in wait_for(publication.read_locks(client)):
+            publication.settle_for_owner(client, self._lock)
         self._remove_attempt(self._prefix)
 
-    def _remove_attempt(self, prefix: str) -> None:
-        """An owner reads its marker after it has acquired the lock, so one of the two sees the other."""
+    def _remove_attempt(self, prefix: str, has_ended: bool = True) -> None:
+        """An owner reads its marker after it has acquired the lock, so one of the two sees the other.
+
+        An abort stays while its owner may resume, because the owner could otherwise commit without the lock.
+        """
         client = self._client
         wait_for(client.delete_objects([f"{prefix}/{_MARKER_NAME}"]))
-        lock = wait_for(publication.read_lock(client))
-        if lock is None or lock.attempt_prefix != prefix:
-            keys = [join_key(prefix, name) for name in wait_for(client.list_objects(prefix))]
+        if all(lock.attempt_prefix != prefix for lock in wait_for(publication.read_locks(client))):
+            names = wait_for(client.list_objects(prefix))
+            keys = [join_key(prefix, name) for name in names if has_ended or not name.startswith("decision-")]
             wait_for(abort_uploads(client, filter(_is_manifest_key, keys)))
             wait_for(client.delete_objects(keys))
 

@@ -48,6 +48,10 @@ class StoreClient:
 
     is_writable_by_tasks = False
     has_uploads = False
+    has_server_copies = False
+    """Whether copy_object is one request, which fails once its source is gone."""
+    has_unique_versions = False
+    """Whether no version recurs, and the service checks the condition of delete_versions."""
 
     def __init__(self, store: Store) -> None:
         self.store = store

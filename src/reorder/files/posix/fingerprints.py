@@ -9,9 +9,11 @@ import os
 import stat
 import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from contextvars import ContextVar
 from functools import cache
+from math import inf
 from pathlib import Path
 from typing import NamedTuple
 
@@ -23,8 +25,12 @@ _CLOCK_REALTIME_COARSE = 5
 _SECOND_NANOSECONDS = 10**9
 _MAX_TICK_NANOSECONDS = 10**7
 
-MAX_SCANNED_FILES = 10_000
-_NETWORK_TYPES = ("beegfs", "ceph", "cifs", "gpfs", "lustre", "nfs", "panfs", "smb", "wekafs")
+_SCAN_THREAD_COUNT = 32
+_SCAN_BATCH_SIZE = 256
+_NETWORK_TYPES = (
+    *("9p", "afs", "beegfs", "ceph", "cifs", "fuse", "gpfs", "lustre"),
+    *("nfs", "panfs", "pvfs", "smb", "virtiofs", "wekafs"),
+)
 
 _pending_deadlines: ContextVar[list[int] | None] = ContextVar("reorder_clock_deadlines", default=None)
 
@@ -99,14 +105,15 @@ def report_removal(path: str) -> Iterator[None]:
         raise make_change_error(error.filename if is_below else path, exists=False) from error
 
 
-def get_change_threshold(directory: str) -> int:
+def get_change_threshold(directory: str, max_entry_count: float = inf) -> int:
     """Return a time in nanoseconds that separates the ctime of earlier changes from that of later changes.
 
     One number then fingerprints any number of files below directory. A file server has its own clock, of
-    which the latest ctime is a lower bound. Above MAX_SCANNED_FILES, this host's clock has to stand for it.
+    which the latest ctime is a lower bound. Above max_entry_count, this host's clock has to stand for it.
     """
     now, status = time.time_ns(), read_status(directory)
-    if _is_network_mount(status.st_dev) and (latest_time := _find_latest_change(directory)) is not None:
+    is_remote = _is_network_mount(status.st_dev)
+    if is_remote and (latest_time := _find_latest_change(directory, max_entry_count)) is not None:
         # The server's seconds begin at other moments than this host's.
         is_coarse = latest_time % _SECOND_NANOSECONDS == 0
         _wait_for_later_time(
@@ -124,21 +131,37 @@ def _is_network_mount(device: int) -> bool:
     return any(row[2] == number and row[row.index("-") + 1].startswith(_NETWORK_TYPES) for row in mounts)
 
 
-def _find_latest_change(directory: str) -> int | None:
-    """Return the latest ctime at or below directory, or None if it has too many entries."""
-    paths = [directory]
-    for parent, directory_names, file_names in os.walk(directory):
-        paths += [os.path.join(parent, name) for name in (*directory_names, *file_names)]
-        if len(paths) > MAX_SCANNED_FILES:
-            return None
-    times = [read_status(directory).st_ctime_ns]
-    for path in paths:
-        with suppress(FileNotFoundError):
-            times.append((status := os.lstat(path)).st_ctime_ns)
-            if stat.S_ISLNK(status.st_mode):
-                # The files behind a link are not scanned.
+def _find_latest_change(directory: str, max_entry_count: float) -> int | None:
+    """Return the latest ctime at or below directory, also behind links, or None above max_entry_count.
+
+    Each call waits for the server, so the entries of one level are examined by several threads.
+    """
+    latest_time, entry_count = read_status(directory).st_ctime_ns, 0
+    paths, visited = [directory], set[tuple[int, int]]()
+
+    def examine_paths(batch: list[str]) -> tuple[int, list[str]]:
+        change_time, children = 0, []
+        for path in batch:
+            # A later time that is missed here can only make a read raise.
+            with suppress(FileNotFoundError, PermissionError):
+                change_time = max(change_time, (status := os.lstat(path)).st_ctime_ns)
+                if stat.S_ISLNK(status.st_mode) and os.path.exists(path):
+                    change_time = max(change_time, (status := os.stat(path)).st_ctime_ns)
+                if stat.S_ISDIR(status.st_mode) and (status.st_dev, status.st_ino) not in visited:
+                    visited.add((status.st_dev, status.st_ino))
+                    children += [f"{path}/{name}" for name in os.listdir(path)]
+        return change_time, children
+
+    with ThreadPoolExecutor(_SCAN_THREAD_COUNT) as pool:
+        while paths:
+            if (entry_count := entry_count + len(paths)) > max_entry_count:
                 return None
-    return max(times)
+            size = min(_SCAN_BATCH_SIZE, -(-len(paths) // _SCAN_THREAD_COUNT))
+            batches, paths = [paths[start : start + size] for start in range(0, len(paths), size)], []
+            for change_time, children in pool.map(examine_paths, batches):
+                latest_time = max(latest_time, change_time)
+                paths += children
+    return latest_time
 
 
 def _wait_for_later_time(time_ns: int, sample_file_time: int) -> None:

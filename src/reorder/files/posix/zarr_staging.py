@@ -18,7 +18,7 @@ class DirectoryStagingArea:
         os.mkdir(attempt.staged_path)
         self.staged = StorePath(LocalStore(attempt.staged_path))
         exists = os.path.exists(attempt.target)
-        self.is_known_empty = not exists
+        self.is_empty: bool | None = None if exists else True
         self.target: Store = LocalStore(attempt.target, read_only=True) if exists else MemoryStore()
 
     def get_path(self, key: str) -> str:

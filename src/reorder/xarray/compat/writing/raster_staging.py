@@ -1,7 +1,9 @@
 """Stages rioxarray's to_raster, so that a failure leaves the old file."""
 
 import os
+import shutil
 import sys
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -17,12 +19,16 @@ _SIDECAR_SUFFIXES = (".aux.xml", ".msk", ".ovr")
 
 def write_raster(original: Original, self: Any, raster_path: Any, **options: Any) -> Any:
     is_local = isinstance(raster_path, str | os.PathLike) and ":" not in os.fspath(raster_path)
-    is_in_place = not options.get("compute", True) or "append_subdataset" in map(str.lower, options)
+    is_in_place = not options.get("compute", True)
     if not is_local or is_in_place or not Path(raster_path).parent.is_dir() or Path(raster_path).is_dir():
         return original(self, raster_path, **options)
     with begin_attempt(target := resolve_path(raster_path)) as attempt:
         # The name selects the driver, and the names of the sidecar files.
         new_path = Path(attempt.temporary_directory, Path(raster_path).name)
+        if "append_subdataset" in map(str.lower, options):
+            for suffix in ("", *_SIDECAR_SUFFIXES):
+                with suppress(FileNotFoundError):
+                    shutil.copyfile(os.fspath(raster_path) + suffix, f"{new_path}{suffix}")
         result = original(self, new_path, **options)
         sync_tree(attempt.temporary_directory)
         (barrier := WriteBarrier()).protect_readers([target])

@@ -95,6 +95,8 @@ def _is_chunk_shape(chunks: Any, ndim: int) -> bool:
 def _check_target(transaction: ZarrTransaction, data: Tree, group: str, options: dict[str, Any]) -> None:
     mode, append_dim, region = (options.get(name) for name in ("mode", "append_dim", "region"))
     is_update = append_dim is not None or region is not None
+    if mode != "w" and isinstance(data, xr.Dataset):
+        transaction.prefetch_group(group, list(map(str, data.variables)), list(map(str, data.xindexes)))
     if mode == "w":
         transaction.check_replaceable(group)
     elif not transaction.is_node(group):
@@ -131,7 +133,8 @@ def _add_writes(
             transaction.add_write(write.array, write.target, write.get_starts())
         else:
             transaction.declare_write(write.target, write.get_starts(), write.array.shape)
-    transaction.add_client_write(partial(write_through_client, other_writes, store_options))
+    if other_writes:
+        transaction.add_client_write(partial(write_through_client, other_writes, store_options))
 
 
 class _DeferredWrite(NamedTuple):
