@@ -36,7 +36,7 @@ async def exchange_messages(credentials, options, addresses, barrier):
     def create_endpoint():
         def handle_message(peer, message):
             if type(message) is Request:
-                endpoint.send_bulk(peer, iter([reply]), lambda: None)
+                endpoint.send(peer, reply)
             else:
                 replies.put_nowait(None)
 

@@ -1,4 +1,4 @@
-"""Message rate, round trip, bulk bandwidth and memory per connection of the transport, between two processes.
+"""Message rate, round trip and memory per connection of the transport, between two processes.
 
 Usage: python benchmarks/transport.py
 """
@@ -6,7 +6,6 @@ Usage: python benchmarks/transport.py
 import asyncio
 import json
 import multiprocessing
-import os
 import time
 
 import psutil
@@ -16,16 +15,10 @@ from reorder.transport.credentials import Credentials
 from reorder.transport.endpoint import Endpoint
 from reorder.transport.runtime import run_server
 
-FRAGMENT = memoryview(os.urandom(1 << 20))
-
 
 class Control(Struct, tag=True, array_like=True):
     number: int
     needs_reply: bool
-
-
-class Data(Struct, tag=True, array_like=True):
-    data: memoryview
 
 
 def raise_link_failure(peer):
@@ -34,10 +27,10 @@ def raise_link_failure(peer):
 
 async def serve_replies(credentials, force_tls, pipe):
     def handle_message(peer, message):
-        if type(message) is Control and message.needs_reply:
+        if message.needs_reply:
             endpoint.send(peer, message)
 
-    endpoint = Endpoint(credentials, Control | Data, handle_message, lambda peer: None, force_tls=force_tls)
+    endpoint = Endpoint(credentials, Control, handle_message, lambda peer: None, force_tls=force_tls)
     pipe.send(await endpoint.listen("127.0.0.1", 0, "127.0.0.1"))
     await asyncio.Event().wait()
 
@@ -48,7 +41,7 @@ async def measure_transport(credentials, force_tls, address, server):
     def create_endpoint(name):
         return Endpoint(
             credentials,
-            Control | Data,
+            Control,
             lambda peer, message: replies.put_nowait(message),
             raise_link_failure,
             name,
@@ -75,18 +68,6 @@ async def measure_transport(credentials, force_tls, address, server):
         await asyncio.sleep(0)
     await wait_for_reply(endpoint)
     result["messages_per_second"] = 500_000 / (time.perf_counter() - start)
-
-    is_done = asyncio.Event()
-    latencies = []
-    start = time.perf_counter()
-    endpoint.send_bulk(address, (Data(FRAGMENT) for _ in range(1024)), is_done.set)
-    while not is_done.is_set():
-        request_time = time.perf_counter()
-        await wait_for_reply(endpoint)
-        latencies.append(time.perf_counter() - request_time)
-    await wait_for_reply(endpoint)
-    result["bulk_mib_per_second"] = 1024 / (time.perf_counter() - start)
-    result["round_trip_during_bulk_us"] = sorted(latencies)[len(latencies) // 2] * 1e6
 
     resident_bytes = server.memory_info().rss
     endpoints = [create_endpoint(f"client-{index}") for index in range(500)]

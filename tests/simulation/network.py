@@ -201,20 +201,6 @@ class SimulatedProcess:
         if self.is_alive:
             self._network.transmit(self, peer, msgpack.encode(message))
 
-    def send_bulk(self, peer, messages, on_done):
-        def send_next_message():
-            message = next(messages, None) if self.links.get(peer) is connection else None
-            if message is None:
-                on_done()
-            else:
-                self.send(peer, message)
-                self.call_later(self._network.draw_delay(), send_next_message)
-
-        if peer not in self.links:
-            self.links[peer] = self._network.open_connection(self, peer)
-        connection = self.links[peer]
-        self.call_later(self._network.draw_delay(), send_next_message)
-
     def receive_message(self, peer, connection, data):
         if self.links.get(peer) is not connection:
             if not connection.is_open or self in connection.disconnected_ends:

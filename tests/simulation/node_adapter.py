@@ -2,7 +2,7 @@
 
 from reorder.node.scheduling import costs, finished, scheduler
 from reorder.node.transfer import fetch, repair, replication, serving
-from reorder.protocol import fragments, tree
+from reorder.protocol import bulk, tree
 from reorder.storage.interface import CACHE_VERSION_ID
 
 REPAIR_RETRY_SECONDS = repair.REPAIR_RETRY_SECONDS
@@ -10,7 +10,7 @@ REPAIR_RETRY_SECONDS = repair.REPAIR_RETRY_SECONDS
 
 def draw_constants(random):
     """Return (module, name, value) for each limit that arrays of a few hundred bytes must reach."""
-    inline_bytes, control_bytes, fragment_bytes = random.choice([(8, 8, 40), (32, 64, 64), (32, 999, 999)])
+    inline_bytes, control_bytes = random.choice([(8, 8), (32, 64), (32, 999)])
     time_scale = random.choice([1, 1e-3, 1e-5, 1e-5])
     durations = (
         "MIN_KEYED_SECONDS",
@@ -27,8 +27,7 @@ def draw_constants(random):
         (tree, "MIN_BATCHING_MEMBERS", 1 if control_bytes == 64 else tree.MIN_BATCHING_MEMBERS),
         (serving, "MAX_INLINE_BYTES", inline_bytes),
         (fetch, "MAX_INLINE_BYTES", inline_bytes),
-        (serving, "MAX_REMOTE_INLINE_BYTES", control_bytes),
-        (fragments, "FRAGMENT_BYTES", fragment_bytes),
+        (bulk, "MAX_REMOTE_INLINE_BYTES", control_bytes),
         (finished, "MIN_RECORDED_SECONDS", random.choice([0, 0, finished.MIN_RECORDED_SECONDS])),
         (scheduler, "ADMITTED_TASKS_PER_EXECUTOR", random.choice([1, 3, 64, 64])),
         (repair, "MAX_REPAIR_TRANSFERS", random.choice([1, 64])),

@@ -13,6 +13,7 @@ from reorder.node.scheduling.actions import ExecutorExited, SchedulingMessage, T
 from reorder.node.server import BUSY_TICK_INTERVAL, IDLE_TICK_INTERVAL
 from reorder.primitives.execution import KEYS_REQUESTED, STOP_REQUESTED
 from reorder.primitives.stage import Stage, make_decoder
+from reorder.protocol.bulk import Upload
 from reorder.protocol.cluster import get_software_versions
 from reorder.protocol.grid import get_chunk_counts, ravel_index
 from reorder.protocol.link import DriverIdentity, LinkMessage
@@ -31,11 +32,14 @@ class DriverKilled(BaseException):
     """Unwinds the program of a driver whose process has ended."""
 
 
+MESSAGE_TYPE = DataMessage | Upload | SchedulingMessage | LinkMessage
+
+
 class _Shell:
     """Passes events to a state machine, and calls its advance after each batch of them."""
 
     def __init__(self, cluster, name):
-        self.process = SimulatedProcess(cluster.network, name, DataMessage | SchedulingMessage | LinkMessage)
+        self.process = SimulatedProcess(cluster.network, name, MESSAGE_TYPE)
         self.machine = None
         self._cluster = cluster
         self._scheduler = cluster.scheduler

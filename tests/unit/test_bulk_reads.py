@@ -9,6 +9,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from reorder.bulk import compression, requests
+from reorder.bulk.process import ArenaSources
 from reorder.bulk.reading import ChunkReader
 from reorder.bulk.requests import divide_region
 from reorder.bulk.serving import ChunkServer
@@ -37,7 +38,8 @@ class LeasedBlock:
 
         async def read_chunk():
             events = asyncio.Queue()
-            reader, server = ChunkReader(events.put_nowait), ChunkServer(ACCESS_KEY, {arena.token: arena})
+            reader = ChunkReader(events.put_nowait)
+            server = ChunkServer(ACCESS_KEY, ArenaSources({arena.token: arena}))
             with socket.create_server(("127.0.0.1", 0)) as listener:
                 reader.open_connection(
                     0, socket.create_connection(listener.getsockname()), ACCESS_KEY, timeout

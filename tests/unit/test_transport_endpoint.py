@@ -13,7 +13,6 @@ import sys
 from contextlib import asynccontextmanager, suppress
 
 import msgspec
-import numpy as np
 import pytest
 import uvloop
 from msgspec import Struct
@@ -121,30 +120,6 @@ async def test_order_is_kept_when_both_ends_dial_at_once(force_tls):
         assert first.failures == second.failures == []
 
 
-@with_and_without_tls
-@run_on_uvloop
-async def test_bulk_to_a_dial_only_peer_is_flow_controlled(force_tls):
-    async with open_pair(force_tls, "driver") as (server, client):
-        client.endpoint.send(server.endpoint.name, Control(0))
-        await wait_until(lambda: server.messages)
-        backlogs, completions = [], []
-
-        def generate_fragments():
-            for number in range(64):
-                backlogs.append(number - len(client.messages))
-                yield Data(number, memoryview(FRAGMENT))
-
-        server.endpoint.send_bulk("driver", generate_fragments(), lambda: completions.append(1))
-        server.endpoint.send("driver", Control(1))
-        await wait_until(lambda: len(client.messages) == 65 and completions)
-        messages = [message for _, message in client.messages]
-        assert messages.index(Control(1)) <= 1
-        messages.remove(Control(1))
-        assert messages == [(number, FRAGMENT) for number in range(64)]
-        assert max(backlogs) < 24
-        assert completions == [1]
-
-
 @run_on_uvloop
 async def test_message_is_encoded_when_send_is_called():
     async with open_pair() as (server, client):
@@ -196,8 +171,8 @@ async def test_reset_connections_lose_and_repeat_nothing(force_tls, client_name)
         for number in range(12):
             for sender, receiver in directions:
                 sender.endpoint.send(receiver.endpoint.name, Control(number))
-                messages = [Data(number, memoryview(fragment)) for fragment in fragments]
-                sender.endpoint.send_bulk(receiver.endpoint.name, iter(messages), lambda: None)
+                for fragment in fragments:
+                    sender.endpoint.send(receiver.endpoint.name, Data(number, memoryview(fragment)))
             for _ in range(generator.randrange(4)):
                 await asyncio.sleep(0)
             sender, receiver = generator.choice(directions)
@@ -237,31 +212,6 @@ async def test_link_fails_if_the_peer_has_dropped_it_during_a_reset(client_name,
         client.endpoint.disconnect(server.endpoint.name)
         await wait_until(lambda: server.failures)
         assert client.messages == client.failures == []
-
-
-@pytest.mark.parametrize(("force_tls", "is_random"), [(True, False), (True, True), (False, False)])
-@run_on_uvloop
-async def test_only_compressible_data_between_hosts_is_compressed(force_tls, is_random):
-    data = FRAGMENT if is_random else np.linspace(270, 300, 1 << 18, dtype=np.float32).tobytes()
-    async with open_pair(force_tls) as (server, client):
-        client.endpoint.send_bulk(server.endpoint.name, iter([Data(0, memoryview(data))]), lambda: None)
-        await wait_until(lambda: server.messages)
-        assert server.messages[0][1] == (0, data)
-        ratio = sum(client.byte_counts) / len(data)
-        assert ratio < 0.5 if force_tls and not is_random else 1 < ratio < 1.01
-
-
-@run_on_uvloop
-async def test_control_message_passes_between_the_segments_of_a_bulk_message():
-    async with open_pair(force_tls=True) as (server, client):
-        client.endpoint.send_bulk(
-            server.endpoint.name, iter([Data(0, memoryview(FRAGMENT * 8))]), lambda: None
-        )
-        while not client.byte_counts:
-            await asyncio.sleep(0)
-        client.endpoint.send(server.endpoint.name, Control(1))
-        await wait_until(lambda: len(server.messages) == 2)
-        assert server.messages[0][1] == Control(1)
 
 
 @run_on_uvloop
@@ -349,12 +299,10 @@ async def test_failure_is_reported_once_and_the_next_send_dials_again(force_tls)
         server.endpoint.close()
         await wait_until(lambda: client.failures)
 
-        completions = []
         client.endpoint.send(address, Control(1))
-        client.endpoint.send_bulk(address, iter([Control(2)]), lambda: completions.append(1))
-        assert (client.failures, completions) == ([address], [])
-        await wait_until(lambda: completions)
-        assert (client.failures, completions) == ([address] * 2, [1])
+        assert client.failures == [address]
+        await wait_until(lambda: len(client.failures) > 1)
+        assert client.failures == [address] * 2
 
         replacement = Recorder(force_tls=force_tls)
         await replacement.listen(parse_address(address)[1])
@@ -368,25 +316,22 @@ async def test_failure_is_reported_once_and_the_next_send_dials_again(force_tls)
 @run_on_uvloop
 async def test_send_to_an_unconnected_dial_only_peer_fails():
     async with open_pair() as (server, _):
-        completions = []
-        server.endpoint.send_bulk("driver", iter([Control(0)]), lambda: completions.append(1))
+        server.endpoint.send("driver", Control(0))
         assert server.failures == []
-        await wait_until(lambda: completions)
+        await wait_until(lambda: server.failures)
         assert server.failures == ["driver"]
 
 
 @run_on_uvloop
 async def test_disconnect_is_silent_and_does_not_affect_the_next_link():
     async with open_pair() as (server, client):
-        address, completions = server.endpoint.name, []
+        address = server.endpoint.name
         for number in range(20):
             client.endpoint.send(address, Control(number))
             await wait_until(lambda number=number: len(server.messages) > number)
             client.endpoint.send(address, Control(-1))
-            client.endpoint.send_bulk(address, itertools.repeat(Control(-2)), lambda: completions.append(1))
             client.endpoint.disconnect(address)
-            assert len(completions) == number
-        await wait_until(lambda: len(server.failures) == len(completions) == 20)
+        await wait_until(lambda: len(server.failures) == 20)
         assert [message.number for _, message in server.messages] == list(range(20))
         assert client.failures == []
 

@@ -16,6 +16,7 @@ from typing import Protocol
 
 from msgspec.structs import replace
 
+from reorder.bulk.dialing import open_data_route
 from reorder.bulk.reading import ChunkEnded, ReadEvent
 from reorder.bulk.records import KEY_BYTES
 from reorder.bulk.requests import MAX_CHUNK_REGIONS, divide_region
@@ -27,7 +28,6 @@ from reorder.transport.route_search import Route
 
 logger = logging.getLogger(__name__)
 
-SERVICE_NAME = "bulk"
 MIN_CHUNK_BYTES = 512 << 10
 """Smaller reads that wait together are grouped up to this size, even if that leaves connections idle."""
 CHUNK_BYTES = 4 << 20
@@ -119,6 +119,7 @@ class BulkClient:
         self._connections: dict[int, _Connection] = {}
         self._reads: dict[BulkRead, _OpenRead] = {}
         self._ended_reads: list[_OpenRead] = []
+        self._stalled_addresses: set[str] = set()
         self._waiting_peers: set[_Peer] = set()
         self._changed_peers: dict[_Peer, None] = {}
 
@@ -196,6 +197,8 @@ class BulkClient:
                     self._fail_read(state, error)
             self._workers.close_connection(connection.id)
         del self._peers[peer.access_key]
+        if isinstance(error, TimeoutError):
+            self._stalled_addresses.add(peer.address)
 
     def _fail_read(self, state: _OpenRead, error: OSError) -> None:
         state.error = state.error or error
@@ -249,7 +252,8 @@ class BulkClient:
         share = -(-self._stream_count // len(self._waiting_peers))
         load_bytes = peer.waiting_bytes + sum(each.outstanding_bytes for each in peer.connections)
         for _ in range(min(share, 1 + load_bytes // CHUNK_BYTES) - len(peer.connections) - len(peer.dials)):
-            dial = self._loop.create_task(self._endpoint.router.open_route(peer.address, SERVICE_NAME))
+            has_stalled = peer.address in self._stalled_addresses
+            dial = self._loop.create_task(open_data_route(self._endpoint, peer.address, has_stalled))
             dial.add_done_callback(lambda task: self._finish_dial(peer, task))
             peer.dials.add(dial)
 
@@ -265,6 +269,7 @@ class BulkClient:
             logger.info("A data connection to %s could not be opened: %r", peer.address, error)
             self._reset_peer(peer, error)
             return
+        self._stalled_addresses.discard(peer.address)
         connection = _Connection(
             next(self._connection_ids), peer, RouteWatch(self._endpoint.router, peer.address, route)
         )

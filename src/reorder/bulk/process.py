@@ -17,6 +17,8 @@ from reorder.bulk.serving import ChunkServer
 from reorder.protocol.bulk import LeasedRegion
 from reorder.protocol.messages import Location
 from reorder.storage.arena_mapping import ArenaMapping
+from reorder.storage.interface import ArenaUnavailableError, CorruptSegmentError
+from reorder.storage.segment import map_segment
 
 MINIMUM_HUGE_PART_BYTES = 64 << 10
 
@@ -45,6 +47,27 @@ class CloseConnection(Struct, tag=True, array_like=True):
 TransferCommand = ServeConnection | OpenConnection | ReadChunk | CloseConnection
 
 
+class ArenaSources:
+    """The SourceMapper of a node. arenas is by token."""
+
+    def __init__(self, arenas: dict[int, ArenaMapping]) -> None:
+        self._arenas = arenas
+
+    def map_source(self, source: LeasedRegion) -> memoryview | None:
+        location = source.location
+        try:
+            if location.is_segment:  # The node verified it before the lease, and a segment never changes.
+                return map_segment(location, verify=False).view[location.offset :]
+            return self._arenas[location.token].get_view(location)
+        except (OSError, ArenaUnavailableError, CorruptSegmentError):
+            return None
+
+    def is_source_valid(self, source: LeasedRegion) -> bool:
+        """The node publishes a new epoch before it recycles a leased buffer."""
+        location = source.location
+        return location.is_segment or self._arenas[location.token].get_epoch() == source.epoch
+
+
 def run_transfer_process(channel: socket.socket, arena_descriptors: list[int], access_key: bytes) -> None:
     """Return when the node closes channel."""
     # libuv cannot make a new loop in the fork of a process that has one.
@@ -57,7 +80,7 @@ async def _execute_commands(channel: socket.socket, arena_descriptors: list[int]
 
     blosc.use_threads = False
     arenas = {arena.token: arena for arena in map(partial(ArenaMapping, writable=True), arena_descriptors)}
-    server = ChunkServer(access_key, arenas)
+    server = ChunkServer(access_key, ArenaSources(arenas))
     reader = ChunkReader(lambda event: channel.sendall(msgpack.encode(event)))
     decode_command, is_readable = msgpack.Decoder(TransferCommand).decode, asyncio.Event()
     asyncio.get_running_loop().add_reader(channel, is_readable.set)

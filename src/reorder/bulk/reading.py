@@ -74,9 +74,6 @@ class ChunkReader:
         if (connection := self._connections.get(connection_id)) is not None:
             connection.task.cancel()
 
-    async def wait_until_closed(self) -> None:
-        await asyncio.gather(*[each.task for each in self._connections.values()], return_exceptions=True)
-
     async def _run_connection(
         self, connection: _Connection, tcp_socket: socket.socket, access_key: bytes, timeout: float
     ) -> None:

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import socket
+from typing import Protocol
 
 import numpy as np
 from msgspec import msgpack
@@ -12,11 +13,8 @@ from reorder.bulk.compression import RecordCompressor
 from reorder.bulk.records import RecordError, RecordKind, RecordStream, ScratchBuffer
 from reorder.bulk.requests import MAX_REQUEST_BYTES, ChunkRequest, RecordBudget, divide_region
 from reorder.bulk.sockets import DataSocket, close_socket
+from reorder.protocol.bulk import LeasedRegion
 from reorder.protocol.fragments import select_bytes
-from reorder.protocol.messages import Location
-from reorder.storage.arena_mapping import ArenaMapping
-from reorder.storage.interface import ArenaUnavailableError, CorruptSegmentError
-from reorder.storage.segment import map_segment
 
 logger = logging.getLogger(__name__)
 
@@ -26,12 +24,20 @@ OWNER_TIMEOUT_SECONDS = 120.0
 _decode_request = msgpack.Decoder(ChunkRequest).decode
 
 
-class ChunkServer:
-    """The serving connections of one event loop. arenas is by token."""
+class SourceMapper(Protocol):
+    def map_source(self, source: LeasedRegion) -> memoryview | None:
+        """Return the bytes at source.location, unless they are unavailable."""
 
-    def __init__(self, access_key: bytes, arenas: dict[int, ArenaMapping]) -> None:
+    def is_source_valid(self, source: LeasedRegion) -> bool:
+        """Return whether the lease has held until now. Call this after reading."""
+
+
+class ChunkServer:
+    """The serving connections of one event loop."""
+
+    def __init__(self, access_key: bytes, mapper: SourceMapper) -> None:
         self._access_key = access_key
-        self._arenas = arenas
+        self._mapper = mapper
         self._budget = RecordBudget()
         self._tasks: set[asyncio.Task[None]] = set()
         self._gathered = ScratchBuffer()
@@ -66,7 +72,7 @@ class ChunkServer:
     ) -> bool:
         """Return whether the bytes that were sent are those of the leases."""
         for source in request.sources:
-            if (memory := self._map_location(source.location)) is None:
+            if (memory := self._mapper.map_source(source)) is None:
                 return False
             record_bytes = min(request.max_record_bytes, self._budget.get_record_bytes())
             for region in divide_region(source.region, source.itemsize, record_bytes):
@@ -78,21 +84,9 @@ class ChunkServer:
                 stream.queue_record(
                     RecordKind.COMPRESSED_DATA if compressed else RecordKind.DATA, compressed or data
                 )
-            # The node publishes a new epoch before it recycles a leased buffer, so this follows the reads.
-            if (
-                not source.location.is_segment
-                and self._arenas[source.location.token].get_epoch() != source.epoch
-            ):
+            if not self._mapper.is_source_valid(source):
                 return False
         return True
-
-    def _map_location(self, location: Location) -> memoryview | None:
-        try:
-            if location.is_segment:  # The node verified it before the lease, and a segment never changes.
-                return map_segment(location, verify=False).view[location.offset :]
-            return self._arenas[location.token].get_view(location)
-        except (OSError, ArenaUnavailableError, CorruptSegmentError):
-            return None
 
     def _gather_values(self, values: NDArray[np.void]) -> memoryview:
         if values.flags.c_contiguous:

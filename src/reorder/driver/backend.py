@@ -9,10 +9,11 @@ from typing import Any, Protocol
 
 import uvloop
 
-from reorder.bulk.in_process import InProcessWorkers
+from reorder.bulk.in_process import DriverBulkClient
 from reorder.driver.core.machine import DriverCore
 from reorder.driver.settings import Settings
 from reorder.errors import ClusterError
+from reorder.protocol.bulk import ConnectionRequest
 from reorder.protocol.cluster import get_software_versions
 from reorder.protocol.link import DriverIdentity, LinkMessage
 from reorder.protocol.messages import DataMessage
@@ -54,13 +55,12 @@ class ThreadBackend:
         identity = DriverIdentity(f"driver-{secrets.token_hex(8)}", get_software_versions())
         self._endpoint = Endpoint(
             connection.credentials,
-            DataMessage | LinkMessage,
+            DataMessage | LinkMessage | ConnectionRequest,
             self._handle_message,
             self._handle_link_failure,
             identity.name,
         )
-        self._bulk_workers = InProcessWorkers(self._endpoint, self._count_bytes, self._schedule_advance)
-        self._bulk = self._bulk_workers.client
+        self._bulk = DriverBulkClient(self._endpoint, self._count_bytes, self._schedule_advance)
         self.core = DriverCore(identity, connection.coordinators, self._endpoint, self._bulk, settings)
         self._handle_tick()
 
@@ -100,9 +100,8 @@ class ThreadBackend:
     async def _detach(self) -> None:
         self.core.link.detach()
         await asyncio.sleep(0.002)
-        self._bulk.close()
-        await self._bulk_workers.wait_until_closed()
         self._endpoint.close()
+        self._bulk.close()
         await asyncio.sleep(0)
 
     def _run_call(self, function: Callable[..., None], arguments: tuple[Any, ...]) -> None:
@@ -110,6 +109,9 @@ class ThreadBackend:
         self._schedule_advance()
 
     def _handle_message(self, peer: str, message: Any) -> None:
+        if type(message) is ConnectionRequest:
+            self._bulk.handle_connection_request(peer, message)
+            return
         view = self.core.view
         self.core.handle_message(peer, message, time.monotonic())
         if view is not None and self.core.view is not None and self.core.view is not view:

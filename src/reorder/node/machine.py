@@ -24,7 +24,7 @@ from reorder.node.scheduling.actions import (
 from reorder.node.scheduling.scheduler import Scheduler
 from reorder.node.traffic import TrafficCounter
 from reorder.node.transfer.engine import ShardsRepaired, TransferEngine
-from reorder.protocol.bulk import BulkNetwork
+from reorder.protocol.bulk import BulkNetwork, Upload
 from reorder.protocol.cluster import Member, Notice, Rejected, ShardsReleased, Shutdown, View
 from reorder.protocol.dispatch_level import DispatchLevel
 from reorder.protocol.link import CoordinatorLink, LinkMessage
@@ -40,7 +40,6 @@ from reorder.protocol.messages import (
     Report,
     Squash,
     TaskKey,
-    Upload,
 )
 from reorder.protocol.network import Network
 from reorder.storage.interface import Store
@@ -121,8 +120,6 @@ class NodeMachine:
             if (notice := self.link.handle_message(peer, message, now)) is not None:
                 self._handle_notice(notice)
         elif self.view is None or message.epoch > self.view.epoch:
-            if isinstance(message, Upload):
-                message.data = memoryview(bytes(message.data))
             self._early_messages.append((peer, message))
         elif message.epoch == self.view.epoch and self._epoch is not None:
             self._route_message(self._epoch, peer, message)
@@ -141,7 +138,8 @@ class NodeMachine:
             case Dispatch() | DefinePayloads():
                 self._perform_actions(self._scheduler.handle_event(message))
             case Upload():
-                self.traffic.add_bytes(peer, len(message.data))
+                if isinstance(message.source, bytes):
+                    self.traffic.add_bytes(peer, len(message.source))
                 self._perform_actions(self._scheduler.handle_event(message))
             case Report():
                 context.tree.handle_report(peer, message)

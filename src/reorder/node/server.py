@@ -17,6 +17,7 @@ from reorder.node.machine import NodeMachine
 from reorder.node.pool import ExecutorPool
 from reorder.node.scheduling.actions import ExecutorExited, SchedulingMessage, TaskFinished
 from reorder.node.transfer_pool import TransferPool
+from reorder.protocol.bulk import Upload
 from reorder.protocol.cluster import Member, Rejected, get_software_versions
 from reorder.protocol.coordination import EncodedView, LeaderContact
 from reorder.protocol.link import LinkMessage
@@ -49,7 +50,7 @@ class NodeServer:
         )
         self._endpoint = Endpoint(
             config.connection.credentials,
-            DataMessage | SchedulingMessage | LinkMessage | LogRequest,
+            DataMessage | Upload | SchedulingMessage | LinkMessage | LogRequest,
             self._handle_message,
             self._handle_link_failure,
             on_bytes_sent=lambda peer, byte_count: self._machine.traffic.add_bytes(peer, byte_count),

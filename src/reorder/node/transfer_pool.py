@@ -12,7 +12,8 @@ from typing import cast
 
 from msgspec import msgpack
 
-from reorder.bulk.client import SERVICE_NAME, BulkClient, Target
+from reorder.bulk.client import BulkClient, Target
+from reorder.bulk.dialing import SERVICE_NAME
 from reorder.bulk.process import (
     CloseConnection,
     OpenConnection,

@@ -18,7 +18,6 @@ TaskKey = tuple[SequenceNumber, int, int]
 FIRST_TASK_KEY: TaskKey = (NO_SEQUENCE, 0, 0)
 """Precedes every task."""
 
-FRAGMENT_BYTES = 1 << 20
 DIGEST_MODULUS = 1 << 64
 STREAM_CHANNELS = ("stdout", "stderr")
 RESULT_CHANNEL = "result"
@@ -64,7 +63,7 @@ class TaskOutput(Struct, frozen=True, array_like=True):
     channel: str
     """One of STREAM_CHANNELS, RESULT_CHANNEL, or the qualified name of a warning category."""
     text: Any
-    """A str, or on RESULT_CHANNEL also bytes. msgspec cannot decode a union of the two."""
+    """A str, or on RESULT_CHANNEL also a buffer. msgspec cannot decode a union of the two."""
 
 
 class ResultLease(Struct, frozen=True, array_like=True):
@@ -283,16 +282,6 @@ class Release(Message):
     """The leased segment failed its checksum."""
 
 
-class Upload(Message):
-    """Part of a block that the driver supplies for the launch with this sequence number."""
-
-    sequence: SequenceNumber
-    key: BlockKey
-    block_bytes: int
-    offset: int
-    data: memoryview
-
-
 DataMessage = (
     Dispatch
     | DefinePayloads
@@ -308,7 +297,6 @@ DataMessage = (
     | Lease
     | Missing
     | Release
-    | Upload
 )
 
 

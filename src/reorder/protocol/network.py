@@ -1,6 +1,6 @@
 """The only interface through which a state machine reaches its peers."""
 
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Collection
 from typing import Protocol
 
 from msgspec import Struct
@@ -15,12 +15,6 @@ class Network(Protocol):
 
     def send(self, peer: str, message: Struct) -> None:
         """Queue message without blocking."""
-
-    def send_bulk(self, peer: str, messages: Iterator[Struct], on_done: Callable[[], None]) -> None:
-        """Send messages as fast as the link accepts them, unordered relative to send.
-
-        on_done runs exactly once, when the iterator is exhausted or abandoned.
-        """
 
     def set_peers(self, members: Collection[str], coordinators: Collection[str]) -> None:
         """Prepare for links to these addresses, each of which may relay to the others."""
@@ -40,12 +34,6 @@ class EpochNetwork:
     def send(self, peer: str, message: Struct) -> None:
         if peer not in self.failed_peers:
             self._network.send(peer, message)
-
-    def send_bulk(self, peer: str, messages: Iterator[Struct], on_done: Callable[[], None]) -> None:
-        if peer in self.failed_peers:
-            on_done()
-        else:
-            self._network.send_bulk(peer, messages, on_done)
 
     def set_peers(self, members: Collection[str], coordinators: Collection[str]) -> None:
         self._network.set_peers(members, coordinators)

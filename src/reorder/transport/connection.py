@@ -36,7 +36,7 @@ HANDSHAKE_FRAME_BYTES = 64
 DIAL_HANDSHAKE_TIMEOUT_SECONDS = 120.0
 """Long, because a peer whose kernel accepted the connection is reachable and may only be busy."""
 UNSENT_BYTES = 128 << 10
-"""Bulk data stops at this backlog, in the kernel and again in the process."""
+"""The kernel holds at most this backlog. At as much again in the process, heartbeats are omitted."""
 
 _TCP_NOTSENT_LOWAT = 25
 """The socket module of conda's Python lacks this constant."""
@@ -56,8 +56,6 @@ class ConnectionOwner(Protocol):
 
     def handle_authenticated(self, connection: "Connection") -> None:
         """Must call connection.set_frame_handler or connection.abort."""
-
-    def handle_writable(self, connection: "Connection") -> None: ...
 
     def handle_closed(self, connection: "Connection", error: Exception | None) -> None:
         """error is a reset or a timeout. It is None after a close by either end."""
@@ -89,10 +87,6 @@ class Connection(asyncio.BufferedProtocol):
             HANDSHAKE_FRAME_BYTES,
             self._handle_acceptor_proof if is_dialer else self._handle_challenge,
         )
-
-    @property
-    def is_encrypted(self) -> bool:
-        return self._tls is not None
 
     @property
     def is_idle(self) -> bool:
@@ -223,7 +217,6 @@ class Connection(asyncio.BufferedProtocol):
 
     def resume_writing(self) -> None:
         self.is_writable = True
-        self._owner.handle_writable(self)
 
     def connection_lost(self, exc: Exception | None) -> None:
         error = None if self._is_closed else exc

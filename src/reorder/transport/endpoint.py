@@ -11,7 +11,7 @@ import asyncio
 import logging
 import secrets
 import socket
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Callable, Collection
 from contextlib import suppress
 from functools import partial
 from itertools import count
@@ -21,7 +21,6 @@ import msgspec
 from msgspec import Struct
 
 from reorder.transport.address import format_address, parse_address
-from reorder.transport.compression import Compressor
 from reorder.transport.connection import Connection
 from reorder.transport.credentials import Credentials
 from reorder.transport.dialing import DialQueue
@@ -42,10 +41,6 @@ LINK_SERVICE = "link"
 
 REDIAL_DELAY_SECONDS = 0.5
 """After a dial that found no route, as when address resolution timed out."""
-
-BULK_CREDIT_BYTES = 8 << 20
-MIN_LINK_CREDIT_BYTES = 256 << 10
-"""The links that have bulk data share the credit, which bounds their unacknowledged bytes."""
 
 _DECODE_ERRORS = (msgspec.DecodeError, ValueError, RecursionError, OverflowError)
 
@@ -68,7 +63,7 @@ class Endpoint:
     on_link_failure(peer) runs once when messages to or from peer may have been lost. Whatever was queued for
     peer until then is dropped, and the next send dials again. An endpoint that does not listen needs a name
     without a colon. force_tls encrypts loopback connections too, and must be equal at both ends.
-    on_bytes_sent(peer, byte_count) is told of each write, after compression and encryption.
+    on_bytes_sent(peer, byte_count) is told of each write, after encryption.
     """
 
     def __init__(
@@ -98,8 +93,6 @@ class Endpoint:
         self._on_link_failure = on_link_failure
         self._on_bytes_sent = on_bytes_sent
         self._dial_queue = DialQueue(self._start_connecting)
-        self._compressor = Compressor()
-        self._bulk_links: set[PeerLink] = set()
         self._id = secrets.randbits(63)
         self._link_numbers = count()
         self._links: dict[str, PeerLink] = {}
@@ -125,19 +118,6 @@ class Endpoint:
         link.stream.append_message(message)
         if link not in self._unflushed_links:
             self._schedule_flush(link)
-
-    def send_bulk(self, peer: str, messages: Iterator[Struct], on_done: Callable[[], None]) -> None:
-        """Send messages after those of earlier calls, as fast as the link accepts them. send overtakes them.
-
-        on_done runs exactly once, when the iterator is exhausted or abandoned.
-        """
-        link = self._links.get(peer) or self._open_link(peer)
-        if link.is_open:
-            link.bulk_streams.append((messages, on_done))
-            self._bulk_links.add(link)
-            self._schedule_flush(link)
-        else:
-            asyncio.get_running_loop().call_soon(on_done)
 
     def set_peers(self, members: Collection[str], coordinators: Collection[str]) -> None:
         """Relay to these addresses on request, and use them as relays."""
@@ -181,23 +161,6 @@ class Endpoint:
         self._stall_monitor.watch_links(links)
         for link in links:
             link.write_control_frames()
-        for link in links:
-            if link in self._bulk_links:
-                self._write_bulk(link)
-
-    def _write_bulk(self, link: PeerLink) -> None:
-        credit_bytes = max(MIN_LINK_CREDIT_BYTES, BULK_CREDIT_BYTES // len(self._bulk_links))
-        try:
-            may_continue = link.write_bulk_frames(credit_bytes, self._compressor)
-        except Exception as error:
-            context = {"message": "A bulk iterator raised", "exception": error}
-            asyncio.get_running_loop().call_exception_handler(context)
-            self._fail_link(link, "a bulk iterator raised")
-            return
-        if not link.has_bulk_data:
-            self._bulk_links.discard(link)
-        elif may_continue:
-            self._schedule_flush(link)
 
     # Life cycle of a link
 
@@ -314,13 +277,10 @@ class Endpoint:
         del self._links[link.peer]
         link.is_open = False
         link.sender = None
-        self._bulk_links.discard(link)
         self._stop_connecting(link)
         for connection in list(link.connections):
             self._detach_connection(link, connection)
             close_connection(connection)
-        while link.bulk_streams:
-            asyncio.get_running_loop().call_soon(link.bulk_streams.popleft()[1])
 
     def _fail_link(self, link: PeerLink, reason: str | None) -> None:
         """reason is logged. It is None for a peer that is absent, and may be tried again and again."""
@@ -409,11 +369,6 @@ class Endpoint:
         if connection.is_dialer:
             self._send_greeting(self._link_by_connection[connection], connection, is_sender=True)
 
-    def handle_writable(self, connection: Connection) -> None:
-        link = self._link_by_connection.get(connection)
-        if link is not None and link in self._bulk_links:
-            self._schedule_flush(link)
-
     def handle_closed(self, connection: Connection, error: Exception | None) -> None:
         self._pending_handshakes.pop(connection, None)
         if (link := self._link_by_connection.get(connection)) is None:
@@ -499,7 +454,7 @@ class Endpoint:
 
     def _handle_frame(self, link: PeerLink, frame: memoryview) -> None:
         batch = link.stream.receive_frame(frame)
-        if link.stream.is_acknowledgement_due or link in self._bulk_links:
+        if link.stream.is_acknowledgement_due:
             self._schedule_flush(link)
         if batch is None:
             return

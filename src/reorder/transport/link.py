@@ -1,18 +1,13 @@
 """Everything that an endpoint keeps about one peer, and the writing of its frames."""
 
 import asyncio
-from collections import deque
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Sequence
 from math import inf
 
 from msgspec import Struct
 
-from reorder.transport.compression import Compressor
-from reorder.transport.connection import UNSENT_BYTES, Connection
-from reorder.transport.stream import MAX_SEGMENT_BYTES, FrameStream
-
-BULK_STEP_BYTES = 512 << 10
-"""A link writes about this much bulk data before it yields to the loop."""
+from reorder.transport.connection import Connection
+from reorder.transport.stream import FrameStream
 
 
 class LinkIdentity(Struct, frozen=True, array_like=True):
@@ -30,7 +25,6 @@ class PeerLink:
     __slots__ = (
         "_on_bytes_sent",
         "_stall",
-        "bulk_streams",
         "connect_task",
         "connections",
         "dial_time",
@@ -49,7 +43,6 @@ class PeerLink:
         self.number = number
         self.is_open = True
         self.stream = FrameStream()
-        self.bulk_streams: deque[tuple[Iterator[Struct], Callable[[], None]]] = deque()
         self.connections: dict[Connection, bool] = {}
         """Whether the peer's greeting has arrived on each."""
         self.sender: Connection | None = None
@@ -64,10 +57,6 @@ class PeerLink:
         self._stall: tuple[int, float] | None = None
         """(number, time) of the oldest unacknowledged frame when a connection first broke before it."""
         self._on_bytes_sent = on_bytes_sent
-
-    @property
-    def has_bulk_data(self) -> bool:
-        return bool(self.bulk_streams) or self.stream.has_bulk_segments
 
     def get_greeted_sender(self) -> Connection | None:
         return self.sender if self.sender is not None and self.connections[self.sender] else None
@@ -104,36 +93,6 @@ class PeerLink:
     def write_control_frames(self) -> None:
         if self.sender is not None:
             self._write_frames(self.stream.take_control_frames())
-
-    def write_bulk_frames(self, credit_bytes: int, compressor: Compressor) -> bool:
-        """Write one step of the oldest streams. Return False if the link must wait for the network."""
-        stream, step_bytes = self.stream, 0
-        while self.has_bulk_data and step_bytes < BULK_STEP_BYTES:
-            if (sender := self.sender) is None:
-                return False
-            if not sender.is_writable or stream.unacknowledged_bytes >= credit_bytes:
-                compressor.record_stall()
-                return False
-            if not stream.has_bulk_segments:
-                self._encode_bulk_batch()
-            # Between hosts, a control message must not wait for a whole fragment.
-            frame = (
-                stream.take_bulk_frame(UNSENT_BYTES, compressor)
-                if sender.is_encrypted
-                else stream.take_bulk_frame(MAX_SEGMENT_BYTES, None)
-            )
-            if frame is not None:
-                self._write_frames([frame])
-                step_bytes += max(len(frame), UNSENT_BYTES)
-        return True
-
-    def _encode_bulk_batch(self) -> None:
-        streams, writer = self.bulk_streams, self.stream.bulk_writer
-        while streams and not writer.finished_batches:
-            if (message := next(streams[0][0], None)) is not None:
-                writer.append_message(message)
-            elif streams:  # The iterator may have ended the link.
-                asyncio.get_running_loop().call_soon(streams.popleft()[1])
 
     def _write_frames(self, frames: Sequence[bytes | bytearray]) -> None:
         if frames and self.sender is not None:

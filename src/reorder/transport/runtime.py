@@ -20,7 +20,7 @@ MIN_DESCRIPTOR_LIMIT = 65536
 
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3
 _MALLOC_OPTIONS = {_M_TRIM_THRESHOLD: 12 << 20, _M_MMAP_THRESHOLD: 4 << 20}
-"""By default glibc returns the buffer of each fragment to the kernel, which can halve the bulk rate."""
+"""By default glibc returns the buffer of each large frame to the kernel, and faults it in again."""
 
 
 def raise_descriptor_limit() -> None:

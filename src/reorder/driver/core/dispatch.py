@@ -1,15 +1,12 @@
 """The root of the retire tree: sends commands to the nodes that need them."""
 
-from collections.abc import Iterable, Iterator
-from typing import Any
+from collections.abc import Iterable
 
-from numpy.typing import NDArray
-
+from reorder.driver.core.uploads import iterate_uploads
 from reorder.driver.entry import Entry, EntryState
 from reorder.primitives.stage import encode_with_digests
+from reorder.protocol.bulk import DriverBulkNetwork
 from reorder.protocol.cluster import View
-from reorder.protocol.fragments import iterate_fragments
-from reorder.protocol.grid import select_region
 from reorder.protocol.identifiers import SequenceNumber, VersionId
 from reorder.protocol.messages import (
     CancelReplication,
@@ -21,7 +18,6 @@ from reorder.protocol.messages import (
     Replicate,
     Squash,
     TaskKey,
-    Upload,
 )
 from reorder.protocol.network import EpochNetwork, Network
 from reorder.protocol.tree import ROOT, RetireTree
@@ -38,7 +34,7 @@ ENCODING_ERRORS = (OverflowError, RecursionError, UnicodeError)
 class Dispatcher:
     """Lasts for one epoch. Its sequence numbers mean nothing in another."""
 
-    def __init__(self, view: View, network: Network, fan_out: int) -> None:
+    def __init__(self, view: View, network: Network, bulk: DriverBulkNetwork, fan_out: int) -> None:
         self.view = view
         self.network = EpochNetwork(network)
         self.tree = RetireTree(self.network, view.epoch, [member.address for member in view.members], ROOT)
@@ -48,6 +44,7 @@ class Dispatcher:
         )
         self._has_former_holders = any(shard.former_holders for shard in view.shards)
         """They keep copies of blocks too, so a Free then goes to every node."""
+        self._bulk = bulk
         self._fan_out = fan_out
         self.last_sequence = SequenceNumber(0)
         self._defined_digests: set[bytes] = set()
@@ -108,31 +105,8 @@ class Dispatcher:
             )
         )
         self.tree.launches.finish_command(entry.sequence)
-        for stage in (
-            (record.stage for record in entry.records if record.stage.is_upload) if entry.uploads else ()
-        ):
-            version = stage.outputs[0].version
-            for block in stage.loop.placement.get_all_blocks():
-                uploads = self._iterate_uploads(
-                    entry.sequence, version, version.id, block, entry.uploads[version]
-                )
-                self.network.send_bulk(
-                    self.view.get_block_primary(version, block).address, uploads, lambda: None
-                )
-
-    def _iterate_uploads(
-        self,
-        sequence: SequenceNumber,
-        version: Version,
-        version_id: VersionId,
-        block: int,
-        values: NDArray[Any],
-    ) -> Iterator[Upload]:
-        block_values = select_region(values, version.get_block_region(block))
-        for offset, data in iterate_fragments(block_values) if block_values.size else ():
-            if not self.tree.launches.is_open(sequence):
-                return
-            yield Upload(self.view.epoch, sequence, (version_id, block), block_values.nbytes, offset, data)
+        for address, upload in iterate_uploads(entry, self.view, self._bulk) if entry.uploads else ():
+            self.network.send(address, upload)
 
     def _define_payloads(self, payloads: dict[bytes, bytes]) -> None:
         replace = self._defined_bytes > self._max_payload_bytes

@@ -13,6 +13,7 @@ from reorder.driver.core.cut_policy import CutPolicy, CutUrgency
 from reorder.driver.core.dispatch import Dispatcher
 from reorder.driver.core.fusion_policy import FusionPolicy
 from reorder.driver.core.kernels import KernelHistory
+from reorder.driver.core.leased_results import LeasedResultReader
 from reorder.driver.core.limits import Limits, compute_limits
 from reorder.driver.core.observation import ObservationTracker
 from reorder.driver.core.reads import BlockReader
@@ -32,7 +33,7 @@ from reorder.errors import (
     LaunchCancelledError,
     NodeLostError,
 )
-from reorder.protocol.bulk import BulkNetwork
+from reorder.protocol.bulk import DriverBulkNetwork
 from reorder.protocol.cluster import CutCommitted, Notice, Rejected, Shutdown, View
 from reorder.protocol.identifiers import LaunchPosition
 from reorder.protocol.link import CoordinatorLink, DriverIdentity, LinkMessage
@@ -57,7 +58,7 @@ class DriverCore:
         identity: DriverIdentity,
         coordinators: list[str],
         network: Network,
-        bulk: BulkNetwork,
+        bulk: DriverBulkNetwork,
         settings: Settings,
     ) -> None:
         self.settings = settings
@@ -81,7 +82,9 @@ class DriverCore:
         """While set, submitted entries and requests are dropped: they are younger than the failure."""
         self.fatal_error: ClusterError | None = None
         self._network = network
-        self._reader = BlockReader(network, bulk, lambda peer: self.handle_link_failure(peer, self._now))
+        self._bulk = bulk
+        self._reader = BlockReader(network, bulk, self._report_unreachable)
+        self._result_reader = LeasedResultReader(bulk, self._report_unreachable)
         self._cut_policy = CutPolicy(settings.commit_interval)
         self._last_position = self._last_launch_position = LaunchPosition(0)
         self._now = 0.0
@@ -167,6 +170,7 @@ class DriverCore:
         elif self.is_attached and message.epoch == self.window.dispatcher.view.epoch:
             if isinstance(message, Report):
                 self.window.dispatcher.tree.handle_report(peer, message)
+                self._result_reader.start_reads(self.window.dispatcher)
             elif isinstance(message, InlinePart | Lease | Missing):
                 self._requests.reader.handle_answer(message)
 
@@ -176,6 +180,9 @@ class DriverCore:
         elif self.view is not None and any(member.address == peer for member in self.view.members):
             self.window.dispatcher.network.failed_peers.add(peer)
             self.link.report_suspect(self.view.epoch, peer)
+
+    def _report_unreachable(self, peer: str) -> None:
+        self.handle_link_failure(peer, self._now)
 
     def _handle_notice(self, notice: Notice) -> None:
         if isinstance(notice, View):
@@ -210,7 +217,7 @@ class DriverCore:
         else:
             return
         self.versions.begin_epoch(view.epoch)
-        self.window.dispatcher = Dispatcher(view, self._network, self.settings.fan_out)
+        self.window.dispatcher = Dispatcher(view, self._network, self._bulk, self.settings.fan_out)
         self._cut_policy.handle_view(view)
         self.tables.reduced_versions.handle_view(view)
         if view.members:
@@ -226,6 +233,7 @@ class DriverCore:
         # The nodes cancel all tasks themselves, so the old epoch needs no more commands.
         self.window.dispatcher.mute()
         self._requests.reader.forget_pulls()
+        self._result_reader.end_epoch()
         self.committer.handle_cut_number(view.catalog.cut_number)
         self._record_commits()
         if view.catalog.cut_number != self.tables.cut_number:

@@ -58,9 +58,8 @@ from reorder.node.transfer.resolver import BlockResolver
 from reorder.node.transfer.unnamed_buffers import BufferExchange
 from reorder.primitives.recomputation import RECOMPUTED_PREFIX
 from reorder.primitives.stage import group_reads
-from reorder.protocol.bulk import ReleaseBuffers
+from reorder.protocol.bulk import ReleaseBuffers, Upload
 from reorder.protocol.cluster import Member, View
-from reorder.protocol.grid import is_empty_region
 from reorder.protocol.messages import (
     DefinePayloads,
     Dispatch,
@@ -69,7 +68,6 @@ from reorder.protocol.messages import (
     Squash,
     TaskFault,
     TaskSummary,
-    Upload,
 )
 from reorder.protocol.result_transfer import ResultHeader, ResultRequest, ResultsExhausted
 from reorder.protocol.stealing import (
@@ -110,7 +108,7 @@ class Scheduler:
         self._finished = FinishedTasks(store)
         self._table = TaskTable(self.issue, self._cache, self._finished)
         self._adopter = ResultAdopter(store, self.issue, self._cache, self._table)
-        self._uploads = UploadReceiver(store)
+        self._uploads = UploadReceiver(self._table)
         self._max_admitted = ADMITTED_TASKS_PER_EXECUTOR * member.executor_count
         self._max_fetch_bytes = FETCH_FRACTION * member.memory_bytes
         self._payloads: dict[bytes, bytes] = {}
@@ -122,8 +120,8 @@ class Scheduler:
         self._context, self._resolver, self._squash_count = context, resolver, 0
         self._cache.begin_epoch(context.view)
         self._finished.begin_epoch()
-        self._table.begin_epoch(context)
         exchange = self._exchange = BufferExchange(context)
+        self._table.begin_epoch(context, exchange)
         self._owner = WorkOwner(context, exchange, self.issue, self._table, self._handle_result)
         self._thief = WorkThief(context, exchange, resolver, self.issue, self._table)
         self._result_sender = ResultSender(context, exchange, self.issue, self._cache)
@@ -168,10 +166,7 @@ class Scheduler:
                     self._payloads.clear()
                 self._payloads.update(event.payloads)
             case Upload():
-                if not self._table.backlog.is_closed(event.sequence) and (
-                    task := self._uploads.handle_upload(event)
-                ):
-                    self._table.resolved.append(task)
+                self._uploads.handle_upload(event)
             case PeerMessage():
                 self._handle_peer_message(*event)
             case ExecutorExited():
@@ -278,7 +273,7 @@ class Scheduler:
                 self._store.discard((cast(Version, task.stage.released).id, task.block))
                 self._table.finish_task(task, TaskSummary(), [])
             case UploadTask():
-                self._start_upload(task)
+                self._uploads.start_task(task)
             case _:
                 self.issue.add_task(task)
 
@@ -288,16 +283,6 @@ class Scheduler:
         if (base.id, task.block) in self._store:
             self._resolver.add_alias(task.get_output_keys()[0], (base.id, task.block))
         if not task.pending_count:
-            self._table.finish_task(task, TaskSummary(), [])
-
-    def _start_upload(self, task: UploadTask) -> None:
-        if is_empty_region(task.stage.outputs[0].version.get_block_region(task.block)):
-            self._table.finish_task(task, TaskSummary(), [])
-        elif isinstance(buffer := self._uploads.take_block(task), StorageFullError):
-            self._table.fail_allocation(task, buffer)
-        elif buffer is not None:
-            task.output_buffers.append(buffer)
-            self._table.name_outputs(task)
             self._table.finish_task(task, TaskSummary(), [])
 
     def _issue_task(self, task: Task, now: float) -> None:

@@ -10,6 +10,7 @@ from reorder.node.scheduling.actions import Action, RequestKeys, StopTask
 from reorder.node.scheduling.backlog import LaunchBacklog
 from reorder.node.scheduling.finished import FinishedTasks
 from reorder.node.scheduling.issue import IssueQueue
+from reorder.node.scheduling.leased_results import OutputReporter
 from reorder.node.scheduling.outcomes import has_finished_tiles
 from reorder.node.scheduling.results import BlockResult
 from reorder.node.scheduling.reuse import ResultCache, can_reuse_task
@@ -30,14 +31,16 @@ from reorder.node.scheduling.task import (
     Subtask,
     Task,
 )
+from reorder.node.transfer.unnamed_buffers import BufferExchange
 from reorder.primitives.input_keys import has_tile_keys
-from reorder.protocol.messages import FIRST_TASK_KEY, FaultKind, TaskFault, TaskKey, TaskOutput, TaskSummary
+from reorder.protocol.messages import FIRST_TASK_KEY, FaultKind, TaskFault, TaskKey, TaskSummary
 from reorder.protocol.stealing import WorkResult
 from reorder.storage.interface import StorageFullError
 
 
 class TaskTable:
     backlog: LaunchBacklog
+    _reporter: OutputReporter
 
     def __init__(self, issue: IssueQueue, cache: ResultCache, finished: FinishedTasks) -> None:
         self._finished = finished
@@ -50,10 +53,11 @@ class TaskTable:
         """By the task of the block, until it and all its subtasks have ended."""
         self.actions: list[Action] = []
 
-    def begin_epoch(self, context: EpochContext) -> None:
+    def begin_epoch(self, context: EpochContext, exchange: BufferExchange) -> None:
         if self.tasks:
             raise RuntimeError(f"epoch={context.epoch} begins while {len(self.tasks)} tasks are open")
         self.backlog = LaunchBacklog(context)
+        self._reporter = OutputReporter(exchange, self.backlog)
 
     def end_epoch(self) -> None:
         """Cancel every task. Those that run continue to the end of their tile, for the replay to adopt."""
@@ -195,7 +199,7 @@ class TaskTable:
         """Report a block whose outputs have their names."""
         tree = task.launch.context.tree
         for channel, text in outputs:
-            tree.outputs.append(TaskOutput(task.key, channel, text))
+            self._reporter.report_output(task, channel, text)
         tile_count = task.tile_count - task.reported_count
         tree.record_summary(task.key, summary, tile_count, task.seconds, task.reused_count)
         self.end_task(task)

@@ -1,58 +1,91 @@
-"""Assembles the blocks that the driver sends, which may arrive before or after their launch."""
+"""Stores the blocks that the driver offers. An offer may arrive before or after its launch."""
 
 from collections.abc import Callable
+from functools import partial
+from typing import cast
 
-from reorder.node.scheduling.task import (
-    UploadTask,
-)
-from reorder.protocol.fragments import FragmentAssembler
+from reorder.node.scheduling.table import TaskTable
+from reorder.node.scheduling.task import UploadTask
+from reorder.protocol.bulk import MAX_READ_ATTEMPTS, BulkRead, LeasedRegion, Upload
+from reorder.protocol.grid import is_empty_region
 from reorder.protocol.identifiers import SequenceNumber
-from reorder.protocol.messages import Upload
+from reorder.protocol.messages import TaskSummary
 from reorder.protocol.version import BlockKey
-from reorder.storage.interface import Buffer, StorageFullError, Store
-
-
-class _PartialBlock:
-    def __init__(self, upload: Upload, buffer: Buffer | StorageFullError) -> None:
-        self.sequence = upload.sequence
-        self.buffer = buffer
-        self.assembler = FragmentAssembler(upload.block_bytes)
+from reorder.storage.interface import Buffer, StorageFullError
 
 
 class UploadReceiver:
-    def __init__(self, store: Store) -> None:
-        self._store = store
-        self._blocks: dict[BlockKey, _PartialBlock] = {}
+    def __init__(self, table: TaskTable) -> None:
+        self._table = table
+        self._uploads: dict[BlockKey, Upload] = {}
         self._waiting_tasks: dict[BlockKey, UploadTask] = {}
+        self._reads: dict[UploadTask, BulkRead] = {}
 
-    def handle_upload(self, upload: Upload) -> UploadTask | None:
-        """Return the task that waits for the block, once the block is complete."""
-        block = self._blocks.get(upload.key)
-        if block is None:
-            try:
-                block = _PartialBlock(upload, self._store.allocate(upload.block_bytes))
-            except StorageFullError as error:
-                block = _PartialBlock(upload, error.with_traceback(None))
-            self._blocks[upload.key] = block
-        memory = self._store.get_memory(block.buffer) if isinstance(block.buffer, Buffer) else None
-        is_complete = block.assembler.add_fragment(memory, upload.offset, upload.data)
-        return self._waiting_tasks.pop(upload.key, None) if is_complete else None
+    def handle_upload(self, upload: Upload) -> None:
+        if not self._table.backlog.is_closed(upload.sequence):
+            self._uploads[upload.key] = upload
+            if task := self._waiting_tasks.pop(upload.key, None):
+                self._table.resolved.append(task)
 
-    def take_block(self, task: UploadTask) -> Buffer | StorageFullError | None:
-        """Hand over the block and its pin, or return None and let task wait if it is incomplete."""
+    def start_task(self, task: UploadTask) -> None:
         (key,) = task.get_output_keys()
-        if key not in self._blocks or self._blocks[key].assembler.missing_bytes:
+        if is_empty_region(task.stage.outputs[0].version.get_block_region(task.block)):
+            self._table.finish_task(task, TaskSummary(), [])
+            return
+        if (upload := self._uploads.pop(key, None)) is None:
             self._waiting_tasks[key] = task
-            return None
-        return self._blocks.pop(key).buffer
+            return
+        try:
+            task.allocate_outputs()
+        except StorageFullError as error:
+            self._table.fail_allocation(task, error)
+            return
+        buffer = task.output_buffers.pop()  # A read can outlive task.
+        if isinstance(upload.source, LeasedRegion):
+            self._start_read(task, upload, buffer, 1)
+        else:
+            task.launch.context.store.get_memory(buffer)[:] = upload.source
+            self._finish_task(task, buffer)
 
     def discard_blocks(self, is_obsolete: Callable[[SequenceNumber], bool]) -> None:
-        """Release the blocks of the launches whose sequence number is_obsolete."""
+        """Forget the offers whose sequence number is_obsolete, and the cancelled tasks."""
+        self._uploads = {key: item for key, item in self._uploads.items() if not is_obsolete(item.sequence)}
         self._waiting_tasks = {
             key: task for key, task in self._waiting_tasks.items() if not task.is_cancelled
         }
-        for key, block in list(self._blocks.items()):
-            if is_obsolete(block.sequence):
-                del self._blocks[key]
-                if isinstance(block.buffer, Buffer):
-                    self._store.release(block.buffer)
+        for task, read in self._reads.items():
+            if task.is_cancelled:
+                task.launch.context.bulk.cancel_read(read)
+
+    def _start_read(self, task: UploadTask, upload: Upload, buffer: Buffer, attempt_count: int) -> None:
+        context = task.launch.context
+        read = self._reads[task] = BulkRead(
+            cast(str, context.view.driver),
+            upload.access_key,
+            cast(LeasedRegion, upload.source),
+            buffer.location,
+            partial(self._finish_read, task, upload, buffer, attempt_count),
+        )
+        context.bulk.start_read(read)
+
+    def _finish_read(
+        self, task: UploadTask, upload: Upload, buffer: Buffer, attempt_count: int, error: OSError | None
+    ) -> None:
+        context = task.launch.context
+        del self._reads[task]
+        if task.is_cancelled:
+            context.store.release(buffer)
+        elif error is None:
+            self._finish_task(task, buffer)
+        elif attempt_count < MAX_READ_ATTEMPTS:
+            context.tree.statistics["transfers_retried"] += 1
+            self._start_read(task, upload, buffer, attempt_count + 1)
+        else:
+            # The task stays open, so that its launch cannot complete before the new epoch replays it.
+            context.store.release(buffer)
+            context.request_epoch()
+
+    def _finish_task(self, task: UploadTask, buffer: Buffer) -> None:
+        task.output_buffers.append(buffer)
+        self._table.name_outputs(task)
+        self._table.finish_task(task, TaskSummary(), [])

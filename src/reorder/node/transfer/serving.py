@@ -6,6 +6,7 @@ from math import prod
 from reorder.node.context import EpochContext
 from reorder.node.transfer.events import BlockFailure
 from reorder.node.transfer.waiting import BlockWaiters
+from reorder.protocol import bulk
 from reorder.protocol.fragments import select_bytes
 from reorder.protocol.grid import get_region_shape
 from reorder.protocol.messages import InlinePart, Lease, Missing, Pull, Release
@@ -13,12 +14,10 @@ from reorder.storage.interface import Buffer
 
 MAX_INLINE_BYTES = 1 << 14
 """A part up to this size is cheaper to copy than to lease or to give arena space."""
-MAX_REMOTE_INLINE_BYTES = 1 << 16
-"""The same between hosts, where a lease costs another round trip and a data connection."""
 
 
 def needs_lease(nbytes: int, shares_memory: bool) -> bool:
-    return nbytes > (MAX_INLINE_BYTES if shares_memory else MAX_REMOTE_INLINE_BYTES)
+    return nbytes > (MAX_INLINE_BYTES if shares_memory else bulk.MAX_REMOTE_INLINE_BYTES)
 
 
 class OpenPull:

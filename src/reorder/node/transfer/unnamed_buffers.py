@@ -1,6 +1,6 @@
-"""Moves buffers that no block key names: the outputs of stolen subtasks, and kept results.
+"""Moves buffers that no block key names: the outputs of stolen subtasks, and results.
 
-The receiver can compute their content itself, so a failed transfer is not retried.
+A node that receives them can compute their content itself, so a failed transfer is not retried.
 """
 
 from collections.abc import Callable
@@ -32,7 +32,7 @@ class BufferExchange:
         self._context = context
         self._store = context.store
         self._request_ids = map(RequestId, count(1))
-        self._leased_buffers: dict[RequestId, list[Buffer]] = {}
+        self._leased_buffers: dict[RequestId, tuple[list[Buffer], Callable[[], None] | None]] = {}
         self._incoming: dict[_IncomingBuffers, None] = {}
 
     def lease_buffers(self, buffers: list[Buffer], memories: list[memoryview]) -> BufferLease:
@@ -41,12 +41,18 @@ class BufferExchange:
             buffer.location if needs_lease(buffer.nbytes, False) else bytes(memory)
             for buffer, memory in zip(buffers, memories, strict=True)
         ]
-        lease = BufferLease(next(self._request_ids), sources, self._context.bulk.access_key)
-        self._leased_buffers[lease.request_id] = buffers
-        return lease
+        return BufferLease(self.hold_buffers(buffers), sources, self._context.bulk.access_key)
+
+    def hold_buffers(self, buffers: list[Buffer], on_release: Callable[[], None] | None = None) -> RequestId:
+        """Take over the pins of buffers until the ReleaseBuffers with the returned id."""
+        self._leased_buffers[request_id := next(self._request_ids)] = (buffers, on_release)
+        return request_id
 
     def handle_release(self, release: ReleaseBuffers) -> None:
-        self._context.release_buffers(self._leased_buffers.pop(release.request_id))
+        buffers, on_release = self._leased_buffers.pop(release.request_id)
+        self._context.release_buffers(buffers)
+        if on_release is not None:
+            on_release()
 
     def release_lease(self, peer: str, lease: BufferLease) -> None:
         if self._context.is_current:
@@ -68,11 +74,10 @@ class BufferExchange:
             if owner.memory_domain == context.member.memory_domain:
                 self._store.copy_from(source, context.epoch, target, finish_buffer)
             else:
-                region = LeasedRegion(context.epoch, source, (source.nbytes,), 1, ((0, source.nbytes),))
                 read = BulkRead(
                     peer,
                     lease.access_key,
-                    region,
+                    LeasedRegion.from_buffer(context.epoch, source),
                     target.location,
                     lambda error: finish_buffer(error is None),
                 )
@@ -83,7 +88,7 @@ class BufferExchange:
     def close(self) -> None:
         """The store must already carry the new epoch, which is how readers notice."""
         while self._leased_buffers:
-            self._context.release_buffers(self._leased_buffers.popitem()[1])
+            self._context.release_buffers(self._leased_buffers.popitem()[1][0])
         for incoming in self._incoming:
             for read in incoming.reads:
                 self._context.bulk.cancel_read(read)
