@@ -2,7 +2,9 @@
 
 import ctypes
 import os
+import platform
 import signal
+import struct
 import time
 from pathlib import Path
 
@@ -11,6 +13,10 @@ _PR_SET_CHILD_SUBREAPER = 36
 _MFD_CLOEXEC = 1
 _SIGEV_SIGNAL = 0
 _TIMER_ABSTIME = 1
+_SCHED_FLAG_RESET_ON_FORK = 1
+_SCHED_ATTR = struct.Struct("IIQiIQQQ")
+_SCHED_SETATTR_NUMBERS = {"x86_64": 314, "aarch64": 274}
+"""glibc has a wrapper only from version 2.41."""
 
 _libc = ctypes.CDLL(None, use_errno=True)
 
@@ -28,6 +34,17 @@ def request_kill_on_parent_exit() -> None:
 def become_subreaper() -> None:
     """Make this process the parent of its orphaned descendants."""
     _set_process_option(_PR_SET_CHILD_SUBREAPER, 1)
+
+
+def request_time_slice(seconds: float) -> None:
+    """Let this thread preempt those with longer slices when it wakes. Its share of the CPU stays the same.
+
+    New threads and processes get the default slice. It is a hint, which Linux ignores before version 6.12.
+    """
+    number = _SCHED_SETATTR_NUMBERS.get(platform.machine())
+    if number is not None and os.sched_getscheduler(0) == os.SCHED_OTHER:
+        fields = (os.SCHED_OTHER, _SCHED_FLAG_RESET_ON_FORK, os.nice(0), 0, int(seconds * 1e9), 0, 0)
+        _libc.syscall(number, 0, _SCHED_ATTR.pack(_SCHED_ATTR.size, *fields), 0)
 
 
 class KillTimer:

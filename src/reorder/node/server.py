@@ -12,6 +12,7 @@ from typing import Any
 from reorder.errors import ClusterError
 from reorder.executor.dispatch_level import get_dispatch_level
 from reorder.executor.messages import TaskResult
+from reorder.linux import request_time_slice
 from reorder.node.config import HEAP_DIVISOR, NodeConfig
 from reorder.node.machine import NodeMachine
 from reorder.node.pool import ExecutorPool
@@ -30,6 +31,8 @@ from reorder.transport.runtime import run_server
 
 IDLE_TICK_INTERVAL = 0.25
 BUSY_TICK_INTERVAL = 0.02
+TIME_SLICE_SECONDS = 1e-4
+"""The least that Linux allows. Idle executors wait while the loop waits for a core that a task holds."""
 
 
 class NodeServer:
@@ -190,4 +193,5 @@ def run_node(config: NodeConfig) -> None:
     async def serve_node() -> None:
         await NodeServer(config).serve()
 
+    request_time_slice(TIME_SLICE_SECONDS)
     run_server(serve_node())
