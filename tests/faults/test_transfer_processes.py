@@ -11,6 +11,7 @@ import psutil
 import pytest
 
 import reorder as ro
+from tests.support import wait_until
 
 VALUES = np.random.default_rng(0).integers(0, 1 << 30, (1024, 1024))
 
@@ -39,6 +40,18 @@ def test_small_parts_start_no_transfer_process(cluster):
         client.sync()
         np.testing.assert_array_equal(array, VALUES[:32, :32])
     assert [get_transfer_pids(cluster, index) for index in range(2)] == [set(), set()]
+
+
+@pytest.mark.long
+def test_idle_transfer_process_ends_and_is_replaced(cluster):
+    for _ in range(2):
+        with ro.connect(cluster.address, min_block_elements=1, commit_interval=1000) as client:
+            array = ro.asarray(VALUES, chunks=(128, 1024))
+            np.testing.assert_array_equal(array, VALUES)
+            assert get_transfer_pids(cluster, 0)
+            del array  # Otherwise the nodes would keep connections to each other for its second copy.
+            client.sync()
+        wait_until(lambda: not get_transfer_pids(cluster, 0))
 
 
 @pytest.mark.long

@@ -1,17 +1,18 @@
 """A transfer process: maps its node's arenas, and runs its share of the data connections on one thread.
 
 The node sends one command per packet, with the socket of a new connection attached, and receives one
-ReadEvent per packet. journal/bulk-transfer.md has the measurements of a thread per connection.
+ProcessEvent per packet. journal/bulk-transfer.md has the measurements of a thread per connection.
 """
 
 import asyncio
 import socket
 from collections.abc import Iterator
+from contextlib import suppress
 from functools import partial
 
 from msgspec import Struct, msgpack
 
-from reorder.bulk.reading import ChunkReader
+from reorder.bulk.reading import ChunkReader, ReadEvent
 from reorder.bulk.requests import MAX_REQUEST_BYTES
 from reorder.bulk.serving import ChunkServer
 from reorder.protocol.bulk import LeasedRegion
@@ -21,6 +22,7 @@ from reorder.storage.interface import ArenaUnavailableError, CorruptSegmentError
 from reorder.storage.segment import map_segment
 
 MINIMUM_HUGE_PART_BYTES = 64 << 10
+IDLE_CHECK_SECONDS = 2.0
 
 
 class ServeConnection(Struct, tag=True, array_like=True):
@@ -45,6 +47,15 @@ class CloseConnection(Struct, tag=True, array_like=True):
 
 
 TransferCommand = ServeConnection | OpenConnection | ReadChunk | CloseConnection
+
+
+class ProcessIdle(Struct, tag=True, array_like=True):
+    """The process has no connection after its first command_count commands."""
+
+    command_count: int
+
+
+ProcessEvent = ReadEvent | ProcessIdle
 
 
 class ArenaSources:
@@ -84,6 +95,7 @@ async def _execute_commands(channel: socket.socket, arena_descriptors: list[int]
     reader = ChunkReader(lambda event: channel.sendall(msgpack.encode(event)))
     decode_command, is_readable = msgpack.Decoder(TransferCommand).decode, asyncio.Event()
     asyncio.get_running_loop().add_reader(channel, is_readable.set)
+    command_count = 0
     while True:
         try:
             packet, attachments, _, _ = channel.recvmsg(
@@ -91,10 +103,15 @@ async def _execute_commands(channel: socket.socket, arena_descriptors: list[int]
             )
         except BlockingIOError:
             is_readable.clear()
-            await is_readable.wait()
+            with suppress(TimeoutError):
+                async with asyncio.timeout(IDLE_CHECK_SECONDS):
+                    await is_readable.wait()
+            if not (is_readable.is_set() or reader.has_connections or server.has_connections):
+                channel.sendall(msgpack.encode(ProcessIdle(command_count)))
             continue
         if not packet:
             return
+        command_count += 1
         sockets = [socket.socket(fileno=memoryview(data).cast("i")[0]) for _, _, data in attachments]
         match command := decode_command(packet):
             case ServeConnection():

@@ -52,6 +52,10 @@ class ChunkReader:
         self._compressed = ScratchBuffer()
         """Nothing awaits between the decryption into it and its use, so all connections share it."""
 
+    @property
+    def has_connections(self) -> bool:
+        return bool(self._connections)
+
     def open_connection(
         self, connection_id: int, tcp_socket: socket.socket, access_key: bytes, timeout: float
     ) -> None:

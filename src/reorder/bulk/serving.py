@@ -43,6 +43,10 @@ class ChunkServer:
         self._gathered = ScratchBuffer()
         """Nothing awaits between the copy into it and its use, so all connections share it."""
 
+    @property
+    def has_connections(self) -> bool:
+        return bool(self._tasks)
+
     def add_connection(self, tcp_socket: socket.socket) -> None:
         task = asyncio.create_task(self._serve_connection(tcp_socket))
         self._tasks.add(task)

@@ -1,4 +1,4 @@
-"""Transfer processes: forks them when connections need them, sends them commands, and notices their end."""
+"""Transfer processes: forks them when connections need them, sends them commands, and ends the idle ones."""
 
 import asyncio
 import logging
@@ -17,6 +17,8 @@ from reorder.bulk.dialing import SERVICE_NAME
 from reorder.bulk.process import (
     CloseConnection,
     OpenConnection,
+    ProcessEvent,
+    ProcessIdle,
     ReadChunk,
     ServeConnection,
     TransferCommand,
@@ -33,7 +35,7 @@ logger = logging.getLogger(__name__)
 
 MAX_EVENT_BYTES = 1 << 12
 
-_decode_event = msgpack.Decoder(ReadEvent).decode
+_decode_event = msgpack.Decoder(ProcessEvent).decode
 
 
 class _TransferProcess:
@@ -42,7 +44,7 @@ class _TransferProcess:
         self.pid = pid
         self.channel = channel
         self.unsent: deque[tuple[bytes, socket.socket | None]] = deque()
-        self.stopped_count = 0
+        self.command_count = self.stopped_count = 0
 
 
 class TransferPool:
@@ -114,6 +116,7 @@ class TransferPool:
     ) -> None:
         if self._processes.get(process.slot) is not process:
             return  # It has been reaped, and its connections are being reported as ended.
+        process.command_count += 1
         process.unsent.append((msgpack.encode(command), connection))
         if len(process.unsent) == 1 and not self._flush_commands(process):
             self._loop.add_writer(process.channel.fileno(), self._continue_commands, process)
@@ -150,7 +153,12 @@ class TransferPool:
                 break
             if not packet:
                 break
-            self._deliver_event(_decode_event(packet))
+            if not isinstance(event := _decode_event(packet), ProcessIdle):
+                self._deliver_event(event)
+            elif event.command_count == process.command_count:
+                self._reap_process(process)
+                logger.info("Transfer process pid=%d was idle and has been ended", process.pid)
+                return
         exit_code = self._reap_process(process)
         logger.warning("Transfer process pid=%d ended: exit_code=%d", process.pid, exit_code)
         for connection_id in [key for key, each in self._process_by_connection.items() if each is process]:
