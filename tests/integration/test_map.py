@@ -27,6 +27,20 @@ def test_results_are_in_order_and_come_from_the_nodes(any_mode_client, capsys):
     assert ro.map(abs, []) == []
 
 
+@pytest.mark.parametrize("length", [3, 100_003])
+def test_arrays_in_results_keep_their_values_order_and_flags(client, length):
+    def make_arrays(seed):
+        values = np.random.default_rng(seed).random((length, 2))
+        read_only = np.frombuffer(values.tobytes()[:-1], np.uint8)
+        return [read_only, values, np.asfortranarray(values), values[::2]]
+
+    for seed, arrays in enumerate(ro.map(make_arrays, range(3))):
+        for array, expected in zip(arrays, make_arrays(seed), strict=True):
+            np.testing.assert_array_equal(array, expected, strict=True)
+            assert (array.flags.aligned, array.flags.writeable) == (True, expected.flags.writeable)
+        assert arrays[2].flags.f_contiguous
+
+
 def test_large_and_repeated_results(client):
     results = ro.map(np.arange, [300_000, 0, 300_000])
     assert [values.sum() for values in results] == [44_999_850_000, 0, 44_999_850_000]

@@ -10,7 +10,7 @@ import builtins
 import io
 import pickle
 import traceback
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from functools import partial
 from itertools import islice
@@ -281,9 +281,9 @@ class _ClassPreservingUnpickler(pickle.Unpickler):
         return super().load()
 
 
-def load_in_client(data: bytes) -> Any:
+def load_in_client(data: bytes | memoryview, buffers: Sequence[memoryview] = ()) -> Any:
     """Unpickle an object that a task has pickled with cloudpickle."""
-    return _ClassPreservingUnpickler(io.BytesIO(data)).load()
+    return _ClassPreservingUnpickler(io.BytesIO(data), buffers=buffers).load()
 
 
 def _unpickle_value(data: bytes | None, default: object = None) -> Any:

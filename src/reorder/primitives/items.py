@@ -1,6 +1,7 @@
 """The kernel of reorder.map. Items arrive pickled in a byte array, and results leave as task output."""
 
 import pickle
+import struct
 from collections.abc import Callable
 from typing import Any
 
@@ -8,25 +9,63 @@ import cloudpickle
 import numpy as np
 from numpy.typing import NDArray
 
+from reorder.primitives.exceptions import load_in_client
 from reorder.primitives.execution import send_result
 from reorder.primitives.payload import Payload
 from reorder.user_code.installed_code import record_named_files
 
 MAX_RESULT_BYTES = 64 << 20
 INDEX_BYTES = 8
+MIN_SEPARATE_BUFFER_BYTES = 1 << 16
+"""A buffer of this size follows the pickle, so that the loaded object uses the received bytes as they are."""
+BUFFER_ALIGNMENT = 64
+
+_LENGTH = struct.Struct("<Q")
 
 
 def encode_item(index: int, pickled_item: bytes) -> bytes:
     return index.to_bytes(INDEX_BYTES) + pickled_item
 
 
+def encode_result(result: object) -> bytes:
+    """Return the pickle and then each large buffer. Each is preceded by its length and by padding."""
+    buffers: list[memoryview] = []
+
+    def is_in_band(buffer: pickle.PickleBuffer) -> bool:
+        if (view := buffer.raw()).nbytes >= MIN_SEPARATE_BUFFER_BYTES:
+            buffers.append(view)
+        return view.nbytes < MIN_SEPARATE_BUFFER_BYTES
+
+    data = cloudpickle.dumps(result, protocol=5, buffer_callback=is_in_band)
+    parts, offset = [_LENGTH.pack(len(data)), data], _LENGTH.size + len(data)
+    for view in buffers:
+        header = _LENGTH.pack(len(view)) + bytes(-(offset + _LENGTH.size) % BUFFER_ALIGNMENT)
+        parts += header, view
+        offset += len(header) + len(view)
+    return b"".join(parts)
+
+
+def decode_result(data: bytes | memoryview) -> Any:
+    """The inverse of encode_result. The object may use data, if that is writable."""
+    view = memoryview(data)
+    pickle_stop = offset = _LENGTH.size + _LENGTH.unpack_from(view)[0]
+    if view.readonly and offset < len(view):
+        view = np.frombuffer(view, np.uint8).copy().data
+    buffers = []
+    while offset < len(view):
+        start = offset + _LENGTH.size + -(offset + _LENGTH.size) % BUFFER_ALIGNMENT
+        offset = start + _LENGTH.unpack_from(view, offset)[0]
+        buffers.append(view[start:offset])
+    return load_in_client(view[_LENGTH.size : pickle_stop], buffers)
+
+
 def apply_to_item(function: Callable[[Any], Any], encoded_item: NDArray[np.uint8]) -> NDArray[np.bool_]:
-    """Send the pickle of (index of the item, result). A node keeps it under the name of the returned tile."""
+    """Send the encoded (index of the item, result). A node keeps it under the name of the returned tile."""
     index = int.from_bytes(encoded_item.data[:INDEX_BYTES])
     item = Payload(encoded_item[INDEX_BYTES:].tobytes())
     if (manifest := item.get_manifest()) is not None:
         record_named_files(manifest.named_paths)
-    data = cloudpickle.dumps((index, function(pickle.loads(item.data))))
+    data = encode_result((index, function(pickle.loads(item.data))))
     if len(data) > MAX_RESULT_BYTES:
         raise ValueError(
             f"the result of item {index} takes {len(data):,} bytes, above the limit of {MAX_RESULT_BYTES:,}; "

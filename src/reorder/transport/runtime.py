@@ -19,8 +19,8 @@ MIN_DESCRIPTOR_LIMIT = 65536
 """The usual soft limit of 1,024 is less than one connection per node of a large cluster."""
 
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3
-_MALLOC_OPTIONS = {_M_TRIM_THRESHOLD: 12 << 20, _M_MMAP_THRESHOLD: 4 << 20}
-"""By default glibc returns the buffer of each large frame to the kernel, and faults it in again."""
+_MALLOC_OPTIONS = {_M_TRIM_THRESHOLD: 12 << 20, _M_MMAP_THRESHOLD: 1 << 20}
+"""By default glibc returns the buffer of each record or large frame to the kernel, and faults it in again."""
 
 
 def raise_descriptor_limit() -> None:

@@ -12,7 +12,7 @@ from reorder.driver.frontend.session import get_session
 from reorder.driver.launch import Launch, OutputSpec
 from reorder.primitives.exceptions import load_in_client
 from reorder.primitives.expressions import Literal
-from reorder.primitives.items import apply_to_item, encode_item
+from reorder.primitives.items import apply_to_item, decode_result, encode_item
 from reorder.primitives.payload import pack_importable, pack_object
 from reorder.primitives.stage import AxisMap, Operand
 from reorder.protocol.grid import encode_chunks
@@ -52,7 +52,7 @@ def map(
             release.result_origin, release.results = None, []
     results: dict[int, Result] = {}
     while pickled_results:  # Each pickle is freed once it is loaded.
-        index, results[index] = load_in_client(pickled_results.pop())
+        index, results[index] = decode_result(pickled_results.pop())
     return [results[index] for index in range(len(pickled_items))]
 
 
