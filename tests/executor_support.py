@@ -31,9 +31,10 @@ from reorder.storage.store import BlockStore
 TILE_COUNT = 4
 LEASE_SECONDS = 300
 INSTALLED_MODULE_SOURCE = """
-import functools
+import functools, itertools
 
 retained = {}
+counter = itertools.count()  # Its state is in compiled code, so only a new executor resets it.
 
 @functools.cache
 def load_number(path):

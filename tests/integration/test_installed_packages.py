@@ -11,7 +11,8 @@ import numpy as np
 import pytest
 
 import reorder as ro
-from reorder.user_code import client_settings, installed_code
+from reorder.user_code import client_settings
+from reorder.user_code.package_scope import find_dependencies
 from tests.integration.test_user_modules import get_values
 
 TILE_COUNT = 4
@@ -97,7 +98,7 @@ def test_a_retry_adopts_no_tile_after_an_imported_constant_changed(client, insta
         else f"{statement}\nget_factor = lambda: _factor"
     )
     outer = install_module(f"importer_{is_lazy}", source + "\ndef call(): return get_factor()")
-    assert name in installed_code._find_imported_packages(outer.__name__, id(outer.__spec__))
+    assert name in find_dependencies([outer.__name__], follows_platform=True)
     assert retry_after_repair(outer.call, lambda _: install_module(name, "_factor = 2")) == {2}
     assert client.get_stats()["tasks_reused"] == 0
 

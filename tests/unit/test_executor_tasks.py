@@ -230,13 +230,12 @@ def test_an_executor_is_replaced_only_if_a_library_may_hold_changes_of_a_discard
     def count_calls(tile):
         import installed_cache
 
-        installed_cache.retained[len(installed_cache.retained)] = object()
-        return tile * 0
+        return tile * 0 + next(installed_cache.counter)
 
     def get_count(tile):
         import installed_cache
 
-        return tile * 0 + len(installed_cache.retained)
+        return tile * 0 + (repr(installed_cache.counter) != "count(0)")
 
     def has_changes(**options):
         executor.run_task(get_count, **options)

@@ -1,5 +1,6 @@
 """Rejects a function whose random stream continues from one call to the next, and restarts in each task."""
 
+from collections.abc import Callable
 from typing import Any
 
 from reorder.executor.capture import OutputCapture
@@ -7,20 +8,22 @@ from reorder.primitives.digests import compute_digest
 from reorder.primitives.execution import BlockRun, sent_results
 from reorder.user_code.classification import CodeManifest
 from reorder.user_code.code_loading import isolate_modules
-from reorder.user_code.random_streams import load_function, set_generator_state
+from reorder.user_code.random_streams import set_generator_state
 
 
 def has_generator(function_pickle: bytes) -> bool:
     return set_generator_state.__name__.encode() in function_pickle
 
 
-def reject_kept_generator(run: BlockRun, data: bytes, manifest: CodeManifest, capture: OutputCapture) -> None:
-    """Raise if two calls on the first tile differ, although two copies of the function in data agree."""
+def reject_kept_generator(
+    run: BlockRun, load_copy: Callable[[], Any], manifest: CodeManifest, capture: OutputCapture
+) -> None:
+    """Raise if two calls on the first tile differ, although two results of load_copy agree."""
 
     def digest_calls(call_count: int) -> list[Any]:
         digests = []
         with isolate_modules(manifest.sources), capture.discard_output():
-            function = load_function(data, run.get_current_tile)
+            function = load_copy()
             for _ in range(call_count):
                 start = len(sent_results)
                 digests.append((compute_digest(run.rerun_first_tile(function)[1], 0), sent_results[start:]))

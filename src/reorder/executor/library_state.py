@@ -5,8 +5,9 @@ Such changes cannot be undone, so the executor is replaced. See journal/reproduc
 
 from reorder.executor.messages import TaskRequest
 from reorder.user_code.classification import CodeManifest
+from reorder.user_code.client_settings import decode_settings
 from reorder.user_code.installed_code import InstalledCode
-from reorder.user_code.library_variables import LibraryVariables
+from reorder.user_code.package_state import PackageState
 
 
 class LibraryState:
@@ -17,15 +18,10 @@ class LibraryState:
         """All three are of the youngest launch that has run here and that can change a library."""
         self._has_discarded_changes = False
         self.installed_code = InstalledCode()
-        self.variables = LibraryVariables()
+        self.packages = PackageState()
         self._checked_launch: tuple[int, int] | None = None
-        self._watched_kernel = b""
-        """The pickle of the function whose changes self.variables would show."""
 
-    def record_task(self, request: TaskRequest, manifest: CodeManifest, kernel: bytes) -> None:
-        if manifest.can_change_libraries:
-            self._watched_kernel = kernel
-            self.variables.watch_modules(manifest.library_modules)
+    def record_task(self, request: TaskRequest, manifest: CodeManifest) -> None:
         if manifest.can_change_libraries and request.sequence >= self._sequence:
             self._epoch, self._sequence = request.epoch, request.sequence
             self._code_digest = manifest.code_digest
@@ -42,11 +38,12 @@ class LibraryState:
             return True
         if manifest.is_stateless:
             return False
-        # The same function with the same arguments would make the same changes again.
-        if self._watched_kernel and kernel != self._watched_kernel:
-            if self.variables.has_changed():
-                return True
-            self._watched_kernel = b""
-            self.variables.forget_modules()
+        if self.packages.is_stale(kernel):
+            return True
         launch, self._checked_launch = self._checked_launch, (request.epoch, request.sequence)
-        return launch != self._checked_launch and self.installed_code.has_changed()
+        return launch != self._checked_launch and (
+            self.installed_code.has_changed()
+            or self.installed_code.has_other_variables(
+                request.environment.packages, decode_settings(request.environment.settings)
+            )
+        )

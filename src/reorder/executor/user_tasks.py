@@ -11,7 +11,7 @@ import os
 import pickle
 import time
 from collections.abc import Hashable, Iterator, Sequence
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager, nullcontext, suppress
 from contextvars import copy_context
 from functools import lru_cache, partial
 from types import FrameType
@@ -27,16 +27,15 @@ from reorder.executor.library_state import LibraryState
 from reorder.executor.messages import TaskRequest
 from reorder.primitives.digests import compute_digest
 from reorder.primitives.execution import BlockRun, FailureHandler, get_user_manifest
-from reorder.primitives.payload import pack_object
 from reorder.primitives.recomputation import make_refusal
 from reorder.primitives.source_io import open_file_cache
 from reorder.primitives.stage import Stage
 from reorder.protocol.messages import TaskProperties
-from reorder.user_code.assigned_globals import AssignedGlobals
 from reorder.user_code.cached_files import CachedFiles
 from reorder.user_code.classification import CodeManifest
 from reorder.user_code.client_settings import ClientSettings, decode_settings
 from reorder.user_code.code_loading import isolate_modules
+from reorder.user_code.code_pickling import pickle_with_modules
 from reorder.user_code.file_reads import FileAccesses, FileReadDetector
 from reorder.user_code.function_keys import make_function_key
 from reorder.user_code.import_seeds import preserve_global_generators
@@ -87,7 +86,9 @@ class UserTaskMonitor:
         self._capture = capture
         self._library_settings = LibrarySettings()
         self._library_state = LibraryState()
-        self._assigned_globals = AssignedGlobals()
+        self._packages = self._library_state.packages
+        self._settings = ClientSettings()
+        """Of the last user task that is not stateless."""
         self._file_reads = FileReadDetector(
             self._accept_import, self._library_state.installed_code.record_data_file
         )
@@ -101,6 +102,8 @@ class UserTaskMonitor:
         self._is_repeatable: dict[bytes, bool] = {}
         """By digest of the kernel: whether a tile of a stage that keeps only digests was equal twice."""
         self._stream_checked_digests: set[int] = set()
+        self._checked_package_streams: set[int] = set()
+        self._is_undone = True
         self._has_retained_tile = False
         self._start_time = 0.0
         """Of the last user task."""
@@ -112,13 +115,12 @@ class UserTaskMonitor:
         try:
             with (
                 self._library_settings.accept_changes(),
-                self._library_state.variables.accept_changes(),
+                self._packages.accept_import(),
                 preserve_global_generators(),
             ):
                 yield
         finally:
-            self._library_state.installed_code.record_imports()
-            self._assigned_globals.assign_pending_globals()
+            self._library_state.installed_code.record_imports(self._settings)
 
     def is_executor_stale(self, request: TaskRequest, stage: Stage, manifest: CodeManifest | None) -> bool:
         """Return whether an earlier task may have left something that would give this one a wrong value.
@@ -176,8 +178,8 @@ class UserTaskMonitor:
             is_small = len(stage.kernel.data) <= MAX_CACHED_KERNEL_BYTES
             load = _load_stateless_function if is_small else _load_stateless_function.__wrapped__
             return run.run_kernel(load(stage.kernel.data), on_failure)
-        self._library_state.record_task(request, manifest, stage.kernel.data)
-        settings = decode_settings(request.environment.settings)
+        self._library_state.record_task(request, manifest)
+        self._settings = decode_settings(request.environment.settings)
         open_file_cache.close_file()
         with isolate_modules(manifest.sources):
             self._file_reads.start_watching(manifest.named_paths, manifest.sources, request.side_effects)
@@ -185,7 +187,7 @@ class UserTaskMonitor:
             try:
                 # NumPy's print options and the precision of decimal are context variables.
                 is_complete = copy_context().run(
-                    self._run_and_classify, stage, stage.kernel.data, settings, manifest, run, on_failure
+                    self._run_and_classify, stage, stage.kernel.data, manifest, run, on_failure
                 )
                 if not is_complete and run.get_current_tile() == run.first_tile:
                     return_time = 0.0  # No tile has run, so a file that the function names was not read.
@@ -198,7 +200,6 @@ class UserTaskMonitor:
         self,
         stage: Stage,
         data: bytes,
-        settings: ClientSettings,
         manifest: CodeManifest,
         run: BlockRun,
         on_failure: FailureHandler | None,
@@ -210,20 +211,25 @@ class UserTaskMonitor:
             self._is_random.clear()
             self._stream_checked_digests.clear()
             self._is_repeatable.clear()
+            self._checked_package_streams.clear()
         is_suspect = manifest.is_irreproducible or not self._can_verify
         checks_state = not is_suspect and data_hash not in self._is_stateful
         kernel = initial_state = None
+        settings = self._settings
         try:
             self._process_state.set_variables(settings.variables)
             self._library_settings.apply_settings(settings.options)
+            self._packages.begin_task(manifest, data, settings.lasting_assignments)
+            self._is_undone = False
             with collect_generators() as generators:
-                self._assigned_globals.assign_globals(settings.assigned_globals)
-                kernel = bind_generators(pickle.loads(data), generators, run.get_current_tile)
+                function = pickle.loads(data)
+                self._process_state.begin_task(manifest.assignable_modules)
+                self._packages.assign_for_task(settings.task_assignments)
+            kernel = bind_generators(function, generators, run.get_current_tile)
             is_suspect |= bool(generators)
             checks_state &= not is_suspect
             if checks_state and len(data) < MAX_COMPARED_KERNEL_BYTES:
                 initial_state = self._capture_state(kernel, manifest)
-            self._process_state.begin_task(manifest.assignable_modules)
             start = time.perf_counter()
             is_complete = run.run_kernel(kernel, on_failure)
             tile_seconds = (time.perf_counter() - start) / run.tile_count
@@ -236,28 +242,58 @@ class UserTaskMonitor:
                     self._check_repeatable(stage, run, kernel)
             elif is_sampled and is_cheap and not is_suspect and digest not in self._is_random:
                 self._is_random[digest] = not self._is_rerun_equal(run, kernel)
-            if is_sampled and self._can_verify and digest not in self._stream_checked_digests:
-                if manifest.can_keep_generator or (
-                    manifest.can_seed_generator
-                    and initial_state is not None
-                    and (state := self._capture_state(kernel, manifest)) is not None
-                    and (
-                        (isinstance(state, bytes) and has_generator(state))
-                        or (is_cheap and (manifest.sources or state != initial_state))
+            if is_sampled and self._can_verify:
+                self._undo_task()
+                has_package_stream = self._packages.has_new_generator or (
+                    self._packages.has_changed and self._process_state.has_drawn()
+                )
+                has_own_stream = digest not in self._stream_checked_digests and (
+                    manifest.can_keep_generator
+                    or (
+                        manifest.can_seed_generator
+                        and initial_state is not None
+                        and (state := self._capture_state(kernel, manifest)) is not None
+                        and (
+                            (isinstance(state, bytes) and has_generator(state))
+                            or (is_cheap and (manifest.sources or state != initial_state))
+                        )
                     )
-                ):
-                    reject_kept_generator(run, data, manifest, self._capture)
+                )
+                if has_own_stream or (has_package_stream and data_hash not in self._checked_package_streams):
+                    try:
+                        reject_kept_generator(
+                            run, partial(self._load_fresh_copy, data, run), manifest, self._capture
+                        )
+                    finally:
+                        self._undo_task()
+                        self._packages.reset_packages()
+                    self._checked_package_streams.add(data_hash)
                 self._stream_checked_digests.add(digest)
             return is_complete
         finally:
+            self._undo_task()
             is_suspect |= self._process_state.finish_task()
-            self._assigned_globals.restore_globals()
+            is_suspect |= self._packages.has_changed and bool(manifest.assignable_modules)
             if checks_state and kernel is not None:
                 self._is_stateful[data_hash] = (
                     initial_state is not None and initial_state != self._capture_state(kernel, manifest)
                 )
             if is_suspect or self._is_stateful.get(data_hash) or self._is_random.get(digest):
                 self.properties |= TaskProperties.IRREPRODUCIBLE
+
+    def _load_fresh_copy(self, data: bytes, run: BlockRun) -> Any:
+        self._undo_task()
+        self._packages.reset_packages()
+        self._is_undone = False
+        with collect_generators() as generators:
+            self._packages.assign_for_task(self._settings.task_assignments)
+            return bind_generators(pickle.loads(data), generators, run.get_current_tile)
+
+    def _undo_task(self) -> None:
+        if not self._is_undone:
+            self._is_undone = True
+            with self._file_reads.pause_watching() if self._packages.is_watching else nullcontext():
+                self._packages.undo_task()
 
     def _check_repeatable(self, stage: Stage, run: BlockRun, kernel: Any) -> None:
         """A change of state proves nothing, since it may be a cache. Digests catch what this misses."""
@@ -305,5 +341,5 @@ class UserTaskMonitor:
         """Return the key of a kernel that holds only constants, and otherwise its pickle."""
         with self._file_reads.pause_watching(), suppress(Exception):
             key = None if manifest.sources else make_function_key(kernel)
-            return pack_object(kernel).data if key is None else key
+            return pickle_with_modules(kernel)[0] if key is None else key
         return None

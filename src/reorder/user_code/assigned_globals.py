@@ -1,260 +1,248 @@
-"""Sends the globals of installed modules that the client's program has assigned, as in package.SCALE = 2.
+"""In the client: pickles the program's changes to installed packages, as in package.SCALE = 2.
 
-A global counts if its module initializes it with a constant, and changes it at most in a setter. In a small
-package, so does everything that package_settings lists. Any other global may be private state, such as a flag
-for an open resource, which must not reach another process.
+Every change is sent, except for the handles and large caches that a package creates in each process itself.
+Any other change that cannot be sent raises an error. See journal/package-state.md.
 """
 
-import dis
+import io
+import os
 import pickle
 import sys
-from collections.abc import Callable, Iterable
-from functools import lru_cache, partial
-from itertools import pairwise
-from pathlib import PurePath
-from types import CodeType, FunctionType, NoneType
-from typing import Any
+from collections import deque
+from contextlib import suppress
+from contextvars import ContextVar
+from types import FunctionType
+from typing import Any, NamedTuple
 
+import cloudpickle
 import numpy as np
+import psutil
 
-from reorder.user_code.classification import ENVIRONMENT_NAMES, STATELESS_PACKAGES
+from reorder.user_code.classification import CodeManifest
 from reorder.user_code.code_pickling import pickle_with_modules
-from reorder.user_code.package_settings import (
-    Path,
-    is_configuration_name,
-    is_empty_container,
-    is_plain,
-    is_user_function,
-    iterate_generators,
-    iterate_settings,
-    list_package_modules,
-    load_module_code,
+from reorder.user_code.fresh_import import find_fresh_state
+from reorder.user_code.object_graph import (
+    SCALAR_TYPES,
+    ChangeDetector,
+    Marker,
+    identify_value,
+    is_code,
+    is_generator,
+    make_module_site,
 )
-from reorder.user_code.random_streams import GENERATOR_TYPES, is_global_generator, pickle_with_streams
-from reorder.user_code.user_modules import get_package_name, iterate_code
+from reorder.user_code.package_changes import Change, PackageComparison, Path
+from reorder.user_code.package_code import find_related_names, is_filled_on_demand, is_written_by_package
+from reorder.user_code.package_scope import (
+    STATELESS_PACKAGES,
+    is_inspected_module,
+)
+from reorder.user_code.package_state import ContextValue, resolve_path
+from reorder.user_code.reachability import ReachableState
+from reorder.user_code.user_modules import ENVIRONMENT_NAMES, get_filename, get_package_name, is_user_module
 
-_SENT_TYPES = (NoneType, int, float, complex, str, bytes, PurePath, np.number, np.ndarray)
-_DISPLAY_OPERATIONS = ("BUILD_", "DICT_UPDATE", "LIST_EXTEND", "SET_UPDATE")
-_ABSENT = object()
-_CONSTANT_OPERATIONS = ("LOAD_CONST", "LOAD_SMALL_INT", "LOAD_COMMON_CONSTANT")
-"""Python 3.15 loads None, the Booleans and some other constants with the last."""
-_STORE_GLOBAL = dis.opmap["STORE_GLOBAL"]
-_GENERATOR_TYPES = (np.random.Generator, *GENERATOR_TYPES)
-
-
-def pickle_assigned_globals(module_names: Iterable[str]) -> bytes:
-    """In the client: return the argument of AssignedGlobals.assign_globals, which is empty if none differs.
-
-    Random generators are included, because each executor's copy would draw the same numbers.
-    """
-    names = _filter_configurable(module_names)
-    small_module_names = list_package_modules(names)
-    assignments: dict[tuple[str, Path], Any] = {}
-    for module_name in dict.fromkeys(names + small_module_names):
-        namespace = vars(sys.modules[module_name])
-        spec_id = id(namespace.get("__spec__"))
-        constants = _find_constants(module_name, spec_id)
-        for name, constant in constants.items():
-            if (
-                (value := namespace.get(name, constant)) is not constant
-                and _is_sendable(value)
-                and (type(value) is not type(constant) or repr(value) != repr(constant))
-                and _is_setting(module_name, spec_id, name)
-            ):
-                assignments[module_name, (name,)] = value
-        for path, value in iterate_settings(module_name) if module_name in small_module_names else ():
-            if _is_assignable(module_name, spec_id, path, value):
-                assignments[module_name, path] = value
-        for path in _find_generator_paths(module_name, spec_id):
-            if (value := _get_value(module_name, path)) is not None:
-                assignments[module_name, path] = value
-    if any(map(is_user_function, assignments.values())):
-        return pickle_with_modules(assignments)[0]
-    return pickle_with_streams(assignments) if assignments else b""
+MAX_SCOPES = 32
+MAX_CACHE_BYTES = 1 << 20
+"""Each executor computes a larger value for itself, if its package does so on demand."""
+_DATA_TYPES = (int, float, complex, str, bytes, tuple, list, dict, set, np.ndarray)
 
 
-def list_package_variables(module_names: Iterable[str]) -> set[str]:
-    """Return the strings that could name an environment variable which a small package reads."""
-    return {
-        name
-        for module_name in list_package_modules(_filter_configurable(module_names))
-        for name in _find_variable_names(module_name, id(vars(sys.modules[module_name]).get("__spec__")))
-    }
+class Assignments(NamedTuple):
+    """Each pickle is a list of the owner_path, key, value and site of changes, or is empty."""
+
+    lasting: bytes = b""
+    per_task: bytes = b""
+    """Those with generators or the user's code, which each task unpickles again."""
+    import_variables: tuple[bytes, ...] = ()
+    """The environment variables that the packages read when they are imported."""
+    named_variables: frozenset[bytes] = frozenset()
+    """Those, and the strings that could name one which the packages read later."""
 
 
-def _filter_configurable(module_names: Iterable[str]) -> list[str]:
-    return [
-        name
-        for name in module_names
-        if name in sys.modules
-        and (package_name := get_package_name(name)) not in STATELESS_PACKAGES
-        and package_name not in sys.stdlib_module_names
-    ]
+class _Reference(NamedTuple):
+    """Pickles as the executor's own object at path."""
+
+    path: Path
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return resolve_path, (self.path,)
 
 
-@lru_cache(maxsize=256)
-def _find_variable_names(module_name: str, _spec_id: int) -> list[str]:
-    parts = list(iterate_code(code)) if (code := load_module_code(module_name)) else []
-    if all(ENVIRONMENT_NAMES.isdisjoint(part.co_names) for part in parts):
-        return []
-    return [
-        item
-        for part in parts
-        for item in part.co_consts
-        if type(item) is str and item.isupper() and item.isidentifier()
-    ]
+class _SizeLimitError(Exception):
+    pass
 
 
-def _is_sendable(value: Any) -> bool:
-    """Return whether value is data, as opposed to a handle."""
-    if type(value) in (dict, list, tuple):
-        return all(map(_is_sendable, value.values() if type(value) is dict else value))
-    is_labeled = get_package_name(type(value).__module__) in ("pandas", "xarray") and hasattr(value, "ndim")
-    return is_labeled or isinstance(value, _SENT_TYPES)
+class _TrialPickler(cloudpickle.Pickler):  # type: ignore[misc]
+    """Finds out whether a value can be sent, without drawing from its generators."""
+
+    def __init__(self, max_bytes: float) -> None:
+        super().__init__(self, protocol=5)
+        self._remaining_bytes = max_bytes
+        self.is_per_task = False
+
+    def write(self, data: Any) -> None:
+        self._remaining_bytes -= memoryview(data).nbytes
+        if self._remaining_bytes < 0:
+            raise _SizeLimitError
+
+    def reducer_override(self, value: Any) -> Any:
+        if type(value) is object or issubclass(type(value), io.IOBase):
+            raise pickle.PicklingError(f"a copy of {value!r} would not be equivalent")
+        if is_generator(value) or _is_user_code(value):
+            self.is_per_task = True
+            return tuple, ()
+        return super().reducer_override(value)
 
 
-def _is_assignable(module_name: str, spec_id: int, path: Path, value: object) -> bool:
-    """Return False for a result of iterate_settings that the module's source shows to be no setting."""
-    if len(path) == 1 and path[0] in _find_constants(module_name, spec_id) and not is_user_function(value):
-        return False
-    if is_empty_container(value):
-        return path[0] in _find_filled_containers(module_name, spec_id)
-    is_option_table = type(value) is dict and is_configuration_name(path[0])
-    return is_option_table or path[0] not in _find_computed_names(module_name, spec_id)
-
-
-@lru_cache(maxsize=256)
-def _find_filled_containers(module_name: str, _spec_id: int) -> set[str]:
-    """Return the globals that the module's top level assigns a display with items."""
-    code = load_module_code(module_name)
-    stores = _list_stores(code, ("STORE_NAME", "STORE_GLOBAL")) if code else ()
-    return {name for load, name in stores if load.opname.startswith(_DISPLAY_OPERATIONS) and load.arg}
-
-
-def _is_generator(value: object) -> bool:
-    return issubclass(type(value), _GENERATOR_TYPES) and not is_global_generator(value)
-
-
-@lru_cache(maxsize=256)
-def _find_generator_paths(module_name: str, _spec_id: int) -> list[Path]:
-    """A reload changes _spec_id."""
-    names = [name for name, value in list(vars(sys.modules[module_name]).items()) if _is_generator(value)]
-    is_small = module_name in list_package_modules([module_name])
-    return [*zip(names), *(iterate_generators(module_name, _is_generator) if is_small else ())]
-
-
-def _get_value(module_name: str, path: Path) -> Any:
-    """Return None if the module has no value at path."""
-    value: Any = sys.modules[module_name]
-    for name in path:
-        value = _get_members(value).get(name)
-    return value
-
-
-def _list_stores(code: CodeType, opnames: tuple[str, ...]) -> list[tuple[dis.Instruction, str]]:
-    """Return the name that each store assigns, and the instruction that precedes it."""
-    instructions = (item for item in dis.get_instructions(code) if item.opname != "EXTENDED_ARG")
-    return [(load, store.argval) for load, store in pairwise(instructions) if store.opname in opnames]
-
-
-@lru_cache(maxsize=256)
-def _find_constants(module_name: str, _spec_id: int) -> dict[str, Any]:
-    """Return the globals that the module's top level assigns exactly once, and with a constant."""
-    code, constants, seen_names = load_module_code(module_name), dict[str, Any](), set[str]()
-    for load, name in _list_stores(code, ("STORE_NAME", "STORE_GLOBAL")) if code else ():
-        if name in seen_names:
-            constants.pop(name, None)
-        elif load.opname in _CONSTANT_OPERATIONS and not name.startswith("__"):
-            constants[name] = load.argval
-        seen_names.add(name)
-    return constants
-
-
-def _is_setting(module_name: str, spec_id: int, name: str) -> bool:
-    """Return whether the module's functions assign only their own parameters to the global name."""
-    return _find_stored_names(module_name, spec_id).get(name, not name.startswith("_"))
-
-
-@lru_cache(maxsize=256)
-def _find_computed_names(module_name: str, spec_id: int) -> set[str]:
-    return {name for name, is_setting in _find_stored_names(module_name, spec_id).items() if not is_setting}
-
-
-@lru_cache(maxsize=256)
-def _find_stored_names(module_name: str, _spec_id: int) -> dict[str, bool]:
-    """Return, for each global that the module's functions assign, whether they assign only parameters."""
-    code, names = load_module_code(module_name), dict[str, bool]()
-    for part in list(iterate_code(code))[1:] if code else ():
-        if _STORE_GLOBAL in part.co_code[::2]:
-            parameters = part.co_varnames[: part.co_argcount + part.co_kwonlyargcount]
-            for load, name in _list_stores(part, ("STORE_GLOBAL",)):
-                is_parameter = load.opname.startswith("LOAD_FAST") and load.argval in parameters
-                names[name] = names.get(name, True) and is_parameter
-    return names
-
-
-def _get_members(owner: Any) -> Any:
-    if type(owner) is FunctionType:
-        return {"__defaults__": owner.__defaults__}
-    return owner if isinstance(owner, dict) else getattr(owner, "__dict__", {})
-
-
-def _set_member(owner: Any, key: Any, value: Any) -> None:
-    """Bypass the __setattr__ of an instance, which may be frozen or may have effects."""
-    if isinstance(owner, type | FunctionType):
-        delattr(owner, key) if value is _ABSENT else setattr(owner, key, value)
-    elif value is _ABSENT:
-        _get_members(owner).pop(key, None)
+def _is_user_code(value: Any) -> bool:
+    if type(value) is FunctionType:
+        name = value.__globals__.get("__name__")
     else:
-        _get_members(owner)[key] = value
+        name = (
+            (value.__module__ if issubclass(type(value), type) else value.__name__) if is_code(value) else ""
+        )
+    return name == "__main__" or is_user_module(name)
 
 
-def _set_contents(container: Any, contents: Any) -> None:
-    container.clear()
-    (container.extend if type(container) is list else container.update)(contents)
+def _make_assignment(change: Change, value: object) -> tuple[Any, ...]:
+    return change.owner_path, change.key, value, (*change.site[:3], *sorted(change.site.packages))
 
 
-def _is_equal(first: Any, second: Any) -> bool:
-    if type(first) is np.ndarray:
-        return first.dtype == second.dtype and bool(np.array_equal(first, second))
-    return repr(first) == repr(second)
+def _is_flag(change: Change) -> bool:
+    return change.value is True and change.was_empty
 
 
-class AssignedGlobals:
-    """The client's assignments in an executor, for the duration of one task."""
+def _is_cache(change: Change) -> bool:
+    is_container = type(change.key) is not str
+    return change.was_empty and is_filled_on_demand(change.site.packages, change.site.name, is_container)
 
-    def __init__(self) -> None:
-        self._undo_steps: list[Callable[[], None]] = []
-        self._pending: dict[tuple[str, Path], Any] = {}
-        """The assignments to modules that are not imported so far."""
 
-    def assign_globals(self, data: bytes) -> None:
-        self._pending = pickle.loads(data) if data else {}
-        self.assign_pending_globals()
+class _Scope:
+    """The globals that a function can use, and their changes at one moment."""
 
-    def assign_pending_globals(self) -> None:
-        """Call this after each import."""
-        for module_name, path in [item for item in self._pending if item[0] in sys.modules]:
-            value = self._pending.pop((module_name, path))
-            if (owner := _get_value(module_name, path[:-1])) is not None:
-                self._assign_member(owner, path[-1], value)
+    def __init__(self, module_names: tuple[str, ...], names: tuple[str, ...]) -> None:
+        reachable, self._detector = ReachableState(module_names, names), ChangeDetector()
+        for value, members, _ in reachable.find_new_objects():
+            self._detector.watch_object(value, members is not None, True)
+        first_names = sorted(
+            {get_package_name(name) if is_inspected_module(name) else name for name in module_names}
+        )
+        self._fresh = find_fresh_state(first_names, reachable.globals)
+        self._variables, self._module_count = self._fresh.read_variables(), len(sys.modules)
+        comparison = PackageComparison(self._fresh, reachable)
+        self._paths = {id(value): path for path, value in comparison.counterparts.values()}
+        lasting, self.per_task = self._select_assignments(comparison.changes)
+        strings = () if reachable.names.isdisjoint(ENVIRONMENT_NAMES) else reachable.names
+        named = frozenset(item.encode() for item in strings if item.isidentifier() and item.isupper())
+        variables = self._fresh.import_variables
+        self.assignments = Assignments(_pickle_assignments(lasting), b"", variables, named.union(variables))
 
-    def _assign_member(self, owner: Any, key: Any, value: Any) -> None:
-        original = _get_members(owner).get(key, _ABSENT)
-        if is_plain(value) and original is not _ABSENT:
-            # Any other object in place of None or in a container is what the package has cached here.
-            is_cached = (value is None or type(value) is dict) and not is_plain(original)
-            if is_cached or (type(original) is type(value) and _is_equal(original, value)):
-                return
-        if type(original) is type(value) and type(value) in (dict, list, set):
-            # Other modules and default arguments may refer to the container.
-            self._undo_steps.append(partial(_set_contents, original, original.copy()))
-            _set_contents(original, value)
-        else:
-            self._undo_steps.append(partial(_set_member, owner, key, original))
-            _set_member(owner, key, value)
+    def is_current(self) -> bool:
+        """Once this has returned False, the scope must not be used again."""
+        has_same_imports = (self._variables, self._module_count) == (
+            self._fresh.read_variables(),
+            len(sys.modules),
+        )
+        return has_same_imports and not self._detector.take_changes()
 
-    def restore_globals(self) -> None:
-        self._pending = {}
-        while self._undo_steps:
-            self._undo_steps.pop()()
+    def _select_assignments(self, changes: list[Change]) -> tuple[list[Any], list[Any]]:
+        sendable: list[tuple[Change, tuple[Any, ...], bool]] = []
+        withheld: list[Change] = []
+        for change in changes:
+            if change.value is Marker.ABSENT and len(change.owner_path) == 1 and _is_edited(change):
+                continue
+            is_cache = type(change.value) not in SCALAR_TYPES and _is_cache(change)
+            pickler = _TrialPickler(MAX_CACHE_BYTES if is_cache else float("inf"))
+            try:
+                assignment = _make_assignment(change, self._refer_to_counterparts(change.value))
+                pickler.dump(assignment)
+                sendable.append((change, assignment, pickler.is_per_task or type(change.value) is ContextVar))
+            except Exception as error:
+                _check_is_handle(change, error)
+                withheld.append(change)
+        related_names = {
+            (change.owner_path[0], name)
+            for change in withheld
+            for name in find_related_names(change.site.packages, [change.site.name])
+        }
+        related_owners = {change.owner_path for change in withheld if len(change.owner_path) > 1}
+        sent_names = {change.site.name for change, *_ in sendable if not _is_flag(change)}
+        selected: tuple[list[Any], list[Any]] = ([], [])
+        for change, assignment, is_per_task in sendable:
+            name = change.key[0] if type(change.key) is tuple else change.site.name
+            if type(name) is not str and change.owner_path in related_owners:
+                name = change.site.name
+            # A flag or a length would describe a resource that the executor lacks.
+            is_related = (change.owner_path[0], name) in related_names and (
+                change.was_empty or len(change.owner_path) > 1
+            )
+            guards_resource = (
+                _is_flag(change)
+                and _is_cache(change)
+                and sent_names.isdisjoint(find_related_names(change.site.packages, [change.site.name]))
+            )
+            if not (is_related or guards_resource):
+                selected[is_per_task].append(assignment)
+        return selected
+
+    def _refer_to_counterparts(self, value: Any) -> Any:
+        if id(value) in self._paths:
+            return _Reference(self._paths[id(value)])
+        if type(value) is ContextVar:
+            return ContextValue(value.get(None))
+        if type(value) in (list, tuple, deque) and not SCALAR_TYPES.issuperset(map(type, value)):
+            items = list(map(self._refer_to_counterparts, value))
+            return type(value)(items) if any(type(item) is _Reference for item in items) else value
+        return value
+
+
+def _is_edited(change: Change) -> bool:
+    """The fresh import has then run a later version of the module, as the executors will."""
+    with suppress(OSError):
+        filename = get_filename(sys.modules[change.site.module_name])
+        return bool(os.stat(filename).st_ctime > psutil.Process().create_time())
+    return False
+
+
+def _check_is_handle(change: Change, error: Exception) -> None:
+    """Raise unless the package's own code can have created the value of change."""
+    site = change.site
+    if (change.fresh_text or "").startswith(identify_value(type(change.value)) + "("):
+        return  # Two handles of one type cannot be compared.
+    names = [site.name, *(key[0] for key in [change.key] if type(key) is tuple and type(key[0]) is str)]
+    if not any(is_written_by_package(site.packages, name) for name in [*names, site.global_name]):
+        raise pickle.PicklingError(
+            f"the program has changed {site.module_name}.{site.global_name}, which the function can use, but "
+            f"the new value of type {type(change.value).__name__} cannot be sent to the nodes: {error}. "
+            "Make that change inside the function"
+        ) from error
+
+
+def _pickle_assignments(assignments: list[tuple[Any, ...]]) -> bytes:
+    return pickle_with_modules(assignments)[0] if assignments else b""
+
+
+_scopes: dict[object, _Scope] = {}
+
+
+def pickle_assigned_globals(manifest: CodeManifest) -> Assignments:
+    patches, data_modules = [], dict[str, None]()
+    for module_name, name in manifest.platform_globals:
+        value = getattr(sys.modules.get(module_name), "__dict__", {}).get(name)
+        package_name = get_package_name(module_name)
+        if _is_user_code(value):
+            site = make_module_site(module_name)
+            patches.append(_make_assignment(Change((module_name,), name, value, site), value))
+        elif (
+            type(value) in _DATA_TYPES
+            and package_name not in STATELESS_PACKAGES
+            and package_name not in sys.stdlib_module_names
+        ):
+            data_modules[module_name] = None
+    module_names = (*filter(is_inspected_module, manifest.library_modules), *data_modules)
+    if not module_names:
+        return Assignments(per_task=_pickle_assignments(patches))
+    scope = _scopes.pop(key := (module_names, manifest.library_names), None)
+    _scopes[key] = scope = scope if scope and scope.is_current() else _Scope(*key)
+    if len(_scopes) > MAX_SCOPES:
+        del _scopes[next(iter(_scopes))]
+    return scope.assignments._replace(per_task=_pickle_assignments(scope.per_task + patches))

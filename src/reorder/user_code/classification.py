@@ -15,9 +15,11 @@ from msgspec import Struct
 from xxhash import xxh3_64
 
 from reorder.user_code.code_facts import analyze_code
+from reorder.user_code.package_scope import STATELESS_PACKAGES, is_inspected_module
 from reorder.user_code.purity import is_stateless
 from reorder.user_code.random_streams import is_global_generator
 from reorder.user_code.user_modules import (
+    ENVIRONMENT_NAMES,
     PACKAGE_DIRECTORY,
     STANDARD_LIBRARY_DIRECTORY,
     ModuleSource,
@@ -31,15 +33,6 @@ from reorder.user_code.user_modules import (
 
 MAX_NAMED_PATHS = 256
 MAX_NAMED_VARIABLES = 64
-STATELESS_PACKAGES = frozenset(
-    re.findall(
-        r"\w+",
-        """__main__ _operator abc builtins cloudpickle cmath collections contextlib copy copyreg dataclasses
-        datetime enum functools genericpath itertools math numpy operator os pandas pathlib posix posixpath
-        random re reorder sys time types typing warnings xarray""",
-    )
-)
-"""They have no settings, or an executor restores their settings after each task."""
 
 _Parameters = ParamSpec("_Parameters")
 _Result = TypeVar("_Result")
@@ -50,7 +43,7 @@ _IRREPRODUCIBLE_NAMES = frozenset(
 )
 _SEEDING_NAMES = frozenset(["default_rng", "Generator", "Random", "RandomState", "seed"])
 _MUTATION_NAMES = frozenset(["setattr", "vars", "__dict__", "modules"])
-ENVIRONMENT_NAMES = frozenset(["environ", "getenv"])
+_RUNTIME_PACKAGES = frozenset(["__main__", "builtins", "cloudpickle", "reorder"])
 _POSSIBLE_PATH = re.compile(r"[^\0\n\ud800-\udc7f\udd00-\udfff]{1,4095}")
 
 
@@ -78,6 +71,10 @@ class CodeManifest(Struct, frozen=True, array_like=True, gc=False):
     can_seed_generator: bool = False
     can_keep_generator: bool = False
     """It caches a function that can seed a generator, or uses a quasi-random sequence of SciPy."""
+    platform_globals: tuple[tuple[str, str], ...] = ()
+    """The module and name of each global that it may use of a package whose state is not inspected."""
+    library_names: tuple[str, ...] = ()
+    """The names that it may look up in library_modules, if one of them is a third-party module."""
 
     @property
     def packages(self) -> set[str]:
@@ -113,7 +110,8 @@ class Classifier:
         self._module_names: dict[str, None] = {}
         """The installed modules that the code holds as objects."""
         self._defining_module_names: set[str] = set()
-        """Of the functions and classes that are pickled by name."""
+        self._defined_names: set[str] = set()
+        """Both are of the functions and classes that are pickled by name."""
         self._has_user_code = self._has_uninstalled_code = False
         self._has_attribute_store = self._is_irreproducible = self._can_cache_generator = False
 
@@ -139,6 +137,8 @@ class Classifier:
         """Record a function or class that is pickled by name."""
         self._defining_module_names.add(str(module_name))
         if qualified_name:
+            if is_inspected_module(module_name):
+                self._defined_names.add(qualified_name.partition(".")[0])
             self._hasher.update(f"{module_name}:{qualified_name}".encode())
 
     def record_declarations(self, function: FunctionType) -> None:
@@ -178,6 +178,8 @@ class Classifier:
         ]
         can_assign = self._has_attribute_store or not self.names.isdisjoint(_MUTATION_NAMES)
         packages = set(map(get_package_name, self._defining_module_names.union(self._module_names)))
+        library_modules, platform_globals = self._list_library_uses()
+        has_third_party = not sys.stdlib_module_names.issuperset(map(get_package_name, library_modules))
         return CodeManifest(
             self._hasher.intdigest(),
             self._has_user_code or has_user_modules,
@@ -187,10 +189,12 @@ class Classifier:
             sources,
             bool(sources) or (self._has_uninstalled_code and not packages <= STATELESS_PACKAGES),
             not sources and is_stateless(function),
-            self._list_library_modules(),
+            library_modules,
             self._list_named_variables(),
             not self.names.isdisjoint(_SEEDING_NAMES),
             self._can_cache_generator or "scipy.stats._qmc" in self._defining_module_names,
+            platform_globals,
+            tuple(sorted(self.names | self._defined_names)) if has_third_party else (),
         )
 
     def _list_named_variables(self) -> tuple[str, ...]:
@@ -199,19 +203,31 @@ class Classifier:
         names = [name for name in self._identifiers if name.isupper() or name in os.environ]
         return tuple(names[:MAX_NAMED_VARIABLES])
 
-    def _list_library_modules(self) -> tuple[str, ...]:
-        """A module that the function imports itself is listed even if this process has not imported it."""
+    def _list_library_uses(self) -> tuple[tuple[str, ...], tuple[tuple[str, str], ...]]:
+        """Return CodeManifest.library_modules and platform_globals.
+
+        A module that the function imports itself is listed even if this process has not imported it.
+        """
         pending = [*self._module_names, *self._defining_module_names]
-        found: set[str] = set()
+        visited, module_names, platform_globals = set[str](), list[str](), list[tuple[str, str]]()
         while pending:
             name = pending.pop()
             package_name = get_package_name(name)
-            is_ignored = package_name in STATELESS_PACKAGES and package_name not in ("pandas", "xarray")
-            if name in found or is_ignored or (name in sys.modules and not is_installed_module(name)):
+            if name in visited or package_name in _RUNTIME_PACKAGES:
                 continue
-            found.add(name)
+            visited.add(name)
+            if name in sys.modules and not is_installed_module(name):
+                continue
             namespace = getattr(sys.modules.get(name), "__dict__", {})
-            for value in map(namespace.get, self.names & namespace.keys()):
-                if isinstance(value, ModuleType | FunctionType | type):
-                    pending.append(value.__name__ if isinstance(value, ModuleType) else str(value.__module__))
-        return tuple(sorted(found))
+            used_names = self.names & namespace.keys()
+            if used_names and not is_inspected_module(name):
+                platform_globals += [(name, item) for item in used_names if not item.startswith("__")]
+            is_listed = package_name not in STATELESS_PACKAGES or package_name in ("pandas", "xarray")
+            if is_listed:
+                module_names.append(name)
+            for value in map(namespace.get, used_names):
+                if isinstance(value, ModuleType):
+                    pending.append(value.__name__)
+                elif is_listed and isinstance(value, FunctionType | type):
+                    pending.append(str(value.__module__))
+        return tuple(sorted(module_names)), tuple(sorted(platform_globals))

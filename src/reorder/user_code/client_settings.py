@@ -12,7 +12,7 @@ from functools import cache, lru_cache
 import psutil
 from msgspec import Struct, msgpack
 
-from reorder.user_code.assigned_globals import list_package_variables, pickle_assigned_globals
+from reorder.user_code.assigned_globals import pickle_assigned_globals
 from reorder.user_code.classification import CodeManifest
 from reorder.user_code.code_pickling import pickle_with_modules
 from reorder.user_code.library_settings import (
@@ -41,8 +41,11 @@ class ClientSettings(Struct, frozen=True, array_like=True, gc=False):
     """None stands for a variable that the client has removed."""
     options: dict[str, bytes] = {}
     """The pickled library_settings.Changes, by key of LIBRARIES."""
-    assigned_globals: bytes = b""
-    """The result of pickle_assigned_globals."""
+    lasting_assignments: bytes = b""
+    task_assignments: bytes = b""
+    """Both as in assigned_globals.Assignments."""
+    import_variables: tuple[bytes, ...] = ()
+    """The variables that the function's packages read when they are imported."""
 
 
 _NO_SETTINGS = ClientSettings()
@@ -77,17 +80,21 @@ def _read_initial_variables() -> dict[bytes, bytes]:
 def capture_settings(manifest: CodeManifest) -> bytes:
     """Return the encoded ClientSettings for a function at this moment. Equal settings give equal bytes."""
     variables = record_changed_variables()
-    strings = list_package_variables(manifest.library_modules).union(manifest.named_variables)
-    named = {name for name in map(os.fsencode, strings) if name in variables}
+    assignments = pickle_assigned_globals(manifest)
+    named = {name for name in map(os.fsencode, manifest.named_variables) if name in variables}
+    named |= variables.keys() & assignments.named_variables
     names = _changed_names.union(name for name in named if not _HOST_VARIABLES.fullmatch(name))
+    sent = {name: variables.get(name) for name in sorted(names) if _is_sent(name, variables.get(name, b""))}
     settings = ClientSettings(
-        {name: variables.get(name) for name in sorted(names) if _is_sent(name, variables.get(name, b""))},
+        sent,
         {
             name: data
             for name, options in read_library_options().items()
             if (data := _pickle_changes(name, options))
         },
-        pickle_assigned_globals(manifest.library_modules),
+        assignments.lasting,
+        assignments.per_task,
+        assignments.import_variables,
     )
     return b"" if settings == _NO_SETTINGS else msgpack.encode(settings)
 

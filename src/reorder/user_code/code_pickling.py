@@ -266,7 +266,7 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
             class_object
         )
         if reduction is NotImplemented:
-            self._classifier.record_definition(class_object.__module__)
+            self._classifier.record_definition(class_object.__module__, class_object.__qualname__)
         if reduction is NotImplemented or reduction[-1] is not _class_setstate:
             return reduction
         code_loading.protect_class(class_object)

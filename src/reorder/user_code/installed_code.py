@@ -11,15 +11,15 @@ from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from functools import lru_cache
 from itertools import islice
-from types import FunctionType, ModuleType
+from types import ModuleType
 
 from xxhash import xxh3_128
 
-from reorder.user_code.classification import STATELESS_PACKAGES, CodeManifest
+from reorder.user_code.classification import CodeManifest
+from reorder.user_code.client_settings import ClientSettings
 from reorder.user_code.file_times import MAX_LISTED_FILES, find_change_time, read_file_signature
-from reorder.user_code.package_settings import list_package_modules, load_module_code
+from reorder.user_code.package_scope import STATELESS_PACKAGES, find_dependencies, is_inspected_module
 from reorder.user_code.user_modules import (
-    find_imported_names,
     get_filename,
     get_package_name,
     is_installed_module,
@@ -31,31 +31,20 @@ _METADATA_SUFFIXES = (".dist-info", ".egg-info")
 
 def list_required_packages(manifest: CodeManifest) -> tuple[str, ...]:
     """In the client: return the packages that a function names, and those that they have imported."""
-    pending, found = manifest.packages - STATELESS_PACKAGES, set[str]()
-    while pending:
-        found.add(name := pending.pop())
-        spec_id = id(getattr(sys.modules.get(name), "__spec__", None))
-        pending |= _find_imported_packages(name, spec_id) - found
-    return tuple(sorted(found))
+    return _list_dependencies(manifest.library_modules, len(sys.modules), _get_spec_ids(manifest))
 
 
-@lru_cache(maxsize=1024)
-def _find_imported_packages(package_name: str, _spec_id: int) -> frozenset[str]:
-    """A reload changes _spec_id."""
-    names = {
-        str(value.__name__ if issubclass(type(value), ModuleType) else value.__module__)
-        for name, module in list(sys.modules.items())
-        if get_package_name(name) == package_name
-        for value in list(getattr(module, "__dict__", {}).values())
-        if type(value) is ModuleType or issubclass(type(value), FunctionType | type)
-    }
-    names = set(filter(is_installed_module, names))
-    # The globals show neither the import of a constant nor one inside a function.
-    for name in list_package_modules([package_name]):
-        if code := load_module_code(name):
-            names.update(find_imported_names(code, sys.modules[name].__package__))
-    packages = map(get_package_name, names)
-    return frozenset(packages) - STATELESS_PACKAGES - sys.stdlib_module_names
+def _get_spec_ids(manifest: CodeManifest) -> tuple[int, ...]:
+    """A reload changes the result."""
+    return tuple([id(getattr(sys.modules.get(name), "__spec__", None)) for name in manifest.library_modules])
+
+
+@lru_cache(maxsize=256)
+def _list_dependencies(
+    module_names: tuple[str, ...], _module_count: int, _spec_ids: object
+) -> tuple[str, ...]:
+    packages = set(map(get_package_name, module_names)) - sys.stdlib_module_names
+    return tuple(sorted(find_dependencies(packages, follows_platform=True)))
 
 
 class InstalledCode:
@@ -65,10 +54,12 @@ class InstalledCode:
         self._known_names = set(sys.modules)
         self._signatures: dict[str, object] = {}
         """By file."""
+        self._import_variables: dict[str, dict[bytes, bytes | None]] = {}
+        """By package, the client's variables when a task imported it."""
         self._digest_key: object = None
         self._digest: bytes | None = None
 
-    def record_imports(self) -> None:
+    def record_imports(self, settings: ClientSettings) -> None:
         """Call this after each import."""
         for name in sys.modules.keys() - self._known_names:
             package_name = get_package_name(name)
@@ -78,6 +69,8 @@ class InstalledCode:
                 self._known_names.add(name)
             elif is_installed_module(name):
                 self._known_names.add(name)
+                if is_inspected_module(name):
+                    self._import_variables.setdefault(package_name, settings.variables)
                 if type(module := sys.modules[name]) is ModuleType and (path := get_filename(module)):
                     self._signatures[path] = read_file_signature(path)
 
@@ -88,12 +81,24 @@ class InstalledCode:
     def has_changed(self) -> bool:
         return any(read_file_signature(path) != known for path, known in self._signatures.items())
 
+    def has_other_variables(self, packages: tuple[str, ...], settings: ClientSettings) -> bool:
+        """Return whether the import of one of packages may have read a variable that has changed."""
+        return any(
+            variables.get(name) != settings.variables.get(name)
+            for package_name in packages
+            if (variables := self._import_variables.get(package_name)) is not None
+            for name in settings.import_variables
+        )
+
     def compute_digest(self, packages: tuple[str, ...], launch: object) -> bytes | None:
         """Return a digest of the versions of all distributions, and of the files of packages.
 
         The disk is examined once for each value of launch. Return None if a package was imported from a
-        directory that only a task had added to sys.path.
+        directory that only a task had added to sys.path, or if it has imported one that is not in packages.
         """
+        imported = find_dependencies(filter(is_inspected_module, packages), follows_platform=False)
+        if any(name in sys.modules for name in imported.difference(packages)):
+            return None
         if self._digest_key != (packages, launch):
             files = [sorted(_iterate_package_files(name)) for name in packages]
             self._digest_key = (packages, launch)

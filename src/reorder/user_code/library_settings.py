@@ -75,6 +75,11 @@ LIBRARIES = {
         lambda module: dict.fromkeys(_LOCALE_CATEGORIES, "C"),
         lambda module, options: [module.setlocale(getattr(module, name), options[name]) for name in options],
     ),
+    "calendar": Library(
+        lambda module: {"firstweekday": module.firstweekday()},
+        lambda module: {"firstweekday": module.MONDAY},
+        lambda module, options: module.setfirstweekday(options["firstweekday"]),
+    ),
     "xarray.core.options": Library(
         lambda module: module.OPTIONS, _read_xarray_defaults, is_sent=lambda key: key != "chunk_manager"
     ),

@@ -1,6 +1,7 @@
 """Detects and undoes a user function's use of the state that belongs to the whole process."""
 
 import os
+import pickle
 import posix
 import random
 import sys
@@ -11,6 +12,8 @@ from types import ModuleType
 from typing import Any
 
 import numpy as np
+
+from reorder.user_code.package_scope import is_platform_module
 
 _ABSENT = object()
 
@@ -47,9 +50,16 @@ class ProcessState:
             time.tzset()
 
     def begin_task(self, assignable_modules: Iterable[str]) -> None:
-        """Call this after unpickling the function, which imports the modules that it refers to."""
+        """Call this after unpickling the function, which imports the modules that it refers to.
+
+        PackageState restores the modules of other packages than the platform's.
+        """
         self._has_used_entropy = False
-        namespaces = [vars(sys.modules[name]) for name in assignable_modules if name in sys.modules]
+        namespaces = [
+            vars(sys.modules[name])
+            for name in assignable_modules
+            if name in sys.modules and is_platform_module(name)
+        ]
         self._module_snapshots = [(namespace, dict(namespace)) for namespace in namespaces]
 
     def finish_task(self) -> bool:
@@ -64,6 +74,14 @@ class ProcessState:
         self.set_variables(dict(self._original_variables))
         self._original_variables.clear()
         return is_irreproducible
+
+    def has_drawn(self) -> bool:
+        """Return whether the running task has used a global generator."""
+        numpy_states = (np.random.get_state(), self._numpy_replica.get_state())
+        return (
+            random.getstate() != self._python_replica.getstate()
+            or len(set(map(pickle.dumps, numpy_states))) > 1
+        )
 
     def _restore_modules(self) -> bool:
         has_changed = False

@@ -16,6 +16,7 @@ from typing import NamedTuple
 
 INSTALLED_ATTRIBUTE = "__reorder_installed__"
 """A module that sets this to True is imported by the nodes, like an installed one."""
+ENVIRONMENT_NAMES = frozenset(["environ", "getenv"])
 PACKAGE_DIRECTORY = os.path.dirname(os.path.dirname(__file__)) + os.sep
 STANDARD_LIBRARY_DIRECTORY = sysconfig.get_path("stdlib") + os.sep
 

@@ -1,0 +1,169 @@
+"""Imports packages in a new interpreter on the client's host, and describes the state that they start with.
+
+Whatever differs from that in the client is the work of its program. See journal/package-state.md.
+"""
+
+import os
+import pickle
+import posix
+import subprocess
+import sys
+from collections import deque
+from collections.abc import Collection
+from contextlib import suppress
+from importlib import import_module
+from typing import Any, NamedTuple
+
+from reorder.user_code.object_graph import (
+    Members,
+    identify_keys,
+    identify_value,
+    is_buffer,
+    is_generator,
+    read_members,
+    read_module_members,
+)
+from reorder.user_code.package_scope import (
+    find_dependencies,
+    is_inspected_module,
+    list_imported_modules,
+    read_namespace,
+)
+from reorder.user_code.user_modules import get_package_name
+
+MAX_KEPT_STATES = 8
+_PROGRAM = (
+    "import pickle, sys; sys.path[:], *arguments = pickle.load(sys.stdin.buffer); "
+    f"from {__name__} import write_fresh_state; write_fresh_state(*arguments)"
+)
+
+Description = str | int
+"""The result of identify_value, or an index of FreshState.objects."""
+
+
+class FreshObject(NamedTuple):
+    text: str
+    """The result of identify_value."""
+    members: dict[Any, Description] | None
+    """By the results of identify_keys."""
+
+
+class FreshState(NamedTuple):
+    modules: dict[str, dict[Any, Description]]
+    objects: list[FreshObject]
+    import_variables: tuple[bytes, ...]
+    """The environment variables that the imports have read."""
+
+    def read_variables(self) -> list[bytes | None]:
+        return list(map(posix.environ.get, self.import_variables))
+
+
+class _KeptState(NamedTuple):
+    state: FreshState
+    first_names: list[str]
+    specs: dict[str, object]
+    """Of the client's modules. A reload replaces one."""
+    variables: list[bytes | None]
+
+
+_kept_states = deque[_KeptState](maxlen=MAX_KEPT_STATES)
+
+
+def _get_spec(module_name: str) -> object:
+    return read_namespace(sys.modules[module_name]).get("__spec__")
+
+
+def find_fresh_state(first_names: list[str], module_names: Collection[str]) -> FreshState:
+    """Return a state that covers module_names. Each executor imports at least first_names."""
+    for kept in _kept_states:
+        if (
+            kept.first_names == first_names
+            and kept.variables == kept.state.read_variables()
+            and all(name in kept.specs and kept.specs[name] is _get_spec(name) for name in module_names)
+        ):
+            return kept.state
+    packages = set(filter(is_inspected_module, map(get_package_name, module_names)))
+    imported_names = [name for name in list(sys.modules) if name in module_names]
+    other_names = list_imported_modules(filter(is_inspected_module, find_dependencies(packages, False)))
+    state = _import_in_new_process(first_names, imported_names, other_names)
+    specs = {name: _get_spec(name) for name in [*imported_names, *state.modules]}
+    _kept_states.appendleft(_KeptState(state, first_names, specs, state.read_variables()))
+    return state
+
+
+def _import_in_new_process(*arguments: list[str]) -> FreshState:
+    process = subprocess.run(
+        [sys.executable, *(["-B"] if sys.dont_write_bytecode else []), "-c", _PROGRAM],
+        input=pickle.dumps((sys.path, *arguments)),
+        capture_output=True,
+        check=False,
+    )
+    if process.returncode:
+        raise RuntimeError(
+            f"a new interpreter exited with status {process.returncode} when it imported {arguments[0]}, so "
+            "the program's changes to those packages are unknown: "
+            + process.stderr[-2000:].decode(errors="replace")
+        )
+    state: FreshState = pickle.loads(process.stdout)
+    return state
+
+
+class _Describer:
+    def __init__(self) -> None:
+        self.objects: list[FreshObject] = []
+        self._indices: dict[int, tuple[int, object]] = {}
+        self._pending: list[tuple[Members, dict[Any, Description]]] = []
+
+    def describe_module(self, module_name: str) -> dict[Any, Description]:
+        result: dict[Any, Description] = {}
+        self._pending.append((read_module_members(sys.modules[module_name]), result))
+        while self._pending:
+            members, descriptions = self._pending.pop()
+            descriptions.update(
+                zip(identify_keys(members), map(self._describe_value, members.values()), strict=True)
+            )
+        return result
+
+    def _describe_value(self, value: object) -> Description:
+        if id(value) in self._indices:
+            return self._indices[id(value)][0]
+        if (members := read_members(value)) is None and not (is_buffer(value) or is_generator(value)):
+            return identify_value(value)
+        self._indices[id(value)] = (len(self.objects), value)
+        self.objects.append(
+            item := FreshObject(identify_value(value, members is not None), None if members is None else {})
+        )
+        if members and item.members is not None:
+            self._pending.append((members, item.members))
+        return len(self.objects) - 1
+
+
+def write_fresh_state(first_names: list[str], imported_names: list[str], other_names: list[str]) -> None:
+    """In the new interpreter: write a FreshState to the standard output, and exit.
+
+    It describes imported_names, and those of other_names that get imported with them.
+    """
+    output = os.fdopen(os.dup(1), "wb")
+    os.dup2(2, 1)
+    modules, describer, variables = dict[str, Any](), _Describer(), set[bytes]()
+
+    class RecordingEnvironment(type(os.environ)):  # type: ignore[misc]
+        def __getitem__(self, name: str) -> Any:
+            if sys._getframe(1).f_code.co_name not in ("__iter__", "copy"):  # These read all.
+                variables.add(os.fsencode(name))
+            return super().__getitem__(name)
+
+    os.environ.__class__ = RecordingEnvironment
+    pending = {*imported_names, *other_names}
+    for names in [first_names, *zip(imported_names)]:
+        if names is first_names or names[0] in pending:
+            for name in names:
+                with suppress(Exception):  # A task that imports it gets the error.
+                    import_module(name)
+            # A module is described before a later import, which an executor might not repeat, can change it.
+            for name in [item for item in list(sys.modules) if item in pending]:
+                pending.remove(name)
+                modules[name] = describer.describe_module(name)
+    output.write(pickle.dumps(FreshState(modules, describer.objects, tuple(sorted(variables)))))
+    output.flush()
+    os._exit(0)  # An imported package may have started threads.

@@ -1,0 +1,422 @@
+"""Reads, identifies, watches and writes the objects that the globals of an installed module can reach.
+
+No function here calls a method that such an object defines, except to pickle it.
+"""
+
+import gc
+import io
+import pickle
+import sys
+from collections import Counter, deque
+from collections.abc import Callable, Iterator
+from contextlib import suppress
+from contextvars import ContextVar
+from enum import Enum
+from functools import lru_cache, partial
+from itertools import chain, islice
+from operator import is_
+from types import (
+    BuiltinFunctionType,
+    CellType,
+    FunctionType,
+    MappingProxyType,
+    MemberDescriptorType,
+    MethodType,
+    ModuleType,
+    NoneType,
+)
+from typing import Any, NamedTuple
+
+import numpy as np
+from xxhash import xxh3_128
+
+from reorder.user_code.package_scope import is_inspected_module, read_namespace
+from reorder.user_code.random_streams import GENERATOR_TYPES, is_global_generator
+from reorder.user_code.user_modules import get_package_name
+
+Key = str | tuple[Any]
+"""The name of an attribute, or a tuple of the key, index or element of an item."""
+Members = dict[Key, Any]
+
+SCALAR_TYPES = frozenset([NoneType, bool, int, float, complex, str, bytes])
+SEQUENCE_TYPES = (list, set, deque)
+"""Their contents are written as a whole."""
+CACHED_FUNCTION_TYPE = type(lru_cache(print))
+MAX_SEARCHED_OBJECTS = 100_000
+_MIN_ADDRESS = 1 << 40
+_WATCH_GROUP_SIZE = 128
+_WRAPPED_ATTRIBUTES: dict[type, tuple[str, ...]] = {
+    CellType: ("cell_contents",),
+    MethodType: ("__func__", "__self__"),
+    CACHED_FUNCTION_TYPE: ("__wrapped__",),
+    classmethod: ("__func__",),
+    partial: ("func", "args", "keywords"),
+    property: ("fget",),
+    staticmethod: ("__func__",),
+}
+IMMUTABLE_TYPES = (tuple, frozenset, MappingProxyType, *_WRAPPED_ATTRIBUTES.keys() - {CellType})
+_STANDARD_RECORD_MODULES = frozenset(["_thread", "argparse", "collections", "configparser", "types"])
+_HANDLE_MODULES = ("dask.", "distributed.", "llvmlite.", "matplotlib.", "numba.", "xarray.backends.")
+"""The pickles of their objects hold random identifiers or the history of a process."""
+_DATA_PACKAGES = frozenset(["_contextvars", "array", "numpy", "pandas", "scipy", "xarray"])
+_INTERPRETER_ATTRIBUTES = frozenset(
+    """__abstractmethods__ __all__ __annotate__ __annotate_func__ __annotations__ __annotations_cache__
+    __builtins__ __cached__ __dataclass_fields__ __dataclass_params__ __dict__ __doc__ __file__ __loader__
+    __orig_bases__ __parameters__ __path__ __signature__ __slotnames__ __spec__ __warningregistry__
+    __weakref__ _abc_impl""".split()  # noqa: SIM905
+)
+
+
+class Marker(Enum):
+    ABSENT = 0
+
+
+def is_generator(value: object) -> bool:
+    types = (np.random.Generator, *GENERATOR_TYPES)
+    return issubclass(type(value), types) and not is_global_generator(value)
+
+
+def is_code(value: object) -> bool:
+    return issubclass(type(value), FunctionType | type | ModuleType)
+
+
+def has_generator(value: object) -> bool:
+    """Return whether value holds a random generator, other than through a module or a class."""
+    pending, seen_ids = deque([value]), set[int]()
+    while pending and len(seen_ids) < MAX_SEARCHED_OBJECTS:
+        if type(item := pending.popleft()) in SCALAR_TYPES or id(item) in seen_ids:
+            continue
+        seen_ids.add(id(item))
+        if is_generator(item):
+            return True
+        if type(item) is FunctionType:
+            pending += item.__closure__ or ()
+        elif not (is_code(item) or is_global_generator(item) or _is_interpreter_container(item)):
+            pending += gc.get_referents(item)
+    return False
+
+
+def _is_interpreter_container(value: object) -> bool:
+    if type(value) is dict:
+        return value is sys.modules or ("__spec__" in value and "__name__" in value)
+    return value is sys.path or value is sys.argv or value is sys.meta_path
+
+
+def _list_slots(value_type: Any) -> tuple[Any, ...] | None:
+    """Return the descriptors of an instance's slots, or None if its attributes are not inspected."""
+    module_name = str(value_type.__module__)
+    if not (is_inspected_module(module_name) or module_name in _STANDARD_RECORD_MODULES):
+        return None
+    if issubclass(value_type, (Enum, np.ndarray, int, float, str, bytes, *GENERATOR_TYPES)):
+        return None
+    slots = tuple(
+        item
+        for base in value_type.__mro__
+        if "__slots__" in vars(base)
+        for item in vars(base).values()
+        if type(item) is MemberDescriptorType
+    )
+    has_attributes = value_type.__dictoffset__ or value_type.__name__ == "_local"
+    return slots if slots or has_attributes else None
+
+
+_get_slots: Callable[[type], tuple[Any, ...] | None] = lru_cache(maxsize=16384)(_list_slots)
+
+
+def get_attribute_dictionary(value: Any) -> Any:
+    if issubclass(type(value), type):
+        return gc.get_referents(type.__dict__["__dict__"].__get__(value))[0]
+    bases: tuple[Any, ...] = type(value).__mro__
+    for base in bases:
+        if base.__module__ in ("builtins", "_thread") and "__getattribute__" in vars(base):
+            with suppress(AttributeError, TypeError):
+                if type(attributes := base.__getattribute__(value, "__dict__")) is dict:
+                    return attributes
+            break
+    return {}
+
+
+def read_module_members(module: ModuleType) -> Members:
+    """A submodule becomes an attribute of its package in each process that imports it."""
+    namespace = read_namespace(module)
+    return {
+        name: value
+        for name, value in list(namespace.items())
+        if name not in _INTERPRETER_ATTRIBUTES
+        and value is not sys.modules.get(f"{namespace.get('__name__')}.{name}", Marker.ABSENT)
+    }
+
+
+def read_members(value: Any) -> Members | None:
+    """Return the attributes and items of value, or None if it is only identified as a whole."""
+    if (value_type := type(value)) in SCALAR_TYPES or issubclass(value_type, ModuleType):
+        return None
+    if value_type is FunctionType:
+        return _read_function_members(value)
+    if value_type in _WRAPPED_ATTRIBUTES:
+        with suppress(ValueError, AttributeError):  # A cell is empty.
+            return {name: getattr(value, name) for name in _WRAPPED_ATTRIBUTES[value_type]}
+        return {}
+    if issubclass(value_type, type):
+        is_inspected = is_inspected_module(value.__module__) and not issubclass(value, Enum)
+        return _read_attributes(value) if is_inspected else None
+    if _is_interpreter_container(value):
+        return None
+    members = _read_items(value)
+    if (slots := _get_slots(value_type)) is not None:
+        members = (members or {}) | _read_attributes(value)
+        for slot in slots:
+            with suppress(AttributeError):
+                members[slot.__name__] = slot.__get__(value)
+    return members
+
+
+def _read_function_members(function: FunctionType) -> Members | None:
+    members: Members = {
+        name: item
+        for name in ("__defaults__", "__kwdefaults__", "__closure__", "__dict__")
+        if (item := getattr(function, name))
+    }
+    return members if members and is_inspected_module(function.__module__) else None
+
+
+def _read_attributes(value: object) -> Members:
+    attributes = list(get_attribute_dictionary(value).items())
+    return {name: item for name, item in attributes if name not in _INTERPRETER_ATTRIBUTES}
+
+
+def _read_items(value: Any) -> Members | None:
+    if issubclass(value_type := type(value), dict):
+        return {(key,): item for key, item in list(dict.items(value))}
+    if value_type is MappingProxyType:
+        return {"mapping": gc.get_referents(value)[0]}
+    for base in (list, tuple, deque):
+        if issubclass(value_type, base):
+            return {(index,): item for index, item in enumerate(list(base.__iter__(value)))}
+    if value_type in (set, frozenset):
+        return dict.fromkeys(zip(list(value)))
+    return None
+
+
+def read_any_members(owner: Any) -> Members:
+    is_module = issubclass(type(owner), ModuleType)
+    return read_module_members(owner) if is_module else read_members(owner) or {}
+
+
+def write_member(owner: Any, key: Key, value: Any) -> None:
+    """Bypass the __setattr__ of an instance, which may be frozen or may have effects."""
+    if isinstance(key, tuple):
+        base: Any = next(
+            item for item in type(owner).__mro__ if item.__module__ in ("builtins", "collections")
+        )
+        base.pop(owner, key[0], None) if value is Marker.ABSENT else base.__setitem__(owner, key[0], value)
+    elif issubclass(type(owner), type):
+        type.__delattr__(owner, key) if value is Marker.ABSENT else type.__setattr__(owner, key, value)
+    elif type(owner) is FunctionType:
+        setattr(owner, key, value if value is not Marker.ABSENT else {} if key == "__dict__" else None)
+    elif type(owner) is CellType or any(slot.__name__ == key for slot in _get_slots(type(owner)) or ()):
+        object.__delattr__(owner, key) if value is Marker.ABSENT else object.__setattr__(owner, key, value)
+    elif value is Marker.ABSENT:
+        get_attribute_dictionary(owner).pop(key, None)
+    else:
+        get_attribute_dictionary(owner)[key] = value
+
+
+def list_contents(owner: object, members: Members) -> list[Any]:
+    """Return the argument of write_contents that gives owner the items of members."""
+    return [key[0] if type(owner) is set else item for key, item in members.items() if type(key) is tuple]
+
+
+def write_contents(owner: Any, contents: list[Any]) -> None:
+    base: Any = next(item for item in SEQUENCE_TYPES if issubclass(type(owner), item))
+    base.clear(owner)
+    (base.update if base is set else base.extend)(owner, contents)
+
+
+class _DigestPickler(pickle.Pickler):
+    def persistent_id(self, value: Any) -> str | None:
+        if is_global_generator(value):
+            return "generator"
+        if type(value) in (set, frozenset):
+            return _identify_key(frozenset(value))
+        return identify_value(value) if is_code(value) else None
+
+
+def _compute_digest(value: object) -> str:
+    """Return an empty string for a value that cannot be pickled."""
+    hasher = xxh3_128()
+    if type(value) is np.ndarray and not value.dtype.hasobject:
+        hasher.update(f"{value.dtype.str}{value.dtype.names}{value.shape}".encode())
+        hasher.update(np.ascontiguousarray(value).reshape(-1).view(np.uint8).data if value.nbytes else b"")
+        return hasher.hexdigest()
+    try:
+        item = value.get(None) if type(value) is ContextVar else value
+        _DigestPickler(buffer := io.BytesIO(), protocol=5).dump(item)
+    except Exception:
+        return ""
+    hasher.update(buffer.getbuffer())
+    return hasher.hexdigest()
+
+
+def identify_value(value: Any, has_members: bool = False) -> str:
+    """Return a text that is equal for equal values in different processes, apart from their members."""
+    value_type = type(value)
+    if value_type in SCALAR_TYPES:
+        return hex(value) if value_type is int else repr(value)
+    if value_type is FunctionType:
+        return f"{value.__module__}:{value.__qualname__}:{value.__code__.co_qualname}"
+    if issubclass(value_type, type):
+        return f"{value.__module__}:{value.__qualname__}"
+    if issubclass(value_type, ModuleType):
+        return f"{read_namespace(value).get('__name__')}:"
+    type_name = identify_value(value_type)
+    if has_members or _is_interpreter_container(value) or is_generator(value):
+        return type_name
+    if value_type is BuiltinFunctionType or type_name.startswith(_HANDLE_MODULES):
+        return f"{type_name}({getattr(value, '__name__', '')})"
+    return f"{type_name}({_compute_digest(value)})"
+
+
+def identify_keys(members: Members) -> Iterator[Any]:
+    """Yield an identifier for each key. Addresses, and objects with equal texts, are numbered."""
+    counts = Counter[str]()
+    for key in members:
+        if type(key) is str:
+            yield key
+        else:
+            counts[text := _identify_key(key[0])] += 1
+            yield text, counts[text]
+
+
+def _identify_key(key: Any) -> str:
+    if type(key) is int and abs(key) >= _MIN_ADDRESS:
+        return "address"
+    if type(key) in (tuple, frozenset):
+        return repr((sorted if type(key) is frozenset else list)(map(_identify_key, key)))
+    return identify_value(key, has_members=not is_code(key) and read_members(key) is not None)
+
+
+def is_buffer(value: object) -> bool:
+    """Return whether value is data without members that can change in place, such as an array."""
+    value_type = type(value)
+    is_data = get_package_name(str(value_type.__module__)) in _DATA_PACKAGES and not callable(value)
+    is_constant = issubclass(value_type, (np.generic, np.dtype, np.random.Generator, *GENERATOR_TYPES))
+    is_file = issubclass(value_type, np.memmap)
+    is_constant |= str(value_type.__module__).startswith(_HANDLE_MODULES)
+    return (is_data or issubclass(value_type, bytearray | np.ndarray)) and not (is_constant or is_file)
+
+
+class _Group(NamedTuple):
+    entries: list[tuple[Any, list[Any], list[Any], list[Any]]]
+    """Each has a label, the arguments of _list_references, and its result."""
+    holders: list[Any]
+    dictionaries: list[Any]
+    references: list[Any]
+
+
+def _list_references(holders: list[Any], dictionaries: list[Any]) -> list[Any]:
+    """The garbage collector leaves out the keys of a dictionary if they are strings."""
+    references = gc.get_referents(*holders)
+    references += chain.from_iterable(map(dict.keys, dictionaries))
+    return references
+
+
+def _is_identical(first: list[Any], second: list[Any]) -> bool:
+    return len(first) == len(second) and all(map(is_, first, second))
+
+
+class ChangeDetector:
+    """Finds the objects whose members were added, removed or replaced, without a Python call for each."""
+
+    def __init__(self) -> None:
+        self._groups: list[_Group] = []
+        self._pending: list[tuple[Any, list[Any], list[Any], list[Any]]] = []
+        self._digests: list[list[Any]] = []
+
+    def watch_object(self, owner: object, has_members: bool, label: object) -> None:
+        if not has_members:
+            self._digests.append([label, owner, _compute_digest(owner)])
+            return
+        if issubclass(owner_type := type(owner), ModuleType | type):
+            holders = [get_attribute_dictionary(owner)]
+        elif _get_slots(owner_type) is not None and owner_type is not FunctionType:
+            holders = [owner, get_attribute_dictionary(owner)]
+        elif issubclass(owner_type, IMMUTABLE_TYPES):
+            return
+        else:
+            holders = [owner]
+        dictionaries = [owner] if issubclass(owner_type, dict) else []
+        self._pending.append((label, holders, dictionaries, _list_references(holders, dictionaries)))
+
+    def take_changes(self) -> list[Any]:
+        """Return the labels of the objects that have changed since the last call."""
+        if self._pending:
+            entries, self._pending = iter(self._pending), []
+            while batch := list(islice(entries, _WATCH_GROUP_SIZE)):
+                holders, dictionaries = ([item for entry in batch for item in entry[i]] for i in (1, 2))
+                self._groups.append(_Group(batch, holders, dictionaries, [Marker.ABSENT]))
+        labels = []
+        for group in self._groups:
+            references = _list_references(group.holders, group.dictionaries)
+            if not _is_identical(references, group.references):
+                group.references[:] = references
+                for label, holders, dictionaries, old in group.entries:
+                    if not _is_identical(new := _list_references(holders, dictionaries), old):
+                        old[:] = new
+                        labels.append(label)
+        for entry in self._digests:
+            if (digest := _compute_digest(entry[1])) != entry[2]:
+                entry[2] = digest
+                labels.append(entry[0])
+        return labels
+
+
+class Site(NamedTuple):
+    """Where an object is, as far as the code that writes it could tell."""
+
+    module_name: str
+    global_name: str
+    name: str
+    """Of the last attribute on the way to the object."""
+    packages: frozenset[str]
+    """Of the module, and of the classes on the way."""
+
+    def enter_member(self, owner: object, key: Key) -> "Site":
+        if type(key) is not str:
+            return self
+        if issubclass(owner_type := type(owner), ModuleType):
+            return Site(self.module_name, key, key, self.packages)
+        if owner_type is FunctionType or owner_type in _WRAPPED_ATTRIBUTES:
+            return self
+        packages = _add_packages(self.packages, owner if issubclass(owner_type, type) else owner_type)
+        return Site(self.module_name, self.global_name, key, packages)
+
+
+@lru_cache(maxsize=16384)
+def _add_packages(packages: frozenset[str], class_object: type) -> frozenset[str]:
+    names = (str(base.__module__) for base in class_object.__mro__)
+    return packages.union(get_package_name(name) for name in names if is_inspected_module(name))
+
+
+def make_module_site(module_name: str) -> Site:
+    return Site(module_name, "", "", frozenset([get_package_name(module_name)]))
+
+
+def iterate_objects(
+    value: object, site: Site, seen: dict[int, object]
+) -> Iterator[tuple[Any, Members | None, Site]]:
+    """Yield value and what it reaches, if not in seen: each object with members, and each buffer."""
+    pending = [(value, site)]
+    while pending:
+        item, site = pending.pop()
+        if id(item) in seen:
+            continue
+        members = read_members(item)
+        if members is not None or is_buffer(item):
+            seen[id(item)] = item
+            yield item, members, site
+            pending += [
+                (member, site.enter_member(item, key))
+                for key, member in (members or {}).items()
+                if type(member) not in SCALAR_TYPES
+            ]

@@ -1,0 +1,116 @@
+"""In the client: finds how the globals of installed packages differ from those of a fresh import."""
+
+import sys
+from typing import Any, NamedTuple
+
+from reorder.user_code.fresh_import import Description, FreshState
+from reorder.user_code.object_graph import (
+    IMMUTABLE_TYPES,
+    SEQUENCE_TYPES,
+    Key,
+    Marker,
+    Members,
+    Site,
+    identify_keys,
+    identify_value,
+    is_generator,
+    list_contents,
+    make_module_site,
+    read_members,
+    read_module_members,
+)
+from reorder.user_code.reachability import ReachableState
+
+MAX_DEPTH = 100
+"""A deeper object is sent as a whole."""
+
+Path = tuple[Key, ...]
+"""The name of a module, followed by the keys of members."""
+
+
+class RemovedKey(NamedTuple):
+    identifier: tuple[str, int]
+    """As in identify_keys."""
+
+
+class Change(NamedTuple):
+    owner_path: Path
+    key: Key | RemovedKey | None
+    """None if value is the whole contents of a list or set."""
+    value: Any
+    site: Site
+    """Of value."""
+    fresh_text: str | None = None
+    """The result of identify_value in the fresh import, if that has the member."""
+
+    @property
+    def was_empty(self) -> bool:
+        return self.fresh_text in (None, "None", "False")
+
+
+class PackageComparison:
+    def __init__(self, fresh: FreshState, reachable: ReachableState) -> None:
+        self.changes: list[Change] = []
+        self.counterparts: dict[int, tuple[Path, Any]] = {}
+        """By index in fresh.objects: the path of an executor's object, and the client's equivalent."""
+        self._fresh = fresh
+        for name, descriptions in fresh.modules.items():
+            if name in reachable.globals:
+                module, names = sys.modules[name], reachable.globals[name]
+                members = read_module_members(module)
+                deleted_names = (descriptions.keys() & reachable.names).difference(members)
+                self._compare_members(
+                    (name,),
+                    module,
+                    {key: value for key, value in members.items() if key in names},
+                    {key: item for key, item in descriptions.items() if key in names or key in deleted_names},
+                    make_module_site(name),
+                )
+
+    def _compare_members(
+        self, path: Path, owner: object, members: Members, fresh: dict[Any, Description], site: Site
+    ) -> bool:
+        """Record the changes of owner's members. Return False if only another owner can hold them."""
+        identifiers = dict(zip(identify_keys(members), members, strict=True))
+        changes = []
+        for identifier, key in identifiers.items():
+            value, description = members[key], fresh.get(identifier)
+            if type(description) is str and identify_value(value) == description:
+                continue
+            member_site = site.enter_member(owner, key)
+            if not isinstance(description, int):
+                changes.append(Change(path, key, value, member_site, description))
+            elif not self._match_object((*path, key), value, description, member_site):
+                changes.append(Change(path, key, value, member_site, self._fresh.objects[description].text))
+        for identifier in [item for item in fresh if item not in identifiers]:
+            removed = identifier if type(identifier) is str else RemovedKey(identifier)
+            changes.append(Change(path, removed, Marker.ABSENT, site.enter_member(owner, identifier), ""))
+        if changes and (issubclass(type(owner), IMMUTABLE_TYPES) or changes[0].key == "__closure__"):
+            return False
+        if issubclass(type(owner), SEQUENCE_TYPES) and any(type(item.key) is not str for item in changes):
+            changes = [item for item in changes if type(item.key) is str]
+            changes.append(Change(path, None, list_contents(owner, members), site, "" if fresh else None))
+        self.changes += changes
+        return True
+
+    def _match_object(self, path: Path, value: Any, index: int, site: Site) -> bool:
+        """Return whether an executor's own object can stand for value, once its members are assigned."""
+        if index in self.counterparts:
+            return self.counterparts[index][1] is value
+        members, (text, descriptions) = read_members(value), self._fresh.objects[index]
+        # Each executor's copy of a generator would draw the same numbers.
+        if is_generator(value) or len(path) > MAX_DEPTH or identify_value(value, members is not None) != text:
+            return False
+        if type(value) not in (
+            tuple,
+            frozenset,
+        ):  # Whether equal ones are one object depends on the compiler.
+            self.counterparts[index] = (path, value)
+        change_count, counterpart_count = len(self.changes), len(self.counterparts)
+        if descriptions is None or self._compare_members(path, value, members or {}, descriptions, site):
+            return True
+        del self.changes[change_count:]
+        while len(self.counterparts) > counterpart_count:
+            self.counterparts.popitem()
+        self.counterparts.pop(index, None)
+        return False
