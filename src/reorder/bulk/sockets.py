@@ -11,11 +11,18 @@ from contextlib import suppress
 
 UNSENT_BYTES = 1 << 20
 """A send waits at this backlog in the kernel."""
+LOSSY_BUFFER_BYTES = 416 << 10
+"""The send buffer of a connection that overflows a queue of a local network. See journal/packet-loss.md."""
+MAX_LOSS_FRACTION = 0.005
+MAX_LOCAL_ROUND_TRIP_SECONDS = 0.01
+"""A longer path needs more bytes in flight than LOSSY_BUFFER_BYTES."""
 
 _TCP_NOTSENT_LOWAT = 25
 """The socket module of conda's Python lacks this constant."""
 _DELIVERY_RATE = struct.Struct("160xQ")
 """The field tcpi_delivery_rate of struct tcp_info."""
+_LOSS_STATISTICS = struct.Struct("100xI32xI8xI")
+"""tcpi_total_retrans, tcpi_segs_out, and tcpi_min_rtt in microseconds."""
 
 
 class DataSocket:
@@ -46,6 +53,7 @@ class DataSocket:
                 byte_count -= len(buffers.pop(0))
             if buffers:
                 buffers[0] = buffers[0][byte_count:]
+                self._limit_buffer_after_losses()
                 is_ready = await self._wait_for_socket(self._loop.add_writer, self._loop.remove_writer)
 
     async def receive_exactly(self, view: memoryview) -> None:
@@ -69,6 +77,19 @@ class DataSocket:
         statistics = self._socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _DELIVERY_RATE.size)
         rate: int = _DELIVERY_RATE.unpack(statistics.ljust(_DELIVERY_RATE.size, b"\0"))[0]
         return rate
+
+    def _limit_buffer_after_losses(self) -> None:
+        """Some congestion controls ignore losses, and a loss at the end of a transfer costs a timeout."""
+        statistics = self._socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _LOSS_STATISTICS.size)
+        lost_count, sent_count, round_trip_microseconds = _LOSS_STATISTICS.unpack(
+            statistics.ljust(_LOSS_STATISTICS.size, b"\0")
+        )
+        if (
+            lost_count > MAX_LOSS_FRACTION * sent_count
+            and round_trip_microseconds < 1e6 * MAX_LOCAL_ROUND_TRIP_SECONDS
+        ):
+            # The kernel doubles the value.
+            self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, LOSSY_BUFFER_BYTES // 2)
 
     def _check_timeout(self, is_ready: bool) -> None:
         if not is_ready:
