@@ -119,6 +119,7 @@ def main(
         counts = {
             "epoch_count": after.epoch - before.epoch,
             "eviction_count": after.eviction_count - before.eviction_count,
+            "retried_transfer_count": client.get_stats().get("transfers_retried", 0),
             "relayed_direction_count": routed.count_relayed_directions(),
         }
     for name, values in durations.items():

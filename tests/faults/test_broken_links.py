@@ -39,6 +39,12 @@ def test_broken_links_cost_no_epoch(arguments):
 
 
 @LONG
+def test_node_that_no_large_packet_reaches_is_evicted_after_one_timeout():
+    report = run_scenario("--links 0-1,2-1,3-1,driver-1,coordinators-1 --kind large-one-way")
+    assert (report["eviction_count"], report["retried_transfer_count"]) == (1, 0)
+
+
+@LONG
 def test_node_reaches_the_coordinators_through_another_node():
     report = run_scenario("--links 1-coordinators --seconds 8")
     assert report["relayed_direction_count"] > 0

@@ -14,6 +14,8 @@ FAILURE_PROBABILITIES = (0, 0, 0.01, 0.05)
 PAUSE_PROBABILITY = 0.01
 """A read of a faulty transfer process is delayed by up to MAX_PAUSE_SECONDS."""
 MAX_PAUSE_SECONDS = 0.5
+PART_COUNT = 4
+"""A read that fails can have finished some of its parts."""
 
 
 class SimulatedBulk:
@@ -22,6 +24,7 @@ class SimulatedBulk:
         self.arrays = []
         self.open_reads = {}
         """Whether each has been cancelled."""
+        self.resumed_count = 0
         self._cluster = cluster
         self._scheduler = cluster.scheduler
         self._random = cluster.scheduler.random
@@ -32,7 +35,11 @@ class SimulatedBulk:
 
     def start_read(self, read):
         self.open_reads[read] = False
+        self.resumed_count += bool(read.finished_offsets)
+        self._write_parts(read, self._read_source(self._find_owner(read), read.source), 0.6)
         delay = 2 * self._cluster.network.draw_delay()
+        if self._cluster.max_read_seconds:
+            delay += self._random.uniform(0, self._cluster.max_read_seconds)
         if self.failure_probability and self._random.random() < PAUSE_PROBABILITY:
             delay += self._random.uniform(0, MAX_PAUSE_SECONDS)
         self._scheduler.call_later(delay, self._run_read, read, self._scheduler.now + delay + LINK_TIMEOUT)
@@ -47,8 +54,7 @@ class SimulatedBulk:
             self.open_reads[read] = True
 
     def _run_read(self, read, deadline):
-        process, storage = self.process, self._cluster.storage
-        owner = storage.array_owners.get(read.access_key) or storage.stores[int(read.access_key)]
+        process, owner = self.process, self._find_owner(read)
         if not process.is_alive:
             return
         is_silent = owner.process.is_paused or owner.process.is_silent
@@ -63,13 +69,28 @@ class SimulatedBulk:
             error = TimeoutError()
         elif self._random.random() >= self.failure_probability:
             data = self._read_source(owner, read.source)
+        if data is None or (self.open_reads[read] and self._random.random() < 0.5):
+            error = error or ConnectionError()
+        self._write_parts(read, data, 0.7 if error else 1)
+        process.call_later(self._cluster.network.draw_delay(), self._end_read, read, error)
+
+    def _find_owner(self, read):
+        storage = self._cluster.storage
+        return storage.array_owners.get(read.access_key) or storage.stores[int(read.access_key)]
+
+    def _write_parts(self, read, data, probability):
+        """Finish each remaining part with probability, and leave poison in the others."""
         target = read.target
         if isinstance(target, Location):
             target = memoryview(self._store.slots[target.offset])
-        target[:] = data or POISON * len(target)
-        if data is None or (self.open_reads[read] and self._random.random() < 0.5):
-            error = error or ConnectionError()
-        process.call_later(self._cluster.network.draw_delay(), self._end_read, read, error)
+        part_bytes = -(-len(target) // PART_COUNT)
+        for offset in sorted({*range(0, len(target), part_bytes)} - read.finished_offsets):
+            part = target[offset : offset + part_bytes]
+            if data is None or self._random.random() >= probability:
+                part[:] = POISON * len(part)
+            else:
+                part[:] = data[offset : offset + part_bytes]
+                read.finished_offsets.add(offset)
 
     def _read_source(self, owner, source):
         if not owner.process.is_alive:

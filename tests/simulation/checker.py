@@ -49,6 +49,7 @@ class _PendingError(NamedTuple):
 class CheckedProgram:
     def __init__(self, seed, scenario, stdout, trace):
         self.cluster = SimulatedCluster(seed, mean_task_time=scenario.mean_task_time)
+        self.cluster.max_read_seconds = scenario.max_read_seconds
         self.statistics = Counter()
         profile = self._profile = scenario.profile
         self._stdout = stdout

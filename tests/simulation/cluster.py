@@ -49,6 +49,8 @@ class SimulatedCluster:
         self.mean_task_time = mean_task_time or random.choice([0.00005, 0.0005, 0.0005, 0.003, 0.02])
         self.mean_disk_time = random.choice([0.0002, 0.002, 0.02])
         self.write_behind_probability = random.choice([0, 0.3, 1])
+        self.max_read_seconds = 0.0
+        """A bulk read takes up to this much longer than its messages."""
         self.on_task = None
         """Called with the kernels.TaskState of each task that has run."""
         self.returned_steps = set()

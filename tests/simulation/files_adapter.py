@@ -1,22 +1,44 @@
 """The simulator's only access to the internals of file-backed arrays and writers."""
 
+from contextlib import contextmanager
+from unittest.mock import patch
+
 import numpy as np
 
 from reorder.array.core.chunking import normalize_chunks
 from reorder.array.core.lowering import create_array
+from reorder.driver.frontend.front_end import FrontEnd
 from reorder.driver.frontend.session import get_session
 from reorder.files.dependents import materialize_dependents
+from reorder.primitives import shared_reads
 from reorder.primitives.expressions import Source
 from reorder.primitives.payload import pack_importable
 from reorder.protocol.version import encode_dtype
 
 
-def open_source(source, chunks):
+def open_source(source, chunks, file_chunks=None):
     """Do for a source_files.SimulatedSource what from_zarr does for a store."""
     shape, dtype = (source.size, source.size), np.dtype(np.int64)
     with get_session().begin_launch("from_zarr") as launch:
-        expression = Source(shape, encode_dtype(dtype), pack_importable(source), is_verified=True)
+        grid = file_chunks and normalize_chunks(file_chunks, shape, dtype)
+        expression = Source(shape, encode_dtype(dtype), pack_importable(source), grid, is_verified=True)
         return create_array(launch, expression, normalize_chunks(chunks, shape, dtype))
+
+
+def open_columns(source):
+    """Return an array whose tiles are columns, over file chunks that are rows."""
+    return open_source(source, (-1, 1), file_chunks=(1, -1))
+
+
+@contextmanager
+def limit_buffers(buffer_bytes):
+    """A launch that reads open_columns runs in passes."""
+    with (
+        patch.object(FrontEnd, "get_buffer_bytes", return_value=buffer_bytes),
+        patch.object(shared_reads, "MAX_READ_AMPLIFICATION", 1.0),
+        patch.object(get_session().waiter, "wait_for_level"),  # The step must not be a sync point.
+    ):
+        yield
 
 
 def prepare_overwrite(session, path):

@@ -135,6 +135,20 @@ class OperationFactory:
             opened_sources=frozenset([source]),
         )
 
+    def make_columns(self):
+        operation = self.make_source()
+        (source,) = operation.opened_sources
+        return operation._replace(run=lambda x, y: files_adapter.open_columns(source))
+
+    def make_passes(self):
+        def run_in_passes(x, y):
+            with files_adapter.limit_buffers(x.nbytes * 2 // divisor):
+                return operation.run(x, y)
+
+        divisor = self._random.choice([3, 4, 6])
+        operation = self._random.choice([self._transform_tiles] * 3 + [self.make_failure])()
+        return operation._replace(run=run_in_passes)
+
     def make_upload(self, chunks=None):
         values = np.arange(self._size**2).reshape(self._size, -1) * (self._step.index + 1) + self._step.seed
         chunks = chunks or self._draw_chunks()
@@ -324,6 +338,8 @@ OPERATION_WEIGHTS = {
     "hidden_noise": 1,
     "damage": 0,
     "repair": 0,
+    "columns": 0,
+    "passes": 0,
     "check": 0,
     "effect": 1,
     "view": 1,
@@ -381,11 +397,13 @@ class Statement:
     def __init__(self, step, variables, size, is_doomed, values=None):
         """values has the model value of each register, except in a prediction."""
         random = Random(-step.seed)
-        kind = step.kind if variables or step.kind == "source" else "upload"
+        kind = step.kind if variables or step.kind in ("source", "columns") else "upload"
         names = sorted(variables) or [None]
         first_name, second_name = random.choices(names, k=2)
         self.target = first_name if kind == "drop" else random.randrange(VARIABLE_COUNT)
-        if kind in RETRY_KINDS:
+        if kind == "columns":
+            self.target = 0
+        if kind in (*RETRY_KINDS, "passes"):
             first_name, self.target = names[0], VARIABLE_COUNT - 1
         elif step.is_iteration and variables:
             first_name = self.target = names[0]
@@ -397,7 +415,7 @@ class Statement:
             first_values = first and values and first.select(values[first.key])
             factory = OperationFactory(step, Random(step.seed), size, first, first_values, is_doomed)
             self.operation = getattr(factory, f"make_{kind}")()
-        has_operand = kind not in ("upload", "small_tiles", "source", "drop", "view")
+        has_operand = kind not in ("upload", "small_tiles", "source", "columns", "drop", "view")
         operand_count = 2 if kind in _BINARY_KINDS else int(has_operand)
         self.operand_keys = [variable.key for variable in (self.first, self.second)[:operand_count]]
 

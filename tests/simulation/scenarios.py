@@ -18,6 +18,7 @@ class Scenario(NamedTuple):
     mean_task_time: float | None = None
     constants: tuple = ()
     """(module, name, value) triples."""
+    max_read_seconds: float = 0.0
 
 
 MIXED_SCENARIOS = tuple(
@@ -55,6 +56,19 @@ SCENARIOS = {
         ("replace_node", "restart_node"),
         (*_RARE_COMMITS, ("mode", "deferred"), ("max_window_launches", 4096), ("min_block_elements", 1)),
         mean_task_time=0.005,
+    ),
+    "passes": Scenario(
+        Profile.SINGLE,
+        (*["columns", "passes", "passes"] * 3, "chain", "stencil", "cancel", "read"),
+        ("restart_node", "replace_node", "add_node", "drain_nodes", "stagger_epoch"),
+        (("min_block_elements", 1),),
+        mean_task_time=0.05,
+    ),
+    "interrupted_copies": Scenario(
+        Profile.CRASHES,
+        ("map", "chain", "hidden_noise", "fill", "sync", "sync", "save", "read"),
+        ("restart_node", "add_node", "stagger_epoch"),
+        max_read_seconds=0.5,
     ),
     "evicted_nodes": Scenario(
         Profile.TRANSIENT,

@@ -197,6 +197,24 @@ def test_backups_copy_the_surviving_blocks_while_the_replay_runs(monkeypatch):
     front_end_adapter.abandon_session(run.session)
 
 
+def test_second_copies_resume_after_an_epoch(monkeypatch):
+    for replacement in (
+        *driver_adapter.get_replay_constants("restricted"),
+        *node_adapter.BULK_READ_CONSTANTS,
+    ):
+        monkeypatch.setattr(*replacement)
+    run = JobRun(0)
+    array = ro.map_blocks(kernels.transform_tile, ro.asarray(VALUES, chunks=(1, -1)), step=1, dtype=np.int64)
+    array[0, 0].compute()
+    run.cluster.max_read_seconds = 1.0
+    run.cluster.scheduler.call_later(0.1, start_epoch, run)
+    run.session.sync()
+    assert sum(node.bulk.resumed_count for node in run.cluster.nodes.values()) > 0
+    run.kill_node("node-2")
+    np.testing.assert_array_equal(array, 3 * VALUES + 1)
+    front_end_adapter.abandon_session(run.session)
+
+
 def test_failed_allocation_falls_back_to_the_full_replay():
     statistics = run_job(0, kill_node_and_fill_memory, "restricted").statistics
     assert (statistics["replays_restricted"], statistics["replays_full"]) == (0, 1)

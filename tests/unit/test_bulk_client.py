@@ -21,13 +21,14 @@ class ScriptedClient:
         endpoint = Mock(**{"router.open_route": open_route})
         self.client = BulkClient(endpoint, self.workers, 1, Mock(), Mock())
 
-    async def start_read(self, name, chunk_count, priority):
+    async def start_read(self, name, chunk_count, priority, finished_offsets=()):
         nbytes = chunk_count * CHUNK_BYTES
         location = Location(name, 0, nbytes, 0)
         source = LeasedRegion(1, location, (nbytes,), 1, ((0, nbytes),))
         read = BulkRead(
             "a:1", b"key", source, location, lambda error: self.results.update({name: error}), priority
         )
+        read.finished_offsets.update(finished_offsets)
         self.client.start_read(read)
         await self.run_callbacks()
         return read
@@ -56,6 +57,28 @@ def test_background_read_keeps_to_the_credit_and_yields_to_a_later_read():
             await script.deliver_event(ChunkEnded(0, True, 0))
         assert script.get_requested_names()[CREDIT_CHUNKS:] == ["input", "copy"]
         assert list(script.results.items()) == [("input", None), ("copy", None)]
+
+    asyncio.run(run_script())
+
+
+def test_read_requests_only_the_parts_that_an_earlier_one_has_not_finished():
+    async def run_script():
+        script = ScriptedClient()
+        first = await script.start_read("first", 3, ())
+        script.client.cancel_read(first)
+        for is_complete in (False, True):
+            await script.deliver_event(ChunkEnded(0, is_complete, 0))
+        assert first.finished_offsets == {CHUNK_BYTES}
+        script.workers.reset_mock()
+        await script.start_read("second", 3, (), first.finished_offsets)
+        for _ in range(2):
+            await script.deliver_event(ChunkEnded(0, True, 0))
+        calls = [call.args for call in script.workers.read_chunk.call_args_list]
+        assert [(sources[0].region[0][0], targets[0][1]) for _, sources, targets in calls] == [
+            (0, 0),
+            (2 * CHUNK_BYTES, 2 * CHUNK_BYTES),
+        ]
+        assert script.results["second"] is None
 
     asyncio.run(run_script())
 

@@ -10,7 +10,8 @@ import logging
 import secrets
 import socket
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from errno import EHOSTUNREACH
 from itertools import count
 from typing import Protocol
 
@@ -54,14 +55,28 @@ class ReadWorkers(Protocol):
     def close_connection(self, connection_id: int) -> None: ...
 
 
+def _iterate_unfinished_parts(read: BulkRead) -> Iterator[tuple[int, LeasedRegion]]:
+    """Yield each with its offset in the target."""
+    offset = 0
+    for region in divide_region(read.source.region, read.source.itemsize, CHUNK_BYTES):
+        source = replace(read.source, region=region)
+        if offset not in read.finished_offsets:
+            yield offset, source
+        offset += source.nbytes
+
+
 class _OpenRead:
-    __slots__ = ("error", "next_offset", "outstanding_count", "read", "regions", "waiting_bytes")
+    __slots__ = ("error", "outstanding_count", "parts", "read", "waiting_bytes")
 
     def __init__(self, read: BulkRead) -> None:
         self.read = read
-        self.regions = divide_region(read.source.region, read.source.itemsize, CHUNK_BYTES)
-        self.next_offset = self.outstanding_count = 0
-        self.waiting_bytes = read.source.nbytes
+        self.parts = _iterate_unfinished_parts(read)
+        self.outstanding_count = 0
+        self.waiting_bytes = (
+            sum(source.nbytes for _, source in _iterate_unfinished_parts(read))
+            if read.finished_offsets
+            else read.source.nbytes
+        )
         """In chunks that no connection has yet."""
         self.error: OSError | None = None
 
@@ -84,8 +99,8 @@ class _Connection:
         self.id = connection_id
         self.route = route
         self.peer = peer
-        self.chunks: deque[tuple[list[_OpenRead], int]] = deque()
-        """(reads, size in bytes), in the order of their requests."""
+        self.chunks: deque[tuple[list[tuple[_OpenRead, int]], int]] = deque()
+        """(reads with the offsets of their parts, size in bytes), in the order of their requests."""
         self.outstanding_bytes = 0
         self.last_use_time = 0.0
         """When a chunk last ended, or was requested on the idle connection."""
@@ -155,7 +170,7 @@ class BulkClient:
             if connection not in peer.connections:
                 continue
             timeout = CANCELLED_SECONDS if connection.chunks else IDLE_SECONDS
-            if any(state.error is None for states, _ in connection.chunks for state in states):
+            if any(state.error is None for parts, _ in connection.chunks for state, _ in parts):
                 if connection.route.is_broken(waited_seconds):
                     self._reset_peer(peer, ConnectionResetError(f"the route to {peer.address} has changed"))
             elif waited_seconds > timeout or connection.route.is_outdated:
@@ -174,8 +189,10 @@ class BulkClient:
             self._schedule_chunks(peer)
             return
         del self._connections[connection.id]
+        error: OSError = (TimeoutError if event.is_stalled else ConnectionError)(event.reason)
+        if event.is_stalled and connection.route.is_unreachable:
+            error = OSError(EHOSTUNREACH, event.reason)
         connection.route.close()
-        error = (TimeoutError if event.is_stalled else ConnectionError)(event.reason)
         if connection in peer.connections:
             peer.connections.remove(connection)
             logger.info("A data connection to %s failed: %s", peer.address, event.reason)
@@ -192,8 +209,8 @@ class BulkClient:
             self._fail_read(state, error)
         while peer.connections:
             connection = peer.connections.pop()
-            for states, _ in connection.chunks:
-                for state in states:
+            for parts, _ in connection.chunks:
+                for state, _ in parts:
                     self._fail_read(state, error)
             self._workers.close_connection(connection.id)
         del self._peers[peer.access_key]
@@ -214,11 +231,13 @@ class BulkClient:
             self._waiting_peers.discard(peer)
 
     def _end_chunk(self, connection: _Connection, error: OSError | None) -> None:
-        states, byte_count = connection.chunks.popleft()
+        parts, byte_count = connection.chunks.popleft()
         connection.outstanding_bytes -= byte_count
         connection.last_use_time = self._loop.time()
-        for state in states:
-            if error is not None:
+        for state, offset in parts:
+            if error is None:
+                state.read.finished_offsets.add(offset)
+            else:
                 self._fail_read(state, error)
             state.outstanding_count -= 1
             self._finish_if_done(state)
@@ -290,24 +309,23 @@ class BulkClient:
 
     def _assign_chunk(self, connection: _Connection, min_bytes: int) -> None:
         peer, chunk_bytes = connection.peer, 0
-        states: list[_OpenRead] = []
+        parts: list[tuple[_OpenRead, int]] = []
         sources: list[LeasedRegion] = []
         targets: list[Target] = []
-        while peer.waiting_bytes and chunk_bytes < min_bytes and len(states) < MAX_CHUNK_REGIONS:
+        while peer.waiting_bytes and chunk_bytes < min_bytes and len(parts) < MAX_CHUNK_REGIONS:
             if not (state := peer.queue[0][2]).waiting_bytes:
                 heapq.heappop(peer.queue)
                 continue
-            source = replace(state.read.source, region=next(state.regions))
-            states.append(state)
+            offset, source = next(state.parts)
+            parts.append((state, offset))
             sources.append(source)
-            targets.append((state.read.target, state.next_offset))
+            targets.append((state.read.target, offset))
             byte_count = source.nbytes
             chunk_bytes += byte_count
-            state.next_offset += byte_count
             state.outstanding_count += 1
             self._remove_waiting_bytes(peer, state, byte_count)
         if not connection.chunks:
             connection.last_use_time = self._loop.time()
-        connection.chunks.append((states, chunk_bytes))
+        connection.chunks.append((parts, chunk_bytes))
         connection.outstanding_bytes += chunk_bytes
         self._workers.read_chunk(connection.id, sources, targets)

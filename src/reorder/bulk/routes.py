@@ -26,6 +26,8 @@ class RouteWatch:
         self._relay = route.relay
         self._socket = route.socket.dup()
         self._probe: asyncio.Task[None] | None = None
+        self.is_unreachable = False
+        """The connection is silent, and no route has carried the large packets of a probe since."""
 
     @property
     def is_outdated(self) -> bool:
@@ -40,10 +42,12 @@ class RouteWatch:
         if silent_seconds < self._router.stall_seconds:
             self.cancel_probe()
         elif self._probe is None and self._router.can_reroute(self._peer):
+            self.is_unreachable = True
             self._probe = self._router.start_task(self._probe_peer())
         return self.is_outdated and silent_seconds >= POLL_SECONDS
 
     def cancel_probe(self) -> None:
+        self.is_unreachable = False
         if self._probe is not None:
             self._probe.cancel()
             self._probe = None
@@ -55,5 +59,6 @@ class RouteWatch:
     async def _probe_peer(self) -> None:
         with suppress(OSError):
             (await self._router.open_route(self._peer, PROBE_SERVICE, after_failure=True)).socket.close()
+            self.is_unreachable = False
         await asyncio.sleep(self._router.stall_seconds)
         self._probe = None

@@ -24,6 +24,7 @@ from reorder.node.scheduling.actions import (
 from reorder.node.scheduling.scheduler import Scheduler
 from reorder.node.traffic import TrafficCounter
 from reorder.node.transfer.engine import ShardsRepaired, TransferEngine
+from reorder.node.transfer.partial_copies import PartialCopies
 from reorder.protocol.bulk import BulkNetwork, Upload
 from reorder.protocol.cluster import Member, Notice, Rejected, ShardsReleased, Shutdown, View
 from reorder.protocol.dispatch_level import DispatchLevel
@@ -101,6 +102,7 @@ class NodeMachine:
         self._executors = executors
         self._scheduler = Scheduler(member, store)
         self._kept_blocks = KeptBlocks(store)
+        self._partial_copies = PartialCopies(store)
         self.traffic = TrafficCounter(member)
         self._restored_keys = set(store.get_keys())
         self._epoch: _EpochState | None = None
@@ -186,6 +188,7 @@ class NodeMachine:
         self.link.handle_tick(now)
         self.handle_busy_tick(now)
         self._kept_blocks.handle_tick(now)
+        self._partial_copies.handle_tick(now)
         self._is_progress_due = True
         if self._epoch is not None:
             self._epoch.transfers.repair.handle_tick(now)
@@ -275,7 +278,7 @@ class NodeMachine:
         report_suspect = partial(self.link.report_suspect, view.epoch)
         context = EpochContext(view, index, self._network, self._bulk, self._store, report_suspect)
         self._store.set_loss_handler(context.request_epoch)
-        transfers = TransferEngine(context, self._restored_keys)
+        transfers = TransferEngine(context, self._restored_keys, self._partial_copies)
         self._epoch = _EpochState(context, transfers)
         self._scheduler.begin_epoch(context, transfers.resolver)
         self._kept_blocks.begin_epoch(view)

@@ -6,7 +6,8 @@ then reads a region of that location into its own buffer, without any step of th
 
 from collections import deque
 from collections.abc import Callable, Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
+from errno import EHOSTUNREACH
 from math import prod
 from typing import Any, Protocol
 
@@ -92,9 +93,14 @@ class BulkRead:
     """Receives source in C order. A node passes a location in its arenas, and the driver its own memory."""
     on_end: Callable[[OSError | None], None]
     """Runs exactly once, when nothing can write to target any more. None means that target is complete and
-    authenticated, and TimeoutError that the connection stalled."""
+    authenticated, TimeoutError that the connection stalled, and EHOSTUNREACH that no route exists."""
     priority: tuple[int, ...] = ()
     """Among the reads that wait for one peer, the least goes first."""
+    finished_offsets: set[int] = field(default_factory=set)
+    """Where the parts of target begin that are complete and authenticated, even if the read fails.
+
+    The network adds to it, and skips the parts of an earlier read of the same region. One must be left.
+    """
 
 
 class BulkNetwork(Protocol):
@@ -124,6 +130,8 @@ class RetrySources:
 
     def take_source(self, error: OSError | None) -> Member | None:
         """Return the next source, if any. error ended the last attempt; None means an absent block."""
+        if error is not None and error.errno == EHOSTUNREACH:
+            return None  # No route exists, so only an eviction helps. Each further attempt could stall too.
         self._stall_count += self._current is self._first and isinstance(error, TimeoutError)
         while self._remaining:
             self._current = self._remaining.popleft()

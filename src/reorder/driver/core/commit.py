@@ -36,7 +36,7 @@ class Committer:
     ) -> None:
         self._tables = tables
         self._link = link
-        self._policy = policy
+        self.policy = policy
         self._statistics = statistics
         self._attempt: _Attempt | None = None
         self._has_partial_copies = False
@@ -80,6 +80,9 @@ class Committer:
     ) -> None:
         if self._attempt is not None:
             raise RuntimeError(f"cut number={self._attempt.cut.number} is still in progress")
+        if dispatcher.tree.replicas.open_count:
+            # A late fault of an earlier command would hide one of the cut. The copies in flight continue.
+            dispatcher.cancel_replication()
         tables = self._tables
         cut = tables.begin_cut()
         attempt = self._attempt = _Attempt(cut, self.backlog, urgency, now)
@@ -115,7 +118,7 @@ class Committer:
         self._tables.forget_replication()
 
     def start_early_copies(self, dispatcher: Dispatcher, versions: list[Version]) -> None:
-        """Copy versions for a cut that cannot begin yet. Cancel the replication before it does."""
+        """Copy versions for a cut that cannot begin yet."""
         dispatcher.replicate_versions(versions, durable=False, is_background=False)
         self._has_partial_copies = True
 
@@ -156,7 +159,7 @@ class Committer:
             attempt.is_proposed = True
             if not durable.versions and not self._has_partial_copies:
                 copied_bytes = sum(version.nbytes for version in attempt.cut.added)
-                self._policy.record_copy(copied_bytes, now - attempt.start_time)
+                self.policy.record_copy(copied_bytes, now - attempt.start_time)
         else:
             self._finish_attempt(attempt)
         return None
@@ -167,7 +170,7 @@ class Committer:
         if attempt.urgency == CutUrgency.REQUIRED:
             return error
         self._abandon_cut(attempt, dispatcher)
-        self._policy.record_failure(now)
+        self.policy.record_failure(now)
         return None
 
     def handle_cut_number(self, cut_number: int) -> None:

@@ -88,6 +88,13 @@ class CutPolicy:
         max_entry_count = MAX_UNCOMMITTED_ENTRIES if self._interval else 1
         return len(backlog.entries) >= max_entry_count or backlog.log_bytes >= MAX_UNCOMMITTED_LOG_BYTES
 
+    def compute_max_age(self, new_bytes: int) -> float:
+        """Return the seconds of work that justify a copy of new_bytes."""
+        copy_seconds = new_bytes * (self._measured_seconds_per_byte or self._assumed_seconds_per_byte)
+        optimal_age = sqrt(2 * copy_seconds * FAILURE_INTERVAL_FACTOR * self._interval)
+        max_age = max(self._interval, optimal_age, COPY_TIME_FACTOR * copy_seconds)
+        return min(max_age, MAX_INTERVAL_FACTOR * self._interval)
+
     def get_urgency(
         self, backlog: Backlog, new_bytes: int, is_idle: bool, is_under_pressure: bool, now: float
     ) -> CutUrgency:
@@ -101,11 +108,7 @@ class CutPolicy:
             return CutUrgency.REQUIRED
         if now < self._retry_time:
             return CutUrgency.NONE
-        copy_seconds = new_bytes * (self._measured_seconds_per_byte or self._assumed_seconds_per_byte)
-        optimal_age = sqrt(2 * copy_seconds * FAILURE_INTERVAL_FACTOR * self._interval)
-        max_age = max(self._interval, optimal_age, COPY_TIME_FACTOR * copy_seconds)
-        max_age = min(max_age, MAX_INTERVAL_FACTOR * self._interval)
-        if is_under_pressure or now - backlog.start_time >= max_age:
+        if is_under_pressure or now - backlog.start_time >= self.compute_max_age(new_bytes):
             return CutUrgency.FORCED
         if is_idle and now - backlog.last_retire_time >= self._interval:
             return CutUrgency.BACKGROUND if new_bytes >= MIN_LARGE_CUT_BYTES else CutUrgency.FORCED

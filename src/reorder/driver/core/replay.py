@@ -5,6 +5,8 @@ from collections import Counter
 from math import inf
 
 from reorder.driver.core.commit import Committer
+from reorder.driver.core.finished_passes import FinishedPasses, PassTracker
+from reorder.driver.core.limits import Limits
 from reorder.driver.core.observation import ObservationTracker
 from reorder.driver.core.replay_plan import UnrestrictableReplayError
 from reorder.driver.core.restricted_replay import RestrictedReplay
@@ -13,6 +15,7 @@ from reorder.driver.core.tables import RenameTables
 from reorder.driver.core.versions import VersionTable
 from reorder.driver.core.window import Window
 from reorder.driver.entry import Entry, Load
+from reorder.protocol.version import Version
 
 logger = logging.getLogger(__name__)
 
@@ -64,6 +67,9 @@ class ReplayController:
         self._listing_deadline: float | None = None
         self._is_listing_overdue = False
         self._is_copying = False
+        self._tracker: PassTracker | None = None
+        self._finished_passes: FinishedPasses | None = None
+        """Those that the restricted replay keeps."""
 
     @property
     def is_restoring(self) -> bool:
@@ -87,9 +93,15 @@ class ReplayController:
         window = self._window
         self._seconds = _measure_running_seconds(self._committer.backlog.entries)
         self._seconds += min(window.measure_running_seconds(now), MAX_UNRETIRED_SECONDS)
+        tracker, self._tracker = self._track_passes(now), None
+        passes = self._finished_passes = tracker.take_finished_passes() if tracker else None
+        if passes is not None:
+            self._seconds += now - passes.entry.dispatch_time
         if self._seconds > MIN_REPLAY_SECONDS:
             keep_finished_blocks(window.get_entries())
         window.reset_entries()
+        if passes is not None:
+            passes.restore_entry(self._versions)
         for entry in window.queued:
             entry.is_replay = True
 
@@ -102,8 +114,9 @@ class ReplayController:
         if is_starved or self._seconds <= MIN_REPLAY_SECONDS:
             self.replay_in_full()
             return
+        passes = self._finished_passes
         self._restricted = RestrictedReplay(
-            [*self._committer.backlog.entries],
+            [*self._committer.backlog.entries, *([passes.log_entry] if passes else [])],
             [version for entry in self._window.queued for version in entry.get_kept_versions()],
             min(MAX_PLANNED_BLOCKS, PLANNED_BLOCKS_PER_SECOND * self._seconds),
             self._window.dispatcher,
@@ -114,7 +127,9 @@ class ReplayController:
         if (replay := self._restricted) is None or not self._window.dispatcher.can_dispatch:
             return
         try:
-            replay.advance(self._tables, self._versions, limit)
+            if self._finished_passes is not None and not self._finished_passes.entry.finished_stage_count:
+                raise UnrestrictableReplayError("the launch whose passes were being restored is squashed")
+            replay.advance(self._is_live, self._versions, limit)
         except UnrestrictableReplayError as error:
             logger.info("Replaying every uncommitted launch, because %s", error)
             self.replay_in_full()
@@ -123,7 +138,7 @@ class ReplayController:
             self._listing_deadline = now + LISTING_TIMEOUT_SECONDS
         self._is_listing_overdue = replay.is_listing and now >= self._listing_deadline
         if replay.is_finished:
-            self._end_restricted_replay()
+            self._restricted = self._finished_passes = None
             self._statistics.update(replays_restricted=1, tasks_recomputed=replay.tile_count)
 
     def start_copies(self) -> None:
@@ -135,11 +150,25 @@ class ReplayController:
         self._committer.start_early_copies(dispatcher, self._tables.get_unreplicated_versions(written_keys))
         self._is_copying = True
 
-    def _end_restricted_replay(self) -> None:
-        if self._is_copying:
-            # A late fault of that command would hide one of the cut. The copies in flight continue.
-            self._window.dispatcher.cancel_replication()
-        self._restricted, self._is_copying = None, False
+    def _is_live(self, version: Version) -> bool:
+        passes = self._finished_passes
+        return self._tables.is_live(version) or (passes is not None and version in passes.live_versions)
+
+    def _track_passes(self, now: float) -> PassTracker | None:
+        """Return the tracker of the oldest entry, if that runs or resumes."""
+        entry, tracker = self._window.get_oldest_entry(), self._tracker
+        if entry is None or not (entry.sequence or entry.finished_stage_count):
+            tracker = None
+        elif tracker is None or tracker.entry is not entry or tracker.sequence != entry.sequence:
+            tracker = PassTracker(entry, self._committer.policy, now)
+        self._tracker = tracker
+        return tracker
+
+    def copy_finished_passes(self, limits: Limits, now: float) -> None:
+        """Call this on each tick."""
+        if not self.is_restoring and self._committer.is_idle and (tracker := self._track_passes(now)):
+            free_bytes = (limits.capacity_bytes - self._tables.stored_bytes) * limits.replica_count
+            tracker.copy_results(self._window.dispatcher, free_bytes - tracker.entry.load.nbytes, now)
 
     def discard_uncommitted(self) -> list[Entry]:
         """Return to the committed state, and return the entries that had retired since."""
@@ -149,8 +178,7 @@ class ReplayController:
     def replay_in_full(self) -> None:
         """Discard every uncommitted block, and queue the retired entries again."""
         window, entries = self._window, self.discard_uncommitted()
-        replay = self._restricted
-        self._end_restricted_replay()
+        replay, self._restricted, self._finished_passes = self._restricted, None, None
         window.discard_kept_outputs()
         if replay is not None and replay.has_dispatched:
             window.requeue_entries(entries)

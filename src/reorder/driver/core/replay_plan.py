@@ -37,6 +37,8 @@ class ReplayStep(NamedTuple):
     """The derived stages of one entry of the log. It is dispatched, and never enters the window."""
     dead_versions: list[Version]
     """The temporaries that no later step reads."""
+    follows_pass: bool
+    """The earlier steps must have freed their buffers before this one starts."""
 
 
 class _PlannedStage(NamedTuple):
@@ -78,11 +80,12 @@ class ReplayPlanner:
         for version, temporary in self._temporaries.items():
             replacements[version] = replacements[temporary] = replace(temporary, id=allocate_id())
         steps, unread = [], set(replacements.values())
-        for entry, plan in plans:
-            if plan:
+        for entry, passes in plans:
+            for plan in passes:
                 step = _make_step_entry(entry, plan, replacements)
                 versions = [*step.get_output_versions(), *(v for item in step.records for v in item.inputs)]
-                steps.append(ReplayStep(step, [v for v in dict.fromkeys(versions) if v in unread]))
+                dead_versions = [version for version in dict.fromkeys(versions) if version in unread]
+                steps.append(ReplayStep(step, dead_versions, plan is not passes[-1]))
                 unread.difference_update(versions)
         return steps[::-1]
 
@@ -91,17 +94,24 @@ class ReplayPlanner:
         if self._remaining_cost < 0:
             raise UnrestrictableReplayError("planning would take a large part of the time of the full replay")
 
-    def _plan_entry(self, entry: Entry) -> list[_PlannedStage]:
-        plan: list[_PlannedStage] = []
+    def _plan_entry(self, entry: Entry) -> list[list[_PlannedStage]]:
+        """Return the stages of each pass that runs again, the last pass first."""
+        passes: list[list[_PlannedStage]] = [[]]
         for stage_index in reversed(range(len(entry.records))):
-            versions = [output.version for output in entry.records[stage_index].stage.outputs]
-            if any(version.id or version in self._reads for version in versions):
-                plan += self._plan_stage(entry, stage_index)
-        return plan[::-1]
+            stage = entry.records[stage_index].stage
+            if stage.released is not None:
+                passes.append([])
+            elif any(output.version.id or output.version in self._reads for output in stage.outputs):
+                passes[-1] += self._plan_stage(entry, stage_index)
+        return [plan[::-1] for plan in passes if plan]
 
     def _plan_stage(self, entry: Entry, stage_index: int) -> list[_PlannedStage]:
         record = entry.records[stage_index]
         stage, plan, blocks = record.stage, [], set[int]()
+        if stage.kernel is None and len(stage.operands) > 1:
+            stage = replace(
+                stage, operands=stage.operands[:1]
+            )  # The order of the steps replaces the barrier.
         if (divided := self._divide_stage(stage)) is not None:
             return [self._plan_run(entry, stage_index, divided)]
         for version in (output.version for output in stage.outputs):
@@ -150,8 +160,6 @@ class ReplayPlanner:
         """Record what stage, which is derived from a stage of entry, reads."""
         if not entry.is_reproducible or entry.runs_alone:
             raise UnrestrictableReplayError("a launch that would run again is not reproducible")
-        if any(record.stage.released for record in entry.records):
-            raise UnrestrictableReplayError("the temporaries of a launch in passes do not fit together")
         record, blocks = entry.records[stage_index], stage.loop.placement.get_all_blocks()
         self._add_cost(STAGE_COST + len(blocks) * bool(record.inputs))
         if not partial_stages.has_divisible_operands(stage):

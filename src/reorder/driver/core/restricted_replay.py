@@ -1,11 +1,11 @@
 """Restores the blocks of retired launches that a new epoch lacks. See journal/restricted-replay.md."""
 
 from collections import deque
+from collections.abc import Callable
 
 from reorder.driver.core.block_listing import BlockIndex
 from reorder.driver.core.dispatch import Dispatcher
 from reorder.driver.core.replay_plan import ReplayPlanner, ReplayStep, UnrestrictableReplayError
-from reorder.driver.core.tables import RenameTables
 from reorder.driver.core.versions import VersionTable
 from reorder.driver.entry import Entry, Load
 from reorder.protocol.identifiers import NO_SEQUENCE
@@ -52,7 +52,7 @@ class RestrictedReplay:
     def is_finished(self) -> bool:
         return self.is_dispatched and not self._running
 
-    def advance(self, tables: RenameTables, versions: VersionTable, limit: Load) -> None:
+    def advance(self, is_live: Callable[[Version], bool], versions: VersionTable, limit: Load) -> None:
         """Take the next steps, within the limit of the window, or raise UnrestrictableReplayError."""
         dispatcher, tree = self._dispatcher, self._dispatcher.tree
         if not self._is_planned:
@@ -61,7 +61,7 @@ class RestrictedReplay:
                 return
             self._is_overtaken = dispatcher.last_sequence > self._listing_sequence
             self.has_dispatched = self._is_overtaken
-            self._plan_steps(tables, versions)
+            self._plan_steps(is_live, versions)
         if self.needs_epoch:
             return
         fault = tree.launches.fault
@@ -71,20 +71,21 @@ class RestrictedReplay:
             step = self._running.popleft()
             self.load = self.load.subtract(step.entry.load)
             self._free_versions(step.dead_versions)
-        while self._queued and (
-            not self._running or self.load.add(self._queued[0].entry.load).is_within(limit)
-        ):
+        while self._queued and (not self._running or self._fits_beside_running(self._queued[0], limit)):
             self._running.append(step := self._queued.popleft())
             self.load, self.has_dispatched = self.load.add(step.entry.load), True
             dispatcher.dispatch_entry(step.entry)
         if self.is_finished:
             dispatcher.keep_blocks(self._kept)
 
-    def _plan_steps(self, tables: RenameTables, versions: VersionTable) -> None:
+    def _fits_beside_running(self, step: ReplayStep, limit: Load) -> bool:
+        return not step.follows_pass and self.load.add(step.entry.load).is_within(limit)
+
+    def _plan_steps(self, is_live: Callable[[Version], bool], versions: VersionTable) -> None:
         view, tree = self._dispatcher.view, self._dispatcher.tree
         index, tree.listings = BlockIndex(view, tree.listings), []
         part_count = max(member.executor_count for member in view.members)
-        planner = ReplayPlanner(self._entries, index, tables.is_live, self._max_cost, part_count)
+        planner = ReplayPlanner(self._entries, index, is_live, self._max_cost, part_count)
         try:
             self._queued += planner.plan_steps(versions.allocate_id)
         except RecursionError:

@@ -66,6 +66,8 @@ class BlockCopier:
 
     def close(self) -> None:
         for copy in list(self._copies):
+            if copy.transfer is not None and len(copy.transfer.consumers) == 1:
+                self._fetcher.keep_arrived_parts(copy.transfer)
             self.cancel_copy(copy)
 
     def handle_arrival(self, copy: BlockCopy, failure: BlockFailure | None) -> None:

@@ -7,6 +7,7 @@ from reorder.node.context import EpochContext
 from reorder.node.transfer.copying import BlockCopier, BlockCopy
 from reorder.node.transfer.events import BlockAwaited, EventQueue, InputResolved
 from reorder.node.transfer.fetch import BlockFetcher
+from reorder.node.transfer.partial_copies import PartialCopies
 from reorder.node.transfer.repair import Repair
 from reorder.node.transfer.replication import Replicator
 from reorder.node.transfer.resolver import BlockResolver
@@ -33,15 +34,17 @@ class ShardsRepaired(NamedTuple):
 
 
 class TransferEngine:
-    def __init__(self, context: EpochContext, restored_keys: set[BlockKey]) -> None:
+    def __init__(
+        self, context: EpochContext, restored_keys: set[BlockKey], partial_copies: PartialCopies
+    ) -> None:
         self._store = context.store
         self.events: EventQueue = deque()
         """Events that the next call of advance routes."""
         self._waiters = BlockWaiters(self.events)
         self._server = BlockServer(context, self._waiters)
-        self._fetcher = BlockFetcher(context, self.events)
+        self._fetcher = BlockFetcher(context, self.events, partial_copies)
         self._copier = BlockCopier(context, self.events, self._waiters, self._fetcher)
-        self._replicator = Replicator(context, self._copier)
+        self._replicator = Replicator(context, self._copier, partial_copies)
         verifier = SegmentVerifier(context, restored_keys)
         self.repair = Repair(context, self._waiters, self._copier, verifier, context.view.catalog)
         self.resolver = BlockResolver(context, self._waiters, self._fetcher)

@@ -1,9 +1,11 @@
 """The reader's side of a transfer: pulls parts of blocks from other nodes."""
 
 from functools import partial
+from typing import cast
 
 from reorder.node.context import EpochContext
 from reorder.node.transfer.events import BlockFailure, EventQueue, InputResolved
+from reorder.node.transfer.partial_copies import PartialCopies
 from reorder.node.transfer.serving import MAX_INLINE_BYTES, needs_lease
 from reorder.protocol.bulk import BulkRead, LeasedRegion, RetrySources
 from reorder.protocol.cluster import Member
@@ -40,6 +42,7 @@ class Transfer:
         "failure",
         "first_owner",
         "is_repair",
+        "is_resumable",
         "key",
         "nbytes",
         "priority",
@@ -66,6 +69,8 @@ class Transfer:
         self.key = (version.id, block)
         self.region = region
         self.is_repair = is_repair
+        self.is_resumable = False
+        """When its read ends, the buffer becomes a PartialCopy."""
         self.priority = priority
         """(is_background, number). Tasks request their inputs in program order."""
         self.nbytes = version.get_region_nbytes(region)
@@ -97,7 +102,8 @@ class Transfer:
 class BlockFetcher:
     """Each fetch yields one InputResolved for its consumer, who must eventually call release_transfer."""
 
-    def __init__(self, context: EpochContext, events: EventQueue) -> None:
+    def __init__(self, context: EpochContext, events: EventQueue, partial_copies: PartialCopies) -> None:
+        self._partial_copies = partial_copies
         self._context = context
         self._store = context.store
         self._events = events
@@ -141,6 +147,12 @@ class BlockFetcher:
             self._events.append(InputResolved(consumer, transfer.failure))
         transfer.consumers[consumer] = None
         return transfer
+
+    def keep_arrived_parts(self, transfer: Transfer) -> None:
+        """The epoch has ended, and the next may copy the whole block of transfer again."""
+        if transfer.read is not None:
+            transfer.is_resumable = True
+            self._partial_copies.cancelled_keys.add(transfer.key)
 
     def release_transfer(self, transfer: Transfer, consumer: object, is_corrupt: bool = False) -> None:
         del transfer.consumers[consumer]
@@ -237,7 +249,8 @@ class BlockFetcher:
             transfer.source = transfer.buffer.location
 
     def _start_read(self, transfer: Transfer, owner: Member, lease: Lease) -> None:
-        buffer = transfer.buffer = self._store.allocate(transfer.nbytes)
+        copy = self._partial_copies.take_copy(transfer.key, transfer.nbytes)
+        buffer = transfer.buffer = copy.buffer if copy else self._store.allocate(transfer.nbytes)
         transfer.read = BulkRead(
             owner.address,
             lease.access_key,
@@ -245,12 +258,17 @@ class BlockFetcher:
             buffer.location,
             partial(self._finish_read, transfer, buffer),
             transfer.priority,
+            copy.finished_offsets if copy else set(),
         )
         self._context.bulk.start_read(transfer.read)
 
     def _finish_read(self, transfer: Transfer, buffer: Buffer, error: OSError | None) -> None:
-        transfer.read = None
+        read, transfer.read = cast(BulkRead, transfer.read), None
         self._leave_request(transfer)
+        if transfer.is_resumable:
+            transfer.buffer = None
+            self._partial_copies.add_copy(transfer.key, buffer, read.finished_offsets)
+            return
         if error is None and transfer.consumers:
             transfer.source = buffer.location
             self._announce_arrival(transfer)

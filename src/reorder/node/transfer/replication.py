@@ -10,6 +10,7 @@ from functools import partial
 from reorder.node.context import EpochContext
 from reorder.node.transfer.copying import BlockCopier, BlockCopy
 from reorder.node.transfer.events import BlockFailure, CopyEnded
+from reorder.node.transfer.partial_copies import PartialCopies
 from reorder.protocol.identifiers import VersionId
 from reorder.protocol.messages import FaultKind, Replicate, TaskFault
 from reorder.protocol.version import BlockKey, Version
@@ -28,7 +29,8 @@ class _OpenCommand:
 
 
 class Replicator:
-    def __init__(self, context: EpochContext, copier: BlockCopier) -> None:
+    def __init__(self, context: EpochContext, copier: BlockCopier, partial_copies: PartialCopies) -> None:
+        self._partial_copies = partial_copies
         self._context = context
         self._store = context.store
         self._copier = copier
@@ -71,13 +73,17 @@ class Replicator:
         max_bytes = FOREGROUND_FRACTION * self._context.member.memory_bytes
         if is_background:
             max_bytes = min(max_bytes, MAX_BACKGROUND_BYTES)
+        delayed = {}
         while self._queue and self._active_bytes < max_bytes:
             key, version = self._queue.popitem(last=False)
             if key in self._store:
                 self._end_block(key, None)
+            elif key in self._partial_copies.cancelled_keys:
+                delayed[key] = version
             else:
                 self._active[key] = self._copier.start_copy(version, key[1], is_background=is_background)
                 self._active_bytes += version.get_region_nbytes(version.get_block_region(key[1]))
+        self._queue.update(delayed)
 
     def handle_copy_end(self, event: CopyEnded) -> None:
         if (key := (event.version.id, event.block)) in self._active:
