@@ -69,7 +69,7 @@ def test_replay_reproduces_the_digest_of_an_observed_chain(cluster, client, monk
     monkeypatch.setattr(replay, "PLANNED_BLOCKS_PER_SECOND", np.inf)
     array = run_loop(np.negative)
     np.testing.assert_array_equal(array, VALUES)
-    assert get_fusion_counts(client) == (10, 0)
+    assert get_fusion_counts(client) == (11, 0)
     cluster.kill_node(1)
     client.sync()
     np.testing.assert_array_equal(array, VALUES)
@@ -85,7 +85,7 @@ def test_replay_detects_an_intermediate_that_is_not_reproducible(cluster, client
 
     array = run_loop(advance_tile)
     array.compute()
-    assert get_fusion_counts(client) == (10, 0)
+    assert get_fusion_counts(client) == (11, 0)
     cluster.kill_node(1)
     with pytest.raises(ro.NodeLostError, match="not reproducible"):
         client.sync()

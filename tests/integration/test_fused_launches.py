@@ -69,7 +69,7 @@ def test_loop_over_a_range_is_not_predicted_beyond_its_end(repeating_client):
     for _ in range(step_count):
         array = ro.map_blocks(increment_tile, array, dtype=float)
     assert array.sum().compute() == (VALUES + 20).sum()
-    assert get_fusion_counts(repeating_client) == (18, 0)
+    assert get_fusion_counts(repeating_client) == (19, 0)
     assert repeating_client.get_stats()["predictions_squashed"] == 0
 
 
@@ -158,6 +158,27 @@ def test_loop_that_keeps_every_result_stops_being_fused(repeating_client):
         arrays.append(ro.map_blocks(increment_tile, arrays[-1], dtype=float))
     np.testing.assert_array_equal(np.stack(arrays), VALUES + np.arange(31)[:, None, None])
     assert get_fusion_counts(repeating_client) == (0, 1)
+
+
+def test_launches_behind_a_slow_producer_are_dispatched_unfused(client, monkeypatch):
+    def advance_tile(tile):
+        time.sleep(600 if tile[0, 0] == 2 else 0)
+        return tile + 1
+
+    monkeypatch.setattr(fusion_policy, "FAST_SECONDS_PER_BLOCK", 1000)
+    array = create_array()
+    for _ in iterate_steps(2):
+        array = ro.map_blocks(advance_tile, array, dtype=float)
+    client.sync()
+    statistics = client.session.core.statistics
+    with ro.deferred():
+        array = ro.map_blocks(advance_tile, array, dtype=float)
+        wait_until(lambda: statistics["launches_dispatched"] == 4)
+        for _ in range(40):
+            array = ro.map_blocks(advance_tile, array, dtype=float)
+        wait_until(lambda: statistics["launches_dispatched"] == 44)
+        assert client.cancel().launch_index == 4
+    assert get_fusion_counts(client) == (0, 0)
 
 
 def test_output_and_warnings_appear_once_and_in_order(fusing_client, capsys):

@@ -20,7 +20,7 @@ from reorder.user_code.classification import CodeManifest
 
 MAX_KERNEL_BYTES = 1 << 14
 RUNNING_TIMEOUT_SECONDS = 1.0
-"""Once it is the oldest work. A younger function that never returns must not hide the error of an older."""
+"""Beyond twice the expected time. A function that never returns must not hide the error of an older one."""
 IDLE_TIMEOUT_SECONDS = 0.1
 """For the next launch or drop that a complete chain needs in order to retire."""
 
@@ -124,7 +124,7 @@ def get_result_serial(entry: Entry) -> int:
 
 
 class Chain:
-    def __init__(self, members: Sequence[Entry], operand_index: int) -> None:
+    def __init__(self, members: Sequence[Entry], operand_index: int, expected_seconds: float) -> None:
         """members are real entries followed by predictions. Pass the real ones to record_entry."""
         stages = [entry.records[0].stage for entry in members]
         kernels = [stage.kernel for stage in stages if stage.kernel]
@@ -141,6 +141,7 @@ class Chain:
         self._intermediate_serials = set(map(get_result_serial, members[:-1]))
         self._held = HeldVersions()
         self._deadline: float | None = None
+        self._running_timeout = RUNNING_TIMEOUT_SECONDS + 2 * expected_seconds
 
     @property
     def is_adopted(self) -> bool:
@@ -194,5 +195,5 @@ class Chain:
         """Call this on each tick while the first member is the oldest entry of the window."""
         is_complete = self.members[0].state == EntryState.COMPLETE
         if self._deadline is None:
-            self._deadline = now + (IDLE_TIMEOUT_SECONDS if is_complete else RUNNING_TIMEOUT_SECONDS)
+            self._deadline = now + (IDLE_TIMEOUT_SECONDS if is_complete else self._running_timeout)
         return now > self._deadline and not (is_complete and self.last_entry)

@@ -19,7 +19,8 @@ from reorder.primitives.stage import Loop
 
 MAX_CHAIN_LAUNCHES = 32
 MAX_CHAIN_SECONDS = 0.3
-"""Expected for a whole chain. A failure or a misprediction wastes this much."""
+MIN_CHAIN_LIMIT = 4
+"""A chain may take MAX_CHAIN_SECONDS, or have this many launches that each take less. A failure wastes it."""
 FAST_SECONDS_PER_BLOCK = 0.003
 FAST_SECONDS_PER_TILE = 1e-5
 FAST_SECONDS_PER_BYTE = 4e-9
@@ -44,6 +45,7 @@ class ChainPlan(NamedTuple):
     entries: list[Entry]
     """The members, and the entries without stages among and after them."""
     operand_index: int
+    expected_seconds: float
 
 
 def _compute_fast_seconds(entry: Entry) -> float:
@@ -106,18 +108,23 @@ class FusionPolicy:
             return 1
         if (seconds := history.launch_seconds) is None:
             return 0
-        return max(1, int(min(MAX_CHAIN_LAUNCHES, MAX_CHAIN_SECONDS / max(seconds, 1e-6))))
+        if seconds > MAX_CHAIN_SECONDS:
+            return 1
+        return int(min(MAX_CHAIN_LAUNCHES, max(MIN_CHAIN_LIMIT, MAX_CHAIN_SECONDS / max(seconds, 1e-6))))
 
-    def is_held(self, entry: Entry, producer: Entry, waiting_count: int, now: float) -> bool:
-        """Whether entry should wait for the unfinished producer. waiting_count launches are queued."""
+    def is_held(self, entry: Entry, producer: Entry, waiting_count: int, seconds: float) -> bool:
+        """Whether entry should wait for the unfinished producer.
+
+        waiting_count launches could form a chain now, and no launch has finished for seconds.
+        """
         max_length = self.get_chain_limit(entry)
         if 0 < max_length <= waiting_count or find_forwarded_operand(producer, entry) is None:
             return False
         if max_length:
-            return now < producer.dispatch_time + MAX_CHAIN_SECONDS
+            return seconds < MAX_CHAIN_SECONDS
         block_count = entry.records[0].stage.loop.placement.block_count
         hold_seconds = MIN_HOLD_SECONDS + _compute_fast_seconds(entry) / block_count
-        return now < producer.dispatch_time + min(hold_seconds, MAX_CHAIN_SECONDS)
+        return seconds < min(hold_seconds, MAX_CHAIN_SECONDS)
 
     def plan_chain(self, entries: Iterable[Entry], limit: Load, prediction_limit: Load) -> ChainPlan | None:
         """Return the longest chain at the start of entries, which are the queued ones and then predictions.
@@ -145,4 +152,10 @@ class FusionPolicy:
             held.record_writes(entry, serials)
             if last and len(serials) > 1 and (not last.origin or held.holds_only(get_result_serial(last))):
                 count = len(selected)
-        return None if operand_index is None or not count else ChainPlan(selected[:count], operand_index)
+        if operand_index is None or not count:
+            if len(serials) >= MIN_CHAIN_LIMIT:  # The program keeps its results, so holding them is useless.
+                self.record_waste(selected)
+            return None
+        histories = map(self._get_history, selected[:count])
+        seconds = sum([history.launch_seconds or 0.0 for history in histories if history])
+        return ChainPlan(selected[:count], operand_index, seconds)

@@ -11,6 +11,7 @@ from reorder.driver.core.cached_versions import CachedVersions
 from reorder.driver.core.commit import Committer
 from reorder.driver.core.cut_policy import CutPolicy, CutUrgency
 from reorder.driver.core.dispatch import Dispatcher
+from reorder.driver.core.fusing_window import FusingWindow
 from reorder.driver.core.fusion_policy import FusionPolicy
 from reorder.driver.core.kernels import KernelHistory
 from reorder.driver.core.leased_results import LeasedResultReader
@@ -23,7 +24,6 @@ from reorder.driver.core.request_queue import RequestQueue
 from reorder.driver.core.requests import SyncLevel, SyncRequest
 from reorder.driver.core.tables import RenameTables
 from reorder.driver.core.versions import VersionTable
-from reorder.driver.core.window import Window
 from reorder.driver.entry import Entry, EntryState, Failure, Load, Prediction, TimelineEvent
 from reorder.driver.settings import Settings
 from reorder.errors import (
@@ -70,7 +70,7 @@ class DriverCore:
         self.versions = VersionTable()
         fusion = FusionPolicy(is_enabled=settings.commit_interval > 0)
         self.cached_versions = CachedVersions(self.versions, self.statistics)
-        self.window = Window(self.versions, self.statistics, self._record_squash, fusion)
+        self.window = FusingWindow(self.versions, self.statistics, self._record_squash, fusion)
         self.observations = ObservationTracker(trusts_replay=settings.commit_interval > 0)
         self.recovery = RecoveryPolicy(settings)
         self.kernels = KernelHistory()

@@ -6,9 +6,7 @@ from itertools import chain
 
 import numpy as np
 
-from reorder.driver.core.chains import Chain
 from reorder.driver.core.dispatch import ENCODING_ERRORS, Dispatcher
-from reorder.driver.core.fusion_policy import ChainPlan, FusionPolicy
 from reorder.driver.core.versions import VersionTable
 from reorder.driver.entry import Entry, EntryState, Load, Prediction, StageRecord
 from reorder.driver.launch import Origin
@@ -31,11 +29,7 @@ class Window:
     dispatcher: Dispatcher
 
     def __init__(
-        self,
-        versions: VersionTable,
-        statistics: Counter[str],
-        on_squash: Callable[[Entry], None],
-        fusion: FusionPolicy,
+        self, versions: VersionTable, statistics: Counter[str], on_squash: Callable[[Entry], None]
     ) -> None:
         self._versions = versions
         self._statistics = statistics
@@ -51,12 +45,6 @@ class Window:
         """What the nodes hold. A replay can queue more than fits in the window."""
         self._by_sequence: dict[SequenceNumber, Entry] = {}
         self._last_ordinal = 0
-        self.fusion = fusion
-        self._chains: dict[SequenceNumber, Chain] = {}
-        """Until they retire. Each member has the sequence number of its chain."""
-        self._open_chain: Chain | None = None
-        """It has real members, and waits for the others or for the drop of an intermediate."""
-        self._last_dispatched: Entry | None = None
 
     @property
     def is_empty(self) -> bool:
@@ -103,8 +91,6 @@ class Window:
 
     def add_entry(self, entry: Entry) -> None:
         if entry.records:
-            if self._open_chain is not None and self._open_chain.is_adopted:
-                self.undo_open_chain()
             self._last_ordinal = entry.ordinal
             if self.running_predictions and not self._adopt_prediction(entry):
                 self._statistics["runahead_mispredictions"] += 1
@@ -113,8 +99,6 @@ class Window:
                 self.queued_predictions.popleft()
         if entry.state == EntryState.QUEUED:
             self.queued.append(entry)
-        if self._open_chain is not None:
-            self._record_chain_entry(self._open_chain, entry)
 
     def _release_load(self, entry: Entry) -> None:
         if entry.dispatched_load is not None:
@@ -130,24 +114,10 @@ class Window:
         statistics["window_peak_tasks"] = max(statistics["window_peak_tasks"], total.tasks)
         statistics["window_peak_bytes"] = max(statistics["window_peak_bytes"], total.nbytes)
 
-    @property
-    def is_chain_pending(self) -> bool:
-        """Whether the oldest complete entry is in a chain that cannot retire yet."""
-        chain = self._chains.get(self.complete[0].sequence)
-        return chain is not None and not chain.can_retire
-
     def pop_complete_entries(self) -> list[Entry]:
         """Remove the oldest complete entry, and those that must retire together with it."""
-        entries = [self.complete.popleft()]
-        if (chain := self._chains.pop(entries[0].sequence, None)) is not None:
-            while entries[-1] is not chain.last_entry:
-                entries.append(self.complete.popleft())
-            for version in chain.get_intermediate_versions():
-                self._versions.free_version(version)
-            self._statistics["launches_fused"] += chain.length
-        for entry in entries:
-            self._release_load(entry)
-        return entries
+        self._release_load(self.complete[0])
+        return [self.complete.popleft()]
 
     def add_prediction(self, prediction: Prediction) -> bool:
         """Queue a prediction if it is for the next entry that is neither submitted nor predicted.
@@ -185,16 +155,13 @@ class Window:
         if not is_equal:
             self._versions.transfer_ids(versions, predicted_versions)
             return False
-        if self.running_predictions.popleft() is self._last_dispatched:
-            self._last_dispatched = entry
+        self.running_predictions.popleft()
         self._release_load(prediction)
         self._reserve_load(entry)
         entry.state, entry.sequence = EntryState.DISPATCHED, prediction.sequence
         entry.outputs, entry.dispatch_time = prediction.outputs, prediction.dispatch_time
         entry.summary, entry.task_digests = prediction.summary, prediction.task_digests
-        self._open_chain = self._chains.get(entry.sequence)
-        if self._open_chain is None:
-            self._by_sequence[entry.sequence] = entry
+        self._by_sequence[entry.sequence] = entry
         # Only entries without stages can be queued ahead of a running prediction.
         self.running += [*self.queued, entry]
         self.queued.clear()
@@ -203,8 +170,6 @@ class Window:
         return True
 
     def discard_predictions(self) -> None:
-        if self._open_chain is not None and not self._open_chain.is_adopted:
-            self.undo_open_chain()
         self.queued_predictions.clear()
         if self.running_predictions:
             self._squash_from(self.running_predictions[0])
@@ -261,96 +226,12 @@ class Window:
             self.running_predictions.append(self.queued_predictions.popleft())
 
     def _is_held(self, entry: Entry, now: float) -> bool:
-        producer = self._last_dispatched
-        if producer is None or not self.dispatcher.tree.launches.is_open(producer.sequence):
-            return False
-        # Each queued launch is usually followed by a drop.
-        waiting_count = (len(self.queued) + 1) // 2 + len(self.queued_predictions)
-        return self.fusion.is_held(entry, producer, waiting_count, now)
+        """Whether the oldest queued entry or prediction should wait, although it may run."""
+        return False
 
     def _dispatch_chain(self, limit: Load, prediction_limit: Load, now: float) -> bool:
-        """Return False unless the next launches can be fused."""
-        if len(self.queued) + len(self.queued_predictions) < 2:
-            return False
-        limits = limit.subtract(self._dispatched_load), prediction_limit.subtract(self._dispatched_load)
-        if (plan := self.fusion.plan_chain(chain(self.queued, self.queued_predictions), *limits)) is None:
-            return False
-        if not (members := self._take_members(plan)):
-            return False
-        new_chain = Chain(members, plan.operand_index)
-        self.dispatcher.dispatch_entry(fused_entry := new_chain.fused_entry)
-        self._by_sequence[fused_entry.sequence], self._chains[fused_entry.sequence] = fused_entry, new_chain
-        for entry in members:
-            entry.state, entry.sequence, entry.dispatch_time = (
-                EntryState.DISPATCHED,
-                fused_entry.sequence,
-                now,
-            )
-            self._reserve_load(entry)
-        for entry in plan.entries:
-            if (entry.origin or not entry.records) and new_chain.last_entry is None:
-                self._record_chain_entry(new_chain, entry)
-        self._last_dispatched = members[-1]
-        return True
-
-    def _take_members(self, plan: ChainPlan) -> list[Entry]:
-        """Move the entries of plan out of their queues, up to a prediction whose inputs do not exist."""
-        members = []
-        for entry in plan.entries:
-            is_real = bool(self.queued)
-            if not is_real and not self._resolve_predicted_inputs(entry):
-                break
-            self._versions.assign_ids(entry.get_output_versions())
-            if is_real:
-                self.running.append(self.queued.popleft())
-                self._statistics["launches_dispatched"] += entry.load.launches
-            else:
-                entry.descriptor = encode_with_digests(entry.make_descriptor(), {})
-                self.running_predictions.append(self.queued_predictions.popleft())
-            members += [entry] if entry.records else []
-        return members
-
-    def _record_chain_entry(self, open_chain: Chain, entry: Entry) -> None:
-        open_chain.record_entry(entry)
-        self._open_chain = open_chain if open_chain.last_entry is None else None
-
-    def undo_open_chain(self) -> None:
-        """The program needs the current state, which has a version that the open chain does not store."""
-        if (open_chain := self._open_chain) is not None:
-            self._undo_chain(open_chain, open_chain.keeps_intermediates)
-
-    def undo_chain_of(self, entry: Entry) -> None:
-        if (entry_chain := self._chains.get(entry.sequence)) is not None:
-            self._undo_chain(entry_chain, False)
-
-    def expire_chain(self, now: float) -> None:
-        oldest = self.get_oldest_entry()
-        if oldest and (oldest_chain := self._chains.get(oldest.sequence)) and oldest_chain.has_timed_out(now):
-            self._undo_chain(
-                oldest_chain, oldest.state != EntryState.COMPLETE or oldest_chain.keeps_intermediates
-            )
-
-    def _undo_chain(self, undone: Chain, is_wasted: bool) -> None:
-        """Squash a chain and everything younger, and queue the real entries again.
-
-        If is_wasted, its functions are not fused for a while, and the predictions are queued again too.
-        """
-        sequence = undone.fused_entry.sequence
-        if is_wasted:
-            predictions = (entry for entry in self.running_predictions if entry.sequence == sequence)
-            self.fusion.record_waste([*undone.members, *predictions])
-        self._statistics["chains_undone"] += 1
-        self._squash_from(undone.fused_entry)
-        while self.running_predictions and self.running_predictions[-1].sequence >= sequence:
-            self.queued_predictions.appendleft(self.running_predictions.pop())
-            self._drop_entries(deque([self.queued_predictions[0]]))
-        if not is_wasted:
-            self.queued_predictions.clear()
-        for entry in undone.members:
-            entry.summary = LaunchSummary()
-        while undone.members and undone.members[0].sequence:
-            self.queued.appendleft((self.running or self.complete).pop())
-            self._reset_entry(self.queued[0])
+        """Dispatch several of the oldest queued entries and predictions as one, or return False."""
+        return False
 
     def _is_running_effects(self) -> bool:
         return bool(self.running) and self.running[0].runs_alone
@@ -397,7 +278,7 @@ class Window:
             return False
         self._by_sequence[entry.sequence] = entry
         self._reserve_load(entry)
-        entry.dispatch_time, self._last_dispatched = now, entry
+        entry.dispatch_time = now
         return True
 
     def collect_reports(self, now: float) -> None:
@@ -423,31 +304,21 @@ class Window:
             self._statistics.update(tree.statistics)
             tree.statistics.clear()
         if (fault := tree.launches.fault) is not None and fault is not self.fault:
-            if (failed_chain := self._chains.get(fault.key[0])) is not None:
-                self._undo_chain(failed_chain, True)
-            else:
-                self._halt_after(fault)
+            self._halt_after(fault)
         watermark = (
             tree.launches.value if self.fault is None else min(tree.launches.value, self.fault.key[0] - 1)
         )
         while self.running and self.running[0].sequence <= watermark:
-            if (entry_chain := self._chains.get(self.running[0].sequence)) is not None:
-                if not entry_chain.has_valid_result:
-                    self._undo_chain(entry_chain, True)
-                    break
-                entry_chain.complete_member(self.running[0])
-            entry = self.running.popleft()
-            self._by_sequence.pop(entry.sequence, None)
-            if entry.summary.properties:
-                entry.properties |= entry.summary.properties
-            self._count_repeated_tasks(entry)
-            if entry is self._last_dispatched:
-                self._last_dispatched = None
-            if entry.records:
-                view = self.dispatcher.view
-                self.fusion.record_completion(entry, len(view.shards) // view.shards_per_executor)
-            entry.descriptor, entry.complete_time, entry.state = b"", now, EntryState.COMPLETE
-            self.complete.append(entry)
+            self._complete_oldest_entry(now)
+
+    def _complete_oldest_entry(self, now: float) -> None:
+        entry = self.running.popleft()
+        self._by_sequence.pop(entry.sequence, None)
+        if entry.summary.properties:
+            entry.properties |= entry.summary.properties
+        self._count_repeated_tasks(entry)
+        entry.descriptor, entry.complete_time, entry.state = b"", now, EntryState.COMPLETE
+        self.complete.append(entry)
 
     def _count_repeated_tasks(self, entry: Entry) -> None:
         if entry.lost_tile_count or entry.summary.reused_tile_count:
@@ -495,8 +366,6 @@ class Window:
     def _reset_entry(self, entry: Entry) -> None:
         self._release_load(entry)
         self._by_sequence.pop(entry.sequence, None)
-        if self._chains.pop(entry.sequence, None) is self._open_chain:
-            self._open_chain = None
         for version in entry.get_output_versions():
             self._versions.free_version(version)
         entry.state, entry.sequence, entry.outputs = EntryState.QUEUED, SequenceNumber(0), []
@@ -556,13 +425,11 @@ class Window:
             self.queued.appendleft(part)
 
     def discard_entries(self, retired_entries: Iterable[Entry] = ()) -> None:
-        self.fusion.forget_times()
         self.requeue_entries(retired_entries)
         self._drop_entries(self.queued)
 
     def cancel_entry(self, entry: Entry) -> None:
         """Squash the youngest real entry, whose call was interrupted before it returned."""
-        self.undo_chain_of(entry)
         self.discard_predictions()
         for entries in (self.queued, self.running, self.complete):
             if entries and entries[-1] is entry:

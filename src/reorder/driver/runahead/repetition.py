@@ -58,6 +58,13 @@ class _Occurrence:
         if (self.period, self.strides) == (previous.period, previous.strides):
             self.repetition_count = previous.repetition_count + 1
 
+    def continue_chain(self, previous: "_Occurrence") -> None:
+        """In a loop over a range, one launch that can be fused with the previous one implies the strides."""
+        index, origin = find_forwarded_operand(previous.entry, self.entry), self.entry.origin
+        if index is not None and origin and count_remaining_iterations(*origin.line):
+            self.strides[index] = self.strides[-1]
+            self.repetition_count = previous.period = 1
+
     def extrapolate(self, iteration_count: int) -> Prediction:
         versions = {
             old: Version(
@@ -105,6 +112,8 @@ class RepetitionPredictor:
         for previous in list(recent)[: -MAX_PERIOD - 1 : -1]:
             if previous.line == latest.line:
                 latest.compare_with(previous)
+                if latest.period == 1 and not latest.repetition_count and self._get_chain_limit(entry) > 1:
+                    latest.continue_chain(previous)
                 break
         recent.append(latest)
         if latest.repetition_count < self._required_counts.get(latest.line, MIN_REPETITIONS):
