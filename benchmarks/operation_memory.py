@@ -68,6 +68,13 @@ OPERATIONS: dict[str, Callable[[Any], Any]] = {
 }
 
 
+INPUTS: dict[str, Callable[[Any], Any]] = {
+    "stored": lambda x: x.persist(),
+    "file": lambda x: x,
+    "cached": lambda x: x.map_blocks(np.sqrt, dtype=x.dtype),
+}
+
+
 def create_archive(path: Path, grid_shape: tuple[int, int], nbytes: float) -> None:
     shape = (int(nbytes // (4 * grid_shape[0] * grid_shape[1])), *grid_shape)
     array = zarr.create_array(path, shape=shape, chunks=(1, *grid_shape), dtype="f4", compressors=None)
@@ -76,12 +83,14 @@ def create_archive(path: Path, grid_shape: tuple[int, int], nbytes: float) -> No
         array[index] = generator.random(grid_shape, "f4")
 
 
-def measure_operation(name: str, path: Path, is_stored: bool, **cluster_options: Any) -> dict[str, Any]:
+def measure_operation(name: str, path: Path, kind: str, **cluster_options: Any) -> dict[str, Any]:
+    if kind == "cached":  # The input then fits without a backup, but not with one.
+        cluster_options["disk_limit"] = int(1.25 * cluster_options["memory_limit"])
     with (
         ro.LocalCluster(nodes=NODE_COUNT, **cluster_options) as cluster,
         ro.connect(cluster.address) as client,
     ):
-        array = ro.from_zarr(path).persist() if is_stored else ro.from_zarr(path)
+        array = INPUTS[kind](ro.from_zarr(path))
         client.sync()
         with MemorySampler(cluster.node_pids) as sampler:
             start, error_name = time.perf_counter(), None
@@ -101,7 +110,7 @@ def measure_operation(name: str, path: Path, is_stored: bool, **cluster_options:
 @click.option(
     "--layout", "layouts", type=click.Choice(list(GRID_SHAPES)), multiple=True, default=list(GRID_SHAPES)
 )
-@click.option("--input", "inputs", type=click.Choice(["stored", "file"]), multiple=True, default=["stored"])
+@click.option("--input", "inputs", type=click.Choice(list(INPUTS)), multiple=True, default=["stored"])
 @click.option("--memory-mib", default=512, show_default=True, help="memory_limit of each node.")
 @click.option("--executors", "executor_count", default=1, show_default=True, help="Per node.")
 @output_option
@@ -120,7 +129,7 @@ def main(
             create_archive(Path(directory), GRID_SHAPES[layout], DATA_TO_MEMORY_RATIO * NODE_COUNT * limit)
             for kind in inputs:
                 for name in names:
-                    run = measure_operation(name, Path(directory), kind == "stored", **options)
+                    run = measure_operation(name, Path(directory), kind, **options)
                     results[variant := f"{layout} {kind} {name}"] = run
                     print_line(
                         f"{variant:<28}{run['peak_bytes'] / limit:7.1%} of memory_limit"
