@@ -1,6 +1,7 @@
 """T9: tasks in flight, peak node memory, data beyond memory, and the cost of a launch by tile count."""
 
 import time
+from bisect import bisect_left
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -13,7 +14,7 @@ import reorder as ro
 from benchmarks.harness import cluster, workloads
 from benchmarks.harness.processes import MemorySampler
 from benchmarks.harness.report import output_option, print_line, write_report
-from reorder.node.config import ARENA_FRACTION, PROCESS_BYTES
+from reorder.node.config import compute_arena_bytes
 
 IN_FLIGHT_TASK_COUNT = 220_000
 IN_FLIGHT_TILE_COUNT = 10_000
@@ -55,8 +56,9 @@ def measure_tasks_in_flight(address: str, node_pids: list[int]) -> dict[str, Any
 
 
 def compute_memory_limit(member: Any) -> int:
-    """Derive memory_limit from the reported arena size. The result is too high for a minimum-size arena."""
-    return round(member.memory_bytes / ARENA_FRACTION) + PROCESS_BYTES * (1 + member.executor_count)
+    """Derive memory_limit from the reported arena size."""
+    get_arena_bytes = partial(compute_arena_bytes, executor_count=member.executor_count)
+    return bisect_left(range(1 << 50), member.memory_bytes, key=get_arena_bytes)
 
 
 def measure_oversubscription(address: str, node_pids: list[int], tile_bytes: int) -> dict[str, Any]:

@@ -6,13 +6,27 @@ from pathlib import Path
 from reorder.transport.credentials import ConnectionInfo
 
 ARENA_FRACTION = 0.75
-"""Share of memory_limit that holds blocks, after PROCESS_BYTES. The rest is for the temporaries of tasks."""
+"""Share of memory_limit that holds blocks, after the processes. The rest is for the temporaries of tasks."""
 HEAP_DIVISOR = 6
 """Between tasks, the executors together keep private memory of this fraction of the arena."""
 PROCESS_BYTES = 20 << 20
 """Private memory of the node's process and of each executor."""
-MEMORY_PER_TRANSFER_PROCESS = 256 << 20
-"""Of memory_limit. A transfer process takes about 16 MiB, and only once it has been needed."""
+TRANSFER_PROCESS_BYTES = 16 << 20
+TRANSFER_MEMORY_DIVISOR = 16
+"""Transfer processes after the first start only within this fraction of memory_limit."""
+
+
+def compute_transfer_bytes(memory_limit: int, executor_count: int) -> int:
+    """Return the memory that is reserved for transfer processes."""
+    share_bytes = min(executor_count * TRANSFER_PROCESS_BYTES, memory_limit // TRANSFER_MEMORY_DIVISOR)
+    return max(TRANSFER_PROCESS_BYTES, share_bytes)
+
+
+def compute_arena_bytes(memory_limit: int, executor_count: int) -> int:
+    process_bytes = PROCESS_BYTES * (1 + executor_count) + compute_transfer_bytes(
+        memory_limit, executor_count
+    )
+    return max(memory_limit // 4, int((memory_limit - process_bytes) * ARENA_FRACTION))
 
 
 @dataclass(frozen=True)
@@ -32,9 +46,8 @@ class NodeConfig:
 
     @property
     def arena_bytes(self) -> int:
-        usable_bytes = self.memory_limit - PROCESS_BYTES * (1 + self.executor_count)
-        return max(self.memory_limit // 4, int(usable_bytes * ARENA_FRACTION))
+        return compute_arena_bytes(self.memory_limit, self.executor_count)
 
     @property
     def max_transfer_processes(self) -> int:
-        return max(1, min(self.executor_count, self.memory_limit // MEMORY_PER_TRANSFER_PROCESS))
+        return compute_transfer_bytes(self.memory_limit, self.executor_count) // TRANSFER_PROCESS_BYTES
