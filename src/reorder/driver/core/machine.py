@@ -268,6 +268,7 @@ class DriverCore:
             has_only_predictions=window.is_empty and window.prediction_count > 0,
         )
         window.expire_chain(now)
+        self._replay.copy_finished_passes(self.limits, now)
         if recovery.have_predictions_expired:
             window.discard_predictions()
         if reader.lost_block is not None and recovery.has_data_loss_timed_out:
