@@ -30,8 +30,9 @@ def measure_job(
     directory: Path,
     node_count: int,
     host_count: int | None,
+    job_count: int,
 ) -> dict[str, float]:
-    """Run the job once on a new cluster."""
+    """Run the job job_count times on a new cluster. The traffic is that of all, and the time of the last."""
     inputs = archive.make_inputs(tile_shape)
     options = faults.prepare_separate_hosts(host_count) if host_count else {}
     with (
@@ -40,7 +41,9 @@ def measure_job(
     ):
         initial_bytes = psutil.net_io_counters().bytes_sent
         with MemorySampler([os.getpid()]) as sampler:
-            run = time_job(client, lambda: ro.from_zarr(directory / "archive.zarr"), inputs, directory)
+            for _ in range(job_count):
+                run = None  # Drops the arrays of the previous job.
+                run = time_job(client, lambda: ro.from_zarr(directory / "archive.zarr"), inputs, directory)
         members = cluster.get_settled_status(address).members
         byte_counts = {name: client.get_stats()[name] for name in BYTE_STATISTICS} | {
             "kernel_bytes_sent": psutil.net_io_counters().bytes_sent - initial_bytes,
@@ -58,6 +61,7 @@ def measure_job(
 @click.option("--tile-shape", type=click.IntRange(min=1), nargs=2, default=(16, 28), show_default=True)
 @click.option("--hosts", "host_count", type=click.IntRange(min=1), help="Needs root.  [default: one]")
 @click.option("--rounds", "round_count", type=click.IntRange(min=1), default=3, show_default=True)
+@click.option("--jobs", "job_count", type=click.IntRange(min=1), default=1, help="Per client.  [default: 1]")
 @cluster.directory_option
 @cluster.cores_option
 @cluster.make_nodes_option()
@@ -67,6 +71,7 @@ def main(
     tile_shape: tuple[int, int],
     host_count: int | None,
     round_count: int,
+    job_count: int,
     directory: str,
     core_count: int,
     node_count: int,
@@ -80,7 +85,9 @@ def main(
     ):
         pool.submit(write_archive, archive, Path(path, "archive.zarr")).result()
         for _ in range(round_count):
-            future = pool.submit(measure_job, archive, tile_shape, Path(path), node_count, host_count)
+            future = pool.submit(
+                measure_job, archive, tile_shape, Path(path), node_count, host_count, job_count
+            )
             runs.append(future.result())
             print_line(" ".join(f"{name}={value:.2f}" for name, value in runs[-1].items()))
     write_report("main_job_memory M4", {"runs": runs}, output)

@@ -9,7 +9,7 @@ from itertools import chain
 
 from reorder.driver.core.cached_versions import CachedVersions
 from reorder.driver.core.commit import Committer
-from reorder.driver.core.cut_policy import CutPolicy, CutUrgency
+from reorder.driver.core.cut_policy import MIN_LARGE_CUT_BYTES, CutPolicy, CutUrgency
 from reorder.driver.core.dispatch import Dispatcher
 from reorder.driver.core.fusing_window import FusingWindow
 from reorder.driver.core.fusion_policy import FusionPolicy
@@ -398,6 +398,7 @@ class DriverCore:
             self.recovery.forces_cuts
             or self.link.is_commit_requested
             or tables.reclaimable_bytes > self.limits.window.nbytes
+            or (tables.reclaimable_bytes >= MIN_LARGE_CUT_BYTES and not tables.new_bytes)
         )
         return self._cut_policy.get_urgency(
             self.committer.backlog, tables.new_bytes, self.window.is_empty, is_under_pressure, self._now
