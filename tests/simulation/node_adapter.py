@@ -9,7 +9,7 @@ REPAIR_RETRY_SECONDS = repair.REPAIR_RETRY_SECONDS
 BULK_READ_CONSTANTS = (
     (serving, "MAX_INLINE_BYTES", 8),
     (fetch, "MAX_INLINE_BYTES", 8),
-    (serving, "MAX_REMOTE_INLINE_BYTES", 8),
+    (bulk, "MAX_REMOTE_INLINE_BYTES", 8),
 )
 """Blocks of a few elements then travel as bulk reads."""
 
