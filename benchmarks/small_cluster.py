@@ -95,6 +95,9 @@ def raise_timeout(*_: Any) -> None:
 def serve_peer(
     shape: Any, tile_shape: Any, directory: str, peer_timeout: int, **_: Any
 ) -> Iterator[Callable[[str], Run]]:
+    from distributed import KilledWorker
+    from distributed.spill import MaxSpillExceeded
+
     from benchmarks.peers.dask_peer import start_peer
 
     archive = GeneratedArchive(tuple(shape))
@@ -116,8 +119,8 @@ def serve_peer(
                 result = run_graph_job(
                     *arguments, inputs, archive.singular_cell, output_directory, StepTimer()
                 )
-            except TimeoutError:
-                return {"seconds": peer_timeout, "has_timed_out": True}
+            except (TimeoutError, MaxSpillExceeded, KilledWorker) as error:
+                return {"seconds": time.perf_counter() - start, "failure": type(error).__name__}
             finally:
                 signal.alarm(0)
             seconds = time.perf_counter() - start
@@ -155,7 +158,7 @@ def main(capacities: list[float], versions: list[str], output: Path | None, **pa
             variants,
             parameters | {"directory": directory},
             lambda run: (
-                run if "has_timed_out" in run else run | {"errors": verify_directory(Path(directory, "run"))}
+                run if "failure" in run else run | {"errors": verify_directory(Path(directory, "run"))}
             ),
         )
     seconds = comparison.summarize_runs(runs)
@@ -167,7 +170,8 @@ def main(capacities: list[float], versions: list[str], output: Path | None, **pa
             text += (
                 f"  archive read {last_run['archive_reads']:.1f}x  runs per tile of each function: {counts}"
             )
-        print_line(text + "  did not finish" * any("has_timed_out" in run for run in runs[name]))
+        failures = [run["failure"] for run in runs[name] if "failure" in run]
+        print_line(text + f"  did not finish: {', '.join(failures)}" * bool(failures))
     write_report("small_cluster", {"seconds": seconds, "runs": runs}, output)
 
 
