@@ -181,3 +181,26 @@ def test_nodes_without_room_for_the_cache_run_the_ordinary_plan(tmp_path):
         result = ro.from_zarr(tmp_path / "ones").map_blocks(np.negative, dtype=float)
         assert result.sum().compute() == -archive.size
         assert (count_recomputed_tiles(client) >= shape[0], client.get_stats()["bytes_cached"]) == (True, 0)
+
+
+@pytest.mark.long
+def test_backup_that_has_no_room_beside_the_cache_evicts_it(tmp_path):
+    compute_limits, capacities = machine.compute_limits, []
+
+    def compute_large_limits(*arguments):
+        capacities.append((limits := compute_limits(*arguments)).capacity_bytes)
+        return limits._replace(capacity_bytes=int(1.3 * limits.capacity_bytes))
+
+    with (
+        ro.LocalCluster(nodes=2, executors_per_node=1, memory_limit="256MiB", disk_limit="16MiB") as cluster,
+        patch.object(machine, "compute_limits", compute_large_limits),
+        ro.connect(cluster.address, runahead=False, commit_interval=3600) as client,
+    ):
+        shape = (int(1.35 * capacities[-1]) >> 20, 1 << 17)
+        zarr.create_array(tmp_path / "ones", shape=shape, chunks=(1, 1 << 17), dtype="f8", fill_value=1)
+        result = ro.from_zarr(tmp_path / "ones").map_blocks(np.negative, dtype=float)
+        stored = ro.from_zarr(tmp_path / "ones")[: int(0.4 * shape[0])].map_blocks(np.positive, dtype=float)
+        assert client.get_stats()["bytes_cached"] == result.nbytes
+        client.sync()
+        assert (client.get_stats()["bytes_cached"], client.get_stats()["cuts_abandoned"]) == (0, 1)
+        assert (stored.sum().compute(), result.sum().compute()) == (stored.size, -result.size)

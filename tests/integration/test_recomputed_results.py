@@ -3,6 +3,7 @@
 import os
 import runpy
 import warnings
+from itertools import product
 
 import numpy as np
 import pytest
@@ -89,7 +90,7 @@ STEP_NAMES = ["center", "overlap", "gufunc", "residual", "patch", "inverse"]
 
 @pytest.mark.parametrize("seed", mark_long_seeds(range(12), 2))
 @pytest.mark.parametrize(
-    ("capacity", "mode"), [(20, "precise"), (1.6, "precise"), (0.4, "precise"), (0.4, "deferred")]
+    ("capacity", "mode"), [(20, "precise"), (1.6, "precise"), *product([0.9, 0.4], ["precise", "deferred"])]
 )
 def test_program_has_the_same_effects_at_any_capacity(shared_cluster, tmp_path, capsys, capacity, mode, seed):
     generator = np.random.default_rng(seed)

@@ -1,10 +1,13 @@
 """Blocks of a result that is not stored stay on the nodes until their storage is needed."""
 
+from unittest.mock import patch
+
 import numpy as np
 import pytest
 import zarr
 
 import reorder as ro
+from reorder.driver.frontend.result_cache import ResultCache
 from tests.array_support import assert_same
 from tests.capacity_support import (
     SERIES_CHUNKS,
@@ -14,7 +17,7 @@ from tests.capacity_support import (
     count_recomputed_tiles,
     open_archive,
 )
-from tests.support import wait_until
+from tests.support import mark_long_seeds, wait_until
 
 
 @pytest.fixture
@@ -134,3 +137,49 @@ def test_results_that_fit_do_not_use_the_cache(shared_cluster, tmp_path):
         result = ro.apply_gufunc(np.sort, "(i)->(i)", open_archive(tmp_path).T, allow_rechunk=True)
         assert_same(result, np.sort(VALUES.T))
         assert get_statistic(client, "bytes_cached") == 0
+
+
+CONSUMERS = {
+    "sum": lambda x: x.sum(axis=1),
+    "nanstd": lambda x: np.nanstd(x[::-1] * x, axis=(0, 2)),
+    "argmax": lambda x: x.argmax(axis=0),
+    "contraction": lambda x: np.tensordot(VALUES[:, 0, :2], x, (0, 0)),
+    "scan": lambda x: x.cumsum(axis=1).mean(axis=(0, 2)),
+    "gradient": lambda x: np.gradient(x, axis=1).var(axis=(1, 2)),
+    "window": lambda x: np.lib.stride_tricks.sliding_window_view(x, 3, 2).max(axis=-1).sum(axis=(0, 1)),
+    "points": lambda x: x[:, [19, 0, 7], [3, 23, 7]],
+    "mask": lambda x: x[x > 50],
+    "median": lambda x: np.median(x, axis=0),
+    "histogram": lambda x: np.histogram(x, 7, (-40, 40))[0],
+    "function": lambda x: x.map_blocks(check_tile, drop_axis=0, dtype=float),
+    "chain": lambda x: (x - x.map_blocks(np.sin, dtype=float)).sum(axis=(1, 2)),
+    "gather": lambda x: x,
+}
+NUMPY_CONSUMERS = CONSUMERS | {"function": check_tile, "chain": lambda x: (x - np.sin(x)).sum(axis=(1, 2))}
+
+
+def compute_consumers(cluster, directory, seed):
+    """Return the bytes of each result of a random program, and the statistics of the client."""
+    generator, results = np.random.default_rng(seed), []
+    chunks = [(2, 20, 24), (24, 4, 5), (6, 7, 9)][seed % 3]
+    capacity, mode = generator.choice([0.6, 0.9, 1.05]), generator.choice(["precise", "deferred"]).item()
+    with connect_with_capacity(cluster, capacity, mode=mode) as client:
+        array = open_archive(directory, chunks).rechunk(SERIES_CHUNKS).map_blocks(double_tile, dtype=float)
+        for name in generator.choice(list(CONSUMERS), 6):
+            values = CONSUMERS[name](array).compute()
+            np.testing.assert_allclose(values, NUMPY_CONSUMERS[name](2 * VALUES), 1e-9, 1e-9)
+            results.append((name, values.tobytes()))
+            if generator.random() < 0.25:
+                assert ro.asarray(VALUES[: int(20 * capacity)]).size
+                client.sync()  # The next line's plan depends on the free storage.
+        client.sync()
+        return results, client.get_stats()
+
+
+@pytest.mark.parametrize("seed", mark_long_seeds(range(24), 2))
+def test_program_has_the_same_bits_with_and_without_the_cache(shared_cluster, tmp_path, seed):
+    results, _ = compute_consumers(shared_cluster, tmp_path / "cached", seed)
+    with patch.object(ResultCache, "plan_launch", lambda *_: None):
+        uncached_results, statistics = compute_consumers(shared_cluster, tmp_path / "uncached", seed)
+    assert statistics["cache_hits"] == 0
+    assert results == uncached_results

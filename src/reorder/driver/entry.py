@@ -76,6 +76,7 @@ class CachePlan(Struct, eq=False):
     """For each of records, how many ordinary records it takes to finish the same stage of the launch."""
     ordinary_records: list[StageRecord] = field(default_factory=list)
     ordinary_load: Load = Load()
+    ordinary_properties: TaskProperties = TaskProperties.NONE
 
     @property
     def results(self) -> list[CachedResult]:

@@ -41,6 +41,7 @@ class CachedVersions:
             # A replay may have to reproduce the digest of the ordinary plan.
             is_usable = entry.retired_digest is None and all(result.is_on_nodes for result in plan.reads)
             needed_bytes = factor * plan.load.nbytes + _sum_bytes(plan.results)
+            is_usable &= window.dispatcher.can_replicate  # Otherwise its results could not be observed.
             self._select_plan(entry, plan if is_usable and needed_bytes <= max_bytes else None)
         own = entry.cache_plan.results if entry.cache_plan else []
         max_bytes -= factor * (window.dispatched_bytes + entry.load.nbytes)
@@ -68,23 +69,27 @@ class CachedVersions:
         uses_cache = entry.records is entry.cache_plan.records
         if plan is not None and not uses_cache:
             plan.ordinary_records, plan.ordinary_load = entry.records, entry.load
+            plan.ordinary_properties = entry.properties
             entry.records, entry.load = plan.records, plan.load
             # The two plans have different digests, so the program must not see it before its commit.
             entry.properties |= TaskProperties.IRREPRODUCIBLE
             self._statistics["cache_hits"] += len(plan.reads)
         elif plan is None and uses_cache:
             entry.records, entry.load = entry.cache_plan.ordinary_records, entry.cache_plan.ordinary_load
+            entry.properties = entry.cache_plan.ordinary_properties
             for version in entry.get_kept_versions():
                 self._versions.free_version(version)
             entry.kept_outputs = {}
         entry.cache_plan = plan
 
-    def handle_full_storage(self, entry: Entry, window: Window) -> None:
-        """A task of the oldest entry has found no storage. Empty the cache, and run entry again."""
+    def handle_full_storage(self, window: Window) -> None:
+        """A node is full. Empty the cache, and run the entries again with their ordinary plans."""
         window.requeue_entries()
-        if entry.cache_plan is not None:
-            self._select_plan(entry, None)
+        for entry in window.queued:
+            if entry.cache_plan is not None:
+                self._select_plan(entry, None)
         self.free_results()
+        window.dispatcher.send_frees(self._versions.take_freed())
 
     def release_owner(self, version: Version) -> None:
         """version is dead, and so is every expression that contains it."""

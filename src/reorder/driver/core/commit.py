@@ -111,6 +111,11 @@ class Committer:
         if is_commit_required or self._tables.dead_cut_bytes >= MIN_LARGE_CUT_BYTES:
             self._abandon_cut(attempt, dispatcher)
 
+    def abandon_failed_cut(self, dispatcher: Dispatcher) -> None:
+        """End the cut for which advance has returned an error, so that the next one tries again."""
+        assert self._attempt is not None
+        self._abandon_cut(self._attempt, dispatcher)
+
     def handle_epoch(self, dispatcher: Dispatcher) -> None:
         """End the cut in progress, which the coordinators have not recorded. Its copies serve the next."""
         if self._attempt is not None:

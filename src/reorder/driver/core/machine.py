@@ -29,6 +29,7 @@ from reorder.driver.settings import Settings
 from reorder.errors import (
     SHUTDOWN_MESSAGE,
     ClusterError,
+    ClusterMemoryError,
     DataLostError,
     LaunchCancelledError,
     NodeLostError,
@@ -322,7 +323,11 @@ class DriverCore:
                 for entry in self.window.pop_complete_entries():
                     self._retire_entry(entry)
             if (error := committer.advance(dispatcher, self._now)) is not None:
-                self._roll_back_to_commit(error)
+                if isinstance(error, ClusterMemoryError) and self.cached_versions.count_bytes():
+                    committer.abandon_failed_cut(dispatcher)
+                    self.cached_versions.handle_full_storage(self.window)
+                else:
+                    self._roll_back_to_commit(error)
                 continue
             self._record_commits()
             if not committer.is_idle:
@@ -476,7 +481,7 @@ class DriverCore:
             self.statistics["stale_reissues"] += 1
             self.window.requeue_entries()
         elif fault.kind == FaultKind.STORAGE_FULL and self.cached_versions.count_bytes():
-            self.cached_versions.handle_full_storage(entry, self.window)
+            self.cached_versions.handle_full_storage(self.window)
         elif fault.kind != FaultKind.DATA_LOST or self.recovery.has_data_loss_timed_out:
             origin = entry.records[fault.key[1]].origin
             # The launches of a batch that precede the failed one must stay. Part of an observed batch has no

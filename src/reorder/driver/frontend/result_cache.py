@@ -113,18 +113,20 @@ class ResultCache:
         buffer_bytes and stage_indices are those of the PassPlanner of the ordinary plan.
         """
         session, queue = self._session, self._session.queue
-        self._items = {key: item for key, item in self._items.items() if item.result.is_on_nodes}
+        items = {key: item for key, item in self._items.items() if item.result.is_on_nodes}
+        if not queue.batch:  # A launch that is held for forwarding has not filled its items yet.
+            self._items = items
         replica_count, free_bytes = queue.channel.limits.replica_count, session.get_free_bytes()
         cache_bytes = int(USABLE_FRACTION * replica_count * free_bytes)
         cache_bytes -= max(WORKING_BYTES_FACTOR, replica_count) * count_peak_bytes(launch.stages)
         budget = StorageBudget(cache_bytes, buffer_bytes, free_bytes // WORKING_SET_FACTOR)
-        planner = CachePlanner(launch, self._items, budget, session.allocate_temporary_serial)
+        planner = CachePlanner(launch, items, budget, session.allocate_temporary_serial)
         if not planner.rewrite_launch():
             return None
-        record, items = make_log_record(launch, caller), [*planner.reads, *planner.fills]
+        record, used_items = make_log_record(launch, caller), [*planner.reads, *planner.fills]
         nbytes = _count_working_bytes(launch.stages, planner.fills)
         if view := queue.channel.view:
-            nbytes += _count_copied_bytes(view, launch.stages, items) // WORKING_BYTES_FACTOR
+            nbytes += _count_copied_bytes(view, launch.stages, used_items) // WORKING_BYTES_FACTOR
         ends = {index: end for end, index in enumerate(stage_indices, 1)}
         self._add_items(planner.fills)
         return CachePlan(
