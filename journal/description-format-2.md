@@ -38,3 +38,6 @@ only the first was seen by a test, because the fixture had no uncommon Zarr 3 co
 
 An old pickle is loaded with a record in place of each private class, and then converted by the same rules as a live reader. No
 `__setstate__` of the library runs. The classes of a third-party backend or codec cannot be replaced, and keep their own pickles.
+
+A published xarray object is likewise stored as calls of public constructors, unless it has a custom index. The objects that 0.2
+published keep xarray's own pickle, which xarray 2026.12 still loads.

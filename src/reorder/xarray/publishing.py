@@ -12,10 +12,15 @@ from reorder.array.core.array import Array
 from reorder.files.object_store.credentials import is_store_or_file_system
 from reorder.primitives.public_pickles import remove_credentials
 from reorder.xarray.objects import get_variables, is_distributed
+from reorder.xarray.stored_objects import reduce_object
 
 
 class _ArrayPickler(cloudpickle.Pickler):  # type: ignore[misc]
     arrays: list[Array]
+
+    def reducer_override(self, value: Any) -> Any:
+        reduced = reduce_object(value)
+        return super().reducer_override(value) if reduced is NotImplemented else reduced
 
     def persistent_id(self, value: object) -> int | None:
         if is_store_or_file_system(value):
