@@ -9,18 +9,8 @@ import xarray as xr
 import zarr
 
 import reorder as ro
-
-
-@pytest.fixture(scope="module")
-def cluster():
-    with ro.LocalCluster(nodes=3, executors_per_node=1, memory_limit="256MiB") as cluster:
-        yield cluster
-
-
-@pytest.fixture
-def client(cluster):
-    with ro.connect(cluster.address) as client:
-        yield client
+from tests.faults.test_finished_work import client as client
+from tests.faults.test_finished_work import cluster as cluster
 
 
 def make_function(path):

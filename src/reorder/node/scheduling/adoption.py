@@ -1,6 +1,7 @@
 """Lets a task take over what an earlier run of its block has finished, or is about to finish."""
 
 from functools import partial
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -24,6 +25,14 @@ from reorder.node.scheduling.task import (
 from reorder.protocol.fragments import copy_bytes
 from reorder.protocol.messages import TaskSummary
 from reorder.storage.interface import Buffer, StorageFullError, Store
+
+
+class _TileAdoption(NamedTuple):
+    split: SplitBlock
+    cached: CachedResult
+    matches: NDArray[np.bool_]
+    checked_units: range | None
+    """The matching units that run again."""
 
 
 class ResultAdopter:
@@ -92,17 +101,21 @@ class ResultAdopter:
             and can_split_block(task.stage, task.tile_count)
         ):
             task.launch.costs.setdefault(task.key[1], StageCost(0.0, 0.0))
-            if is_checked:
-                units = choose_checked_units(cached.result, matches, task.key[0] + task.block)
-                task.check = ReuseCheck(units, None, cached.result.get_sent_results(units))
-            self._adopt_tiles(task, cached, matches)
+            seed = task.key[0] + task.block
+            units = choose_checked_units(cached.result, matches, seed) if is_checked else None
+            self._adopt_tiles(task, cached, matches, units)
         else:
-            if is_whole:
-                task.check = ReuseCheck(
-                    range(len(matches)), cached.result.digest, cached.result.get_sent_results()
-                )
-            self._cache.discard_result(cached)
+            self._end_adoption(task, cached, range(len(matches)) if is_whole else None, cached.result.digest)
             self._issue.add_task(task)
+
+    def _end_adoption(
+        self, task: BlockTask, cached: CachedResult, units: range | None = None, digest: int | None = None
+    ) -> None:
+        """Discard cached. If task runs units of it again, their outputs must have digest."""
+        task.check = (
+            None if units is None else ReuseCheck(units, digest, cached.result.get_sent_results(units))
+        )
+        self._cache.discard_result(cached)
 
     def _admit_check(self, task: BlockTask, cached: CachedResult, matches: NDArray[np.bool_]) -> bool:
         """Return whether task runs tiles that it could reuse. One block per executor always does."""
@@ -122,64 +135,56 @@ class ResultAdopter:
         self._cache.discard_result(cached)
         self._table.complete_result(task, cached.result)
 
-    def _adopt_tiles(self, task: BlockTask, cached: CachedResult, matches: NDArray[np.bool_]) -> None:
+    def _adopt_tiles(
+        self, task: BlockTask, cached: CachedResult, matches: NDArray[np.bool_], checked_units: range | None
+    ) -> None:
         try:
             split = self._table.split_block(task)
         except StorageFullError as error:
             self._table.fail_allocation(task, error)
             return
-        self._copy_output(split, cached, matches, 0)
+        self._copy_output(_TileAdoption(split, cached, matches, checked_units), 0)
 
-    def _copy_output(
-        self, split: SplitBlock, cached: CachedResult, matches: NDArray[np.bool_], index: int
-    ) -> None:
+    def _copy_output(self, adoption: _TileAdoption, index: int) -> None:
         """Copy the cached blocks from index on, which may be on disk. If one is gone, adopt nothing."""
+        split, cached, _, checked_units = adoption
         if index == len(cached.keys):
-            checked_ranks = split.task.check.units if split.task.check else None
-            on_end = partial(self._finish_adoption, split, cached, matches)
-            split.start_job(partial(split.compute_tiles_digest, checked_ranks), on_end)
+            on_end = partial(self._finish_adoption, adoption)
+            split.start_job(partial(split.compute_tiles_digest, checked_units), on_end)
         elif (source := self._store.acquire(cached.keys[index])) is not None:
-            self._store.open_memory(source, partial(self._start_copy, split, cached, matches, index, source))
+            self._store.open_memory(source, partial(self._start_copy, adoption, index, source))
         else:
-            self._abandon_adoption(split.task, cached)
+            self._abandon_adoption(adoption)
 
     def _start_copy(
-        self,
-        split: SplitBlock,
-        cached: CachedResult,
-        matches: NDArray[np.bool_],
-        index: int,
-        source: Buffer,
-        memory: memoryview | None,
+        self, adoption: _TileAdoption, index: int, source: Buffer, memory: memoryview | None
     ) -> None:
+        split = adoption.split
+
         def finish_copy(_: None) -> None:
             self._store.release(source)
             if not split.task.is_cancelled:
-                self._copy_output(split, cached, matches, index + 1)
+                self._copy_output(adoption, index + 1)
 
         if memory is not None and not split.task.is_cancelled:
             split.start_job(lambda targets: copy_bytes(targets[index], memory), finish_copy)
             return
         if not split.task.is_cancelled:
-            self._abandon_adoption(split.task, cached)
+            self._abandon_adoption(adoption)
         self._store.release(source)
 
-    def _abandon_adoption(self, task: BlockTask, cached: CachedResult) -> None:
-        task.check = None
-        self._cache.discard_result(cached)
-        self._table.resolved.append(task)
+    def _abandon_adoption(self, adoption: _TileAdoption) -> None:
+        self._end_adoption(adoption.split.task, adoption.cached)
+        self._table.resolved.append(adoption.split.task)
 
-    def _finish_adoption(
-        self, split: SplitBlock, cached: CachedResult, matches: NDArray[np.bool_], checked_digest: int | None
-    ) -> None:
-        task = split.task
-        if task.is_cancelled:
+    def _finish_adoption(self, adoption: _TileAdoption, checked_digest: int | None) -> None:
+        split, cached, matches, checked_units = adoption
+        if (task := split.task).is_cancelled:
             return
-        if check := task.check:
-            task.check = check._replace(digest=checked_digest)
-            matches[check.units.start : check.units.stop] = False
+        if checked_units is not None:
+            matches[checked_units.start : checked_units.stop] = False
         split.result, split.is_pending = cached.result.select_units(matches), ~matches
         reused_count = task.reported_count = int(np.count_nonzero(matches))
         task.launch.context.tree.record_summary(task.key, TaskSummary(), reused_count, 0.0, reused_count)
-        self._cache.discard_result(cached)
+        self._end_adoption(task, cached, checked_units, checked_digest)
         self._table.resolved.append(task)
