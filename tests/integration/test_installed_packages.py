@@ -366,3 +366,33 @@ def test_an_executor_is_replaced_when_a_file_that_an_import_read_changes(install
     assert get_values(module.add_entry) == {1}
     path.write_text("2")
     assert get_values(module.add_entry) == {2}
+
+
+HANDLER_SOURCE = """
+    def raise_wrapper(error):
+        raise RuntimeError(str(error))
+    def check_size(size):
+        raise RuntimeError(f"size={size} is invalid")
+    def call_function(function, handler_name):
+        try:
+            function()
+        except ZeroDivisionError as error:
+            if handler_name == "wraps":
+                raise RuntimeError("the call failed")
+            if handler_name == "delegates":
+                raise_wrapper(error)
+            check_size(0) if handler_name == "validates" else {}["missing"]
+"""
+
+
+@pytest.mark.parametrize("handler_name", ["wraps", "delegates", "validates", "fails"])
+def test_an_error_of_a_librarys_handler_has_the_fault_only_if_it_wraps_it(install_module, handler_name):
+    with pytest.raises((RuntimeError, KeyError)) as caught:
+        install_module("handlers", HANDLER_SOURCE).call_function(
+            lambda: get_values(lambda tile: 1 // 0), handler_name
+        )
+    if handler_name in ("wraps", "delegates"):
+        assert ro.get_fault(caught.value).tile_index == (0,)
+    else:
+        with pytest.raises(ValueError, match="has no fault"):
+            ro.get_fault(caught.value)

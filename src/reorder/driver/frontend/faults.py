@@ -1,6 +1,7 @@
 """The Fault record of an error, and the history of a session's faults."""
 
 import copy
+import dis
 import linecache
 import sys
 from collections import deque
@@ -8,7 +9,6 @@ from collections.abc import Callable, Hashable, Iterable, Iterator
 from dataclasses import dataclass, field
 from operator import setitem
 from textwrap import shorten
-from traceback import walk_tb
 from typing import Any, Protocol
 from weakref import ref
 
@@ -24,6 +24,7 @@ from reorder.user_code.user_modules import is_installed_module
 
 MAX_FAULT_HISTORY = 1000
 MAX_REPR_MESSAGE_LENGTH = 200
+_RAISE_OPERATION = dis.opmap["RAISE_VARARGS"]
 MAP_OPERATION = "reorder.map"
 _FAULT_ATTRIBUTE = "__reorder_fault__"
 _PRECEDES_FAULT_ATTRIBUTE = "__reorder_precedes_fault__"
@@ -249,17 +250,21 @@ def _find_fault(error: BaseException) -> Fault | None:
 
 
 def _is_wrapper_of_context(error: BaseException) -> bool:
-    """Return whether error replaces its __context__, as opposed to being a new failure of a user's handler.
+    """Return whether error replaces its __context__, as opposed to being a new failure of its handler.
 
-    It does if an installed library caught the context, or if the handler itself raised error `from None`.
+    It does if a raise statement raised it: one with `from None` in the user's handler, or one in the
+    handler of an installed library, or in a function to which that has passed the context.
     """
-    if error.__context__ is None or (context_traceback := error.__context__.__traceback__) is None:
+    if (context := error.__context__) is None or context.__traceback__ is None or error.__traceback__ is None:
         return False
-    handler_frame = context_traceback.tb_frame
-    if is_installed_module(handler_frame.f_globals.get("__name__")):
-        return True
-    frames = [frame for frame, _ in walk_tb(error.__traceback__)]
-    return error.__suppress_context__ and frames[-1:] == [handler_frame]
+    handler_frame, last = context.__traceback__.tb_frame, error.__traceback__
+    while last.tb_next is not None:
+        last = last.tb_next
+    if last.tb_frame.f_code.co_code[last.tb_lasti] != _RAISE_OPERATION:
+        return False
+    if not is_installed_module(handler_frame.f_globals.get("__name__")):
+        return error.__suppress_context__ and last.tb_frame is handler_frame
+    return last.tb_frame is handler_frame or any(item is context for item in last.tb_frame.f_locals.values())
 
 
 def _get_current_errors() -> list[BaseException]:
