@@ -2,10 +2,12 @@
 
 import os
 import signal
+import subprocess
 import time
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 
 import numpy as np
+import psutil
 import pytest
 
 import reorder as ro
@@ -73,6 +75,43 @@ def test_task_of_an_evicted_node_has_no_further_effect(cluster, tmp_path, pauses
         cluster.resume_node(index)
         wait_until(lambda: len(cluster.get_status().members) == 3)
         assert (tmp_path / "result").read_text() == "second attempt"
+
+
+def start_child_process(tile, directory):
+    """The first attempt waits for a shell that has started a further process."""
+    with suppress(FileExistsError), open(directory / "started", "x"):
+        subprocess.run(
+            f"sleep 60 & echo {os.getppid()} $PPID $! >new; mv new pids; wait", shell=True, cwd=directory
+        )
+    return tile
+
+
+def has_exited(process):
+    try:
+        return process.status() == psutil.STATUS_ZOMBIE
+    except psutil.NoSuchProcess:
+        return True
+
+
+FAULTS = {
+    "paused node": lambda client, node_pid, executor_pid: os.kill(node_pid, signal.SIGSTOP),
+    "killed node": lambda client, node_pid, executor_pid: os.kill(node_pid, signal.SIGKILL),
+    "killed executor": lambda client, node_pid, executor_pid: os.kill(executor_pid, signal.SIGKILL),
+    "cancelled launch": lambda client, node_pid, executor_pid: client.cancel(),
+}
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("fault", FAULTS)
+def test_processes_that_a_task_has_started_end_with_it(cluster, tmp_path, fault):
+    with ro.connect(cluster.address, mode="deferred") as client:
+        _result = ro.map_blocks(start_child_process, ro.zeros(1), tmp_path, dtype=float, side_effects=True)
+        wait_until((tmp_path / "pids").exists)
+        node_pid, executor_pid, descendant_pid = map(int, (tmp_path / "pids").read_text().split())
+        descendant = psutil.Process(descendant_pid)
+        FAULTS[fault](client, node_pid, executor_pid)
+        client.sync()
+        wait_until(lambda: has_exited(descendant), timeout=2)
 
 
 def test_task_with_effects_runs_again_once_the_quorum_is_back(cluster, tmp_path):

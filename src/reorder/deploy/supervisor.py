@@ -26,8 +26,23 @@ LOG_TRIM_INTERVAL_SECONDS = 5.0
 _LOG_FORMAT = "%(asctime)s %(process)d %(levelname)s %(name)s: %(message)s"
 
 
+def _leads_group(pid: int) -> bool:
+    """A process that leads a session has detached itself, and is meant to outlive its parent."""
+    try:
+        return os.getpgid(pid) == pid != os.getsid(pid)
+    except ProcessLookupError:
+        return False
+
+
+def _list_led_groups(server_pid: int) -> list[int]:
+    return [child.pid for child in psutil.Process(server_pid).children() if _leads_group(child.pid)]
+
+
 class Supervisor:
-    """Each server leads a process group that holds its descendants, and is killed if this process dies."""
+    """Each server leads a process group, and is killed if this process dies.
+
+    The group holds its descendants, except that an unconfined executor leads a group of its own.
+    """
 
     def __init__(self, private_descriptors: list[int]) -> None:
         """private_descriptors, which the caller may extend later, are closed in each server."""
@@ -70,7 +85,10 @@ class Supervisor:
         """Signal each running server in names, and its descendants."""
         for name in names:
             if name in self._pids:
-                os.killpg(self._pids[name], signal_number)
+                executor_groups = _list_led_groups(self._pids[name])
+                for group in [self._pids[name], *executor_groups]:
+                    with suppress(ProcessLookupError):
+                        os.killpg(group, signal_number)
 
     def stop_processes(self, names: list[str], grace_seconds: float) -> None:
         """Send SIGTERM, then SIGKILL after grace_seconds. Return when the descendants have exited too."""
@@ -100,6 +118,8 @@ class Supervisor:
             while child := os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT):
                 name = next((name for name, pid in self._pids.items() if pid == child.si_pid), None)
                 if name is None:
+                    if _leads_group(child.si_pid):  # It is the unconfined executor of a node that has died.
+                        os.killpg(child.si_pid, signal.SIGKILL)
                     os.waitpid(child.si_pid, 0)
                 else:
                     # The unreaped leader keeps the group id from being reused.

@@ -2,8 +2,8 @@
 
 The node may be paused at that time, so the kill must not depend on any process being scheduled. A guard
 process holds the write end of a pipe, and a timer that sends it SIGKILL at the deadline. For each protected
-executor, a read end is configured to send that executor SIGKILL when the pipe closes. SIGKILL acts on stopped
-processes too.
+executor, a read end is configured to send SIGKILL to its process group when the pipe closes. That covers the
+processes that a task has started. SIGKILL acts on stopped processes too.
 """
 
 import fcntl
@@ -45,7 +45,7 @@ class EffectFence:
                 self.close()
 
     def protect_process(self, pid: int) -> bool:
-        """Have pid killed at the deadline. Return False, and do nothing, if that has passed."""
+        """Have the group that pid leads killed at the deadline. Return False if that has passed."""
         if time.monotonic() >= self._deadline:
             return False
         if self._guard is not None and self._guard.has_exited():
@@ -54,12 +54,12 @@ class EffectFence:
             self._guard = _Guard(self._fork_process, self._deadline)
         # Opening the pipe again gives it a file description, and so an owner, of its own.
         descriptor = os.open(f"/proc/self/fd/{self._guard.read_end}", os.O_RDONLY | os.O_NONBLOCK)
-        fcntl.fcntl(descriptor, fcntl.F_SETOWN, pid)
+        fcntl.fcntl(descriptor, fcntl.F_SETOWN, -pid)
         fcntl.fcntl(descriptor, fcntl.F_SETSIG, signal.SIGKILL)
         fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_ASYNC | os.O_NONBLOCK)
         self._descriptors[pid] = descriptor
         if _is_pipe_closed(descriptor):  # The guard ended before the signal was configured.
-            os.kill(pid, signal.SIGKILL)
+            os.killpg(pid, signal.SIGKILL)
         return True
 
     def release_process(self, pid: int) -> bool:

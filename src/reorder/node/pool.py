@@ -9,6 +9,7 @@ import socket
 import sys
 import time
 from collections.abc import Callable
+from contextlib import suppress
 from typing import NamedTuple
 
 from msgspec import json, msgpack
@@ -123,6 +124,9 @@ class ExecutorPool:
         os.ftruncate(config.progress, PROGRESS_BYTES)
         executor = _Executor(slot, config, node_end)
         executor.pid = fork_child(lambda: self._enter_executor(config), config.descriptors)
+        if side_effects:  # The processes that its tasks start inherit the group, and are killed with it.
+            with suppress(PermissionError):  # It has set the group itself, and started a new interpreter.
+                os.setpgid(executor.pid, executor.pid)
         executor_end.close()
         os.close(config.progress)
         node_end.setblocking(False)
@@ -132,6 +136,8 @@ class ExecutorPool:
         return executor
 
     def _enter_executor(self, config: ExecutorConfig) -> None:
+        if not config.is_confined:
+            os.setpgid(0, 0)
         if self._environment is None:
             run_executor(config)
             return
@@ -277,8 +283,10 @@ class ExecutorPool:
         self._kill_executor(self._busy[slot])
 
     def _kill_executor(self, executor: _Executor) -> None:
+        """If it runs a task, kill the processes that tasks have started too."""
         self._loop.remove_reader(executor.connection.fileno())
-        os.kill(executor.pid, signal.SIGKILL)
+        kills_group = executor.side_effects and executor.request is not None
+        (os.killpg if kills_group else os.kill)(executor.pid, signal.SIGKILL)
 
     def get_current_tile(self, slot: int) -> int:
         return self._busy[slot].progress[CURRENT_TILE]
@@ -317,9 +325,9 @@ class ExecutorPool:
 
     def _reap_executors(self) -> None:
         for executor in list(self._unreaped):
-            pid, status = os.waitpid(executor.pid, os.WNOHANG)
-            if pid:
-                self._handle_exit(executor, os.waitstatus_to_exitcode(status))
+            if os.waitid(os.P_PID, executor.pid, os.WEXITED | os.WNOHANG | os.WNOWAIT):
+                self._kill_executor(executor)  # Until it is reaped, the id of its group cannot be reused.
+                self._handle_exit(executor, os.waitstatus_to_exitcode(os.waitpid(executor.pid, 0)[1]))
 
     def _handle_exit(self, executor: _Executor, exit_code: int) -> None:
         slot, tile = executor.slot, executor.progress[CURRENT_TILE]
