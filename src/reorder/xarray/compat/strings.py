@@ -12,11 +12,10 @@ from reorder.xarray.objects import is_distributed
 def partition_strings(original: Original, accessor: Any, *, func: Any, dim: Any, sep: Any) -> Any:
     if dim is None or not is_distributed(accessor._obj) or not accessor._obj.size:
         return original(accessor, func=func, dim=dim, sep=sep)
-    dtype = accessor._obj.dtype
     return accessor._apply(
-        func=lambda text, separator: np.array(func(text, separator), dtype),
+        func=lambda text, separator: np.array(func(text, separator)),
         func_args=(accessor._stringify(sep),),
-        dtype=dtype,
+        dtype=accessor._obj.dtype,
         output_core_dims=[[dim]],
         output_sizes={dim: 3},
     )
