@@ -24,7 +24,7 @@ from reorder.driver.settings import Settings
 
 TILE_LENGTH = 16
 CHAIN_LENGTH = 5
-STATISTICS = ("tasks_reused", "tasks_recomputed", "tasks_stolen", "recoveries")
+STATISTICS = ("tasks_reused", "tasks_recomputed", "tasks_stolen", "recoveries", "bytes_read")
 
 
 def increment_slowly(tile: Any, seconds: float) -> Any:
@@ -150,7 +150,7 @@ def measure_retries(trial: Trial, route_type: type[ArrayRoute], bad_count: int) 
             return trial.measure(retry_until_success)
 
     if route_type is not ArrayRoute:
-        trial.clean_seconds = measure_route([])
+        trial.clean_seconds = min(measure_route([]), measure_route([]))  # The first run imports libraries.
     return measure_route(bad_tiles)
 
 

@@ -16,7 +16,7 @@ import reorder as ro
 from reorder.driver.frontend.front_end import FrontEnd
 
 TIME_LENGTH = 32
-PASS_COUNT = 4
+STORED_ROW_COUNT = 10
 
 
 class ArrayRoute:
@@ -68,18 +68,26 @@ class FileRoute(ArrayRoute):
 
 
 class PassesRoute(ArrayRoute):
-    """Each tile needs every chunk of a store, and the buffers may hold only a part of that."""
+    """Each tile needs every chunk of a store, and the driver plans as if only a part of that fitted."""
 
     def create_input(self, values: Any) -> Any:
         zarr.create_array(self.path, data=np.tile(values, (TIME_LENGTH, 1)), chunks=(1, len(values)))
-        return ro.from_zarr(self.path).rechunk((-1, self.tile_length))
+        with self.limit_storage(values.nbytes):
+            return ro.from_zarr(self.path).rechunk((-1, self.tile_length))
+
+    def limit_storage(self, row_bytes: int) -> Any:
+        return patch.object(FrontEnd, "get_free_bytes", return_value=STORED_ROW_COUNT * row_bytes)
 
     def repair_tile(self, slices: slice, values: Any) -> None:
-        self.input[:, slices] = values
+        with self.limit_storage(self.input.nbytes // TIME_LENGTH):
+            self.input[:, slices] = values
 
     def compute_result(self) -> Any:
-        with patch.object(FrontEnd, "get_buffer_bytes", return_value=self.input.nbytes // PASS_COUNT):
-            return ro.map_blocks(self.function, self.input, dtype=float)[0].compute()
+        function = self.function
+        with self.limit_storage(self.input.nbytes // TIME_LENGTH):
+            return ro.map_blocks(
+                lambda tile: function(tile[0]), self.input, drop_axis=0, dtype=float
+            ).compute()
 
 
 ROUTES: dict[str, type[ArrayRoute]] = {
