@@ -49,6 +49,8 @@ MIN_ATTRIBUTED_SECONDS = 0.02
 """Faster tasks are left out of LaunchSummary.member_tile_counts, which keeps most reports small."""
 TASK_DIGEST_DTYPE = np.dtype([("stage", "<u4"), ("tile", "<u8"), ("digest", "<u8")])
 """The record of one finished block, which is named by its first tile."""
+LATE_RESULT_TILE = (1 << 64) - 1
+"""A record with this tile precedes that of a block whose result reaches the driver after its digest."""
 _pack_task_digest = struct.Struct("<IQQ").pack
 
 
@@ -191,6 +193,9 @@ class RetireTree:
                 {self._index: tile_count} if reused_tile_count or seconds >= MIN_ATTRIBUTED_SECONDS else None,
             ),
         )
+
+    def record_late_result(self, key: TaskKey) -> None:
+        self.task_digests[key[0]] += _pack_task_digest(key[1], LATE_RESULT_TILE, 0)
 
     def record_interrupted_tile(self, tile: InterruptedTile) -> None:
         if self.interrupted_tile is None or tile.seconds > self.interrupted_tile.seconds:

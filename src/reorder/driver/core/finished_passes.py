@@ -16,7 +16,7 @@ from reorder.driver.core.versions import VersionTable
 from reorder.driver.entry import Entry, Load, StageRecord
 from reorder.protocol.identifiers import NO_SEQUENCE
 from reorder.protocol.messages import DIGEST_MODULUS, LaunchSummary
-from reorder.protocol.tree import TASK_DIGEST_DTYPE, weight_digest
+from reorder.protocol.tree import LATE_RESULT_TILE, TASK_DIGEST_DTYPE, weight_digest
 from reorder.protocol.version import Version
 
 
@@ -89,6 +89,8 @@ class PassTracker:
         self._pass_ends = find_pass_ends(entry.records) if is_eligible else []
         self._block_counts = np.zeros(len(entry.records), np.int64)
         """By stage: the blocks whose digests have arrived."""
+        self._late_stages: set[int] = set()
+        """A finished block of these may have a result that has not arrived."""
         self._digest_bytes = self._finished_count = 0
         self._copy_sequence, self._copy_time, self._copying_count = NO_SEQUENCE, now, 0
         self._copied_count = entry.finished_stage_count
@@ -102,6 +104,7 @@ class PassTracker:
             digests = np.frombuffer(entry.task_digests[self._digest_bytes :], TASK_DIGEST_DTYPE)
             self._digest_bytes = len(entry.task_digests)
             np.add.at(self._block_counts, digests["stage"], 1)
+            self._late_stages.update(digests["stage"][digests["tile"] == LATE_RESULT_TILE].tolist())
             while self._pass_ends and all(
                 map(self._is_stage_finished, range(self._finished_count, self._pass_ends[0]))
             ):
@@ -113,7 +116,9 @@ class PassTracker:
         stage = self.entry.records[index].stage
         if stage.released is not None or stage.is_upload:
             return True
-        return bool(self._block_counts[index] == stage.loop.placement.block_count)
+        return index not in self._late_stages and bool(
+            self._block_counts[index] == stage.loop.placement.block_count
+        )
 
     def copy_results(self, dispatcher: Dispatcher, free_bytes: int, now: float) -> None:
         """free_bytes, over all nodes, are available beside the launch. No cut may be in progress."""

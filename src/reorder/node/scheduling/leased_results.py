@@ -26,6 +26,7 @@ class OutputReporter:
             with suppress(StorageFullError):  # A full node can still report the result.
                 buffer = context.store.allocate(len(data))
                 self._backlog.open_task(task)
+                context.tree.record_late_result(task.key)
                 on_end = partial(self._lease_result, task, buffer)
                 context.store.start_job(lambda targets: copy_bytes(targets[0], data), [buffer], on_end)
                 return
