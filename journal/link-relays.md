@@ -64,9 +64,16 @@ still stall one after the other: three unused links that drop large packets one 
 
 Nothing here ran on 600 machines. The stall time there, 10 s, is a guess from the delays in [the first shuffle](first-shuffle.md).
 
+## A node that no large packet reaches
+
+It stalled a job for 27 to 29 s: a read waited 8 s for its source, 8 s for it again and 8 s for the other copy, and the leader's
+check took 3 s. Reporting every stalled read at once would cost an epoch for a paused transfer process, which a retry handles.
+The probe tells the two apart, since the node's loop answers it. A read that times out while its probe has found no route is
+now reported at once: 10.9 s in each of three runs (one way, both ways, and before the first use). From 32 nodes on, the
+timeout is 40 s, so about 43 s should be expected there; that was not run.
+
 ## Left
 
-- A node that no large packet reaches by any route stalled the job for 29 s, because a read takes two timeouts before it tries the other copy.
 - A relay copies bytes on its event loop. A shuffle of 32 MB among four nodes was no slower with one relayed link (0.12 s against 0.14 s), but
   the peak throughput was not measured. Relays are chosen at random, not by load.
 - A loss that affects one TCP flow only, as on one of several equal-cost paths, costs a data connection the full link timeout, since its probe passes.

@@ -43,8 +43,7 @@ R4's bytes are met. Its time is met in the median and missed in the worst case. 
 1.35x; their shuffles, which preceded the kill, were already twice as slow, so the host's load had a part in that. There
 the tasks were 1.04x in the median and 1.13x at worst, against 1.53x and 1.70x with the full replay. On 8 cores the
 listing took 20 to 30 ms and the plan 10 to 13 ms of CPU, about 70 microseconds per block that it follows. Of a replay
-of 0.5 to 0.8 s, the first 0.25 to 0.4 s read the archive again and shuffled the lost part. That is the next thing to
-remove, by keeping a shuffle's inputs as evictable blocks; it would cost up to one more copy of the data in memory.
+of 0.5 to 0.8 s, the first 0.25 to 0.4 s read the archive again and shuffled the lost part.
 After a kill, 8 nodes also have 9 blocks for 4 executors, which is three waves instead of two.
 
 The undisturbed cost is below the noise of that host. With and without the digests, the kept reductions and the records of
@@ -53,26 +52,75 @@ processes, and 500 small launches 0.84 to 1.21 and 0.87 to 1.33. A difference of
 
 Not measured: R5, and M1's tiles.
 
+## Where a recovery spends its time
+
+The plan was to keep a shuffle's inputs and to spread lost tiles over all nodes. A timeline of the driver's events in five
+kills on 16 machines (M2, undisturbed 3.3 to 4.5 s) showed that both would have gained little.
+
+| Part | Seconds | Change |
+| --- | --- | --- |
+| From the kill to the new view | 0.07 to 0.23 | None. The debounce is 15 ms of it |
+| Listing and plan | 0.01 to 0.17 | None. The listing is slow only beside the traffic of a commit |
+| Reading and shuffling the lost part again | 0.11, 0.33 | Inputs are not kept. The lost node's share of them must be read again anyway, the transfer remains, and they would take one more copy of the data |
+| The other steps | 0.07, 0.02 | Not spread further. Moving a block of 33 MB to another node for its built-in stages takes longer than all of them |
+| Second copies that were in flight | 1.5 s and 1.9 GB, which is 1.52x the bytes | Parts that have arrived survive the epoch (`PartialCopies`) |
+| The commit began after the replay | 0.35 | The backups copy during the replay, and wait for a missing block like any reader |
+| The 16 copies that the lost node had | Up to 3 | One pair of these hosts moves 25 to 60 MB/s, and sometimes less. No change here |
+
+A copy is resumed by the offsets of its authenticated chunks. The new copy waits until the cancelled read has ended, because
+another process may still write to the buffer. Carrying the leases into the next epoch would lose nothing, but the owner's
+epoch is what tells a reader that a buffer may have been recycled. Fewer copies at a time would lose less too, and slow every
+commit on a network that limits pairs.
+
+After a loss, a pair of nodes has up to three blocks instead of one, because a primary keeps at most 8 partners. I expected
+slower commits from that. They took 1.05 to 1.65 s, like undisturbed ones, so the limit stays.
+
+## A silent node during the listing
+
+`fault_cost three-pauses` took 1.74 times an undisturbed launch, against 1.25 to 1.27 in release 0.2. The pauses overlap: the
+listing of each epoch waited for the next paused node, and nothing was dispatched until its eviction.
+
+| Option | Outcome |
+| --- | --- |
+| No listing if no retired version is uncommitted | Chosen. 1.27, with 548 tiles reused instead of 312 |
+| Otherwise, dispatch the window after 0.5 s | Chosen. If the listing then arrives and blocks are missing, the steps would follow their readers and could deadlock the admission, so the driver asks for an epoch, and waits without a timeout in that one |
+| A Squash instead of that epoch | It discards the finished slow tasks |
+| Plan from the listings that have arrived | A silent node hides its whole subtree |
+
+## Launches in passes
+
+A loss read the archive again for every pass, and only slow tasks were adopted.
+
+| Option | Outcome |
+| --- | --- |
+| Resume the finished blocks, as for other launches | Every pass has lost a block, and that block needs every file chunk. The barriers would also release buffers that are still being filled |
+| Treat the finished passes as a retired launch, and restore them one at a time | Chosen. It suffices for a join. After a kill at 80%, the reads were still 1.80 to 1.86 times those of an undisturbed run |
+| Also copy their results to the backups | Chosen. The test's limit is 1.5 times. The interval is that of a cut, so a short launch copies nothing |
+| One entry of the window per pass | A launch would no longer be squashed as a whole |
+
+The driver knows that a pass has finished from the digests of its blocks. A large result of a task reaches it later than
+the digest, so its node marks the stage, and such a pass runs again.
+
 ## When to force a cut
 
-`cut_policy` with 8 nodes, 144 tiles, 40 steps and `commit_interval=0.005`, once each. The host was overloaded, so only the
-counts are given. "Repeated" is the share of tasks that two kills ran again. The cuts are those of the undisturbed run, and
-include the final one. These runs preceded the fallback at 90%.
+`cut_policy --side 8192 --nodes 8` on a quiet machine of 8 cores, with `commit_interval=0.02`. Medians of three rounds in
+seconds, undisturbed and with two kills at random steps, and the cuts of the undisturbed run. The machine's speed drifted by up
+to a factor of 1.7 between rounds, so differences of 15% mean nothing.
 
-| Step of the loop | Default: cuts, repeated | 4x rarer | Never |
-| --- | --- | --- | --- |
-| One tile | 2, 13% | 1, 16% | 1, 16% |
-| Stencil | 2, 43% | 1, 61% | 1, 111% |
-| Shuffle | 6, 6% | 1, 78% | 1, 123% |
+| Step of the loop | 4x more often | Default | 4x rarer | Never |
+| --- | --- | --- | --- | --- |
+| One tile, 1,500 steps | TILES |
+| Stencil, 200 steps | 8.8, 8.7; 25 cuts | 6.6, 8.5; 6 | 9.2, 10.1; 1 | 6.7, 19.1; 1 |
+| Shuffle, 200 steps | 14.8, 16.1; 52 | 13.9, 14.4; 13 | 14.3, 19.1; 4 | 14.2, 35.8; 2 |
 
-The guess was that cheap failures allow rarer cuts. That holds only for a loop within tiles. A stencil's slice grows by a
-tile per step, and two shuffles make it everything. The policy cannot tell these apart without planning, so it is
-unchanged. Its bound of 600 intervals still makes 50 GB per node copy too often. Next: raise the interval when no stage of the
-backlog reads another shard.
+The default stays. Rarer cuts gain nothing measurable without failures, and with them a stencil's slice grows by a tile per
+step and two shuffles make it everything. More frequent cuts send four times the bytes and gain nothing with failures. The guess
+that cheap failures allow rarer cuts was wrong. The bound of 600 intervals was not reached here: at 50 GB per node it makes
+cuts follow each other, and a larger `commit_interval` raises it.
 
 ## Limits
 
-- A launch in passes has barriers that read every block, so it is neither restricted nor resumed.
+- Only the oldest launch of the window keeps its finished passes, and not one that reads or fills the result cache.
 - The plan runs on the I/O thread, and is abandoned beyond 50,000 blocks. Stages that read only files do not count.
 
 ## How it is tested

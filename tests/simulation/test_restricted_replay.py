@@ -178,10 +178,11 @@ def test_full_replay_gives_the_same_values_and_repeats_every_tile(inject_fault):
     assert run_job(0, inject_fault, "full").count_repeated_tiles() >= STEP_COUNT * SHAPE[0]
 
 
-def test_backups_copy_the_surviving_blocks_while_the_replay_runs(monkeypatch):
+@pytest.mark.parametrize("settings", [{}, {"max_window_launches": 1}], ids=str)
+def test_backups_copy_the_surviving_blocks_while_the_replay_runs(monkeypatch, settings):
     for replacement in driver_adapter.get_replay_constants("restricted"):
         monkeypatch.setattr(*replacement)
-    run, copy_counts = JobRun(0), []
+    run, copy_counts = JobRun(0, **settings), []
     array = ro.asarray(VALUES, chunks=(1, -1))
     for step in range(STEP_COUNT):
         array = ro.map_blocks(kernels.transform_tile, array, step=step, dtype=np.int64)
@@ -192,7 +193,7 @@ def test_backups_copy_the_surviving_blocks_while_the_replay_runs(monkeypatch):
     owners = run.cluster.storage.owners
     run.cluster.on_task = lambda state: copy_counts.append(sum(len(item) > 1 for item in owners.values()))
     run.session.sync()
-    assert copy_counts[-1] >= NODE_COUNT // 2
+    assert copy_counts[len(copy_counts) // 2] >= NODE_COUNT // 2
     np.testing.assert_array_equal(array, 81 * VALUES + 18)
     front_end_adapter.abandon_session(run.session)
 

@@ -1,4 +1,4 @@
-"""Keeps the finished passes of the oldest running launch through a new epoch. See journal/passes.md.
+"""Keeps the finished passes of the oldest running launch in a new epoch. See journal/restricted-replay.md.
 
 The driver has the digest of each of their blocks, so it can treat them as a launch that has retired: their
 versions keep their ids, and the restricted replay restores what is missing. Restoring one block of a pass

@@ -144,7 +144,7 @@ class ReplayController:
     def start_copies(self) -> None:
         """A cut will follow the replay, so let the backups copy now. They wait for a missing block."""
         replay, dispatcher = self._restricted, self._window.dispatcher
-        if replay is None or not replay.is_dispatched or self._is_copying or not dispatcher.can_replicate:
+        if replay is None or not replay.has_dispatched or self._is_copying or not dispatcher.can_replicate:
             return
         written_keys = {key for entry in self._window.get_entries() for key in entry.writes}
         self._committer.start_early_copies(dispatcher, self._tables.get_unreplicated_versions(written_keys))
