@@ -75,6 +75,11 @@ commit on a network that limits pairs.
 After a loss, a pair of nodes has up to three blocks instead of one, because a primary keeps at most 8 partners. I expected
 slower commits from that. They took 1.05 to 1.65 s, like undisturbed ones, so the limit stays.
 
+With the two changes, ten kills on the 16 machines took 1.15x in the median and 1.40x at worst, and 1.04x and 1.24x the bytes.
+Undisturbed runs took 3.1 to 4.0 s, from TCP timeouts. The three kills in the commit took 1.14x to 1.25x. The worst was a kill in the shuffle,
+whose remainder took 1.0 s for 0.3 GB, followed by a commit of 1.7 s. The parts that unfinished tasks have fetched are still thrown
+away, up to 0.7 GB. Keeping them, under the renaming of resumed blocks, is the next step; I estimate 0.15 s.
+
 ## A silent node during the listing
 
 `fault_cost three-pauses` took 1.74 times an undisturbed launch, against 1.25 to 1.27 in release 0.2. The pauses overlap: the
@@ -109,12 +114,13 @@ to a factor of 1.7 between rounds, so differences of 15% mean nothing.
 
 | Step of the loop | 4x more often | Default | 4x rarer | Never |
 | --- | --- | --- | --- | --- |
-| One tile, 1,500 steps | TILES |
-| Stencil, 200 steps | 8.8, 8.7; 25 cuts | 6.6, 8.5; 6 | 9.2, 10.1; 1 | 6.7, 19.1; 1 |
+| One tile, 1,500 steps | 13.7, 14.5; 49 cuts | 11.2, 11.3; 11 | 8.8, 17.4; 2 | 9.4, 23.7; 1 (two rounds) |
+| Stencil, 200 steps | 8.8, 8.7; 25 | 6.6, 8.5; 6 | 9.2, 10.1; 1 | 6.7, 19.1; 1 |
 | Shuffle, 200 steps | 14.8, 16.1; 52 | 13.9, 14.4; 13 | 14.3, 19.1; 4 | 14.2, 35.8; 2 |
 
-The default stays. Rarer cuts gain nothing measurable without failures, and with them a stencil's slice grows by a tile per
-step and two shuffles make it everything. More frequent cuts send four times the bytes and gain nothing with failures. The guess
+The default stays. Rarer cuts gain about 20% in the fastest loop and nothing measurable in the others, and they lose more with
+failures: the steps of a lost block run one after the other, a stencil's slice grows by a tile per step, and two shuffles make
+it everything. More frequent cuts send four times the bytes and gain nothing with failures. The guess
 that cheap failures allow rarer cuts was wrong. The bound of 600 intervals was not reached here: at 50 GB per node it makes
 cuts follow each other, and a larger `commit_interval` raises it.
 
