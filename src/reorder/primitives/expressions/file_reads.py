@@ -119,7 +119,7 @@ def get_read_grid(expression: Expression) -> Grid:
     if type(expression) is Strided:
         return _get_view_cells(expression, grid)
     if type(expression) is Reshape:
-        return reshape_tiles(grid, child.shape, shape)
+        return _get_reshaped_cells(grid, child, shape)
     if type(expression) is Take:
         axis = expression.axis
         return (*grid[:axis], _take_chunks(grid[axis], expression.indices), *grid[axis + 1 :])
@@ -128,6 +128,14 @@ def get_read_grid(expression: Expression) -> Grid:
         kept = [chunks for axis, chunks in enumerate(grid) if axis not in expression.axes]
         return (*kept[:first], make_regular_chunks(shape[first], cell_size), *kept[first:])
     return grid
+
+
+def _get_reshaped_cells(grid: Grid, base: Expression, shape: tuple[int, ...]) -> Grid:
+    """A kernel's cells that lie within its rows keep their bounds if the rows are joined end to end."""
+    if is_kernel(base) and len(grid) == 2 and get_max_chunk(grid[0]) == 1 and not shape[-1] % base.shape[1]:
+        row_chunks = merge_runs(grid[1] * (shape[-1] // base.shape[1]))
+        return (*[((1, length),) for length in shape[:-1]], row_chunks)
+    return reshape_tiles(grid, base.shape, shape)
 
 
 def _get_view_cells(view: Strided, base_grid: Grid) -> Grid:
