@@ -15,6 +15,8 @@ from reorder.primitives.stage import encode_inline, make_decoder
 from tests.capacity_support import VALUES, connect_with_capacity, count_recomputed_tiles, open_archive
 from tests.integration.test_lazy_results import (  # noqa: F401
     CAPACITIES,
+    LAYOUTS,
+    STEPS,
     apply_to_data,
     archives,
     count_pinned_bytes,
@@ -67,6 +69,47 @@ def test_loop_equals_its_stored_result(open_field, name, layout):  # noqa: F811
     np.testing.assert_array_equal(field.values, expected, strict=True)
     np.testing.assert_array_equal(field.max("time").values, expected.max(0))
     np.testing.assert_array_equal(field[100].values, expected[100])
+
+
+@pytest.mark.parametrize("seed", mark_long(range(24)))
+def test_random_reuse_of_results_at_each_capacity(open_field, seed):  # noqa: F811
+    """Each line combines an operation on the latest result with a random earlier result."""
+    spatial_names = {
+        "rolling_area",
+        "cumsum_short",
+        "stencil",
+        "area",
+    }  # The grid is as small as their reach.
+    functions = [function for name, function in (STEPS | LOOP_BODIES).items() if name not in spatial_names]
+
+    def run_program(capacity_bytes):
+        rng = np.random.default_rng(seed)
+        fields = [open_field(rng.choice(list(LAYOUTS)), capacity_bytes)]
+        for function in rng.choice(functions, 16):
+            earlier = fields[-rng.integers(1, min(3, len(fields)) + 1)]
+            fields.append((function(fields[-1]).fillna(0).clip(-9, 9) + earlier).astype("f4") / 2)
+        return fields[-1].values
+
+    expected = run_program(CAPACITIES[0])
+    for capacity_bytes in CAPACITIES[1:]:
+        np.testing.assert_array_equal(run_program(capacity_bytes), expected, strict=True)
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("first_count", [1, 15])
+@pytest.mark.parametrize("layout", LAYOUTS)
+def test_loops_along_different_axes_are_separated_by_a_pass(open_field, layout, first_count):  # noqa: F811
+    def run_program(field):
+        values = field.fillna(1).data
+        for _ in range(first_count):
+            values = (values + np.sort(values.reshape(240, -1), 1).reshape(values.shape)) / 2
+        for _ in range(25):
+            values = (values + np.sort(values, 0)) / 2
+        return values
+
+    actual = run_program(open_field(layout))
+    assert count_terms(actual) < 1000
+    np.testing.assert_array_equal(actual.compute(), run_program(make_field()))
 
 
 def test_each_kernel_runs_once_for_a_cell(open_field, monkeypatch):  # noqa: F811

@@ -5,6 +5,7 @@ exponentially, and each line traverses all lines before it. See journal/lazy-res
 """
 
 from collections.abc import Hashable
+from enum import Enum, auto
 from operator import is_not
 
 from msgspec.structs import replace
@@ -61,18 +62,29 @@ def should_fold(expression: Expression, can_store: bool) -> bool:
     )
 
 
-def fold_expression(expression: Expression, folds_kernels: bool = False) -> Graph:
+class KernelFolding(Enum):
+    """Which kernels become steps. The others are operands, which a pass can buffer."""
+
+    NONE = auto()
+    OUTERMOST = auto()
+    """Those that are not below another kernel or inside a Graph."""
+    ALL = auto()
+
+
+def fold_expression(expression: Expression, folding: KernelFolding = KernelFolding.NONE) -> Graph:
     """Return a Graph with the steps of the graphs in expression, and the rest of expression as a new step.
 
-    If folds_kernels, each kernel becomes a step and not an operand, and the caller must plan the cells.
+    If it has kernels, the caller must plan its cells.
     """
-    graphs, stack = [], [expression]
+    graphs, stack, joins_kernels = [], [expression], folding is KernelFolding.ALL
     while stack:
         if type(node := stack.pop()) is Graph:
-            graphs.append(node)
-        elif belongs_to_step(node) or (folds_kernels and type(node) in (Blockwise, Scan)):
+            graphs += [node] if joins_kernels or not node.has_kernels else []
+        elif belongs_to_step(node) or (joins_kernels and type(node) in (Blockwise, Scan)):
             stack += node.get_children()
-    builder = _GraphBuilder(max(graphs, key=lambda graph: len(graph.steps), default=None), folds_kernels)
+    inner_graphs = {item for graph in set(graphs) for item in graph.operands if type(item) is Graph}
+    graphs = [graph for graph in graphs if graph not in inner_graphs]
+    builder = _GraphBuilder(max(graphs, key=lambda graph: len(graph.steps), default=None), folding)
     builder.append_step(builder.convert_node(expression))
     return Graph(
         expression.shape,
@@ -89,13 +101,13 @@ def fold_expression(expression: Expression, folds_kernels: bool = False) -> Grap
 class _GraphBuilder:
     """Extends a graph. Its steps and operands keep their indices, so they are shared and not copied."""
 
-    def __init__(self, base: Graph | None, folds_kernels: bool) -> None:
+    def __init__(self, base: Graph | None, folding: KernelFolding) -> None:
         self.operands = list(base.operands) if base else []
         self.steps = list(base.steps) if base else []
         self.term_count = base.term_count if base else 0
         self.has_kernels = base is not None and base.has_kernels
         self.is_verified = base is not None and base.is_verified
-        self._folds_kernels = folds_kernels
+        self._folding = folding
         self._kernel_indices: dict[Expression, int] = {}
         self._operand_indices: dict[Hashable, int] = {}
         self._graph_indices = {base: len(self.steps) - 1} if base else {}
@@ -107,15 +119,23 @@ class _GraphBuilder:
         self.term_count += measure_expression(step).term_count
         return len(self.steps) - 1
 
-    def convert_node(self, node: Expression) -> Expression:
+    def convert_node(self, node: Expression, is_below_kernel: bool = False) -> Expression:
         """Return node with a Reference for each graph and for each operand."""
         if type(node) is Literal:
             return node
         if belongs_to_step(node):
-            return node.replace_children(tuple(map(self.convert_node, node.get_children())))
-        if type(node) is Graph:
+            return node.replace_children(
+                tuple([self.convert_node(child, is_below_kernel) for child in node.get_children()])
+            )
+        joins_kernels = self._folding is KernelFolding.ALL
+        is_outermost = self._folding is KernelFolding.OUTERMOST and not is_below_kernel
+        if type(node) is Graph and (joins_kernels or not node.has_kernels) and node not in self.operands:
             index = self._add_graph(node)
-        elif self._folds_kernels and isinstance(node, Blockwise | Scan):
+        elif (
+            isinstance(node, Blockwise | Scan)
+            and (joins_kernels or is_outermost)
+            and node not in self.operands
+        ):
             index = self._add_kernel(node)
         else:
             index = self._add_operand(node)
@@ -127,7 +147,7 @@ class _GraphBuilder:
             if type(node) is Scan:  # Its cells will span the axis, so that it needs no stored carries.
                 rule = replace(node.rule, segments=((node.shape[node.rule.axis], 1),))
                 step = replace(node, operands=node.operands[:1], rule=rule)
-            operands = tuple(map(self.convert_node, step.operands))
+            operands = tuple([self.convert_node(child, is_below_kernel=True) for child in step.operands])
             self._kernel_indices[node] = self.append_step(step.replace_children(operands))
         return self._kernel_indices[node]
 

@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from reorder.array.core.graphs import belongs_to_step, fold_expression
+from reorder.array.core.graphs import KernelFolding, belongs_to_step, fold_expression
 from reorder.array.core.streaming import get_state_limit
 from reorder.primitives.expressions import Blockwise, Expression, Graph, Scan
 from reorder.primitives.expressions.graph_evaluation import plan_demands
@@ -33,6 +33,8 @@ MAX_TREE_FUNCTIONS = 16
 """The same for a tree with a user's function, which is only forwarded and buffered outside a Graph."""
 
 MAX_KERNEL_DEPTH = 12
+
+RECENT_STEP_COUNT = 64
 
 MIN_CELL_BYTES = 4 << 20
 """Each cell plans and calls every step."""
@@ -78,12 +80,17 @@ def fold_kernels(cluster: ClusterShape, expression: Expression) -> Graph | None:
     is_large = count.depth > MAX_KERNEL_DEPTH or (count.is_repeated and count.occurrence_count > max_count)
     if not (is_large or len(count.graphs) > 1) or 0 in expression.shape:
         return None
-    graph = fold_expression(expression, folds_kernels=True)
-    base = max(count.graphs, key=lambda item: len(item.steps), default=None)
-    if base is not None and _can_inherit_cells(base, graph):
-        return replace(graph, cells=base.cells)
-    cells = _plan_cells(graph, get_state_limit(cluster))
-    return None if cells is None else replace(graph, cells=cells)
+    # Kernels along different axes may together need more than a task holds. A pass then separates them.
+    for folding in (KernelFolding.ALL, KernelFolding.OUTERMOST):
+        graph = fold_expression(expression, folding)
+        if not graph.has_kernels:
+            return graph
+        bases = [item for item in count.graphs if item.steps[0] is graph.steps[0]]
+        if bases and _can_inherit_cells(base := max(bases, key=lambda item: len(item.steps)), graph):
+            return replace(graph, cells=base.cells)
+        if cells := _plan_cells(graph, get_state_limit(cluster)):
+            return replace(graph, cells=cells)
+    return None
 
 
 def _can_inherit_cells(base: Graph, graph: Graph) -> bool:
@@ -91,7 +98,16 @@ def _can_inherit_cells(base: Graph, graph: Graph) -> bool:
     if base.shape != graph.shape or len(base.steps).bit_length() < len(graph.steps).bit_length():
         return False
     lengths = zip(map(get_max_chunk, base.cells), map(get_max_chunk, graph.cells), strict=True)
-    return all(new < 2 * old for old, new in lengths)
+    return all(new < 2 * old for old, new in lengths) and _find_whole_axes(
+        graph.steps[len(base.steps) :]
+    ) <= _find_whole_axes(base.steps[-RECENT_STEP_COUNT:])
+
+
+def _find_whole_axes(steps: Sequence[Expression]) -> set[int]:
+    """Return the axes of operands that a kernel among steps reads from their start."""
+    maps = [axes for step in steps if type(step) is Blockwise for axes in step.call.operand_axes]
+    scanned_axes = {step.rule.axis for step in steps if type(step) is Scan}
+    return scanned_axes | {index for axes in maps for index, axis in enumerate(axes) if axis is None}
 
 
 class _CellCost(NamedTuple):
