@@ -123,6 +123,9 @@ ENDINGS = {
     "coarsen": lambda field: field.coarsen(y=2).mean(),
     "rolling_std": lambda field: field.rolling(time=9, min_periods=3).std(),
     "interp": lambda field: field.interp(y=np.arange(0.25, 7, 0.5)),
+    "cubic": lambda field: field.fillna(0).interp(
+        time=field.time[:-1] + np.timedelta64(5, "h"), method="cubic"
+    ),
     "nearest": lambda field: field.interp(y=np.arange(-1, 9, 0.25), method="nearest"),
     "reindex": lambda field: field.reindex(y=np.arange(-1.0, 12)),
 }
@@ -314,3 +317,20 @@ def test_reversed_scan_does_not_restart_for_each_piece(open_field, monkeypatch, 
         actual, expected[::-1].cumsum(0)[::-1] + (expected.cumsum(0) if is_mixed else 0)
     )
     assert 200 < sum(lengths) <= 240 * (max_sweep_count + is_mixed)
+
+
+@pytest.mark.parametrize(("length", "axis", "dtype"), [(4, 0, "f8"), (5, 2, "f4"), (700, 1, "f8")])
+@pytest.mark.usefixtures("client")
+def test_cubic_interpolation_equals_scipy(length, axis, dtype):
+    rng = np.random.default_rng(length)
+    known, values = rng.uniform(0.01, 3, length).cumsum(), rng.normal(size=(length, 9, 10)).astype(dtype)
+    values[2, 1, 1] = np.nan
+    field = xr.DataArray(values, {"t": known}, ("t", "y", "x")).transpose(*np.roll(["t", "y", "x"], axis))
+    targets = [*rng.uniform(-1, known[-1] + 1, 50), known[0], known[1], known[-1], np.nan]
+    # For one NaN, SciPy makes every series of its call NaN.
+    actual, expected = (
+        item.interp(t=targets, method="cubic") for item in (field.chunk(t=3), field.fillna(0))
+    )
+    expected[{"y": 1, "x": 1}] = np.nan
+    assert (actual.dims, actual.dtype) == (expected.dims, expected.dtype)
+    np.testing.assert_allclose(actual.values, expected.values, *[1e4 * np.finfo(dtype).eps] * 2)

@@ -22,6 +22,7 @@ from reorder.primitives.expressions import (
     collect_reads,
     get_read_grid,
     has_source,
+    is_scanned_backward,
     iterate_leaves,
 )
 from reorder.primitives.planning import ClusterShape, plan_loop, plan_tile_loop
@@ -76,9 +77,23 @@ class PieceGrid(NamedTuple):
     tile_counts: tuple[int, ...]
     """Per piece, along each axis."""
     reduced_axes: tuple[int, ...]
+    is_reversed: bool = False
+
+    def follow_scans(self, expression: Expression) -> "PieceGrid":
+        """Return the grid whose pieces come in the order in which the scans in expression continue."""
+        first = ((0, 1),) * len(expression.shape)
+        last = tuple(
+            [
+                (size - 1, size) if axis in self.reduced_axes else (0, 1)
+                for axis, size in enumerate(expression.shape)
+            ]
+        )
+        return self._replace(
+            is_reversed=0 not in expression.shape and is_scanned_backward(expression, first, last)
+        )
 
     def iterate_lanes(self, region: Region) -> Iterator[tuple[Region, list[Region]]]:
-        """Yield boxes that span region along the reduced axes, each with its pieces in C order."""
+        """Yield boxes that span region along the reduced axes, each with its pieces in order."""
         spans = []
         for chunks, tile_count, (start, stop) in zip(self.tiles, self.tile_counts, region, strict=True):
             bounds = get_bounds(chunks)
@@ -93,7 +108,7 @@ class PieceGrid(NamedTuple):
             piece_spans = [
                 item if axis in self.reduced_axes else [lane[axis]] for axis, item in enumerate(spans)
             ]
-            yield lane, list(product(*piece_spans))
+            yield lane, list(product(*piece_spans))[:: -1 if self.is_reversed else 1]
 
 
 def choose_streaming_tiles(cluster: ClusterShape, expressions: Sequence[Expression], tiles: Grid) -> Grid:

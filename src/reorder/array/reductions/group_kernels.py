@@ -20,7 +20,6 @@ from reorder.array.reductions.reducers import (
     fold_state,
 )
 from reorder.primitives.execution import RegionReader, TaskContext
-from reorder.primitives.expressions import order_pieces
 from reorder.primitives.strips import (
     iterate_strips,
 )
@@ -101,7 +100,7 @@ class StreamingGroupKernel(NamedTuple):
                     new if old.dtype != new.dtype else old for old, new in zip(targets, totals, strict=True)
                 ]
             has_total = np.zeros(len(targets[0]), bool)
-            for piece in order_pieces(context.stage.operands[0].expression, pieces):
+            for piece in pieces:
                 piece_codes = codes[get_relative_slices(piece, region)[axis]]
                 if piece_codes.max() >= 0:
                     inputs = [np.moveaxis(operand.evaluate_piece(piece), axis, 0)]

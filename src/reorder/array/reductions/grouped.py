@@ -194,7 +194,7 @@ def _add_streaming_stages(
         bounds = _find_bounds(part_codes, bounds)[0]
     task_groups = int(_count_groups(part_codes, bounds).max())
     other_blocks = limit_state_size(cluster, other_blocks, [axis], task_groups * state_bytes)
-    pieces = plan_pieces(cluster, values.tiles, [axis])
+    pieces = plan_pieces(cluster, values.tiles, [axis]).follow_scans(values.expression)
     kernel = kernels.StreamingGroupKernel(reducer, pieces, part_codes.astype(np.int32), dtypes, is_last)
     loop = plan_tile_loop(
         _replace_axis(other_blocks, axis, encode_chunks(np.diff(bounds))), cluster.shard_count

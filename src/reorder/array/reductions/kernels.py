@@ -22,7 +22,6 @@ from reorder.array.reductions.reducers import (
     fold_state,
 )
 from reorder.primitives.execution import RegionReader, TaskContext
-from reorder.primitives.expressions import order_pieces
 from reorder.primitives.regions import slice_array
 from reorder.primitives.strips import (
     REDUCTION_STRIP_ELEMENTS,
@@ -109,7 +108,7 @@ class StreamingKernel(NamedTuple):
                 totals = [
                     new if old.dtype != new.dtype else old for old, new in zip(targets, totals, strict=True)
                 ]
-            for index, piece in enumerate(order_pieces(context.stage.operands[0].expression, pieces)):
+            for index, piece in enumerate(pieces):
                 parts = [total[self._get_kept_slices(piece, lane)] for total in totals]
                 self._fold_piece(parts, piece, [item.evaluate_piece(piece) for item in operands], not index)
             store_totals(self.reducer if self.is_last else None, totals, targets)

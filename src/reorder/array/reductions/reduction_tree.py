@@ -72,7 +72,10 @@ def add_reduction(
         read_tiles = choose_streaming_tiles(cluster, expressions, tiles)
         loop = plan_streaming_loop(launch, read_tiles, operands, axes, state_bytes)
         make_kernel = partial(
-            _pack_streaming_kernel, plan.reducer, plan_pieces(cluster, read_tiles, axes), dtypes
+            _pack_streaming_kernel,
+            plan.reducer,
+            plan_pieces(cluster, read_tiles, axes).follow_scans(expressions[0]),
+            dtypes,
         )
     else:
         loop = launch.plan_loop(tiles, operands)

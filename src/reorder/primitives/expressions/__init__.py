@@ -10,7 +10,7 @@ from reorder.primitives.expressions.file_reads import (
     collect_source_reads,
     get_read_amplification,
     get_read_grid,
-    order_pieces,
+    is_scanned_backward,
     split_file_region,
 )
 from reorder.primitives.expressions.graph_nodes import Graph, Reference
@@ -83,12 +83,12 @@ __all__ = [
     "is_formula",
     "is_kernel",
     "is_map",
+    "is_scanned_backward",
     "iterate_leaves",
     "iterate_nodes",
     "make_map",
     "measure_expression",
     "migrate_expressions",
-    "order_pieces",
     "replace_sources",
     "split_file_region",
 ]

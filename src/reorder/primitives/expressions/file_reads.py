@@ -261,15 +261,16 @@ def split_file_region(expression: Expression, region: Region) -> list[Region]:
             stack += candidates[0]
         else:
             pieces.append(piece)
-    return order_pieces(expression, pieces)
+    return (
+        pieces[::-1] if len(pieces) > 1 and is_scanned_backward(expression, pieces[0], pieces[-1]) else pieces
+    )
 
 
-def order_pieces(expression: Expression, pieces: list[Region]) -> list[Region]:
-    """Return pieces, reversed if a scan then continues from each to the next, as under a reversed view."""
-    if len(pieces) < 2 or not any(type(node) is Scan for node in iterate_nodes(expression)):
-        return pieces
-    first, second = (_sum_scan_positions(expression, piece) for piece in (pieces[0], pieces[-1]))
-    return pieces[::-1] if first > second else pieces
+def is_scanned_backward(expression: Expression, first: Region, last: Region) -> bool:
+    """Return whether the scans in expression reach the region last before first, as under a reversed view."""
+    return any(type(node) is Scan for node in iterate_nodes(expression)) and (
+        _sum_scan_positions(expression, first) > _sum_scan_positions(expression, last)
+    )
 
 
 def _sum_scan_positions(expression: Expression, region: Region) -> int:

@@ -12,11 +12,13 @@ from xarray.core.missing import _floatize_x
 
 from reorder.array.core.array import Array
 from reorder.array.numerics.series import fill_forward, interpolate_linearly, select_nearest
+from reorder.array.numerics.splines import MIN_KNOT_COUNT, interpolate_cubically
 from reorder.array.reductions.least_squares import fit_coefficients, fit_series
+from reorder.primitives.strips import MIN_SERIES_COUNT
 from reorder.xarray.compat.patching import Original, Patch
 from reorder.xarray.objects import is_distributed
 
-_INTERPOLATORS = {"linear": interpolate_linearly, "nearest": select_nearest}
+_INTERPOLATORS = {"linear": interpolate_linearly, "nearest": select_nearest, "cubic": interpolate_cubically}
 _needs_residuals = ContextVar("needs_residuals", default=True)
 
 
@@ -32,7 +34,12 @@ def interpolate(original: Original, var: Any, indexes_coords: Any, method: str, 
     if type(var._data) is not Array:
         return original(var, indexes_coords, method, **options)
     # Releases of xarray that keep the dtype import astype. Earlier ones return float64 for NumPy data.
-    if method == "linear" and var.dtype.char == "f" and indexes_coords and not hasattr(missing, "astype"):
+    if (
+        method in ("linear", "cubic")
+        and var.dtype.char == "f"
+        and indexes_coords
+        and not hasattr(missing, "astype")
+    ):
         var = var.astype(float)
     if (
         not (
@@ -45,6 +52,7 @@ def interpolate(original: Original, var: Any, indexes_coords: Any, method: str, 
         or not set(options) <= {"bounds_error"}
         or any(options.values())
         or not all(_is_rectilinear(name, *pair) for name, pair in indexes_coords.items())
+        or (method == "cubic" and not _has_many_series(var, list(indexes_coords)))
     ):
         return original(var, indexes_coords, method, **options)
     array = var.data
@@ -52,6 +60,12 @@ def interpolate(original: Original, var: Any, indexes_coords: Any, method: str, 
         (known,), (targets,) = _floatize_x([known], [targets])
         array = _INTERPOLATORS[method](array, var.get_axis_num(name), known.values, targets.values)
     return xr.Variable(var.dims, array, var.attrs)
+
+
+def _has_many_series(var: xr.Variable, dimensions: list[Hashable]) -> bool:
+    """SciPy fits a spline of several dimensions differently, and is faster for a few long series."""
+    length = var.sizes[dimensions[0]]
+    return len(dimensions) == 1 and length >= MIN_KNOT_COUNT and var.size >= MIN_SERIES_COUNT * length
 
 
 def _is_rectilinear(dimension: Hashable, known: xr.Variable, targets: xr.Variable) -> bool:
