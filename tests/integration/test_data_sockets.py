@@ -46,12 +46,14 @@ def test_send_buffer_is_limited_only_after_losses(is_lossy):
         text=True,
         cwd=Path(__file__).parents[2],
     )
-    buffer_bytes, lost_count = map(int, output.split())
+    buffer_bytes, lost_count, later_buffer_bytes, _ = map(int, output.split())
     if is_lossy:
-        assert buffer_bytes == LOSSY_BUFFER_BYTES
+        assert buffer_bytes == later_buffer_bytes == LOSSY_BUFFER_BYTES
     else:  # A loaded host can retransmit without a loss.
         assert buffer_bytes != LOSSY_BUFFER_BYTES or lost_count
 
 
 if __name__ == "__main__":
+    print(*asyncio.run(send_bytes()))
+    subprocess.run(["nft", "add table inet losses; delete table inet losses"], check=True)
     print(*asyncio.run(send_bytes()))

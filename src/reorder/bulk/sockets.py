@@ -8,12 +8,15 @@ import socket
 import struct
 from collections.abc import Callable
 from contextlib import suppress
+from math import inf
 
 UNSENT_BYTES = 1 << 20
 """A send waits at this backlog in the kernel."""
 LOSSY_BUFFER_BYTES = 416 << 10
 """The send buffer of a connection that overflows a queue of a local network. See journal/packet-loss.md."""
 MAX_LOSS_FRACTION = 0.005
+LOSS_MEMORY_SECONDS = 600.0
+"""For this long after one connection's losses, the others of the process do not wait for their own."""
 MAX_LOCAL_ROUND_TRIP_SECONDS = 0.01
 """A longer path needs more bytes in flight than LOSSY_BUFFER_BYTES."""
 
@@ -27,6 +30,8 @@ _LOSS_STATISTICS = struct.Struct("100xI32xI8xI")
 
 class DataSocket:
     """One task may send while another receives. timeout seconds without a byte raise TimeoutError."""
+
+    _lossy_until = -inf
 
     def __init__(self, connection: socket.socket, timeout: float) -> None:
         self.received_bytes = 0
@@ -84,10 +89,11 @@ class DataSocket:
         lost_count, sent_count, round_trip_microseconds = _LOSS_STATISTICS.unpack(
             statistics.ljust(_LOSS_STATISTICS.size, b"\0")
         )
-        if (
-            lost_count > MAX_LOSS_FRACTION * sent_count
-            and round_trip_microseconds < 1e6 * MAX_LOCAL_ROUND_TRIP_SECONDS
-        ):
+        if round_trip_microseconds > 1e6 * MAX_LOCAL_ROUND_TRIP_SECONDS:
+            return
+        if lost_count > MAX_LOSS_FRACTION * sent_count:
+            DataSocket._lossy_until = self._loop.time() + LOSS_MEMORY_SECONDS
+        if self._loop.time() < DataSocket._lossy_until:
             # The kernel doubles the value.
             self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, LOSSY_BUFFER_BYTES // 2)
 
