@@ -148,6 +148,17 @@ def test_failed_append_of_a_subdataset_keeps_the_old_file(tmp_path):
         )
 
 
+def test_opening_a_recent_file_waits_for_a_tick_of_a_late_server(tmp_path, monkeypatch):
+    monkeypatch.setattr(fingerprints, "_is_network_mount", lambda device: True)
+    (path := tmp_path / "a.nc").touch()
+    os.utime(path, (int(time.time()) - 600,) * 2)
+    opening_time = time.time_ns()
+    with fingerprints.combine_clock_waits() as deadlines:
+        fingerprints.take_fingerprint(str(path))
+        deadline, deadlines[:] = max(deadlines), [0]
+    assert deadline >= opening_time + 10**9
+
+
 @pytest.mark.parametrize(
     ("offset_seconds", "layout"), [(-600, "plain"), (600, "plain"), (600, "many files"), (600, "link")]
 )

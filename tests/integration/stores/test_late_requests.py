@@ -70,13 +70,14 @@ def test_late_deletion_removes_no_chunk_of_a_later_write(url, options, monkeypat
     np.testing.assert_array_equal(zarr.open_array(url, storage_options=options), VALUES)
 
 
-@pytest.mark.parametrize("row_count", [4, 8])
+@pytest.mark.parametrize(("row_count", "is_large"), [(4, False), (8, False), (8, True)])
 def test_late_copy_through_the_client_changes_no_later_write(
-    url, options, monkeypatch, write_values, row_count
+    url, options, monkeypatch, write_values, row_count, is_large
 ):
-    """The client of Azure copies like this."""
+    """The client of Azure copies like this, and that of S3 a large object."""
     monkeypatch.setattr(S3Client, "has_uploads", False)
-    monkeypatch.setattr(S3Client, "has_server_copies", False)
+    monkeypatch.setattr(S3Client, "has_server_copies", is_large)
+    monkeypatch.setattr(publication, "MAX_SERVER_COPY_BYTES", 0)
     monkeypatch.setattr(S3Client, "copy_object", StoreClient.copy_object)
     with (
         suspend_write(monkeypatch, lambda: write_values(-VALUES), "write_object", "c/1/0"),
@@ -128,3 +129,12 @@ def test_plan_whose_lock_was_deleted_is_completed_before_a_later_commit(
             write_values(VALUES * 2)
         np.testing.assert_array_equal(zarr.open_array(url, storage_options=options), -VALUES)
     assert not [key for key in read_objects(url, options) if "claims" in key]
+
+
+def test_client_without_uploads_leaves_their_plan_to_another(url, options, monkeypatch, write_values):
+    (store_client := make_store_client(url, options)).has_uploads = False
+    with suspend_write(monkeypatch, lambda: write_values(-VALUES), "complete_upload", "c/1/0"):
+        lock = wait_for(publication.read_locks(store_client))[0]
+        with pytest.raises(OSError, match="open it once by its s3:// URL"):
+            publication.settle_for_owner(store_client, lock)
+        np.testing.assert_array_equal(ro.from_zarr(url, storage_options=options), -VALUES)

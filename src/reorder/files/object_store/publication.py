@@ -30,6 +30,7 @@ from reorder.files.zarr_keys import STAGING_ROOT, get_publication_rank, is_metad
 
 LOCK_KEY = f"{STAGING_ROOT}/plan.json"
 LOCK_FORMAT = 2
+MAX_SERVER_COPY_BYTES = 5 << 30
 PLACEHOLDER = b"reorder is replacing this node; open the root of the store with reorder to complete that"
 
 _CLAIM_DIRECTORY = f"{STAGING_ROOT}/claims"
@@ -48,6 +49,8 @@ class Plan(Struct):
     """The version of each object that is removed."""
     copied: list[str] = field(default_factory=list)
     uploads: dict[str, Upload] = field(default_factory=dict)
+    large_keys: list[str] = field(default_factory=list)
+    """Those in copied that exceed MAX_SERVER_COPY_BYTES, and so may pass through the client."""
 
 
 class Lock(Struct, omit_defaults=True):
@@ -179,7 +182,7 @@ class _PlanRun:
         client, plan = self._client, self._plan
         announcement = Announcement(
             [] if client.has_unique_versions else list(plan.removed),
-            [] if client.has_server_copies else plan.copied,
+            plan.large_keys if client.has_server_copies else plan.copied,
         )
         if announcement.deleted or announcement.copied:
             self._announcement_keys = [await announce_changes(client, self._runner_name, announcement)]
@@ -187,6 +190,11 @@ class _PlanRun:
             await self._check_committed()
 
     async def apply_plan(self) -> None:
+        if self._plan.uploads and not self._client.has_uploads:
+            raise OSError(
+                f"an update of {self._client.get_url()} through s3fs is unfinished, and this store cannot "
+                "complete its uploads; open it once by its s3:// URL"
+            )
         try:
             await self._run_steps()
         except BaseException:

@@ -218,6 +218,9 @@ class ObjectStagingArea:
             removed={key: version for key, version in removed.items() if key not in written},
             copied=list(written - uploads.keys()),
             uploads=uploads,
+            large_keys=[
+                key for key, size in sizes.items() if (size or 0) > publication.MAX_SERVER_COPY_BYTES
+            ],
         )
 
     def _make_staging_error(self) -> FileNotFoundError:

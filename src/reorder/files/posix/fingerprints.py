@@ -24,6 +24,8 @@ _CLOCK_REALTIME_COARSE = 5
 
 _SECOND_NANOSECONDS = 10**9
 _MAX_TICK_NANOSECONDS = 10**7
+_MAX_CLOCK_SKEW_NANOSECONDS = 3600 * _SECOND_NANOSECONDS
+"""A file of a server that seems younger than this may have been written in the server's present tick."""
 
 _SCAN_THREAD_COUNT = 32
 _SCAN_BATCH_SIZE = 256
@@ -85,6 +87,8 @@ def get_file_state(path: str) -> tuple[int, int, int]:
 def take_fingerprint(path: str) -> FileFingerprint:
     state, now = get_file_state(path), time.time_ns()
     _wait_for_later_time(min(state[2], now), state[2])
+    if abs(now - state[2]) < _MAX_CLOCK_SKEW_NANOSECONDS and _is_network_mount(os.stat(path).st_dev):
+        _wait_for_server_tick(state[2])
     return FileFingerprint(path, state, now)
 
 
@@ -114,11 +118,7 @@ def get_change_threshold(directory: str, max_entry_count: float = inf) -> int:
     now, status = time.time_ns(), read_status(directory)
     is_remote = _is_network_mount(status.st_dev)
     if is_remote and (latest_time := _find_latest_change(directory, max_entry_count)) is not None:
-        # The server's seconds begin at other moments than this host's.
-        is_coarse = latest_time % _SECOND_NANOSECONDS == 0
-        _wait_for_later_time(
-            time.time_ns() + (_SECOND_NANOSECONDS if is_coarse else _MAX_TICK_NANOSECONDS), 1
-        )
+        _wait_for_server_tick(latest_time)
         return latest_time
     _wait_for_later_time(now, status.st_ctime_ns)
     return max(now, status.st_ctime_ns)
@@ -162,6 +162,12 @@ def _find_latest_change(directory: str, max_entry_count: float) -> int | None:
                 latest_time = max(latest_time, change_time)
                 paths += children
     return latest_time
+
+
+def _wait_for_server_tick(sample_file_time: int) -> None:
+    """The server's seconds begin at other moments than this host's, so a whole tick must pass."""
+    is_coarse = sample_file_time % _SECOND_NANOSECONDS == 0
+    _wait_for_later_time(time.time_ns() + (_SECOND_NANOSECONDS if is_coarse else _MAX_TICK_NANOSECONDS), 1)
 
 
 def _wait_for_later_time(time_ns: int, sample_file_time: int) -> None:
