@@ -1,5 +1,8 @@
 """Makes the fusion of launches independent of the load of the host."""
 
+from contextlib import contextmanager
+from unittest.mock import patch
+
 from reorder.driver.core import chains, fusion_policy
 from reorder.driver.frontend import block_policy
 from reorder.driver.runahead import repetition
@@ -33,6 +36,13 @@ def force_fusion(client, monkeypatch, source):
         core.window, "_is_held", lambda entry, now: is_held(entry) or bool(core.window.running)
     )
     monkeypatch.setattr(runahead, "run_ahead", run_ahead)
+
+
+@contextmanager
+def pause_dispatch(client):
+    """Queue the deferred launches of the block, however fast the nodes are."""
+    with patch.object(client.session.core.window, "_is_held", lambda entry, now: True):
+        yield
 
 
 def get_fusion_counts(client):

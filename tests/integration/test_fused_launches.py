@@ -13,7 +13,7 @@ import pytest
 import reorder as ro
 from reorder.driver.core import chains, fusion_policy
 from reorder.driver.runahead import loops
-from tests.fusion_support import force_fusion, get_fusion_counts
+from tests.fusion_support import force_fusion, get_fusion_counts, pause_dispatch
 from tests.support import connect_to_empty_cluster, wait_until
 
 VALUES = np.arange(48.0).reshape(6, 8) * 1000
@@ -255,6 +255,56 @@ def test_function_receives_what_a_stored_tile_would_be(fusing_client):
     fused_count, undone_count = get_fusion_counts(fusing_client)
     assert fused_count > 0
     assert undone_count == 0
+
+
+def add_location(tile, block_info=None):
+    return tile + block_info[0]["array-location"][0][0] + block_info[None]["chunk-shape"][1]
+
+
+def subtract_mean(tile):
+    return tile - tile.mean(axis=-1, keepdims=True) / 3
+
+
+def map_twice(array):
+    return ro.map_blocks(np.sqrt, ro.map_blocks(increment_tile, array, dtype=float), dtype=float)
+
+
+STEPS = {
+    "two functions": (VALUES, CHUNKS, map_twice),
+    "block_info": (VALUES, (4, 3), lambda x: ro.map_blocks(add_location, x, dtype=float)),
+    "inferred dtype": (VALUES, CHUNKS, lambda x: ro.map_blocks(increment_tile, x)),
+    "gufunc": (VALUES, (2, 8), lambda x: ro.apply_gufunc(subtract_mean, "(i)->(i)", x, output_dtypes=float)),
+    "times": (VALUES.astype("M8[s]"), CHUNKS, lambda x: ro.map_blocks(increment_tile, x, dtype="M8[s]")),
+    "empty tiles": (VALUES, ((3, 0, 3), 8), lambda x: ro.map_blocks(increment_tile, x, dtype=float)),
+    "no axes": (np.array(1.0), (), lambda x: ro.map_blocks(increment_tile, x, dtype=float)),
+    "view of the tile": (VALUES, CHUNKS, lambda x: ro.map_blocks(lambda tile: tile.T[::-1], x, dtype=float)),
+}
+
+
+@pytest.mark.parametrize("name", STEPS)
+def test_fused_result_has_the_bytes_of_the_unfused_one(client, monkeypatch, name):
+    values, chunks, run_step = STEPS[name]
+    force_fusion(client, monkeypatch, "deferred")
+    expected = ro.asarray(values, chunks=chunks)
+    for _ in iterate_steps(7):
+        expected = run_step(expected)
+        client.sync()
+    assert get_fusion_counts(client) == (0, 0)
+    actual = ro.asarray(values, chunks=chunks)
+    with ro.deferred(), pause_dispatch(client):
+        for _ in range(7):
+            actual = run_step(actual)
+    assert actual.compute().tobytes() == expected.compute().tobytes()
+    fused_count, undone_count = get_fusion_counts(client)
+    assert (fused_count >= 5, undone_count) == (True, 0)
+
+
+def test_irreproducible_function_is_never_fused(repeating_client):
+    array = create_array()
+    with ro.deferred():
+        for _ in range(20):
+            array = ro.map_blocks(lambda tile: tile + np.random.random(), array, dtype=float)
+    assert get_fusion_counts(repeating_client) == (0, 0)
 
 
 def test_function_with_an_effect_in_one_step_has_it_once(fusing_client, tmp_path):

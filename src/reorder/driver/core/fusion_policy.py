@@ -80,7 +80,8 @@ class FusionPolicy:
         if (history := self._get_history(entry)) is None:
             return
         summary, history.backoff_count = entry.summary, max(0, history.backoff_count - 1)
-        if entry.outputs or summary.reused_tile_count or summary.total_seconds > _compute_fast_seconds(entry):
+        is_plain = not (entry.outputs or summary.properties or summary.reused_tile_count)
+        if not is_plain or summary.total_seconds > _compute_fast_seconds(entry):
             history.launch_seconds = float("inf")
         else:
             history.launch_seconds = max(summary.slowest_block[0], summary.total_seconds / executor_count)
