@@ -193,6 +193,9 @@ class SimulatedStore:
     def get_unbacked_bytes(self):
         return 0
 
+    def release_memory(self, unbacked_bytes):
+        pass
+
     def get_memory(self, buffer):
         return memoryview(self.slots[buffer.location.offset])
 

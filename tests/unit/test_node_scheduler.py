@@ -152,8 +152,10 @@ def test_tasks_run_together_only_if_their_temporaries_fit(
 ):
     node = make_node(executor_count=2, memory_bytes=memory_bytes)
     monkeypatch.setattr(node.store, "get_unbacked_bytes", lambda: 0)
+    monkeypatch.setattr(node.store, "release_memory", (requested_bytes := []).append)
     start_launch(node, 1, node.add_version(1, np.arange(16), (8,)), 2)
     assert len(node.requests) == running_count
+    assert bool(requested_bytes) == (running_count == 1)
     node.finish_all_tasks()
     assert node.tree.launches.value == 1
 

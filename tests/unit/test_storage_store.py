@@ -344,6 +344,22 @@ def test_idle_pages_return_to_the_system_and_live_blocks_stay(tmp_path):
             assert node.read(key) == make_bytes(key, nbytes)
 
 
+def test_release_memory_takes_free_pages_and_then_blocks_that_have_a_segment(tmp_path):
+    with StoreHarness(tmp_path, 26 * MIB) as node:
+        descriptor = node.store.get_arena_descriptors()[0]
+        for index in range(3):
+            node.put((1, index), 8 * MIB)
+        assert node.persist([(1, 1)]) is None
+        node.store.discard((1, 0))
+        node.store.release_memory(6 * MIB)
+        assert os.fstat(descriptor).st_blocks * 512 <= 22 * MIB
+        assert not node.get_location((1, 1)).is_segment
+        node.store.release_memory(26 * MIB)
+        assert os.fstat(descriptor).st_blocks * 512 <= 12 * MIB
+        for key in [(1, 1), (1, 2)]:
+            assert node.read(key) == make_bytes(key, 8 * MIB)
+
+
 @pytest.mark.parametrize("seed", range(6))
 def test_random_operations_match_a_model(tmp_path, seed):
     generator = random.Random(seed)

@@ -82,10 +82,22 @@ class MemoryArena(Arena):
                 self._trimmable_chunks.update(idle_chunks.intersection(free_chunks))
             self._idle_chunks, self._recent_chunks = self._recent_chunks, set()
         for _ in range(min(TRIM_CHUNKS_PER_TICK, len(self._trimmable_chunks))):
-            chunk = self._trimmable_chunks.pop()
-            punch_hole(self.descriptor, chunk * HUGE_PAGE_BYTES, HUGE_PAGE_BYTES)
-            self.mapping.reset_chunk(chunk)
-            self._trimmed_chunks.add(chunk)
+            self._trim_chunk(self._trimmable_chunks.pop())
+
+    def trim_free_chunks(self, unbacked_bytes: int) -> None:
+        """Return free chunks to the system, however recently used, until unbacked_bytes take no memory."""
+        for start, stop in reversed(self.allocator.get_free_extents(HUGE_PAGE_BYTES)):
+            chunks = range(-(-start // HUGE_PAGE_BYTES), min(stop, self._max_frontier) // HUGE_PAGE_BYTES)
+            for chunk in reversed(chunks):
+                if self.get_unbacked_bytes() >= unbacked_bytes:
+                    return
+                if chunk not in self._trimmed_chunks:
+                    self._trim_chunk(chunk)
+
+    def _trim_chunk(self, chunk: int) -> None:
+        punch_hole(self.descriptor, chunk * HUGE_PAGE_BYTES, HUGE_PAGE_BYTES)
+        self.mapping.reset_chunk(chunk)
+        self._trimmed_chunks.add(chunk)
 
 
 class OverflowArena(Arena):

@@ -27,6 +27,16 @@ class EvictionQueue:
             del self._by_start[start], self._by_stop[start + block.size]
             self.nbytes -= block.size
 
+    def select_oldest_blocks(self, nbytes: int) -> list[Block]:
+        """Return the least recently used blocks that together have nbytes, or all."""
+        blocks = []
+        for block in self._by_start.values():
+            if nbytes <= 0:
+                break
+            blocks.append(block)
+            nbytes -= block.size
+        return blocks
+
     def select_victims(self, size: int) -> list[Block]:
         """Return the least recently used block that frees a range of size bytes, with the neighbors needed.
 

@@ -123,6 +123,9 @@ class Store(Protocol):
     def get_unbacked_bytes(self) -> int:
         """Return the bytes of the memory arena that take no memory: never used, or returned to the system."""
 
+    def release_memory(self, unbacked_bytes: int) -> None:
+        """Raise get_unbacked_bytes toward unbacked_bytes, with free pages and blocks that have a segment."""
+
     def get_metrics(self) -> dict[str, float]:
         """Return memory_used_bytes, memory_peak_bytes, disk_used_bytes, spilled_bytes and block_count."""
 

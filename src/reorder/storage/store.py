@@ -195,6 +195,14 @@ class BlockStore:
     def get_unbacked_bytes(self) -> int:
         return self._memory.get_unbacked_bytes()
 
+    def release_memory(self, unbacked_bytes: int) -> None:
+        memory = self._memory
+        memory.trim_free_chunks(unbacked_bytes)
+        if (missing_bytes := unbacked_bytes - memory.get_unbacked_bytes()) > 0:
+            for block in self._table.eviction_queue.select_oldest_blocks(missing_bytes):
+                self._table.evict(block)
+            memory.trim_free_chunks(unbacked_bytes)
+
     def get_metrics(self) -> dict[str, float]:
         return {
             "memory_used_bytes": self._memory.allocator.used_bytes,

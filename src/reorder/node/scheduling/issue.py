@@ -118,6 +118,8 @@ class IssueQueue:
         return bool(self._idle_slots) and self._budget.can_start(task, self.running.values())
 
     def assign_slot(self, task: Task, now: float) -> int:
+        if not self.running:
+            self._budget.prepare_lone_task(task)
         # The executor that last ran this block probably has its inputs in cache and in its page table.
         slot = task.block % self._slot_count
         if slot not in self._idle_slots:

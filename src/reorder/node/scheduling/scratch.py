@@ -28,6 +28,7 @@ class ScratchBudget:
 
     def __init__(self, arena_bytes: int, store: Store) -> None:
         self._store = store
+        self._arena_bytes = arena_bytes
         cache_bytes = get_cache_capacity(arena_bytes // HEAP_DIVISOR)
         self._reserved_bytes = arena_bytes * (1 - ARENA_FRACTION) / ARENA_FRACTION - cache_bytes
 
@@ -36,6 +37,14 @@ class ScratchBudget:
             return True
         excess_bytes = _get_scratch_bytes(task) + sum(map(_get_scratch_bytes, running)) - self._reserved_bytes
         return excess_bytes <= 0 or excess_bytes <= self._store.get_unbacked_bytes() / 2
+
+    def prepare_lone_task(self, task: Task) -> None:
+        """Take the memory that task needs beyond the share from the arena."""
+        unbacked_bytes = self._store.get_unbacked_bytes()
+        if unbacked_bytes < self._arena_bytes / 2:  # Otherwise a small launch would pay for the estimate.
+            excess_bytes = int(_get_scratch_bytes(task) - self._reserved_bytes)
+            if excess_bytes > unbacked_bytes:
+                self._store.release_memory(excess_bytes)
 
 
 def _get_scratch_bytes(task: Task) -> int:
