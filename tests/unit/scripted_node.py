@@ -20,6 +20,7 @@ from reorder.node.scheduling.actions import (
 from reorder.node.scheduling.scheduler import Scheduler
 from reorder.node.transfer.engine import TransferEngine
 from reorder.node.transfer.events import InputResolved
+from reorder.node.transfer.partial_copies import PartialCopies
 from reorder.primitives.execution import KEYS_REQUESTED
 from reorder.primitives.expressions import Stored
 from reorder.primitives.payload import pack_importable
@@ -118,7 +119,7 @@ class ScriptedNode:
         view = View(epoch, self.members, (Shard(holders),), 2, driver, Catalog())
         self.context = EpochContext(view, self.index, self, self, self.store, self.suspects.append)
         self.tree = self.context.tree
-        self.transfers = TransferEngine(self.context, set())
+        self.transfers = TransferEngine(self.context, set(), PartialCopies(self.store))
         self.scheduler.begin_epoch(self.context, self.transfers.resolver)
 
     def add_version(self, version_id, values, block_shape):
