@@ -146,7 +146,7 @@ def test_endless_tile_does_not_hide_a_lower_failing_tile_of_another_block(
     assert (node.tree.launches.fault.key, node.tree.launches.value, calls) == ((1, 0, 1), 1, [-1])
 
 
-@pytest.mark.parametrize(("memory_bytes", "running_count"), [(1 << 20, 2), (600, 1)])
+@pytest.mark.parametrize(("memory_bytes", "running_count"), [(1 << 20, 2), (600, 1), (300, 1)])
 def test_tasks_run_together_only_if_their_temporaries_fit(
     make_node, monkeypatch, memory_bytes, running_count
 ):
@@ -155,7 +155,7 @@ def test_tasks_run_together_only_if_their_temporaries_fit(
     monkeypatch.setattr(node.store, "release_memory", (requested_bytes := []).append)
     start_launch(node, 1, node.add_version(1, np.arange(16), (8,)), 2)
     assert len(node.requests) == running_count
-    assert bool(requested_bytes) == (running_count == 1)
+    assert bool(requested_bytes) == (memory_bytes == 300)
     node.finish_all_tasks()
     assert node.tree.launches.value == 1
 
