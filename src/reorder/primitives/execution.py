@@ -202,7 +202,7 @@ class _KernelCaller:
         filename = frame.f_code.co_filename
         is_library = is_third_party_path(filename) or filename.endswith(".pyx")
         # Numba reports a failed compilation in many ways, not all of which name the cause.
-        is_rejection = is_library and ("/numba/" in filename or _READ_ONLY_TEXT.search(str(error)))
+        is_rejection = "/numba/" in filename or (is_library and _READ_ONLY_TEXT.search(str(error)))
         if self._copies_inputs or not (self._stage.per_tile and is_rejection):
             return False
         self.kernel, self._copies_inputs = partial(_call_with_copies, self.kernel), True
