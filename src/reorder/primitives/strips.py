@@ -13,6 +13,9 @@ REDUCTION_STRIP_ELEMENTS = 1 << 18
 CALL_STRIP_ELEMENTS = 1 << 19
 """For a NumPy function whose calls are costly. It limits the memory, and ignores the cache."""
 
+MAX_TEMPORARY_ELEMENTS = 1 << 22
+"""A kernel does not copy a larger block whole, even if that would save calls."""
+
 MIN_SERIES_COUNT = 64
 """A strip of fewer series would make NumPy's inner loops short."""
 

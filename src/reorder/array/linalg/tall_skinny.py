@@ -24,7 +24,7 @@ from reorder.protocol.grid import get_chunk_counts
 
 MIN_GROUP_ASPECT_RATIO = 4
 
-QR_COPY_FACTOR = 2
+QR_COPY_FACTOR = 3
 """NumPy factors several copies in double precision, so a group is this many times smaller than a block."""
 
 

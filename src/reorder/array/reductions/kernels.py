@@ -22,12 +22,14 @@ from reorder.array.reductions.reducers import (
     fold_state,
 )
 from reorder.primitives.execution import RegionReader, TaskContext
+from reorder.primitives.expressions import Stored
 from reorder.primitives.regions import slice_array
 from reorder.primitives.strips import (
+    MAX_TEMPORARY_ELEMENTS,
     REDUCTION_STRIP_ELEMENTS,
     iterate_strips,
 )
-from reorder.protocol.grid import Region, get_region_shape, get_relative_slices, replace_range
+from reorder.protocol.grid import Region, get_region_shape, get_relative_slices, replace_range, split_region
 
 MAX_STATE_ELEMENTS = 1 << 20
 """A block with more results is finished strip by strip."""
@@ -74,10 +76,13 @@ def reduce_block(
     reducer: Reducer, axes: AxisTuple, is_last: bool, context: TaskContext, *operands: RegionReader
 ) -> None:
     """The first stage of a reduction over a stored array."""
+    expression, region = context.stage.operands[0].expression, operands[0].region
+    if type(expression) is Stored and prod(get_region_shape(region)) > MAX_TEMPORARY_ELEMENTS:
+        operands[0].is_piecewise = len(split_region(expression.version.blocks, region)) > 1
     if _is_single_pass(reducer) and len(operands) == 1 and not operands[0].is_piecewise:
-        state = reducer.reduce(axes, operands[0].region, operands[0].read(operands[0].region))
+        state = reducer.reduce(axes, region, operands[0].read(region))
     else:
-        region, readers = operands[0].region, [item.read for item in operands]
+        readers = [item.read for item in operands]
         shape = [1 if axis in axes else stop - start for axis, (start, stop) in enumerate(region)]
         # The states of all strips, and the temporaries of finish, can be several times the size of the block.
         for strip in _split_kept_axes(region, axes) if prod(shape) > MAX_STATE_ELEMENTS else [region]:

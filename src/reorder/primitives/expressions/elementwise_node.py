@@ -14,14 +14,14 @@ from reorder.primitives.expressions.instructions import (
     run_instructions,
 )
 from reorder.primitives.expressions.kernel_nodes import Blockwise, Scan
-from reorder.primitives.expressions.leaf_nodes import Literal, Source
+from reorder.primitives.expressions.leaf_nodes import Literal, Source, Stored
 from reorder.primitives.expressions.selection_nodes import Reshape, Strided, Take
 from reorder.primitives.payload import Payload
 from reorder.primitives.regions import (
     get_broadcast_region,
     slice_array,
 )
-from reorder.primitives.strips import CACHE_STRIP_ELEMENTS, iterate_strips
+from reorder.primitives.strips import CACHE_STRIP_ELEMENTS, MAX_TEMPORARY_ELEMENTS, iterate_strips
 from reorder.protocol.grid import (
     Region,
     get_region_shape,
@@ -56,7 +56,9 @@ class Elementwise(VariadicNode, tag="Formula"):
             return self._compute_values(region, reader, out)
 
     def evaluate_into(self, region: Region, reader: Reader, out: NDArray[Any]) -> None:
-        has_strips = out.size > 2 * CACHE_STRIP_ELEMENTS and not self.is_deferred and _has_temporaries(self)
+        has_strips = (
+            out.size > 2 * CACHE_STRIP_ELEMENTS and not self.is_deferred and _has_temporaries(self, out.size)
+        )
         for strip, slices in _split_strips(region) if has_strips else [(region, ())]:
             target = slice_array(out, slices)
             result = self.evaluate(strip, reader, target)
@@ -97,13 +99,15 @@ def is_formula(node: Child) -> TypeGuard[Elementwise]:
     return type(node) is Elementwise and node.is_deferred
 
 
-def _has_temporaries(expression: Elementwise) -> bool:
-    """Return whether expression is a chain of elementwise functions that benefits from strips."""
+def _has_temporaries(expression: Elementwise, size: int) -> bool:
+    """Return whether size elements of expression, a map, would need temporaries that strips avoid."""
     nodes = list(expression.operands)
     for node in nodes:
         if type(node) in (Source, Blockwise, Scan):
             return False
         nodes += node.get_children()
+    if size > MAX_TEMPORARY_ELEMENTS and all(type(node) in (Stored, Literal, Strided) for node in nodes):
+        return not isinstance(expression.instructions[0].function.load(), np.ufunc)  # It has no out=.
     return any(
         is_map(child) or type(child) is Take or (type(child) is Reshape and type(child.base) is Strided)
         for child in expression.operands
