@@ -312,3 +312,17 @@ def test_cache_of_numba_is_not_an_effect(series, tmp_path):
     result = series.map_blocks(lambda tile: runpy.run_path(str(path))["double"](tile), dtype=float)
     assert_same(result[:, 0, 0], 2 * VALUES[:, 0, 0])
     assert not (tmp_path / "__pycache__").exists()
+
+
+@pytest.mark.parametrize(
+    "function",
+    [lambda x: np.diff(x, axis=0), lambda x: x - x[:1], lambda x: np.gradient(x, axis=0)],
+    ids=["diff", "offset", "gradient"],
+)
+def test_slices_of_one_tile_share_a_run_of_the_function(shared_cluster, tmp_path, function):
+    with connect_with_capacity(shared_cluster, 0.1) as client:
+        result = open_archive(tmp_path, (24, 4, 5)).map_blocks(center_series, dtype=float)
+        client.sync()
+        expected = function(center_series(VALUES)).max(axis=(0, 1))
+        assert_same(function(result).max(axis=(0, 1)), expected, 1e-9)
+        assert count_recomputed_tiles(client) == SERIES_TILE_COUNT

@@ -59,20 +59,20 @@ class _SharingReader:
             node, region = stack.pop()
             if type(node) is Source:
                 reads.append((node, region))
-            elif isinstance(node, KernelNode) and (key := (self._get_digest(node), region)) in self._results:
+            elif isinstance(node, KernelNode) and (key := self._get_key(node, region)) in self._results:
                 self._results[key].use_count += 1
             else:
                 if isinstance(node, KernelNode):
-                    self._results[key] = _SharedRead(region, 0)
+                    self._results[key] = _SharedRead(key[1], 0)
                 stack += node.get_continued_regions(region)
         self.is_useful = len(reads) > 1 or any(item.use_count > 1 for item in self._results.values())
         self._merge_reads(reads)
 
-    def _get_digest(self, node: KernelNode) -> bytes:
+    def _get_key(self, node: KernelNode, region: Region) -> tuple[bytes, Region]:
         digests = get_task_memo(self.task_reader).node_digests
         if node not in digests:
             digests[node] = blake2b(msgpack.encode(node, enc_hook=Payload.get_digest)).digest()
-        return digests[node]
+        return digests[node], node.get_computed_region(region)
 
     def _merge_reads(self, reads: Sequence[tuple[Source, Region]]) -> None:
         by_source: dict[bytes, list[_SharedRead]] = {}
@@ -108,15 +108,16 @@ class _SharingReader:
 
     def get_shared_result(self, node: KernelNode, region: Region) -> NDArray[Any] | None:
         """Return the values of region, or None if no equal node needs them."""
-        shared = self._results.get((self._get_digest(node), region))
+        shared = self._results.get(self._get_key(node, region))
         if shared is None or (shared.values is None and shared.use_count <= 1):
             return None
         if (values := shared.values) is None:
-            node.compute_into(region, self, values := np.empty(get_region_shape(region), node.dtype))
+            values = np.empty(get_region_shape(shared.region), node.dtype)
+            node.compute_into(shared.region, self, values)
             values.flags.writeable = False
         shared.use_count -= 1
         shared.values = values if shared.use_count else None
-        return values
+        return slice_array(values, get_relative_slices(region, shared.region))
 
 
 def _should_merge(source: Source, shared: _SharedRead, region: Region) -> bool:

@@ -1,5 +1,6 @@
 """The nodes that run a kernel: over aligned regions, or along an axis with a carry."""
 
+from math import prod
 from typing import Any
 
 import numpy as np
@@ -17,10 +18,14 @@ from reorder.protocol.grid import (
 
 
 class KernelNode(VariadicNode):
-    """The result of a kernel. Equal nodes that one piece reads in the same region are computed once."""
+    """The result of a kernel. Equal nodes that one piece reads in the same tiles are computed once."""
 
     def compute_into(self, region: Region, reader: Reader, out: NDArray[Any]) -> None:
         raise NotImplementedError
+
+    def get_computed_region(self, region: Region) -> Region:
+        """Return a region that contains region, and takes no more work or much more memory to compute."""
+        return region
 
     def _get_shared_result(self, region: Region, reader: Reader) -> NDArray[Any] | None:
         get_result = getattr(reader, "get_shared_result", None)
@@ -58,6 +63,13 @@ class Blockwise(KernelNode):
             remove_overlap, self.call.operand_axes, self.call.get_operand_regions(self.operands, tile_ranges)
         )
         return [pair for pair in zip(self.operands, parts, strict=True) if not is_empty_region(pair[1])]
+
+    def get_computed_region(self, region: Region) -> Region:
+        tile_ranges = self.call.find_tile_ranges(self.output_index, region)
+        computed = self.call.get_output_regions(tile_ranges)[self.output_index]
+        element_count = prod(get_region_shape(computed))
+        is_one_call = element_count * self.dtype.itemsize <= self.call.max_bytes
+        return computed if is_one_call or element_count <= 2 * prod(get_region_shape(region)) else region
 
     def compute_into(self, region: Region, reader: Reader, out: NDArray[Any]) -> None:
         evaluate_call(self.call, self.operands, self.output_index, region, reader, out)
