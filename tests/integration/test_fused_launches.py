@@ -83,6 +83,26 @@ def test_loop_that_breaks_inside_a_chain(repeating_client):
     assert get_fusion_counts(repeating_client)[1] == 1
 
 
+def test_read_in_every_tenth_iteration_discards_one_chain(repeating_client):
+    array = create_array()
+    for index in range(1, 61):
+        array = ro.map_blocks(increment_tile, array, dtype=float)
+        if index % 10 == 0:
+            assert float(array.min()) == index
+    assert get_fusion_counts(repeating_client) == (54, 1)
+
+
+def test_reads_at_irregular_iterations_end_the_fusion(repeating_client):
+    array, index = create_array(), 0
+    for step_count in [40, 6] * 4:
+        for position in range(1000):
+            array, index = ro.map_blocks(increment_tile, array, dtype=float), index + 1
+            if position == step_count:
+                break
+        assert float(array.min()) == index
+    assert get_fusion_counts(repeating_client)[1] <= 3
+
+
 @pytest.mark.parametrize("change", ["argument", "operand", "error state"])
 def test_launch_that_differs_from_its_completed_prediction_raises_at_its_line(repeating_client, change):
     def divide_tile(tile, divisors, scale):

@@ -139,6 +139,7 @@ class FusingWindow(Window):
                 entries += super().pop_complete_entries()
             for version in oldest_chain.get_intermediate_versions():
                 self._versions.free_version(version)
+            self.fusion.record_retirement(oldest_chain.members)
             self._statistics["launches_fused"] += oldest_chain.length
         return entries
 
@@ -192,6 +193,8 @@ class FusingWindow(Window):
         if is_wasted:
             predictions = (entry for entry in self.running_predictions if entry.sequence == sequence)
             self.fusion.record_waste([*undone.members, *predictions])
+        else:
+            self.fusion.record_misprediction(undone.members, undone.length)
         self._statistics["chains_undone"] += 1
         self._squash_from(undone.fused_entry)
         while self.running_predictions and self.running_predictions[-1].sequence >= sequence:

@@ -4,7 +4,7 @@ Only a function that takes about as long as moving its tiles gains from fusion. 
 launches, and with them splitting, stealing and reuse. See journal/launch-fusion.md.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -29,6 +29,9 @@ MIN_HOLD_SECONDS = 0.02
 """A launch waits for its producer to finish for at least this long, so that its consumers can join it."""
 BACKOFF_LAUNCHES = 32
 BACKOFF_FACTOR = 8
+MISPREDICTION_COST = 2
+"""Discarding one fused launch takes about as much time as fusing this many saves."""
+MAX_CREDIT = 3 * MAX_CHAIN_LAUNCHES
 MAX_FUNCTIONS = 256
 
 
@@ -39,6 +42,8 @@ class _FunctionHistory:
     backoff_count: int = 0
     """Launches that must complete before the next chain."""
     waste_count: int = 0
+    credit: int = MAX_CREDIT
+    """Launches that fusion has gained, less the cost of its mispredictions."""
 
 
 class ChainPlan(NamedTuple):
@@ -86,11 +91,22 @@ class FusionPolicy:
         else:
             history.launch_seconds = max(summary.slowest_block[0], summary.total_seconds / executor_count)
 
+    def record_retirement(self, members: Sequence[Entry]) -> None:
+        if (history := self._get_history(members[0])) is not None:
+            history.credit = min(MAX_CREDIT, history.credit + len(members))
+
+    def record_misprediction(self, members: Sequence[Entry], length: int) -> None:
+        """A chain of length launches has been undone because the program ended it after members."""
+        if (history := self._get_history(members[0])) is not None:
+            history.credit -= MISPREDICTION_COST * length + len(members)
+            if history.credit < 0:
+                self.record_waste(members)
+
     def record_waste(self, members: Iterable[Entry]) -> None:
         """A chain has been undone for a reason that may recur."""
         for history in {id(item): item for item in map(self._get_history, members) if item}.values():
             history.backoff_count = BACKOFF_LAUNCHES * BACKOFF_FACTOR**history.waste_count
-            history.waste_count += 1
+            history.waste_count, history.credit = history.waste_count + 1, 0
 
     def forget_times(self) -> None:
         """After a failure, a retry must find the finished tiles of its launch."""

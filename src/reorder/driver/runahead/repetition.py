@@ -93,8 +93,13 @@ class RepetitionPredictor:
         self._first_ordinal = 0
         """Of the launch at which the predictions began, or 0."""
         self._predicted_ordinal = 0
-        self._end_ordinal: int | None = None
-        """Of the last launch of a fused loop. It is 0 if that is unknown, and None before the first look."""
+        self._end_ordinals: list[int] | None = None
+        """For a loop that is fused: the launches at which it is likely to end, in order."""
+        self._first_line: object = None
+        self._launch_count = 0
+        """Since _first_ordinal."""
+        self._launch_counts: dict[object, int] = {}
+        """By first line, when its fused loop last ended. A read in every nth iteration ends it too."""
 
     @property
     def is_active(self) -> bool:
@@ -131,7 +136,9 @@ class RepetitionPredictor:
         """Call this after record_launch has returned True. Several predictions at once share a message."""
         latest = self._recent[-1]
         ordinal, period = latest.entry.ordinal, latest.period
-        self._first_ordinal = self._first_ordinal or ordinal
+        if not self._first_ordinal:
+            self._first_ordinal, self._first_line = ordinal, latest.line
+        self._launch_count = ordinal - self._first_ordinal
         lead = max(0, self._predicted_ordinal - ordinal)
         if (depth := self._choose_depth(latest, lead)) <= lead:
             return []
@@ -144,20 +151,28 @@ class RepetitionPredictor:
     def _choose_depth(self, latest: _Occurrence, lead: int) -> int:
         """Return by how many launches the predictions should lead, given that they lead by lead."""
         entry = latest.entry
-        launch_count, max_length = entry.ordinal - self._first_ordinal, self._get_chain_limit(entry)
+        launch_count, max_length = self._launch_count, self._get_chain_limit(entry)
         if 1 < max_length <= lead:
             return lead
         if max_length <= 1 or find_forwarded_operand(self._recent[-2].entry, entry) is None:
             depth = min(MAX_DEPTH, 2 + launch_count // 2)
             return lead if lead > depth // 2 else depth
         # A chain that passes the end of the loop is wasted, and its real launches run again.
-        if self._end_ordinal is None and entry.origin is not None:
-            count = count_remaining_iterations(*entry.origin.line)
-            self._end_ordinal = 0 if count is None else entry.ordinal + count * latest.period
-        if self._end_ordinal and self._end_ordinal >= entry.ordinal:
-            return min(lead + max_length - (not lead), self._end_ordinal - entry.ordinal)
+        if self._end_ordinals is None:
+            self._end_ordinals = self._estimate_end_ordinals(latest)
+        for end_ordinal in self._end_ordinals:
+            if end_ordinal >= entry.ordinal:
+                return min(lead + max_length - (not lead), end_ordinal - entry.ordinal)
         length = min(max_length, max(MIN_CHAIN_LAUNCHES, launch_count // CHAIN_DIVISOR))
         return lead if lead >= length else lead + length - (not lead)
+
+    def _estimate_end_ordinals(self, latest: _Occurrence) -> list[int]:
+        entry, ordinals = latest.entry, []
+        if entry.origin and (count := count_remaining_iterations(*entry.origin.line)) is not None:
+            ordinals.append(entry.ordinal + count * latest.period)
+        if (count := self._launch_counts.get(self._first_line)) is not None:
+            ordinals.append(self._first_ordinal + count)
+        return sorted(ordinals)
 
     def reset(self, is_wasted: bool) -> None:
         """The predictions have been discarded. If is_wasted, as after a very short loop, start later."""
@@ -170,7 +185,10 @@ class RepetitionPredictor:
                 )
         self._recent.clear()
         self._first_ordinal = self._predicted_ordinal = 0
-        self._end_ordinal = None
+        if self._end_ordinals is not None:
+            if len(self._launch_counts) >= MAX_LINES:
+                self._launch_counts.clear()
+            self._launch_counts[self._first_line], self._end_ordinals = self._launch_count, None
 
 
 def _list_serials(versions: list[Version]) -> list[int]:
