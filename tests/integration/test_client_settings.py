@@ -1,5 +1,6 @@
 """A function sees the environment variables and library options of its launching line, and of no other."""
 
+import calendar
 import decimal
 import locale
 import os
@@ -11,6 +12,7 @@ import matplotlib
 import numpy as np
 import pandas as pd
 import pytest
+import scipy.special
 import xarray as xr
 
 import reorder as ro
@@ -25,6 +27,10 @@ OPTIONS = {
         lambda: (xr.DataArray([1, 1], {"x": [0, 1]}) + xr.DataArray([1, 1], {"x": [1, 2]})).size,
     ),
     "pandas": (lambda: pd.option_context("display.precision", 2), lambda: len(str(pd.Series([1 / 3])))),
+    "scipy": (
+        lambda: scipy.special.errstate(singular="warn"),
+        lambda: len(scipy.special.geterr()["singular"]),
+    ),
     "matplotlib": (
         lambda: matplotlib.rc_context({"hist.bins": 3}),
         lambda: matplotlib.rcParams["hist.bins"],
@@ -64,6 +70,11 @@ def test_the_time_zone_applies(client, monkeypatch):
     assert get_values(lambda tile: tile + time.localtime(0).tm_hour) == {5}
 
 
+def test_the_first_weekday_applies(client, monkeypatch):
+    monkeypatch.setattr(calendar.c, "firstweekday", calendar.SUNDAY)
+    assert get_values(lambda tile: tile + calendar.firstweekday()) == {calendar.SUNDAY}
+
+
 def test_the_locale_applies(client):
     def is_default(tile):
         return tile + (locale.setlocale(locale.LC_TIME) == "C")
@@ -87,11 +98,15 @@ def test_an_inherited_variable_applies_if_the_function_names_it(shared_cluster):
     program = f"""
 import os, reorder as ro
 with ro.connect({shared_cluster.address!r}):
-    print(*ro.map(lambda _: (os.getenv("RUN_LABEL"), os.getenv("run_other".upper())), [0]))
+    print(*ro.map(lambda _: (os.getenv("RUN_LABEL"), os.getenv("run_absent".upper())), [0]))
+    try:
+        ro.map(lambda _: os.getenv("run_other".upper()), [0])
+    except RuntimeError as error:
+        print(str(error).partition(",")[0])
 """
     environment = os.environ | {"RUN_LABEL": "first", "RUN_OTHER": "second"}
     output = subprocess.check_output([sys.executable, "-c", program], env=environment, text=True)
-    assert output == "('first', None)\n"
+    assert output == "('first', None)\nthe function read the environment variable RUN_OTHER\n"
 
 
 def test_a_private_class_attribute_reaches_a_module_that_travels_as_source(client, write_module):

@@ -10,7 +10,9 @@ import types
 import numpy as np
 import pytest
 import scipy.constants
+import xarray as xr
 
+import reorder as ro
 from tests.integration.test_installed_packages import client as client
 from tests.integration.test_installed_packages import cluster as cluster
 from tests.integration.test_installed_packages import install_module as install_module
@@ -169,8 +171,10 @@ def test_a_variable_that_an_import_reads_has_the_value_of_the_clients_import(ins
     assert get_values(importlib.reload(module).add) == {2}
 
 
-def test_a_change_that_cannot_be_sent_raises_until_it_is_undone(install_module):
-    module = install_module("unsendable", "SOURCE = None\ndef add(tile): return tile + (SOURCE is not None)")
+@pytest.mark.parametrize("setter", ["", "def set_source(source): global SOURCE; SOURCE = source"])
+def test_a_change_that_cannot_be_sent_raises_until_it_is_undone(install_module, setter):
+    source = f"SOURCE = None\ndef add(tile): return tile + (SOURCE is not None)\n{setter}"
+    module = install_module("unsendable", source)
     module.SOURCE = types.SimpleNamespace(event=threading.Event())
     for _ in range(2):
         with pytest.raises(pickle.PicklingError, match=r"has changed unsendable\.SOURCE"):
@@ -206,6 +210,26 @@ def test_named_data_and_patches_of_scipy_and_numpy_apply(client, monkeypatch):
     assert get_values(lambda tile: tile + scipy.constants.physical_constants["electron mass"][0]) == {3}
     monkeypatch.setattr(np, "trapezoid", lambda tile: 5)
     assert get_values(lambda tile: tile + np.trapezoid(tile)) == {5}
+
+
+@pytest.mark.long
+def test_a_replaced_method_and_the_state_of_an_accessor_of_xarray_apply(install_module, monkeypatch):
+    source = """
+        import xarray
+        OFFSETS = [0]
+        @xarray.register_dataarray_accessor("shifted")
+        class Accessor:
+            def __init__(self, array): self.array = array
+            def add_offset(self): return self.array + OFFSETS[0]
+    """
+    install_module("accessors", source).OFFSETS[0] = 3
+    zeros = xr.DataArray(ro.zeros(4, chunks=2))
+    with monkeypatch.context() as patch:
+        patch.setattr(xr.DataArray, "round", lambda array: array + 5)
+        assert set(xr.map_blocks(lambda block: block.round(), zeros, template=zeros).values) == {5}
+    assert set(xr.map_blocks(lambda block: block.round(), zeros, template=zeros).values) == {0}
+    assert set(xr.map_blocks(lambda block: block.shifted.add_offset(), zeros, template=zeros).values) == {3}
+    del xr.DataArray.shifted
 
 
 KEPT_GENERATORS = {

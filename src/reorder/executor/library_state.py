@@ -42,7 +42,7 @@ class LibraryState:
             return True
         launch, self._checked_launch = self._checked_launch, (request.epoch, request.sequence)
         return launch != self._checked_launch and (
-            self.installed_code.has_changed()
+            self.installed_code.has_changed(request.environment.packages)
             or self.installed_code.has_other_variables(
                 request.environment.packages, decode_settings(request.environment.settings)
             )

@@ -22,10 +22,15 @@ from xxhash import xxh3_64_intdigest
 
 from reorder.errors import SourceChangedError
 from reorder.executor.capture import OutputCapture
-from reorder.executor.kept_generators import has_generator, reject_kept_generator
 from reorder.executor.library_state import LibraryState
 from reorder.executor.messages import TaskRequest
-from reorder.primitives.digests import compute_digest
+from reorder.executor.reruns import (
+    capture_state,
+    check_rerun,
+    get_function_record,
+    has_generator,
+    reject_kept_generator,
+)
 from reorder.primitives.execution import BlockRun, FailureHandler, get_user_manifest
 from reorder.primitives.recomputation import make_refusal
 from reorder.primitives.source_io import open_file_cache
@@ -35,9 +40,7 @@ from reorder.user_code.cached_files import CachedFiles
 from reorder.user_code.classification import CodeManifest
 from reorder.user_code.client_settings import ClientSettings, decode_settings
 from reorder.user_code.code_loading import isolate_modules
-from reorder.user_code.code_pickling import pickle_with_modules
 from reorder.user_code.file_reads import FileAccesses, FileReadDetector
-from reorder.user_code.function_keys import make_function_key
 from reorder.user_code.import_seeds import preserve_global_generators
 from reorder.user_code.installed_code import compute_existence_digest
 from reorder.user_code.library_settings import LibrarySettings
@@ -49,7 +52,6 @@ RERUN_FRACTION = 0.02
 """A tile runs twice only if it takes less than RERUN_SECONDS, or less than this fraction of its task."""
 MAX_COMPARED_KERNEL_BYTES = 1 << 20
 MAX_CACHED_KERNEL_BYTES = 1 << 16
-MAX_KNOWN_FUNCTIONS = 4096
 _RESUMABLE_FLAGS = inspect.CO_GENERATOR | inspect.CO_COROUTINE | inspect.CO_ASYNC_GENERATOR
 
 
@@ -95,15 +97,6 @@ class UserTaskMonitor:
         self._process_state = ProcessState(lambda: self._file_reads.pause_depth > 0)
         self._cached_files = CachedFiles()
         self._can_verify = is_confined and self._file_reads.counters.is_available
-        self._is_stateful: dict[int, bool] = {}
-        """By the hash of the pickle, since the same code can change one argument and not another."""
-        self._is_random: dict[int, bool] = {}
-        """By code digest, for the functions that have been checked."""
-        self._is_repeatable: dict[bytes, bool] = {}
-        """By digest of the kernel: whether a tile of a stage that keeps only digests was equal twice."""
-        self._stream_checked_digests: set[int] = set()
-        self._checked_package_streams: set[int] = set()
-        self._is_undone = True
         self._has_retained_tile = False
         self._start_time = 0.0
         """Of the last user task."""
@@ -158,7 +151,7 @@ class UserTaskMonitor:
         if (
             code_digest is None
             or existence_digest is None
-            or (not request.is_probe and installed_code.has_changed())
+            or (not request.is_probe and installed_code.has_changed(request.environment.packages))
         ):
             return os.urandom(16)
         return code_digest + existence_digest
@@ -204,112 +197,100 @@ class UserTaskMonitor:
         run: BlockRun,
         on_failure: FailureHandler | None,
     ) -> bool:
-        digest, data_hash = manifest.code_digest, xxh3_64_intdigest(data[:MAX_COMPARED_KERNEL_BYTES])
         decimal.setcontext(decimal.Context())  # The value of its context variable is mutable.
-        if len(self._is_stateful) > MAX_KNOWN_FUNCTIONS:
-            self._is_stateful.clear()
-            self._is_random.clear()
-            self._stream_checked_digests.clear()
-            self._is_repeatable.clear()
-            self._checked_package_streams.clear()
+        code_record = get_function_record(manifest.code_digest)
+        # The same code can change one argument and not another.
+        record = get_function_record(xxh3_64_intdigest(data[:MAX_COMPARED_KERNEL_BYTES]))
         is_suspect = manifest.is_irreproducible or not self._can_verify
-        checks_state = not is_suspect and data_hash not in self._is_stateful
-        kernel = initial_state = None
-        settings = self._settings
+        kernel, initial_state, checks_state = None, None, False
         try:
-            self._process_state.set_variables(settings.variables)
-            self._library_settings.apply_settings(settings.options)
-            self._packages.begin_task(manifest, data, settings.lasting_assignments)
-            self._is_undone = False
-            with collect_generators() as generators:
-                function = pickle.loads(data)
-                self._process_state.begin_task(manifest.assignable_modules)
-                self._packages.assign_for_task(settings.task_assignments)
-            kernel = bind_generators(function, generators, run.get_current_tile)
-            is_suspect |= bool(generators)
-            checks_state &= not is_suspect
+            self._process_state.set_variables(self._settings.variables, self._settings.unsent_variables)
+            self._library_settings.apply_settings(self._settings.options)
+            self._packages.begin_task(manifest, data, self._settings.lasting_assignments)
+            kernel, has_generators = self._load_function(data, run, manifest.assignable_modules)
+            is_suspect |= has_generators
+            checks_state = not is_suspect and record.is_stateful is None
             if checks_state and len(data) < MAX_COMPARED_KERNEL_BYTES:
                 initial_state = self._capture_state(kernel, manifest)
             start = time.perf_counter()
             is_complete = run.run_kernel(kernel, on_failure)
             tile_seconds = (time.perf_counter() - start) / run.tile_count
             is_cheap = tile_seconds < RERUN_SECONDS or RERUN_FRACTION * run.tile_count >= 1
-            is_sampled = (
-                is_complete and stage.per_tile and stage.outputs and not (on_failure or run.first_tile)
-            )
+            if not is_complete or on_failure:
+                return is_complete
+            is_sampled = stage.per_tile and stage.outputs and not run.first_tile
             if stage.digested:
-                if is_complete and not on_failure:
-                    self._check_repeatable(stage, run, kernel)
-            elif is_sampled and is_cheap and not is_suspect and digest not in self._is_random:
-                self._is_random[digest] = not self._is_rerun_equal(run, kernel)
+                self._check_repeatable(stage, run, kernel)
+            elif is_sampled and is_cheap and not is_suspect:
+                check_rerun(code_record, run, kernel, self._capture)
             if is_sampled and self._can_verify:
                 self._undo_task()
-                has_package_stream = self._packages.has_new_generator or (
-                    self._packages.has_changed and self._process_state.has_drawn()
+                has_package_stream = not record.has_checked_streams and (
+                    self._packages.has_new_generator
+                    or (self._packages.has_changed and self._process_state.has_drawn())
                 )
-                has_own_stream = digest not in self._stream_checked_digests and (
-                    manifest.can_keep_generator
-                    or (
-                        manifest.can_seed_generator
-                        and initial_state is not None
-                        and (state := self._capture_state(kernel, manifest)) is not None
-                        and (
-                            (isinstance(state, bytes) and has_generator(state))
-                            or (is_cheap and (manifest.sources or state != initial_state))
-                        )
-                    )
-                )
-                if has_own_stream or (has_package_stream and data_hash not in self._checked_package_streams):
-                    try:
-                        reject_kept_generator(
-                            run, partial(self._load_fresh_copy, data, run), manifest, self._capture
-                        )
-                    finally:
-                        self._undo_task()
-                        self._packages.reset_packages()
-                    self._checked_package_streams.add(data_hash)
-                self._stream_checked_digests.add(digest)
-            return is_complete
+                if has_package_stream or (
+                    not code_record.has_checked_streams
+                    and self._can_keep_stream(kernel, manifest, initial_state, is_cheap)
+                ):
+                    self._check_streams(data, run, manifest)
+                    record.has_checked_streams = True
+                code_record.has_checked_streams = True
+            return True
         finally:
             self._undo_task()
             is_suspect |= self._process_state.finish_task()
             is_suspect |= self._packages.has_changed and bool(manifest.assignable_modules)
-            if checks_state and kernel is not None:
-                self._is_stateful[data_hash] = (
-                    initial_state is not None and initial_state != self._capture_state(kernel, manifest)
+            if checks_state:
+                record.is_stateful = initial_state is not None and initial_state != self._capture_state(
+                    kernel, manifest
                 )
-            if is_suspect or self._is_stateful.get(data_hash) or self._is_random.get(digest):
+            if is_suspect or record.is_stateful or code_record.is_rerun_equal is False:
                 self.properties |= TaskProperties.IRREPRODUCIBLE
 
-    def _load_fresh_copy(self, data: bytes, run: BlockRun) -> Any:
-        self._undo_task()
-        self._packages.reset_packages()
-        self._is_undone = False
+    def _load_function(
+        self, data: bytes, run: BlockRun, assignable_modules: Sequence[str] | None
+    ) -> tuple[Any, bool]:
+        """Return the function, and whether it has generators. assignable_modules is None for a rerun."""
         with collect_generators() as generators:
+            function = pickle.loads(data)
+            if assignable_modules is not None:
+                self._process_state.begin_task(assignable_modules)
             self._packages.assign_for_task(self._settings.task_assignments)
-            return bind_generators(pickle.loads(data), generators, run.get_current_tile)
+        return bind_generators(function, generators, run.get_current_tile), bool(generators)
 
     def _undo_task(self) -> None:
-        if not self._is_undone:
-            self._is_undone = True
-            with self._file_reads.pause_watching() if self._packages.is_watching else nullcontext():
-                self._packages.undo_task()
+        with self._file_reads.pause_watching() if self._packages.can_have_changes else nullcontext():
+            self._packages.undo_task()
+
+    def _can_keep_stream(
+        self, kernel: Any, manifest: CodeManifest, initial_state: object, is_cheap: bool
+    ) -> bool:
+        if not manifest.can_seed_generator or initial_state is None or manifest.can_keep_generator:
+            return manifest.can_keep_generator
+        state = self._capture_state(kernel, manifest)
+        has_changed = bool(manifest.sources) or state != initial_state
+        return state is not None and (has_generator(state) or (is_cheap and has_changed))
+
+    def _check_streams(self, data: bytes, run: BlockRun, manifest: CodeManifest) -> None:
+        def reset_packages() -> None:
+            self._undo_task()
+            self._packages.reset_packages()
+
+        def load_copy() -> Any:
+            reset_packages()
+            return self._load_function(data, run, None)[0]
+
+        try:
+            reject_kept_generator(run, load_copy, manifest, self._capture)
+        finally:
+            reset_packages()
 
     def _check_repeatable(self, stage: Stage, run: BlockRun, kernel: Any) -> None:
         """A change of state proves nothing, since it may be a cache. Digests catch what this misses."""
         assert stage.kernel is not None
-        if (key := stage.kernel.get_digest()) not in self._is_repeatable:
-            self._is_repeatable[key] = self._is_rerun_equal(run, kernel)
-        if not self._is_repeatable[key]:
+        if not check_rerun(get_function_record(stage.kernel.get_digest()), run, kernel, self._capture):
             raise make_refusal(stage, "is irreproducible: it gave two different results for one tile")
-
-    def _is_rerun_equal(self, run: BlockRun, kernel: Any) -> bool:
-        try:
-            with self._capture.discard_output():
-                first_results, new_results = run.rerun_first_tile(kernel)
-        except Exception:
-            return False
-        return compute_digest(first_results, 0) == compute_digest(new_results, 0)
 
     def _check_file_reads(self, accesses: FileAccesses, manifest: CodeManifest, return_time: float) -> None:
         for path in self._cached_files.find_reachable_paths(manifest):
@@ -338,8 +319,5 @@ class UserTaskMonitor:
             self.properties |= TaskProperties.IRREPRODUCIBLE
 
     def _capture_state(self, kernel: Any, manifest: CodeManifest) -> Hashable | None:
-        """Return the key of a kernel that holds only constants, and otherwise its pickle."""
-        with self._file_reads.pause_watching(), suppress(Exception):
-            key = None if manifest.sources else make_function_key(kernel)
-            return pickle_with_modules(kernel)[0] if key is None else key
-        return None
+        with self._file_reads.pause_watching():
+            return capture_state(kernel, manifest)

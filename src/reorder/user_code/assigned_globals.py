@@ -31,7 +31,12 @@ from reorder.user_code.object_graph import (
     make_module_site,
 )
 from reorder.user_code.package_changes import Change, PackageComparison, Path
-from reorder.user_code.package_code import find_related_names, is_filled_on_demand, is_written_by_package
+from reorder.user_code.package_code import (
+    find_related_names,
+    is_filled_on_demand,
+    is_written_by_package,
+    is_written_only_by_setters,
+)
 from reorder.user_code.package_scope import (
     STATELESS_PACKAGES,
     is_inspected_module,
@@ -209,7 +214,10 @@ def _check_is_handle(change: Change, error: Exception) -> None:
     if (change.fresh_text or "").startswith(identify_value(type(change.value)) + "("):
         return  # Two handles of one type cannot be compared.
     names = [site.name, *(key[0] for key in [change.key] if type(key) is tuple and type(key[0]) is str)]
-    if not any(is_written_by_package(site.packages, name) for name in [*names, site.global_name]):
+    is_argument = len(change.owner_path) == 1 and is_written_only_by_setters(site.packages, site.name)
+    if is_argument or not any(
+        is_written_by_package(site.packages, name) for name in [*names, site.global_name]
+    ):
         raise pickle.PicklingError(
             f"the program has changed {site.module_name}.{site.global_name}, which the function can use, but "
             f"the new value of type {type(change.value).__name__} cannot be sent to the nodes: {error}. "
@@ -227,11 +235,15 @@ _scopes: dict[object, _Scope] = {}
 def pickle_assigned_globals(manifest: CodeManifest) -> Assignments:
     patches, data_modules = [], dict[str, None]()
     for module_name, name in manifest.platform_globals:
-        value = getattr(sys.modules.get(module_name), "__dict__", {}).get(name)
+        *class_names, key = name.split(".")
+        owner = sys.modules.get(module_name)
+        value = getattr(getattr(owner, class_names[0], None) if class_names else owner, "__dict__", {}).get(
+            key
+        )
         package_name = get_package_name(module_name)
         if _is_user_code(value):
-            site = make_module_site(module_name)
-            patches.append(_make_assignment(Change((module_name,), name, value, site), value))
+            change = Change((module_name, *class_names), key, value, make_module_site(module_name))
+            patches.append(_make_assignment(change, value))
         elif (
             type(value) in _DATA_TYPES
             and package_name not in STATELESS_PACKAGES
@@ -241,8 +253,8 @@ def pickle_assigned_globals(manifest: CodeManifest) -> Assignments:
     module_names = (*filter(is_inspected_module, manifest.library_modules), *data_modules)
     if not module_names:
         return Assignments(per_task=_pickle_assignments(patches))
-    scope = _scopes.pop(key := (module_names, manifest.library_names), None)
-    _scopes[key] = scope = scope if scope and scope.is_current() else _Scope(*key)
+    scope = _scopes.pop(scope_key := (module_names, manifest.library_names), None)
+    _scopes[scope_key] = scope = scope if scope and scope.is_current() else _Scope(*scope_key)
     if len(_scopes) > MAX_SCOPES:
         del _scopes[next(iter(_scopes))]
     return scope.assignments._replace(per_task=_pickle_assignments(scope.per_task + patches))

@@ -7,7 +7,7 @@ import os
 import re
 import sys
 from collections.abc import Callable, Iterable
-from functools import wraps
+from functools import lru_cache, wraps
 from types import CodeType, FunctionType, ModuleType
 from typing import ParamSpec, TypeVar
 
@@ -44,6 +44,8 @@ _IRREPRODUCIBLE_NAMES = frozenset(
 _SEEDING_NAMES = frozenset(["default_rng", "Generator", "Random", "RandomState", "seed"])
 _MUTATION_NAMES = frozenset(["setattr", "vars", "__dict__", "modules"])
 _RUNTIME_PACKAGES = frozenset(["__main__", "builtins", "cloudpickle", "reorder"])
+_EXTENSIBLE_CLASSES = {"pandas": ("DataFrame", "Series"), "xarray": ("DataArray", "Dataset", "Variable")}
+"""Programs and libraries give them methods and accessors, which a function can call on an argument."""
 _POSSIBLE_PATH = re.compile(r"[^\0\n\ud800-\udc7f\udd00-\udfff]{1,4095}")
 
 
@@ -72,9 +74,11 @@ class CodeManifest(Struct, frozen=True, array_like=True, gc=False):
     can_keep_generator: bool = False
     """It caches a function that can seed a generator, or uses a quasi-random sequence of SciPy."""
     platform_globals: tuple[tuple[str, str], ...] = ()
-    """The module and name of each global that it may use of a package whose state is not inspected."""
+    """The module and name of each global, or Class.attribute, of a platform package that it may use."""
     library_names: tuple[str, ...] = ()
     """The names that it may look up in library_modules, if one of them is a third-party module."""
+    reads_variables: bool = False
+    """Its code uses os.environ or os.getenv."""
 
     @property
     def packages(self) -> set[str]:
@@ -94,6 +98,11 @@ def declare_irreproducible(function: Callable[_Parameters, _Result]) -> Callable
 
     setattr(call_function, _IRREPRODUCIBLE_ATTRIBUTE, True)
     return call_function
+
+
+@lru_cache(maxsize=16)
+def _list_attributes(class_object: type, _attribute_count: int) -> frozenset[str]:
+    return frozenset(name for name in dir(class_object) if not name.startswith("__"))
 
 
 class Classifier:
@@ -137,7 +146,7 @@ class Classifier:
         """Record a function or class that is pickled by name."""
         self._defining_module_names.add(str(module_name))
         if qualified_name:
-            if is_inspected_module(module_name):
+            if get_package_name(str(module_name)) not in _RUNTIME_PACKAGES:
                 self._defined_names.add(qualified_name.partition(".")[0])
             self._hasher.update(f"{module_name}:{qualified_name}".encode())
 
@@ -195,6 +204,7 @@ class Classifier:
             self._can_cache_generator or "scipy.stats._qmc" in self._defining_module_names,
             platform_globals,
             tuple(sorted(self.names | self._defined_names)) if has_third_party else (),
+            not self.names.isdisjoint(ENVIRONMENT_NAMES),
         )
 
     def _list_named_variables(self) -> tuple[str, ...]:
@@ -203,13 +213,28 @@ class Classifier:
         names = [name for name in self._identifiers if name.isupper() or name in os.environ]
         return tuple(names[:MAX_NAMED_VARIABLES])
 
+    def _record_class_attributes(self) -> list[tuple[str, str]]:
+        """Return the platform_globals in _EXTENSIBLE_CLASSES, and record the accessors among them."""
+        attributes = []
+        for package_name, class_names in _EXTENSIBLE_CLASSES.items():
+            namespace = getattr(sys.modules.get(package_name), "__dict__", {})
+            for class_object in filter(None, map(namespace.get, class_names)):
+                for name in self.names & _list_attributes(class_object, len(vars(class_object))):
+                    attributes.append((package_name, f"{class_object.__name__}.{name}"))
+                    accessor = getattr(vars(class_object).get(name), "_accessor", None)
+                    if isinstance(accessor, type) and is_inspected_module(accessor.__module__):
+                        self.record_definition(accessor.__module__, accessor.__qualname__)
+        return attributes
+
     def _list_library_uses(self) -> tuple[tuple[str, ...], tuple[tuple[str, str], ...]]:
         """Return CodeManifest.library_modules and platform_globals.
 
         A module that the function imports itself is listed even if this process has not imported it.
         """
+        platform_globals = self._record_class_attributes()
         pending = [*self._module_names, *self._defining_module_names]
-        visited, module_names, platform_globals = set[str](), list[str](), list[tuple[str, str]]()
+        visited, module_names = set[str](), list[str]()
+        names = self.names | self._defined_names
         while pending:
             name = pending.pop()
             package_name = get_package_name(name)
@@ -219,10 +244,10 @@ class Classifier:
             if name in sys.modules and not is_installed_module(name):
                 continue
             namespace = getattr(sys.modules.get(name), "__dict__", {})
-            used_names = self.names & namespace.keys()
+            used_names = namespace.keys() & names
             if used_names and not is_inspected_module(name):
                 platform_globals += [(name, item) for item in used_names if not item.startswith("__")]
-            is_listed = package_name not in STATELESS_PACKAGES or package_name in ("pandas", "xarray")
+            is_listed = package_name not in STATELESS_PACKAGES or package_name in _EXTENSIBLE_CLASSES
             if is_listed:
                 module_names.append(name)
             for value in map(namespace.get, used_names):

@@ -46,6 +46,8 @@ class ClientSettings(Struct, frozen=True, array_like=True, gc=False):
     """Both as in assigned_globals.Assignments."""
     import_variables: tuple[bytes, ...] = ()
     """The variables that the function's packages read when they are imported."""
+    unsent_variables: tuple[bytes, ...] = ()
+    """The names of the other variables, if the function reads any. It may compute one of these names."""
 
 
 _NO_SETTINGS = ClientSettings()
@@ -95,6 +97,9 @@ def capture_settings(manifest: CodeManifest) -> bytes:
         assignments.lasting,
         assignments.per_task,
         assignments.import_variables,
+        tuple(sorted(filter(_is_program_variable, variables.keys() - names)))
+        if manifest.reads_variables
+        else (),
     )
     return b"" if settings == _NO_SETTINGS else msgpack.encode(settings)
 
@@ -103,6 +108,11 @@ def capture_settings(manifest: CodeManifest) -> bytes:
 def _is_sent(name: bytes, value: bytes) -> bool:
     """A library may export the path of its own data on import, which each node's copy does for itself."""
     return not (_EXECUTOR_VARIABLES.fullmatch(name) or is_third_party_path(os.fsdecode(value)))
+
+
+@lru_cache(maxsize=1024)
+def _is_program_variable(name: bytes) -> bool:
+    return not (_EXECUTOR_VARIABLES.fullmatch(name) or _HOST_VARIABLES.fullmatch(name))
 
 
 def _pickle_changes(name: str, options: Options) -> bytes:

@@ -7,6 +7,7 @@ of that state is part of the keys under which results are kept for a retry.
 import os
 import re
 import sys
+from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from functools import lru_cache
@@ -18,7 +19,12 @@ from xxhash import xxh3_128
 from reorder.user_code.classification import CodeManifest
 from reorder.user_code.client_settings import ClientSettings
 from reorder.user_code.file_times import MAX_LISTED_FILES, find_change_time, read_file_signature
-from reorder.user_code.package_scope import STATELESS_PACKAGES, find_dependencies, is_inspected_module
+from reorder.user_code.package_scope import (
+    STATELESS_PACKAGES,
+    find_dependencies,
+    is_inspected_module,
+    is_platform_module,
+)
 from reorder.user_code.user_modules import (
     get_filename,
     get_package_name,
@@ -52,8 +58,8 @@ class InstalledCode:
 
     def __init__(self) -> None:
         self._known_names = set(sys.modules)
-        self._signatures: dict[str, object] = {}
-        """By file."""
+        self._signatures = defaultdict[str, dict[str, object]](dict)
+        """By file. The submodules of a platform package are under its name, and all else under ""."""
         self._import_variables: dict[str, dict[bytes, bytes | None]] = {}
         """By package, the client's variables when a task imported it."""
         self._digest_key: object = None
@@ -72,14 +78,19 @@ class InstalledCode:
                 if is_inspected_module(name):
                     self._import_variables.setdefault(package_name, settings.variables)
                 if type(module := sys.modules[name]) is ModuleType and (path := get_filename(module)):
-                    self._signatures[path] = read_file_signature(path)
+                    is_platform_part = is_platform_module(name) and name != package_name
+                    self._signatures[package_name if is_platform_part else ""][path] = read_file_signature(
+                        path
+                    )
 
     def record_data_file(self, path: str) -> None:
         """Call this before an import reads path, whose contents the module may keep."""
-        self._signatures.setdefault(path, read_file_signature(path))
+        self._signatures[""].setdefault(path, read_file_signature(path))
 
-    def has_changed(self) -> bool:
-        return any(read_file_signature(path) != known for path, known in self._signatures.items())
+    def has_changed(self, packages: tuple[str, ...]) -> bool:
+        """Of a platform package that is not in packages, only the top-level file counts."""
+        files = (item for name in ("", *packages) for item in self._signatures.get(name, {}).items())
+        return any(read_file_signature(path) != known for path, known in files)
 
     def has_other_variables(self, packages: tuple[str, ...], settings: ClientSettings) -> bool:
         """Return whether the import of one of packages may have read a variable that has changed."""

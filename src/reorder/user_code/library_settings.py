@@ -80,6 +80,12 @@ LIBRARIES = {
         lambda module: {"firstweekday": module.MONDAY},
         lambda module, options: module.setfirstweekday(options["firstweekday"]),
     ),
+    "scipy.special": Library(
+        lambda module: module.geterr(),
+        lambda module: dict.fromkeys(module.geterr(), "ignore"),
+        lambda module, options: module.seterr(**options),
+        is_sent=lambda key: key != "memory",
+    ),
     "xarray.core.options": Library(
         lambda module: module.OPTIONS, _read_xarray_defaults, is_sent=lambda key: key != "chunk_manager"
     ),

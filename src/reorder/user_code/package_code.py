@@ -113,6 +113,12 @@ def is_written_by_package(packages: frozenset[str], name: str) -> bool:
     return any(_iterate_writers(packages, name))
 
 
+def is_written_only_by_setters(packages: frozenset[str], name: str) -> bool:
+    """A function that initializes a global on demand reads it, or has no parameter."""
+    writers = [item for item in _iterate_writers(packages, name) if name in item.stored_names]
+    return all(item.is_setter and name not in item.loaded_globals for item in writers)
+
+
 def is_filled_on_demand(packages: frozenset[str], name: str, is_container: bool) -> bool:
     """Return whether the functions that need name compute it if it is missing, and no setter writes it."""
     writers = [item for item in _iterate_writers(packages, name) if is_container or name in item.stored_names]

@@ -7,7 +7,7 @@ import pickle
 import sys
 from collections import defaultdict
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import AbstractContextManager, nullcontext
 from contextvars import ContextVar
 from enum import Enum, IntEnum
 from functools import lru_cache
@@ -19,13 +19,10 @@ from weakref import WeakSet
 
 from reorder.user_code.classification import CodeManifest
 from reorder.user_code.object_graph import (
-    CACHED_FUNCTION_TYPE,
     SCALAR_TYPES,
     SEQUENCE_TYPES,
-    ChangeDetector,
     Key,
     Marker,
-    Members,
     Site,
     has_generator,
     identify_keys,
@@ -45,9 +42,10 @@ from reorder.user_code.package_scope import (
     list_imported_modules,
     read_namespace,
 )
-from reorder.user_code.reachability import ReachableState
+from reorder.user_code.scope_watch import ScopeWatch, WatchedObject, list_changed_keys
 from reorder.user_code.user_modules import INSTALLED_ATTRIBUTE, get_filename, get_package_name
 
+MAX_WATCHES = 32
 _UNWATCHED_PACKAGES = STATELESS_PACKAGES | {
     "concurrent",
     "matplotlib",
@@ -76,6 +74,8 @@ def resolve_path(path: Path) -> Any:
 
 
 def _read_member(owner: Any, key: Key) -> Any:
+    if issubclass(type(owner), type) and type(key) is str:
+        return vars(owner).get(key, Marker.ABSENT)
     if type(owner) is ModuleType:
         return vars(owner).get(str(key), Marker.ABSENT)
     if type(owner) is dict and type(key) is tuple:
@@ -132,13 +132,6 @@ class _Lifetime(IntEnum):
     """It is a cache, and stays until something changes from which it may have been computed."""
 
 
-class _Node:
-    __slots__ = ("members", "site", "value")
-
-    def __init__(self, value: object, members: Members | None, site: Site) -> None:
-        self.value, self.members, self.site = value, members, site
-
-
 def _is_plain(value: Any) -> bool:
     if type(value) in (tuple, list, set, frozenset, dict):
         items = [*value, *value.values()] if type(value) is dict else value
@@ -168,28 +161,22 @@ def _find_lifetime(undo: _Write, value: Any) -> _Lifetime:
 
 class PackageState:
     def __init__(self) -> None:
-        self._scope: tuple[tuple[str, ...], tuple[str, ...]] = ((), ())
-        """The arguments of self._reachable, which is None after anything that may have replaced objects."""
-        self._reachable: ReachableState | None = None
-        self._detector = ChangeDetector()
-        self._module_count = 0
-        self._miss_counts: dict[Any, int] = {}
-        """By function of functools.lru_cache that the scope reaches."""
+        self._watches: dict[tuple[tuple[str, ...], ...], ScopeWatch] = {}
+        self._watch: ScopeWatch | None = None
+        """Of the last task."""
         self._cached_functions = WeakSet[Any]()
         self._assignments = b""
         self._assignment_undos: list[_Write] = []
         self._task_assignment_undos: list[_Write] = []
-        self._changed_nodes: dict[_Node, None] = {}
-        """Their members are still as before the running task."""
         self._kept_changes: list[tuple[_Lifetime, _Write]] = []
         self._code_digest, self._kernel = 0, b""
-        self._has_changed_setting = self._has_irreversible_change = False
+        self._is_task_running = self._has_changed_setting = self._has_irreversible_change = False
         self.has_new_generator = self.has_changed = False
         """Both describe the last call of undo_task."""
 
     @property
-    def is_watching(self) -> bool:
-        return self._reachable is not None
+    def can_have_changes(self) -> bool:
+        return self._is_task_running and self._watch is not None
 
     def is_stale(self, kernel: bytes) -> bool:
         """The same function with the same arguments would make the same changes again."""
@@ -197,26 +184,30 @@ class PackageState:
 
     def begin_task(self, manifest: CodeManifest, kernel: bytes, data: bytes) -> None:
         """data is Assignments.lasting."""
-        scope = (
-            _list_watched_modules(manifest.library_modules, manifest.can_change_libraries),
-            manifest.library_names,
-        )
-        if scope != self._scope:
-            self._scope, self._reachable = scope, None
-        if not (scope[0] or data):
+        module_names = _list_watched_modules(manifest.library_modules, manifest.can_change_libraries)
+        previous_watch, self._watch = self._watch, None
+        if not (module_names or data):
             return
-        if data != self._assignments or (self._has_changed_setting and kernel != self._kernel):
+        is_other_function = kernel != self._kernel
+        if has_written := data != self._assignments or (self._has_changed_setting and is_other_function):
             self.reset_packages(data)
-        elif kernel != self._kernel:
-            self._undo_kept(
-                _Lifetime.FUNCTION if manifest.code_digest == self._code_digest else _Lifetime.CODE
-            )
+        elif is_other_function:
+            is_same_code = manifest.code_digest == self._code_digest
+            has_written = self._undo_kept(_Lifetime.FUNCTION if is_same_code else _Lifetime.CODE)
         self._code_digest, self._kernel = manifest.code_digest, kernel
-        self._watch_scope()
+        watch = self._watches.pop(scope := (module_names, manifest.library_names), None)
+        if watch is None or watch.is_oversized:
+            watch = ScopeWatch(*scope)
+        elif has_written or watch is not previous_watch:
+            watch.accept_changes()
+            watch.take_called_functions()
+        self._watch = self._watches[scope] = watch
+        if len(self._watches) > MAX_WATCHES:
+            del self._watches[next(iter(self._watches))]
 
     def reset_packages(self, data: bytes | None = None) -> None:
         """Drop all caches and changes, and apply the client's lasting assignments."""
-        data, self._reachable = self._assignments if data is None else data, None
+        data = self._assignments if data is None else data
         self._undo_kept(_Lifetime.SETTINGS)
         _undo_writes(self._assignment_undos)
         self._assignments, self._has_changed_setting = b"", False
@@ -224,10 +215,13 @@ class PackageState:
         self._assignments = data
         for function in self._cached_functions:
             function.cache_clear()
-        self._watch_scope()
+        if self._watch is not None:
+            self._watch.accept_changes()
+            self._watch.take_called_functions()
 
     def assign_for_task(self, data: bytes) -> None:
         """data is Assignments.per_task. Call this in the task's context."""
+        self._is_task_running = True
         for write in _load_writes(data):
             if type(write.value) is not ContextValue:
                 self._task_assignment_undos.append(write.apply_write())
@@ -236,41 +230,30 @@ class PackageState:
             ):
                 variable.set(write.value.value)
 
-    @contextmanager
-    def accept_import(self) -> Iterator[None]:
-        """Surround an import with this: what it registers in other modules must stay."""
-        if self._reachable is None:
-            yield
-            return
-        self._changed_nodes.update(dict.fromkeys(self._detector.take_changes()))
-        before = {node: read_any_members(node.value) for node in self._changed_nodes}
-        try:
-            yield
-        finally:
-            for node in self._detector.take_changes():
-                if node.members is not None:
-                    old, new = before.get(node, node.members), read_any_members(node.value)
-                    for key in _list_changed_keys(old, new):
-                        node.members.pop(key, None) if key not in new else node.members.update(
-                            {key: new[key]}
-                        )
-                        if not issubclass(type(node.value), ModuleType):
-                            self._watch_objects((new.get(key), node.site.enter_member(node.value, key)))
-            self._watch_scope()
+    def accept_import(self) -> AbstractContextManager[None]:
+        return nullcontext() if self._watch is None else self._watch.accept_import()
 
     def undo_task(self) -> None:
+        """Only the first call after assign_for_task has an effect."""
+        if not self._is_task_running:
+            return
+        self._is_task_running = False
         _undo_writes(self._task_assignment_undos)
         self.has_new_generator = self.has_changed = False
-        if self._reachable is None:
+        if self._watch is None:
             return
-        for function, miss_count in self._miss_counts.items():
-            if (new_count := function.cache_info().misses) != miss_count:
-                self._miss_counts[function], self.has_changed = new_count, True
-                self.has_new_generator |= has_generator(function)
-        nodes, self._changed_nodes = self._changed_nodes | dict.fromkeys(self._detector.take_changes()), {}
-        kept_values = []
+        if functions := self._watch.take_called_functions():
+            self._cached_functions.update(functions)
+            self.has_changed, self.has_new_generator = True, any(map(has_generator, functions))
+        if objects := self._watch.take_changed_objects():
+            self._undo_or_keep(objects)
+            self._watch.accept_changes(objects)
+        if self.has_new_generator:  # The next function must be seen to create it too.
+            self.reset_packages()
+
+    def _undo_or_keep(self, objects: list[WatchedObject]) -> None:
         groups = defaultdict(list)
-        for node in nodes:
+        for node in objects:
             for undo, value in self._iterate_changes(node):
                 site = undo.site
                 is_overwritten = undo.key is not None and not _is_empty(undo.value) and _is_plain(undo.value)
@@ -280,35 +263,27 @@ class PackageState:
                     continue
                 # Compiled code may hold a copy of the setting.
                 self._has_irreversible_change |= is_overwritten and _has_compiled_part(site.packages)
-                groups[site[:2]].append((_find_lifetime(undo, value), undo, value))
+                groups[site[:2]].append((_find_lifetime(undo, value), undo))
                 self.has_new_generator |= has_generator(value)
         for changes in groups.values():
             # A part of an object could contradict the rest, so all changes below a global end together.
-            lifetimes = {lifetime for lifetime, *_ in changes}
+            lifetimes = {lifetime for lifetime, _ in changes}
             lifetime = min(lifetimes) if len(lifetimes) == 1 else max(min(lifetimes), _Lifetime.FUNCTION)
             self._has_changed_setting |= lifetime <= _Lifetime.FUNCTION
             self.has_changed = True
-            for _, undo, value in changes:
+            for _, undo in changes:
                 if lifetime is _Lifetime.TASK:
                     undo.apply_write()
                 else:
                     self._kept_changes.append((lifetime, undo))
-                    kept_values.append((value, undo.site))
-        if nodes:
-            for node in [*nodes, *self._detector.take_changes()]:
-                node.members = None if node.members is None else read_any_members(node.value)
-        if kept_values:
-            self._watch_objects(*kept_values)
-        if self.has_new_generator:  # The next function must be seen to create it too.
-            self.reset_packages()
 
-    def _iterate_changes(self, node: _Node) -> Iterator[tuple[_Write, Any]]:
+    def _iterate_changes(self, node: WatchedObject) -> Iterator[tuple[_Write, Any]]:
         """Yield the write that undoes each change, and the new value."""
         if (old := node.members) is None:
             self._has_irreversible_change = self.has_changed = True
             return
         new, is_sequence = read_any_members(node.value), issubclass(type(node.value), SEQUENCE_TYPES)
-        keys = _list_changed_keys(old, new)
+        keys = list_changed_keys(old, new)
         if is_sequence and any(type(key) is tuple for key in keys):
             undo = _Write(node.value, None, list_contents(node.value, old), node.site)
             yield undo, tuple(list_contents(node.value, {key: new.get(key) for key in keys}))
@@ -317,27 +292,13 @@ class PackageState:
                 site = node.site.enter_member(node.value, key)
                 yield _Write(node.value, key, old.get(key, Marker.ABSENT), site), new.get(key, Marker.ABSENT)
 
-    def _undo_kept(self, max_lifetime: _Lifetime) -> None:
+    def _undo_kept(self, max_lifetime: _Lifetime) -> bool:
+        """Return whether there was anything to undo."""
         if writes := [write for lifetime, write in self._kept_changes if lifetime <= max_lifetime]:
             self._kept_changes = [item for item in self._kept_changes if item[0] > max_lifetime]
             _undo_writes(writes)
-            self._reachable = None
-
-    def _watch_scope(self) -> None:
-        if self._reachable is None and self._scope[0]:
-            self._reachable, self._detector = ReachableState(*self._scope), ChangeDetector()
-            self._miss_counts, self._changed_nodes, self._module_count = {}, {}, 0
-        if self._module_count != len(sys.modules):
-            self._module_count = len(sys.modules)
-            self._watch_objects()
-
-    def _watch_objects(self, *values: tuple[Any, Site]) -> None:
-        for value, members, site in self._reachable.find_new_objects(*values) if self._reachable else ():
-            if type(value) is not ContextVar:  # Its value ends with the task's context.
-                self._detector.watch_object(value, members is not None, _Node(value, members, site))
-            if type(value) is CACHED_FUNCTION_TYPE and is_inspected_module(site.module_name):
-                self._cached_functions.add(value)
-                self._miss_counts[value] = value.cache_info().misses
+            return True
+        return False
 
 
 @lru_cache(maxsize=256)
@@ -348,7 +309,3 @@ def _list_watched_modules(module_names: tuple[str, ...], includes_platform: bool
         if not is_platform_module(name)
         or (includes_platform and get_package_name(name) not in _UNWATCHED_PACKAGES)
     )
-
-
-def _list_changed_keys(old: Members, new: Members) -> list[Key]:
-    return [key for key in old | new if old.get(key, Marker.ABSENT) is not new.get(key, Marker.ABSENT)]

@@ -6,16 +6,44 @@ import posix
 import random
 import sys
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Collection, Iterable
 from functools import wraps
-from types import ModuleType
+from types import FrameType, ModuleType
 from typing import Any
 
 import numpy as np
 
 from reorder.user_code.package_scope import is_platform_module
+from reorder.user_code.user_modules import is_installed_module
 
 _ABSENT = object()
+
+
+class _CheckedEnvironment(type(os.environ)):  # type: ignore[misc]
+    unsent_names: Collection[bytes] = ()
+
+    def __getitem__(self, name: str) -> Any:
+        try:
+            return super().__getitem__(name)
+        except KeyError:
+            if self.unsent_names and os.fsencode(name) in self.unsent_names and _is_called_by_user():
+                raise RuntimeError(
+                    f"the function read the environment variable {name}, which the client has inherited and "
+                    "this node lacks. Only the variables that a function names as a string are sent, so name "
+                    "it there, or pass its value as an argument"
+                ) from None
+            raise
+
+
+def _is_called_by_user() -> bool:
+    frame: FrameType | None = sys._getframe(2)
+    while frame is not None and frame.f_globals.get("__name__") in (
+        "os",
+        "collections.abc",
+        "_collections_abc",
+    ):
+        frame = frame.f_back
+    return frame is not None and not is_installed_module(frame.f_globals.get("__name__"))
 
 
 class ProcessState:
@@ -37,10 +65,17 @@ class ProcessState:
         )
         for name in ("putenv", "unsetenv"):
             setattr(os, name, self._wrap_environment_change(getattr(os, name)))
+        os.environ.__class__ = _CheckedEnvironment
         self._reseed_generators()
 
-    def set_variables(self, variables: dict[bytes, bytes | None]) -> None:
-        """Set environment variables until finish_task. None removes one."""
+    def set_variables(
+        self, variables: dict[bytes, bytes | None], unsent_names: Collection[bytes] = ()
+    ) -> None:
+        """Set environment variables until finish_task. None removes one.
+
+        If the user's code looks for one of unsent_names and this process lacks it, the lookup raises.
+        """
+        _CheckedEnvironment.unsent_names = unsent_names
         for name, value in variables.items():
             if value is None:
                 os.environb.pop(name, None)
