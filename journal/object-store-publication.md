@@ -14,7 +14,7 @@ fill values. A lock whose owner could not delete blocked every reader. It also s
 | Multipart uploads to the final key, completed by the plan (chosen) | 3 | The client sends one request per chunk, and abandoned uploads are billed |
 
 An upload is invisible until it is completed and can be completed once, so neither a late task nor a late client can change a
-later store, and a failed write leaves every object as it was. A task records its upload ids in one object per batch, which
+later store, and a failed write leaves every object as it was. A task records its upload ids in one object, which
 lets the clean-up abort them; aborting by a listing of uploads could hit another program's. With versioning, S3 ranks an
 upload by its beginning, so a replacement checks that the old objects have not changed since before its tasks.
 
@@ -64,6 +64,10 @@ because it sleeps once per request.
 | The lock and the rest of the attempt are deleted together | 1 |
 | An update reads its group's metadata and coordinates in two batches | 4 |
 | `from_zarr` reads the lock and the metadata together | 1 |
+
+A task also begins each upload while it encodes the chunk, and sends it while it encodes the next. For 250 MB on four executors the
+tasks took 0.65 to 0.99 s (median 0.79) instead of 0.88 to 1.17 s (median 0.97), in two alternating series of five on a loaded host.
+The price is that a task records its uploads only at its end, so a dead node's are left to the bucket's lifecycle rule.
 
 Eleven remain: look, begin the uploads, send them, lock, validate, decide, complete, metadata, mark, fence, unlock. The last three
 could follow the return, but then another tool would find the staging directory in a finished store. Dask, which writes in place

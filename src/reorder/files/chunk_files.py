@@ -20,7 +20,7 @@ FileRead = tuple[str, Callable[[ChunkFile | None], None]]
 """The name of a file, relative to its array, and the function that reads it. An absent file is None."""
 
 FileWrite = tuple[str, Iterable[Any]]
-"""The name of a file, relative to its array, and the buffers of its contents."""
+"""The name of a file, relative to its array, and the buffers of its contents. () stands for a removal."""
 
 
 class Snapshot(Protocol):

@@ -51,7 +51,8 @@ class ZarrSink:
             elif layout.is_sharded:
                 yield name, self._encode_shard(values[key], position)
             else:
-                yield name, [self._encode_chunk(values[key], layout.get_file_shape(position))]
+                # A writer may begin its request before it takes the bytes.
+                yield name, map(self._encode_chunk, [values[key]], [layout.get_file_shape(position)])
 
     def _is_omitted(self, values: NDArray[Any]) -> bool:
         if self.writes_empty_chunks:

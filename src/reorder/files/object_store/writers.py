@@ -1,8 +1,9 @@
 """Writes the files of a task to an object store, where nothing sees them until a plan names them."""
 
 import secrets
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
+from functools import partial
 from typing import NamedTuple
 
 from msgspec import Struct, field, json
@@ -13,7 +14,6 @@ from reorder.files.object_store.event_loop import (
     MAX_CONCURRENT_REQUESTS,
     run_concurrently,
     wait_for,
-    wait_for_all,
 )
 from reorder.files.object_store.snapshots import MAX_BYTES_IN_FLIGHT
 from reorder.files.object_store.store_client import StoreClient, Upload
@@ -29,26 +29,39 @@ class WriteReport(Struct):
     manifest_keys: list[str] = field(default_factory=list)
 
 
-def write_objects(client: StoreClient, prefix: str, writes: Iterable[FileWrite]) -> None:
-    """Send each file while the next one is encoded."""
-    pending: list[tuple[Future[None], int]] = []
-    with ThreadPoolExecutor(MAX_CONCURRENT_REQUESTS) as pool:
-        for name, buffers in writes:
-            data = b"".join(buffers)
-            while pending and sum(size for _, size in pending) + len(data) > MAX_BYTES_IN_FLIGHT:
-                pending.pop(0)[0].result()
-            request = client.write_object(join_key(prefix, name), data)
-            pending.append((pool.submit(wait_for, request), max(len(data), 1 << 20)))
-        for future, _ in pending:
+class _RequestWindow:
+    """Sends requests while the caller encodes the next file, and bounds their bytes."""
+
+    def __init__(self, pool: ThreadPoolExecutor) -> None:
+        self._pool = pool
+        self._pending: list[tuple[Future[None], int]] = []
+
+    def submit_request(self, send: Callable[[], None], byte_count: int) -> None:
+        while self._pending and sum(size for _, size in self._pending) + byte_count > MAX_BYTES_IN_FLIGHT:
+            self._pending.pop(0)[0].result()
+        self._pending.append((self._pool.submit(send), max(byte_count, 1 << 20)))
+
+    def wait_for_requests(self) -> None:
+        for future, _ in self._pending:
             future.result()
 
 
-def _separate_removals(
-    prefix: str, writes: Iterable[FileWrite], report: WriteReport
-) -> Iterator[tuple[str, bytes]]:
+def write_objects(client: StoreClient, prefix: str, writes: Iterable[FileWrite]) -> None:
+    def send_object(key: str, data: bytes) -> None:
+        wait_for(client.write_object(key, data))
+
+    with ThreadPoolExecutor(MAX_CONCURRENT_REQUESTS) as pool:
+        window = _RequestWindow(pool)
+        for name, buffers in writes:
+            data = b"".join(buffers)
+            window.submit_request(partial(send_object, join_key(prefix, name), data), len(data))
+        window.wait_for_requests()
+
+
+def _separate_removals(prefix: str, writes: Iterable[FileWrite], report: WriteReport) -> Iterator[FileWrite]:
     for name, buffers in writes:
-        if data := b"".join(buffers):
-            yield join_key(prefix, name), data
+        if buffers:
+            yield join_key(prefix, name), buffers
         else:
             report.removed.append(join_key(prefix, name))
 
@@ -64,9 +77,9 @@ class CopyWriter(NamedTuple):
         report = WriteReport()
 
         def iterate_files() -> Iterator[FileWrite]:
-            for key, data in _separate_removals(self.prefix, writes, report):
+            for key, buffers in _separate_removals(self.prefix, writes, report):
                 report.copied.append(key)
-                yield key, [data]
+                yield key, buffers
 
         write_objects(self.client, self.staged_prefix, iterate_files())
         send_result(json.encode(report).decode())
@@ -83,30 +96,28 @@ class UploadWriter(NamedTuple):
     prefix: str
 
     def write_files(self, writes: Iterable[FileWrite]) -> None:
-        report, batch, batch_bytes = WriteReport(), {}, 0
-        for key, data in _separate_removals(self.prefix, writes, report):
-            batch[key], batch_bytes = data, batch_bytes + len(data)
-            if batch_bytes >= MAX_BYTES_IN_FLIGHT:
-                self._upload_batch(batch, report)
-                batch, batch_bytes = {}, 0
-        if batch:
-            self._upload_batch(batch, report)
+        client, report = self.client, WriteReport()
+        beginnings: dict[str, Future[Upload]] = {}
+
+        def send_parts(key: str, beginning: Future[Upload], data: bytes) -> None:
+            report.uploads[key] = wait_for(client.send_parts(key, beginning.result(), data))
+
+        with ThreadPoolExecutor(2 * MAX_CONCURRENT_REQUESTS) as pool:
+            window = _RequestWindow(pool)
+            try:
+                for key, buffers in _separate_removals(self.prefix, writes, report):
+                    beginnings[key] = beginning = pool.submit(wait_for, client.begin_upload(key))
+                    data = b"".join(buffers)
+                    window.submit_request(partial(send_parts, key, beginning, data), len(data))
+            finally:
+                self._write_manifest(beginnings, report)
+            window.wait_for_requests()
         send_result(json.encode(report).decode())
 
-    def _upload_batch(self, batch: dict[str, bytes], report: WriteReport) -> None:
-        client, uploads = self.client, dict[str, Upload]()
-
-        async def begin_upload(key: str) -> None:
-            uploads[key] = await client.begin_upload(key)
-
-        async def send_parts(key: str) -> None:
-            report.uploads[key] = await client.send_parts(key, uploads[key], batch[key])
-
-        wait_for(run_concurrently(begin_upload, batch))
-        report.manifest_keys.append(manifest_key := f"{self.manifest_prefix}/{secrets.token_hex(12)}")
-        wait_for_all(
-            client.write_object(manifest_key, json.encode(uploads)), run_concurrently(send_parts, batch)
-        )
+    def _write_manifest(self, beginnings: dict[str, Future[Upload]], report: WriteReport) -> None:
+        if uploads := {key: future.result() for key, future in beginnings.items() if not future.exception()}:
+            report.manifest_keys.append(manifest_key := f"{self.manifest_prefix}/{secrets.token_hex(12)}")
+            wait_for(self.client.write_object(manifest_key, json.encode(uploads)))
 
 
 async def abort_uploads(client: StoreClient, manifest_keys: Iterable[str]) -> None:
