@@ -11,6 +11,7 @@ The rules:
 from collections.abc import Sequence
 from math import prod
 
+from reorder.driver.frontend.result_cache import WORKING_SET_FACTOR
 from reorder.driver.frontend.session import Session
 from reorder.primitives.expressions import (
     Elementwise,
@@ -48,9 +49,6 @@ MIN_EXPANDED_ELEMENTS = 1 << 16
 
 MIN_OUTER_PRODUCT_ELEMENTS = 1 << 22
 """A smaller function of operands that all broadcast is evaluated at once."""
-
-WORKING_SET_FACTOR = 3
-"""Operations on a stored array store their results too, so it must leave room for them."""
 
 RESULT_FRACTION = 0.5
 """Of the free storage. A larger result would leave too little for the results that follow it."""
