@@ -13,6 +13,7 @@ import zarr
 import reorder as ro
 from reorder.driver.frontend import forwarding, submission
 from reorder.driver.runahead import controller, predictor
+from reorder.xarray.compat.writing import netcdf_writer
 from tests.array_support import assert_same
 from tests.capacity_support import (
     SERIES_CHUNKS,
@@ -179,6 +180,23 @@ def test_deferred_dataset_writer_runs_each_function_once(client, series, tmp_pat
         xr.Dataset(fields).to_zarr(tmp_path / "result", consolidated=False)
     np.testing.assert_array_equal(zarr.open_array(tmp_path / "result/second")[...], VALUES + 2)
     assert (count_forwarded_launches(client), count_recomputed_tiles(client)) == (2, 0)
+
+
+@pytest.mark.parametrize("encoding", [{}, {"zlib": True}], ids=["contiguous", "compressed"])
+def test_deferred_netcdf_writer_runs_the_function_once(client, series, tmp_path, monkeypatch, encoding):
+    def write_result(function, argument, path):
+        with ro.deferred():
+            values = series.map_blocks(function, argument, dtype=float)
+            xr.Dataset({"t": (("time", "lat", "lon"), values)}).to_netcdf(path, encoding={"t": encoding})
+
+    monkeypatch.setattr(netcdf_writer, "MIN_TASK_WRITE_BYTES", 0)
+    write_result(add_constant, 1, tmp_path / "result.nc")
+    assert (count_forwarded_launches(client), count_recomputed_tiles(client)) == (1, 0)
+    for name in ("result.nc", "new.nc", "archive"):
+        with pytest.raises(KeyError):
+            write_result(fail_in_tile, (0, 4, 4), tmp_path / name)
+    assert sorted(path.name for path in tmp_path.iterdir()) == ["archive", "result.nc"]
+    np.testing.assert_array_equal(xr.load_dataset(tmp_path / "result.nc").t, VALUES + 1)
 
 
 def test_consumer_runs_by_itself_after_a_pass_that_cannot_be_adopted(client, series, capsys):

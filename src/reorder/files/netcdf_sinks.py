@@ -138,7 +138,8 @@ def write_variables(writes: dict[Attempt, list[VariableWrite]]) -> None:
         for write, sink in zip(variables, file.plan_sinks(variables), strict=True):
             sinks.setdefault(write.array.session, []).append(sink)
     for session, session_sinks in sinks.items():
-        session.start_commit()
+        if not session.forwarder.awaits_consumer:
+            session.start_commit()
         run_staging_tasks(session, "to_netcdf", session_sinks)
     for file in files:
         file.finish_file()

@@ -36,7 +36,7 @@ def write_region(array: Array, target: zarr.Array[Any], region: tuple[slice, ...
     """Assign array to region of target in one transaction."""
     check_writable(target.store)
     location, path = resolve_location(target.store_path)
-    with begin_transaction(location, WriteBarrier([array.session])) as transaction:
+    with begin_transaction(location, WriteBarrier([array.session], is_transaction=True)) as transaction:
         staged = zarr.open_array(transaction.store, path=path, mode="r+").with_config(target.config)
         ranges = select_ranges(array, staged, region)
         if any(item.step != 1 for item in ranges):

@@ -126,8 +126,11 @@ def is_path(target: Any) -> bool:
 def write_netcdf_files(writes: Sequence[NetcdfWrite], is_computed: bool) -> PendingWrite | None:
     """Perform writes in order. Without is_computed the chunked variables are only created."""
     writes = [item._replace(path=resolve_path(item.path)) for item in writes]
-    barrier = WriteBarrier(session for item in writes for session in get_sessions(item.data))
+    barrier = WriteBarrier(
+        [session for item in writes for session in get_sessions(item.data)], is_transaction=True
+    )
     with ExitStack() as stack:
+        stack.callback(barrier.check_held_launches)
         attempts: dict[str, Attempt] = {}
         for path in dict.fromkeys(item.path for item in writes):
             if os.path.exists(path) and not os.path.isfile(path):
