@@ -34,6 +34,23 @@ def check_shuffle(client, array, increment):
     np.testing.assert_array_equal(result, VALUES + increment)
 
 
+def test_remote_parts_of_a_shuffle_need_no_buffers_of_their_own():
+    def get_peak_bytes():
+        members = cluster.get_status().members
+        return sum(entry.metrics.get("memory_peak_bytes", 0) for entry in members)
+
+    with (
+        ro.LocalCluster(nodes=2, hosts=2, executors_per_node=1, replicas=1) as cluster,
+        ro.connect(cluster.address, min_block_elements=1) as client,
+    ):
+        array = ro.asarray(VALUES, chunks=(512, 1024))
+        client.sync()
+        result = array.rechunk((1024, 512)).persist()
+        np.testing.assert_array_equal(result, VALUES)
+        wait_until(lambda: get_peak_bytes() >= 2 * VALUES.nbytes)
+        assert get_peak_bytes() == 2 * VALUES.nbytes
+
+
 def test_small_parts_start_no_transfer_process(cluster):
     with ro.connect(cluster.address, min_block_elements=1) as client:
         array = ro.asarray(VALUES[:32, :32], chunks=(8, 32)).rechunk((32, 8))

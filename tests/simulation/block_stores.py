@@ -165,6 +165,12 @@ class SimulatedStore:
             self.pin_count += 1
         return block
 
+    def retain(self, buffer):
+        if buffer.pin_count <= 0:
+            raise Violation(f"the buffer at {buffer.location} is not pinned")
+        buffer.pin_count += 1
+        self.pin_count += 1
+
     def release(self, buffer):
         if buffer.pin_count <= 0:
             raise Violation(f"the buffer at {buffer.location} is not pinned")

@@ -83,6 +83,7 @@ class SimulatedBulk:
         target = read.target
         if isinstance(target, Location):
             target = memoryview(self._store.slots[target.offset])
+        target = target[read.target_offset :][: read.source.nbytes]
         part_bytes = -(-len(target) // PART_COUNT)
         for offset in sorted({*range(0, len(target), part_bytes)} - read.finished_offsets):
             part = target[offset : offset + part_bytes]

@@ -319,7 +319,7 @@ class BulkClient:
             offset, source = next(state.parts)
             parts.append((state, offset))
             sources.append(source)
-            targets.append((state.read.target, offset))
+            targets.append((state.read.target, state.read.target_offset + offset))
             byte_count = source.nbytes
             chunk_bytes += byte_count
             state.outstanding_count += 1

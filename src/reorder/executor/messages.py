@@ -45,6 +45,8 @@ class InputPart(Struct, array_like=True, gc=False):
     region: Region
     """The region of the version that source holds."""
     source: Location | bytes
+    offset: int = 0
+    """Of region in source. The source may be an output of the task, if the part has arrived in place."""
 
 
 class TaskRequest(Struct, array_like=True, gc=False):

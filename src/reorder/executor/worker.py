@@ -142,9 +142,17 @@ class TaskRunner:
     ) -> TaskResult:
         """Append to blocks a reference to each array over shared memory."""
         parts: dict[BlockKey, tuple[Region, NDArray[Any]]] = {}
+        output_memories = list(map(self._mapper.map_output, request.outputs))
         for part in request.inputs:
-            memory = self._mapper.map_input(part.source) if isinstance(part.source, Location) else part.source
-            values = np.ndarray(get_region_shape(part.region), decode_dtype(part.dtype_code), memory)
+            memory: bytes | memoryview
+            if not isinstance(part.source, Location):
+                memory = part.source
+            elif stage.kernel is None and part.source in request.outputs:
+                memory = output_memories[0]  # NumPy skips the assignment of a view to itself.
+            else:
+                memory = self._mapper.map_input(part.source)
+            dtype = decode_dtype(part.dtype_code)
+            values = np.ndarray(get_region_shape(part.region), dtype, memory, part.offset)
             parts[part.key] = (part.region, values)
             blocks.append(ref(values))
         is_compacting = stage.kernel is not None and not stage.per_tile
@@ -158,9 +166,9 @@ class TaskRunner:
                 np.ndarray(
                     get_region_shape(output.version.get_block_region(request.block)),
                     output.version.dtype,
-                    self._mapper.map_output(location),
+                    memory,
                 )
-                for output, location in zip(stage.outputs, request.outputs, strict=True)
+                for output, memory in zip(stage.outputs, output_memories, strict=True)
             ]
             result = self._compute_outputs(request, stage, manifest, reader, outputs)
         has_valid_tiles = result.status != TaskStatus.EXCEPTION or result.failures

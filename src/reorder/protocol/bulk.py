@@ -101,6 +101,8 @@ class BulkRead:
 
     The network adds to it, and skips the parts of an earlier read of the same region. One must be left.
     """
+    target_offset: int = 0
+    """Where source begins in target. finished_offsets are relative to it."""
 
 
 class BulkNetwork(Protocol):

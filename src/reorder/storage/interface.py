@@ -64,6 +64,9 @@ class Store(Protocol):
     def acquire(self, key: BlockKey) -> Buffer | None:
         """Pin and return the buffer of key, or return None if key is absent."""
 
+    def retain(self, buffer: Buffer) -> None:
+        """Add a pin to a pinned buffer."""
+
     def release(self, buffer: Buffer) -> None:
         """Remove one pin. A buffer with no name and no pin is recycled."""
 

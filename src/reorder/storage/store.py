@@ -94,6 +94,9 @@ class BlockStore:
                 self._table.eviction_queue.remove(block)
         return block
 
+    def retain(self, buffer: Buffer) -> None:
+        cast(Block, buffer).pin_count += 1
+
     def release(self, buffer: Buffer) -> None:
         block = cast(Block, buffer)
         if block.pin_count <= 0:

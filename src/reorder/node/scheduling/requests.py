@@ -25,7 +25,9 @@ def pin_inputs(task: Task) -> list[InputPart] | None:
     for transfer in task.transfers:
         version = transfer.version
         region = version.get_block_region(transfer.key[1]) if transfer.is_lease else transfer.region
-        inputs.append(InputPart(transfer.key, version.dtype_code, region, transfer.source or b""))
+        inputs.append(
+            InputPart(transfer.key, version.dtype_code, region, transfer.source or b"", transfer.offset)
+        )
     return inputs
 
 

@@ -23,6 +23,7 @@ from reorder.node.scheduling.actions import (
     Tick,
 )
 from reorder.node.scheduling.adoption import ResultAdopter
+from reorder.node.scheduling.assembly import plan_part_targets
 from reorder.node.scheduling.finished import FinishedTasks
 from reorder.node.scheduling.issue import IssueQueue
 from reorder.node.scheduling.launch import NodeLaunch
@@ -236,8 +237,10 @@ class Scheduler:
         if type(task) is AliasTask:
             self._resolver.request_local_block(task, cast(Version, task.stage.base), task.block)
         elif type(task) is not UploadTask:
-            for key, (version, region) in group_reads(task.stage.get_block_reads(task.block)).items():
-                self._resolver.request_part(task, version, key[1], region)
+            reads = group_reads(task.stage.get_block_reads(task.block))
+            targets = plan_part_targets(task, reads) if type(task) is BlockTask else {}
+            for key, (version, region) in reads.items():
+                self._resolver.request_part(task, version, key[1], region, targets.get(key))
         if not task.pending_count:
             self._table.resolved.append(task)
 

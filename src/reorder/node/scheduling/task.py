@@ -88,9 +88,14 @@ class Task(InputSet):
     def allocate_outputs(self) -> None:
         """Raise StorageFullError if they do not fit. release_buffers frees those that did."""
         store = self.launch.context.store
-        for output in self.stage.outputs:
+        for output in self.stage.outputs[len(self.output_buffers) :]:
             nbytes = output.version.get_region_nbytes(output.version.get_block_region(self.block))
             self.output_buffers.append(store.allocate(nbytes))
+
+    def allocate_only_output(self) -> Buffer:
+        """Return the same buffer until release_buffers."""
+        self.allocate_outputs()
+        return self.output_buffers[0]
 
     def release_buffers(self) -> None:
         self.launch.context.release_buffers(self.input_buffers)

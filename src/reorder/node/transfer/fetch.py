@@ -1,7 +1,8 @@
 """The reader's side of a transfer: pulls parts of blocks from other nodes."""
 
+from collections.abc import Callable
 from functools import partial
-from typing import cast
+from typing import NamedTuple, cast
 
 from reorder.node.context import EpochContext
 from reorder.node.transfer.events import BlockFailure, EventQueue, InputResolved
@@ -18,6 +19,14 @@ from reorder.storage.interface import Buffer, StorageFullError
 TRANSFER_OBJECT_BYTES = 1024
 HEAP_BYTE_WEIGHT = 4
 """The budget for parts is a share of the arena. The node's own heap has much less space."""
+
+
+class PartTarget(NamedTuple):
+    """Where a data connection writes a part, in place of a buffer of its own."""
+
+    allocate_buffer: Callable[[], Buffer]
+    """Runs before each read. It may raise StorageFullError, and keeps its pin."""
+    offset: int
 
 
 class _Request:
@@ -45,12 +54,14 @@ class Transfer:
         "is_resumable",
         "key",
         "nbytes",
+        "offset",
         "priority",
         "read",
         "region",
         "request",
         "retries",
         "source",
+        "target",
         "version",
     )
 
@@ -79,6 +90,9 @@ class Transfer:
         self.retries: RetrySources | None = None
         self.buffer: Buffer | None = None
         self.source: Location | bytes | None = None
+        self.target: PartTarget | None = None
+        self.offset = 0
+        """Of the part in source."""
         self.failure: BlockFailure | None = None
         self.consumers: dict[object, None] = {}
 
@@ -122,10 +136,11 @@ class BlockFetcher:
         region: Region,
         repair_source: int | None = None,
         is_background: bool = False,
+        target: PartTarget | None = None,
     ) -> Transfer:
         """Return a transfer from the block's primary, or from the member with the index repair_source.
 
-        Concurrent consumers share one, unless it is for a repair or has a lower priority.
+        Concurrent consumers share one, unless it is for a repair, or has a lower priority or a target.
         """
         context = self._context
         transfer = self._shared.get(((version.id, block), region)) if repair_source is None else None
@@ -139,7 +154,8 @@ class BlockFetcher:
             self._transfer_count += 1
             priority = (is_background, self._transfer_count)
             transfer = Transfer(owner, version, block, region, repair_source is not None, priority)
-            if repair_source is None and not is_background:
+            transfer.target = target
+            if repair_source is None and not is_background and target is None:
                 self._shared[transfer.key, region] = transfer
             self.reserved_bytes += transfer.reserved_bytes
             self._request_part(transfer, owner)
@@ -249,8 +265,14 @@ class BlockFetcher:
             transfer.source = transfer.buffer.location
 
     def _start_read(self, transfer: Transfer, owner: Member, lease: Lease) -> None:
-        copy = self._partial_copies.take_copy(transfer.key, transfer.nbytes)
-        buffer = transfer.buffer = copy.buffer if copy else self._store.allocate(transfer.nbytes)
+        copy, offset = None, 0
+        if transfer.target is not None:
+            buffer, offset = transfer.target.allocate_buffer(), transfer.target.offset
+            self._store.retain(buffer)
+        else:
+            copy = self._partial_copies.take_copy(transfer.key, transfer.nbytes)
+            buffer = copy.buffer if copy else self._store.allocate(transfer.nbytes)
+        transfer.buffer = buffer
         transfer.read = BulkRead(
             owner.address,
             lease.access_key,
@@ -259,6 +281,7 @@ class BlockFetcher:
             partial(self._finish_read, transfer, buffer),
             transfer.priority,
             copy.finished_offsets if copy else set(),
+            offset,
         )
         self._context.bulk.start_read(transfer.read)
 
@@ -270,7 +293,7 @@ class BlockFetcher:
             self._partial_copies.add_copy(transfer.key, buffer, read.finished_offsets)
             return
         if error is None and transfer.consumers:
-            transfer.source = buffer.location
+            transfer.source, transfer.offset = buffer.location, read.target_offset
             self._announce_arrival(transfer)
             return
         self._release_buffer(transfer)

@@ -1,7 +1,7 @@
 """Decides where each input of a task comes from: this node's store, now or later, or another node."""
 
 from reorder.node.context import EpochContext
-from reorder.node.transfer.fetch import BlockFetcher, Transfer
+from reorder.node.transfer.fetch import BlockFetcher, PartTarget, Transfer
 from reorder.node.transfer.waiting import BlockWaiters
 from reorder.protocol.grid import Region, is_empty_region
 from reorder.protocol.version import BlockKey, Version
@@ -31,12 +31,14 @@ class BlockResolver:
         """The sum of Transfer.reserved_bytes over the parts that have been requested and not released."""
         return self._fetcher.reserved_bytes
 
-    def request_part(self, inputs: InputSet, version: Version, block: int, region: Region) -> None:
+    def request_part(
+        self, inputs: InputSet, version: Version, block: int, region: Region, target: PartTarget | None = None
+    ) -> None:
         if self._is_local(version, block):
             self.request_local_block(inputs, version, block)
         else:
             inputs.pending_count += 1
-            inputs.transfers.append(self._fetcher.fetch_part(inputs, version, block, region))
+            inputs.transfers.append(self._fetcher.fetch_part(inputs, version, block, region, target=target))
 
     def _is_local(self, version: Version, block: int) -> bool:
         """A former holder's copy does not count: it may be discarded before the task is issued."""
