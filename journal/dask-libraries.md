@@ -42,40 +42,57 @@ What these runs found:
 - `.chunk()` of a pint quantity dropped its units.
 - `rolling.reduce` pads booleans with NaN, which makes Python objects, and those were gathered.
 
-For 0.3 the indicators ran again, on xclim 1.0.2, from a Zarr store: the standard calendar with chunks of time, and `noleap`
-with chunks of time and space. Of 412, 41 had no NumPy reference with the generated inputs, and `wind_power_potential` fails
-with Dask. The other 370 equal NumPy's result in both, except `fire_season` with chunks that split a year, where xclim gives
-Dask the same 144 differing values.
+### Release 0.3
+
+Both sets ran again from a Zarr store of three years, in the standard and `noleap` calendars, with chunks of time and of space
+(Python 3.13, xarray 2026.12, xclim 1.0.2). The calls were written anew, and not changed after their first run.
+
+| Set | Runs that pass | The rest |
+| --- | --- | --- |
+| 72 calls: xclim 13, xsdba 11, xgcm 8, xskillscore and xhistogram 13, xrft 8, xeofs 6, flox 7, pint 6 | 284 of 288 | xeofs with its default `compute=True` is equal and gathers 3.6%, but returns its result in the client |
+| 404 of xclim's 412 indicators, to a relative tolerance of 1e-5 | 1,616 of 1,616 | |
+
+`wind_power_potential` and `sen_slope` fail with Dask. `cool_night_index`, `cf.rprcpsum` and the four `cf.*prcpctl` raise on NumPy
+data. The chunks of time are 365 days long: with chunks that split a year, `fire_season` gives Dask and `reorder` the same 144 values
+that differ from NumPy's.
+
+An earlier series had no reference for 41 indicators, because its inputs lay outside 1961 to 1990 or lacked an argument. Supplying
+them found a wrong value. `cf.txgt50p`, `cf.rprcpdays` and `cf.rprcppct` counted one day too many in up to 6 of 12 cells, because
+the two weighted terms of equal neighbors need not add up to their value. SciPy 1.17 uses the form with a slope, which is exact
+there and not at a known coordinate. Interpolation is now exact in both cases.
 
 ## xarray's own tests
 
 The modules of xarray 2026.12 for its data structures, computation, coding, Dask, and the Zarr and NetCDF4 backends ran outside
-the repository, on a two-node cluster with `min_block_elements=1`, with at most 60 parameter sets per function.
+the repository, on a two-node cluster with `min_block_elements=1`, with at most 60 parameter sets per function, without bottleneck.
 
 | Tests that use chunks | Count |
 | --- | --- |
-| **Pass** | **2,639 of 2,668 (98.9%)** |
-| Expect an error for a call that works here: unaligned regions (8), split core dimensions (3), unequal or rectilinear chunks (3) | 14 |
+| **Pass** | **2,543 of 2,567 (99.07%)** |
+| Expect an error for a call that works here: unaligned regions (8), split core dimensions (2), unequal or rectilinear chunks (3) | 13 |
 | Append under other labels than the store has, which we reject because it relabels the old values | 8 |
-| Pass masked arrays | 3 |
 | Mock the class of in-memory stores, which the staging area also uses | 2 |
-| Encode NaT as `int16` outside a writer, which raises `OverflowError` | 1 |
 | Expect Dask's tiles for `chunk("16B")` | 1 |
-| Excluded: create no array, or test Dask's graph, laziness, messages, limitations or chunked cftime | 1,082 |
-| Skipped | 180 |
+| Excluded: create no array, or test Dask's graph, laziness, messages, limitations or chunked cftime | 1,047 |
+| Skipped | 316 |
 
-The target was 99%, three tests more. Each remaining group needs a working call to be refused, or a guard against wrong values
-to go. Pickling an array by value fixed 23 tests. Inferring the dtype of xarray's time encoders fixed the `int16` test, but gave
-`int64` for a declared `int32` in 12 others, and was dropped.
+Each remaining group needs a working call to be refused, or a guard against wrong values to go. What closed the last gaps:
 
-A second run repeated each call of xarray's NumPy tests on chunked copies, with at most 16 parameter sets: 3,066 of 3,087
-pass (99.3%), and 1,430 create no array or differ with Dask too. No value differs.
+| Gap | Tests | Change | Rejected |
+| --- | --- | --- | --- |
+| Pickling an array | 23 | It gathers | |
+| Masked input | 3 | Accepted if the mask covers only NaN, where dropping it as NumPy does and filling it as xarray does agree | Filling any mask with NaN: a sum would silently differ from `np.ma`'s |
+| NaT encoded as `int16` outside a writer | 1 | Times with a fill value use the writers' encoder | Inferring the dtype of xarray's encoders gave `int64` for a declared `int32` in 12 other tests |
+
+A second run repeated each call of xarray's NumPy tests on chunked copies, with at most 16 parameter sets: 2,998 of 3,015 pass. No value differs.
 
 | Failures | Reason |
 | --- | --- |
-| 16 | `rolling.reduce` of booleans gives `float64`, not Python objects. Objects would gather the input of xclim's run lengths |
+| 16 | `rolling.reduce` of booleans gives `float64`, not Python objects. Only the client holds objects, so xclim's `rain_on_frozen_ground_days` would gather its input |
 | 1 | A decoded duration has the unit that NumPy's has after loading, not the one that it declares before |
-| 4 | `.str.partition` and `rpartition` of some strings raise `TypeError`, because xarray's function captures the array |
+
+An opened file does not move to the next cluster when its own has ended: the error says to open it again. Moving only the arrays
+that happen to be unstored expressions would make the outcome depend on what had fitted in memory.
 
 ## Speed
 

@@ -42,3 +42,17 @@ Its gain in time was not measured by itself on quiet cores.
   the small size. It now applies only if a third of the executors would be idle.
 - The first capacity was 1 GiB. Filling it cost 1.5 ms of page faults per megabyte on a virtual machine, half as much as
   decoding, in each of the first runs. It is now 256 MiB.
+
+## Misses that remained
+
+A separate machine, 6 of its 8 cores, large size. Each figure is the median of three or five runs on one cluster, and the two versions
+alternated. The host's speed varied by about 20%, so the bytes are more reliable than the times.
+
+| Cause | Change | Analysis | Before | After |
+| --- | --- | --- | --- | --- |
+| The executor that finished first took its neighbor's next block. That was on the critical path after all: a hit takes 35 ms, and a miss 300 | A task waits up to 0.1 s for the executor that has read one of its files in that block | Quadratic mean | 457 to 497 MB, 802 to 1,110 ms | 365 to 385 MB, 479 to 537 ms |
+| 49 chunks were five blocks of 9 and one of 4, whose executor got a whole launch ahead | The blocks of a streaming task differ by at most one chunk | Quadratic mean | 365 to 371 MB, 506 to 560 ms | 334 to 345 MB, 386 to 529 ms |
+| | | Eulerian mean | 667 to 685 MB, 962 to 1,113 ms | 617 to 686 MB, 732 to 891 ms |
+| Three variables just exceeded the cache, and each miss of the next scan evicted the chunk that followed | Sources that the task does not read are evicted first | Eulerian mean | 623 to 671 MB, 811 to 974 ms | 534 to 559 MB, 754 to 853 ms |
+
+Each variable once is 334 MB for the quadratic mean and 489 MB for the Eulerian one. The first row also includes about 12 ms of faster opening.

@@ -184,3 +184,37 @@ What did not work, or was left:
 - The variables of a store are listed in varying order, so 40 correct results failed the check in every system.
 - Two held-out analyses, a correlation and a binning, were replaced before their first run, because the work on memory
   had by then changed those operations.
+
+## Release 0.3: following the profile
+
+In the executors, Zstandard was 39 to 88% of the samples in 17 of the 20 analyses that were profiled. The changes below address what
+was left, worst ratio first. Times are medians on a separate machine (6 of 8 cores, three alternating clusters, a speed that varied by
+about 20%). The [cache's misses](decoded-cache.md#misses-that-remained) have their own table.
+
+| Change | Analysis | Before, ms | After, ms |
+| --- | --- | --- | --- |
+| A selection decodes a Zstandard chunk up to its last element | Small queries | 338 to 567 | 291 to 363 |
+| | One chunk, step 1, 11 and 21 of 30 | 13.8 | 0.4, 4.7 and 10.3 |
+| Each variable of a narrow selection is decoded by its own task | Derived selection | 103 to 117 | 73 to 81 |
+| Coordinates are read in the calling thread | `open_zarr`, loaded host | 40 | 28 |
+| Labels that all time steps share are sorted, and each group goes to the reducer | Regional means | 400 to 432 | 319 to 334 |
+| A variance under a constant mask builds no mask | One chunk | 4.0 | 2.8 |
+| | Stencil | 417 to 471 | 364 to 420 |
+| Gradients and interpolation take strided operands | Vorticity; regridding | 582 to 701; 320 to 405 | 627 to 730; 299 to 405: within the noise |
+| A dataset's variables are gathered together | 40 variables: the gather, loaded host | 85 | 18 |
+
+The rows of whole analyses include the faster opening.
+
+What did not work, or was rejected:
+
+- No decoder is faster. Per chunk of two variables: numcodecs 14.6 and 17.9 ms, `zstandard` into a buffer 15.6 and 16.5, the system's
+  library 17.0 and 17.7. The prefix therefore uses numcodecs, with a frame header of its own, and adds no dependency.
+- The first prefix had no content size, which numcodecs decodes 1.6 times as slowly: 11.2 ms for 80% of a chunk that took 9.0 whole.
+  It now declares the size when the blocks are full. For split blocks, the count that is sure to suffice was most of the frame, so it is
+  estimated and checked.
+- One task per variable would save the 62 MB of states and about a sixth of the CPU time of the 40 variables. The last bits of
+  `ds.mean().t` would then depend on how many other variables the dataset has. Not built.
+- Reducing a dataset's variables only when they are used would drop a third of the Eulerian mean, and move its errors to another line.
+- A streaming task can leave a slow node only if some are waiting. Four blocks per executor would store 43 MB of states for the stencil
+  instead of 11, on every run, to gain on a slow node alone. Not built.
+- Full collections of the client's heap take 145 ms of `open_mfdataset`. Pausing the collector would only postpone one.

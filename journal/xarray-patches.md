@@ -76,7 +76,7 @@ Best of 30 calls in milliseconds, in three rounds, on a store of 10 small variab
 
 | Patch | With | Without | Decision |
 | --- | --- | --- | --- |
-| Read one-chunk coordinates of a local Zarr store directly | `open_zarr` 24 to 32 | 36 to 52 | Deleted: a second decoder, for about 15 ms per opening |
+| Read one-chunk coordinates of a local Zarr store directly | `open_zarr` 24 to 32 | 36 to 52 | Deleted, and then restored: every library call and analysis paid for it (40 against 28 ms per opening). It uses the codec of the tasks |
 | Wrap a reduction's result without the protocol check, which evaluates `.imag` on Python 3.11 | `mean` 3.7 to 4.7 | 3.4 to 6.4 | Deleted: within the noise |
 | Test `Variable._data` instead of `chunks` | `apply_ufunc` 4.1 to 6.1 | 3.7 to 6.0 | Kept: `chunks` lists every tile, which this small store does not show |
 | Reduce a dataset's variables concurrently | `mean` 22 to 25 | 8 to 12 | Kept: [40 variables](xarray-from-files.md) take 1.3 s instead of 2.5. The minimum misleads: see below |
