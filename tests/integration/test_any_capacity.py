@@ -27,7 +27,22 @@ def rebuild_matrix(values):
     return left * scales @ right
 
 
+def assign_items(values, key, value):
+    values = values.copy()
+    values[key] = value
+    return values
+
+
+def make_table(values):
+    return (ro if isinstance(values, ro.Array) else np).arange(5.0) ** 2
+
+
+POINTS = tuple(np.random.default_rng(4).integers(VALUES.shape, size=(1500, 3)).T)
 EXACT_PROGRAMS = {
+    "assigned_points": (NOISE, lambda x: assign_items(x, POINTS, np.arange(1500))),
+    "assigned_maxima": (NOISE, lambda x: assign_items(x, (x.argmax(0), *np.ogrid[:20, :24]), 0)),
+    "assigned_mask": (NOISE, lambda x: assign_items(x, x > -1, x[x > -1].astype("f4"))),
+    "lookup": (CLASSES, lambda x: make_table(x)[x.astype(int) - 2]),
     "sort": (NOISE, lambda x: np.sort(x, axis=None)),
     "stable_argsort": (WITH_TIES, lambda x: np.argsort(x, axis=None, stable=True)),
     "unique": (CLASSES, lambda x: np.unique(x, True, True, True)),
@@ -53,6 +68,8 @@ ROUNDED_PROGRAMS = {
     "batched_product": (NOISE, lambda x: x @ x.transpose(0, 2, 1)),
     "three_operands": (NOISE, lambda x: np.einsum("tyx,tyx,xk->tyk", x, x, NOISE[0].T).sum(0)),
     "quantiles": (WITH_TIES, lambda x: np.nanquantile(x, np.linspace(0, 1, 21))),
+    "lane_medians": (WITH_TIES, lambda x: np.nanmedian(x.reshape(24, 4, 5, 24), (0, 2, 3))),
+    "many_medians": (WITH_TIES, lambda x: np.nanmedian(np.concatenate([x, x + 1], 1), (0, 2))),
     "convolve": (NOISE, lambda x: np.convolve(x.ravel(), [1, 2, 3, 4], "same")),
     "svd": (NOISE, rebuild_matrix),
 }
@@ -83,3 +100,24 @@ def test_program_equals_numpy(shared_cluster, tmp_path, name, archive_multiple, 
                 np.testing.assert_allclose(actual.compute(), expected, 1e-10, 1e-10, strict=True)
             key = tuple(length // 3 for length in expected.shape)
             assert actual[key].compute().tobytes() == actual.compute()[key].tobytes()
+
+
+@pytest.mark.parametrize("is_assignment", [False, True])
+def test_invalid_index_is_raised_at_its_line(shared_cluster, tmp_path, is_assignment):
+    zarr.create_array(tmp_path / "archive", data=CLASSES, chunks=CHUNKS["steps"])
+    with connect_with_capacity(shared_cluster, 0.4):
+        values = ro.from_zarr(tmp_path / "archive")
+        with pytest.raises(IndexError, match="out of bounds"):
+            if is_assignment:
+                values[values[0, 0].astype(int) + 22, 0, 0] = 7
+            else:
+                make_table(values)[values.astype(int) + 2]
+        np.testing.assert_array_equal(values.compute(), CLASSES)
+
+
+def test_broadcast_numpy_operand_is_uploaded_once(shared_cluster, tmp_path):
+    zarr.create_array(tmp_path / "archive", data=NOISE, chunks=CHUNKS["steps"])
+    weights = np.broadcast_to(NOISE[0], (5, *NOISE.shape))
+    with connect_with_capacity(shared_cluster, 0.4):
+        actual = (ro.from_zarr(tmp_path / "archive") * weights).max(axis=(0, 1))
+        np.testing.assert_array_equal(actual.compute(), (NOISE * weights).max(axis=(0, 1)))

@@ -334,3 +334,9 @@ def test_cubic_interpolation_equals_scipy(length, axis, dtype):
     expected[{"y": 1, "x": 1}] = np.nan
     assert (actual.dims, actual.dtype) == (expected.dims, expected.dtype)
     np.testing.assert_allclose(actual.values, expected.values, *[1e4 * np.finfo(dtype).eps] * 2)
+
+
+def test_function_of_windows_and_lanes_is_read_in_lanes(open_field):
+    field = open_field("steps")
+    result = field.rolling(time=2).sum().data + np.sort(field.data, 0)[::-1]
+    assert get_read_grid(result.get_expression())[0] == ((SHAPE[0], 1),)

@@ -71,10 +71,16 @@ def defer_kernel(
     outputs: Sequence[OutputSpec],
     *,
     takes_context: bool = False,
+    is_checked: bool = False,
 ) -> list[Blockwise] | None:
-    """Return the outputs of a built-in kernel as expressions, or None if launch has to store them."""
+    """Return the outputs of a built-in kernel as expressions, or None if launch has to store them.
+
+    is_checked says that other stages of a fallible launch raise whatever kernel could.
+    """
     policy, expressions = get_policy(launch), [operand.expression for operand in operands]
-    if launch.fallible or not should_defer_result(policy, count_output_bytes(outputs), expressions):
+    if (launch.fallible and not is_checked) or not should_defer_result(
+        policy, count_output_bytes(outputs), expressions
+    ):
         return None
     cluster, site = launch.session.cluster_shape, make_warning_site(launch.origin)
     results = make_blockwise(

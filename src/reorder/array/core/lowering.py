@@ -16,6 +16,7 @@ from reorder.array.core.kernel_graphs import fold_kernels
 from reorder.array.core.materialization import get_nbytes
 from reorder.array.core.reading import check_gather_size, evaluate_on_driver
 from reorder.array.core.redistribution import get_policy, plan_blocks, store_tiles
+from reorder.array.core.views import broadcast_expression
 from reorder.driver.call_site import raises_on_floating_point
 from reorder.driver.frontend.session import Session, get_session
 from reorder.driver.launch import Launch
@@ -114,6 +115,10 @@ def load_input(launch: Launch, value: Input, tiles: Grid | None = None) -> Tiled
     if value.nbytes <= MAX_LITERAL_BYTES or value.dtype.hasobject:
         return Tiled(make_literal(value), tiles or make_single_tile(value.shape))
     tiles = tiles or normalize_chunks("auto", value.shape, value.dtype)
+    if 0 in value.strides and not get_policy(launch).should_store_result(value.nbytes):
+        distinct = value[tuple([slice(None if stride else 1) for stride in value.strides])]
+        if distinct.size < value.size:  # As xarray's weights are, value is broadcast to the shape of a file.
+            return Tiled(broadcast_expression(load_input(launch, distinct).expression, value.shape), tiles)
     return Tiled(launch.upload(value, tiles), tiles)
 
 

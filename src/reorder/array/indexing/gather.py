@@ -9,7 +9,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from reorder.array.core.array import Array
-from reorder.array.core.blockwise import add_blockwise, choose_loop_tiles
+from reorder.array.core.blockwise import add_blockwise, choose_loop_tiles, make_operands
+from reorder.array.core.lazy_results import (
+    count_output_bytes,
+    defer_kernel,
+    make_unit_tiles,
+    should_defer_result,
+)
 from reorder.array.core.lowering import (
     Input,
     create_array,
@@ -178,7 +184,13 @@ def _gather_in_tasks(
     tiles = (*kept_tiles[:result_axis], *point_tiles, *kept_tiles[result_axis:])
     kernel = pack_cached(_gather_block, tuple(axes), tuple(axis_names[axis] for axis in axes), result_axis)
     with array.session.begin_launch("getitem", fallible=is_distributed) as launch:
-        if len(indices) > 1:
+        output = OutputSpec(get_grid_shape(tiles), array.dtype, make_identity_axes(len(tiles)))
+        is_deferred = should_defer_result(
+            get_policy(launch),
+            count_output_bytes([output]),
+            [item.get_expression() for item in (array, *indices.values()) if isinstance(item, Array)],
+        )
+        if len(indices) > 1 or is_deferred:
             # NumPy checks one index array after the other, which decides the error and its tile.
             for axis, index in indices.items():
                 if isinstance(index, Array):
@@ -186,6 +198,10 @@ def _gather_in_tasks(
         inputs = [
             (load_input(launch, value), axes) for value, axes in (*labelled, (array, range(array.ndim)))
         ]
+        if is_deferred:
+            units, operands = make_unit_tiles(output.shape), make_operands(inputs, labels)
+            if results := defer_kernel(launch, kernel, units, operands, [output], is_checked=True):
+                return create_array(launch, results[0], tiles)
         return create_array(
             launch, *add_blockwise(launch, kernel, inputs, [(labels, array.dtype)], tiles=tiles)[0]
         )

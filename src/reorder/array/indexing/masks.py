@@ -11,8 +11,10 @@ from reorder.array.core.lazy_results import add_or_defer_stage
 from reorder.array.core.lowering import Input, create_array, find_session, load_input, pack_cached
 from reorder.array.core.views import Shape, reshape_expression, transpose_expression
 from reorder.array.core.writing import begin_write, load_value, write_expression
+from reorder.array.indexing.lazy_assignment import defer_assignment
 from reorder.driver.launch import Launch, OutputSpec
-from reorder.primitives.expressions import make_map
+from reorder.primitives.execution import TaskContext
+from reorder.primitives.expressions import has_source, make_map
 from reorder.primitives.regions import Key
 from reorder.primitives.stage import Axes, AxisMap, Operand, make_identity_axes
 from reorder.primitives.tiling import merge_runs, reshape_tiles
@@ -108,17 +110,21 @@ def assign_masked(target: Array, axis: int, mask: Input, value: Input) -> None:
         if prod(shape):
             operands = [*_load_flattened(launch, target, axis, mask, tiles), Operand(source, axes)]
             output = OutputSpec(get_grid_shape(tiles), target.dtype, operands[0].axes)
-            (stored,) = launch.add_stage(
-                launch.plan_loop(tiles, operands), pack_cached(_expand_block, axis), operands, [output]
-            )
+            kernel = pack_cached(_expand_block, axis)
+            if has_source(operands[0].expression) and defer_assignment(
+                launch, target, kernel, tiles, operands, output
+            ):
+                return
+            loop = launch.plan_loop(tiles, operands)
+            (stored,) = launch.add_stage(loop, kernel, operands, [output], takes_context=True)
             expression = reshape_expression(stored, target.shape)
             write_expression(launch, target, expression)
 
 
 def _expand_block(
-    axis: int, base: NDArray[Any], mask: NDArray[np.bool_], values: NDArray[Any]
-) -> NDArray[Any]:
-    result = base.copy()
+    axis: int, context: TaskContext, base: NDArray[Any], mask: NDArray[np.bool_], values: NDArray[Any]
+) -> None:
+    (output,) = context.outputs
     key: Key = (*[slice(None)] * axis, mask)
-    result[key] = values
-    return result
+    output[...] = base
+    output[key] = values

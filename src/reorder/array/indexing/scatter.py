@@ -8,6 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from reorder.array.core.array import Array
+from reorder.array.core.lazy_results import make_unit_tiles
 from reorder.array.core.lowering import Input, load_input, make_literal, pack_cached
 from reorder.array.core.views import (
     apply_view,
@@ -34,6 +35,7 @@ from reorder.array.indexing.gather import (
     is_split,
     normalize_index,
 )
+from reorder.array.indexing.lazy_assignment import defer_assignment
 from reorder.driver.launch import Launch, OutputSpec
 from reorder.primitives.execution import TaskContext
 from reorder.primitives.expressions import (
@@ -117,11 +119,17 @@ def scatter_points(
                 for index in checked.values()
             ),
         ]
+        kernel = pack_cached(_scatter_block, tuple(checked), target.shape)
+        output = OutputSpec(target.shape, target.dtype, identity)
+        if has_source(base) and defer_assignment(
+            launch, target, kernel, make_unit_tiles(target.shape), operands, output
+        ):
+            return
         (stored,) = launch.add_stage(
             launch.plan_loop(target.tiles, operands[:1]),
-            pack_cached(_scatter_block, tuple(checked), target.shape),
+            kernel,
             operands,
-            [OutputSpec(target.shape, target.dtype, identity)],
+            [output],
             takes_context=True,
             written_region=region,
             base=base,

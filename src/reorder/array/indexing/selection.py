@@ -16,12 +16,18 @@ from reorder.array.indexing.masks import count_selected
 from reorder.driver.launch import OutputSpec
 from reorder.primitives.execution import TaskContext
 from reorder.primitives.stage import Operand, make_identity_axes
+from reorder.primitives.strips import CALL_STRIP_ELEMENTS
 from reorder.primitives.tiling import merge_runs
 
 
-def _find_block_nonzero(shape: tuple[int, ...], context: TaskContext, mask: NDArray[np.bool_]) -> Any:
-    indices = np.flatnonzero(mask) + context.region[0][0]
-    return np.unravel_index(indices, shape) if len(shape) > 1 else indices
+def _find_block_nonzero(shape: tuple[int, ...], context: TaskContext, mask: NDArray[np.bool_]) -> None:
+    count = 0
+    for start in range(0, len(mask), CALL_STRIP_ELEMENTS):
+        indices = np.flatnonzero(mask[start : start + CALL_STRIP_ELEMENTS]) + (context.region[0][0] + start)
+        rows = np.unravel_index(indices, shape) if len(shape) > 1 else [indices]
+        for output, row in zip(context.outputs, rows, strict=True):
+            output[count : count + len(row)] = row
+        count += len(indices)
 
 
 def _find_nonzero(array: Array, shape: tuple[int, ...]) -> tuple[Array, ...]:

@@ -22,7 +22,12 @@ from reorder.array.elementwise.functions import store_output
 from reorder.array.manipulation.shapes import expand_dims, moveaxis
 from reorder.array.sorting.columnsort import SORTABLE_KINDS
 from reorder.array.sorting.functions import sort
-from reorder.array.sorting.radix_select import MAX_SELECTED_QUANTILES, select_ranks, supports_radix_select
+from reorder.array.sorting.radix_select import (
+    MAX_SELECTED_LANES,
+    MAX_SELECTED_QUANTILES,
+    select_ranks,
+    supports_radix_select,
+)
 
 _DISCRETE_METHODS = ("lower", "higher", "nearest", "inverted_cdf", "closest_observation")
 _NAN_KINDS = "fcmM"
@@ -92,24 +97,28 @@ def _estimate_block(estimator: _Estimator, axes: tuple[int, ...], block: NDArray
 def _estimate_long_lanes(estimator: _Estimator, array: Array, axes: tuple[int, ...], length: int) -> Array:
     """Select or sort across tasks. The driver reads only counts, and two elements per quantile."""
     moved = moveaxis(array, axes, range(-len(axes), 0))
-    is_selectable = supports_radix_select(array.dtype) and (
-        0 < estimator.fractions.size <= MAX_SELECTED_QUANTILES
-        or (
-            estimator.fractions.size
-            and not MaterializationPolicy(array.session).can_keep(array.get_expression())
-        )
-    )
-    if length == array.size and is_selectable:
-        selected, count = select_ranks(array, lambda count: estimator.locate_ranks(np.array([count]))[0][0])
-        values, counts = selected[None], np.array([count])
+    kept_shape, fraction_count = moved.shape[: array.ndim - len(axes)], estimator.fractions.size
+    if MaterializationPolicy(array.session).can_keep(array.get_expression()):
+        is_selectable = length == array.size and fraction_count <= MAX_SELECTED_QUANTILES
+    else:
+        is_selectable = prod(kept_shape) <= MAX_SELECTED_LANES
+    if is_selectable and fraction_count and supports_radix_select(array.dtype):
+        selections = [
+            select_ranks(
+                moved[index] if index else array,
+                lambda count: estimator.locate_ranks(np.array([count]))[0][0],
+            )
+            for index in np.ndindex(kept_shape)
+        ]
+        values, counts = map(np.array, zip(*selections, strict=True))
     else:
         lanes = sort(moved.reshape(-1, length))
         counts = np.full(len(lanes), length)
         if array.dtype.kind in _NAN_KINDS:
-            counts -= np.asarray(np.isnan(lanes).sum(axis=1))
+            counts -= np.asarray(np.isnan(array).sum(axis=axes)).ravel()
         values = lanes[np.arange(len(lanes))[:, None], estimator.locate_ranks(counts)[0]].compute()
     result = estimator.interpolate_ranks(values, estimator.locate_ranks(counts)[1], counts, length)
-    return asarray(result.reshape(estimator.fractions.shape + moved.shape[: array.ndim - len(axes)]))
+    return asarray(result.reshape(estimator.fractions.shape + kept_shape))
 
 
 def _make_estimator(

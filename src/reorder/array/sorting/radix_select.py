@@ -17,6 +17,9 @@ MIN_DIGIT_BITS, DIGIT_BITS = 3, 11
 MAX_SELECTED_QUANTILES = 16
 """Each quantile adds a comparison per element and pass. For more of them, sorting is faster."""
 
+MAX_SELECTED_LANES = 32
+"""Of an array that does not fit. Each lane takes its own passes, which still read less than a sort."""
+
 
 def supports_radix_select(dtype: np.dtype[Any]) -> bool:
     return dtype.kind in "iuf" and dtype.itemsize <= 8 and dtype.isnative

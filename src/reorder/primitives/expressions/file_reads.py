@@ -105,8 +105,10 @@ def get_read_grid(expression: Expression) -> Grid:
         if len(grids) <= MAX_EDGE_OPERANDS:
             chunks = _join_edge_cells(expression, chunks)
         return (*grid[:axis], chunks, *grid[axis + 1 :])
-    # The cells of a kernel are as long as its halo needs.
-    child = max(children, key=lambda child: (prod(child.shape), is_kernel(child)))
+    size = max([prod(child.shape) for child in children])
+    child, *others = [child for child in children if prod(child.shape) == size]
+    if others:  # The cells of a kernel are as long as its halo, its lanes or its tiles need.
+        child = max(child, *others, key=_count_indivisible_elements)
     grid = get_read_grid(child)
     if type(expression) is Elementwise:
         extra = len(shape) - len(child.shape)
@@ -128,6 +130,18 @@ def get_read_grid(expression: Expression) -> Grid:
         kept = [chunks for axis, chunks in enumerate(grid) if axis not in expression.axes]
         return (*kept[:first], make_regular_chunks(shape[first], cell_size), *kept[first:])
     return grid
+
+
+def _count_indivisible_elements(expression: Expression) -> int:
+    """Return the size of the largest unit that a kernel in expression computes whole, or 0 without one."""
+    if type(expression) is Graph and expression.has_kernels:
+        return get_tile_elements(expression.cells)
+    count = max(map(_count_indivisible_elements, expression.get_children()), default=0)
+    if type(expression) is not Blockwise:
+        return count
+    call = expression.call
+    region = call.get_output_regions(((0, 1),) * len(call.tiles))[expression.output_index]
+    return max(1, count, prod(get_region_shape(region)))
 
 
 def _get_reshaped_cells(grid: Grid, base: Expression, shape: tuple[int, ...]) -> Grid:
