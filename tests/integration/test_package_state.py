@@ -56,6 +56,9 @@ STATE_SOURCE = """
     def set_scaled(value):
         global _scaled
         _scaled = float(value) / 2
+    @functools.singledispatch
+    def get_offset(value):
+        return 0
     @functools.cache
     def get_cached():
         return _private
@@ -65,7 +68,7 @@ STATE_SOURCE = """
         total += DEEP["a"]["b"]["c"]["d"]["e"][0].level + sum(BY_TYPE.values()) + sum(REMOVABLE.values())
         total += sum(hook() for hook in HOOKS) + (model.level if model else 0) + shared.level
         total += parser.getint("main", "level", fallback=0) + getattr(local, "level", 0) + variable.get()
-        return total + get_default().level + get_level() + _scaled
+        return total + get_default().level + get_level() + _scaled + get_offset(1)
 """
 
 
@@ -97,6 +100,7 @@ CHANGES = {
         module.REMOVABLE.pop("second", None) if value else module.REMOVABLE.update(second=-3)
     ),
     "hook": set_hooks,
+    "dispatch": lambda module, value: module.get_offset.register(int, lambda _: value),
     "new object": lambda module, value: setattr(module, "model", module.Options(value) if value else None),
     "slot beside a lock": lambda module, value: setattr(module.shared, "level", value),
     "parser": lambda module, value: module.parser.read_dict({"main": {"level": value}}),
@@ -155,6 +159,14 @@ def test_a_submodule_that_only_the_client_imported_has_its_effect(client, root):
     importlib.invalidate_caches()
     importlib.import_module("modes.fast")
     assert get_values(package.add_total) == {3}
+
+
+def test_the_packages_of_a_hook_and_of_an_item_have_the_clients_state(install_module):
+    inner = install_module("indirect", "LEVEL = 0\nclass Item:\n def get_level(self): return LEVEL")
+    outer = install_module("hooked", "hook = None\ndef add(tile): return tile + hook()")
+    inner.LEVEL, outer.hook = 3, lambda: inner.Item().get_level()
+    assert get_values(outer.add) == {3}
+    assert ro.map(lambda item: item.get_level(), [inner.Item(), inner.Item()]) == [3, 3]
 
 
 def test_a_variable_that_an_import_reads_has_the_value_of_the_clients_import(install_module, monkeypatch):

@@ -206,7 +206,9 @@ class UserTaskMonitor:
         try:
             self._process_state.set_variables(self._settings.variables, self._settings.unsent_variables)
             self._library_settings.apply_settings(self._settings.options)
-            self._packages.begin_task(manifest, data, self._settings.lasting_assignments)
+            self._packages.begin_task(
+                manifest, data, self._settings.lasting_assignments, self._settings.task_assignments[0]
+            )
             kernel, has_generators = self._load_function(data, run, manifest.assignable_modules)
             is_suspect |= has_generators
             checks_state = not is_suspect and record.is_stateful is None

@@ -8,6 +8,7 @@ from hashlib import blake2b
 from typing import Any
 
 from msgspec import msgpack
+from msgspec.structs import replace
 
 from reorder.primitives.stored_names import register_stored_names
 from reorder.user_code.classification import CodeManifest
@@ -96,7 +97,23 @@ def _pack_cached(key: Hashable, value: object) -> Payload:
 
 
 def _pickle_object(value: object) -> Payload:
-    data, manifest = pickle_with_modules(value)
+    return _append_manifest(*pickle_with_modules(value))
+
+
+def add_libraries(kernel: Payload, arguments: list[Payload]) -> Payload:
+    """Return kernel with a manifest that covers the installed code of the arguments that it will unpickle."""
+    trailers = {item.data[_find_manifest_offset(item.data) :] for item in arguments}
+    manifests = [item for data in trailers if (item := Payload(data).get_manifest()) and item.library_names]
+    if not manifests or (manifest := kernel.get_manifest()) is None:
+        return kernel
+    manifests.append(manifest)
+    module_names = tuple(sorted({name for item in manifests for name in item.library_modules}))
+    names = tuple(sorted({name for item in manifests for name in item.library_names}))
+    manifest = replace(manifest, is_stateless=False, library_modules=module_names, library_names=names)
+    return _append_manifest(kernel.data[: _find_manifest_offset(kernel.data)], manifest)
+
+
+def _append_manifest(data: bytes, manifest: CodeManifest) -> Payload:
     manifest_data = msgpack.encode(manifest)
     return Payload(b"".join([data, manifest_data, _TRAILER.pack(len(manifest_data), _MANIFEST_MARKER)]))
 

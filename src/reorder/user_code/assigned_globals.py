@@ -11,7 +11,8 @@ import sys
 from collections import deque
 from contextlib import suppress
 from contextvars import ContextVar
-from types import FunctionType
+from enum import Enum
+from types import FunctionType, MethodType
 from typing import Any, NamedTuple
 
 import cloudpickle
@@ -25,7 +26,6 @@ from reorder.user_code.object_graph import (
     SCALAR_TYPES,
     ChangeDetector,
     Marker,
-    identify_value,
     is_code,
     is_generator,
     make_module_site,
@@ -55,8 +55,9 @@ class Assignments(NamedTuple):
     """Each pickle is a list of the owner_path, key, value and site of changes, or is empty."""
 
     lasting: bytes = b""
-    per_task: bytes = b""
-    """Those with generators or the user's code, which each task unpickles again."""
+    per_task: tuple[bytes, bytes] = (b"", b"")
+    """Each task unpickles these again: those with the user's code or a context variable, and the rest of
+    those with generators, which differ at each launch."""
     import_variables: tuple[bytes, ...] = ()
     """The environment variables that the packages read when they are imported."""
     named_variables: frozenset[bytes] = frozenset()
@@ -72,6 +73,12 @@ class _Reference(NamedTuple):
         return resolve_path, (self.path,)
 
 
+class _Kind(Enum):
+    LASTING = 0
+    CODE = 1
+    GENERATOR = 2
+
+
 class _SizeLimitError(Exception):
     pass
 
@@ -82,7 +89,7 @@ class _TrialPickler(cloudpickle.Pickler):  # type: ignore[misc]
     def __init__(self, max_bytes: float) -> None:
         super().__init__(self, protocol=5)
         self._remaining_bytes = max_bytes
-        self.is_per_task = False
+        self.kind = _Kind.LASTING
 
     def write(self, data: Any) -> None:
         self._remaining_bytes -= memoryview(data).nbytes
@@ -93,7 +100,8 @@ class _TrialPickler(cloudpickle.Pickler):  # type: ignore[misc]
         if type(value) is object or issubclass(type(value), io.IOBase):
             raise pickle.PicklingError(f"a copy of {value!r} would not be equivalent")
         if is_generator(value) or _is_user_code(value):
-            self.is_per_task = True
+            is_code_kind = self.kind is _Kind.CODE or not is_generator(value)
+            self.kind = _Kind.CODE if is_code_kind else _Kind.GENERATOR
             return tuple, ()
         return super().reducer_override(value)
 
@@ -135,11 +143,15 @@ class _Scope:
         self._variables, self._module_count = self._fresh.read_variables(), len(sys.modules)
         comparison = PackageComparison(self._fresh, reachable)
         self._paths = {id(value): path for path, value in comparison.counterparts.values()}
-        lasting, self.per_task = self._select_assignments(comparison.changes)
+        lasting, self.code_assignments, self.generator_assignments = self._select_assignments(
+            comparison.changes
+        ).values()
         strings = () if reachable.names.isdisjoint(ENVIRONMENT_NAMES) else reachable.names
         named = frozenset(item.encode() for item in strings if item.isidentifier() and item.isupper())
         variables = self._fresh.import_variables
-        self.assignments = Assignments(_pickle_assignments(lasting), b"", variables, named.union(variables))
+        self.assignments = Assignments(
+            _pickle_assignments(lasting), (b"", b""), variables, named.union(variables)
+        )
 
     def is_current(self) -> bool:
         """Once this has returned False, the scope must not be used again."""
@@ -149,8 +161,8 @@ class _Scope:
         )
         return has_same_imports and not self._detector.take_changes()
 
-    def _select_assignments(self, changes: list[Change]) -> tuple[list[Any], list[Any]]:
-        sendable: list[tuple[Change, tuple[Any, ...], bool]] = []
+    def _select_assignments(self, changes: list[Change]) -> dict[_Kind, list[Any]]:
+        sendable: list[tuple[Change, tuple[Any, ...], _Kind]] = []
         withheld: list[Change] = []
         for change in changes:
             if change.value is Marker.ABSENT and len(change.owner_path) == 1 and _is_edited(change):
@@ -160,7 +172,9 @@ class _Scope:
             try:
                 assignment = _make_assignment(change, self._refer_to_counterparts(change.value))
                 pickler.dump(assignment)
-                sendable.append((change, assignment, pickler.is_per_task or type(change.value) is ContextVar))
+                sendable.append(
+                    (change, assignment, _Kind.CODE if type(change.value) is ContextVar else pickler.kind)
+                )
             except Exception as error:
                 _check_is_handle(change, error)
                 withheld.append(change)
@@ -171,8 +185,8 @@ class _Scope:
         }
         related_owners = {change.owner_path for change in withheld if len(change.owner_path) > 1}
         sent_names = {change.site.name for change, *_ in sendable if not _is_flag(change)}
-        selected: tuple[list[Any], list[Any]] = ([], [])
-        for change, assignment, is_per_task in sendable:
+        selected: dict[_Kind, list[Any]] = {kind: [] for kind in _Kind}
+        for change, assignment, kind in sendable:
             name = change.key[0] if type(change.key) is tuple else change.site.name
             if type(name) is not str and change.owner_path in related_owners:
                 name = change.site.name
@@ -186,7 +200,7 @@ class _Scope:
                 and sent_names.isdisjoint(find_related_names(change.site.packages, [change.site.name]))
             )
             if not (is_related or guards_resource):
-                selected[is_per_task].append(assignment)
+                selected[kind].append(assignment)
         return selected
 
     def _refer_to_counterparts(self, value: Any) -> Any:
@@ -211,8 +225,8 @@ def _is_edited(change: Change) -> bool:
 def _check_is_handle(change: Change, error: Exception) -> None:
     """Raise unless the package's own code can have created the value of change."""
     site = change.site
-    if (change.fresh_text or "").startswith(identify_value(type(change.value)) + "("):
-        return  # Two handles of one type cannot be compared.
+    if type(change.value) is MethodType and change.fresh_text == "builtins:method":
+        return  # Its object belongs to a platform package, and has a history of its own.
     names = [site.name, *(key[0] for key in [change.key] if type(key) is tuple and type(key[0]) is str)]
     is_argument = len(change.owner_path) == 1 and is_written_only_by_setters(site.packages, site.name)
     if is_argument or not any(
@@ -252,9 +266,11 @@ def pickle_assigned_globals(manifest: CodeManifest) -> Assignments:
             data_modules[module_name] = None
     module_names = (*filter(is_inspected_module, manifest.library_modules), *data_modules)
     if not module_names:
-        return Assignments(per_task=_pickle_assignments(patches))
+        return Assignments(per_task=(_pickle_assignments(patches), b""))
     scope = _scopes.pop(scope_key := (module_names, manifest.library_names), None)
     _scopes[scope_key] = scope = scope if scope and scope.is_current() else _Scope(*scope_key)
     if len(_scopes) > MAX_SCOPES:
         del _scopes[next(iter(_scopes))]
-    return scope.assignments._replace(per_task=_pickle_assignments(scope.per_task + patches))
+    code = _pickle_assignments(scope.code_assignments + patches)
+    per_task = (code, _pickle_assignments(scope.generator_assignments))
+    return scope.assignments._replace(per_task=per_task)

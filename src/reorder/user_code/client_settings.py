@@ -42,7 +42,7 @@ class ClientSettings(Struct, frozen=True, array_like=True, gc=False):
     options: dict[str, bytes] = {}
     """The pickled library_settings.Changes, by key of LIBRARIES."""
     lasting_assignments: bytes = b""
-    task_assignments: bytes = b""
+    task_assignments: tuple[bytes, bytes] = (b"", b"")
     """Both as in assigned_globals.Assignments."""
     import_variables: tuple[bytes, ...] = ()
     """The variables that the function's packages read when they are imported."""

@@ -56,7 +56,16 @@ _WRAPPED_ATTRIBUTES: dict[type, tuple[str, ...]] = {
 }
 IMMUTABLE_TYPES = (tuple, frozenset, MappingProxyType, *_WRAPPED_ATTRIBUTES.keys() - {CellType})
 _STANDARD_RECORD_MODULES = frozenset(["_thread", "argparse", "collections", "configparser", "types"])
-_HANDLE_MODULES = ("dask.", "distributed.", "llvmlite.", "matplotlib.", "numba.", "xarray.backends.")
+_HANDLE_MODULES = (
+    "_weakrefset:",
+    "weakref:",
+    "dask.",
+    "distributed.",
+    "llvmlite.",
+    "matplotlib.",
+    "numba.",
+    "xarray.backends.",
+)
 """The pickles of their objects hold random identifiers or the history of a process."""
 _DATA_PACKAGES = frozenset(["_contextvars", "array", "numpy", "pandas", "scipy", "xarray"])
 _INTERPRETER_ATTRIBUTES = frozenset(

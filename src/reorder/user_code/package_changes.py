@@ -1,6 +1,7 @@
 """In the client: finds how the globals of installed packages differ from those of a fresh import."""
 
 import sys
+from contextvars import ContextVar, copy_context
 from typing import Any, NamedTuple
 
 from reorder.user_code.fresh_import import Description, FreshState
@@ -48,6 +49,13 @@ class Change(NamedTuple):
         return self.fresh_text in (None, "None", "False")
 
 
+def _is_equivalent(text: str, fresh_text: str) -> bool:
+    """Two objects of one type cannot be compared if one of them has no pickle, and so no digest."""
+    if text == fresh_text:
+        return True
+    return "()" in (text[-2:], fresh_text[-2:]) and text.rpartition("(")[0] == fresh_text.rpartition("(")[0]
+
+
 class PackageComparison:
     def __init__(self, fresh: FreshState, reachable: ReachableState) -> None:
         self.changes: list[Change] = []
@@ -75,7 +83,7 @@ class PackageComparison:
         changes = []
         for identifier, key in identifiers.items():
             value, description = members[key], fresh.get(identifier)
-            if type(description) is str and identify_value(value) == description:
+            if type(description) is str and _is_equivalent(identify_value(value), description):
                 continue
             member_site = site.enter_member(owner, key)
             if not isinstance(description, int):
@@ -97,6 +105,8 @@ class PackageComparison:
         """Return whether an executor's own object can stand for value, once its members are assigned."""
         if index in self.counterparts:
             return self.counterparts[index][1] is value
+        if type(value) is ContextVar and value in copy_context():  # An import sets it for one task at most.
+            return False
         members, (text, descriptions) = read_members(value), self._fresh.objects[index]
         # Each executor's copy of a generator would draw the same numbers.
         if is_generator(value) or len(path) > MAX_DEPTH or identify_value(value, members is not None) != text:

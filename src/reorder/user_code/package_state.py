@@ -165,7 +165,7 @@ class PackageState:
         self._watch: ScopeWatch | None = None
         """Of the last task."""
         self._cached_functions = WeakSet[Any]()
-        self._assignments = b""
+        self._assignments = self._assigned_code = b""
         self._assignment_undos: list[_Write] = []
         self._task_assignment_undos: list[_Write] = []
         self._kept_changes: list[tuple[_Lifetime, _Write]] = []
@@ -182,14 +182,18 @@ class PackageState:
         """The same function with the same arguments would make the same changes again."""
         return self._has_irreversible_change and kernel != self._kernel
 
-    def begin_task(self, manifest: CodeManifest, kernel: bytes, data: bytes) -> None:
-        """data is Assignments.lasting."""
+    def begin_task(self, manifest: CodeManifest, kernel: bytes, data: bytes, code: bytes) -> None:
+        """data is Assignments.lasting, and code is the first of Assignments.per_task."""
         module_names = _list_watched_modules(manifest.library_modules, manifest.can_change_libraries)
         previous_watch, self._watch = self._watch, None
         if not (module_names or data):
             return
         is_other_function = kernel != self._kernel
-        if has_written := data != self._assignments or (self._has_changed_setting and is_other_function):
+        has_other_settings, self._assigned_code = (
+            (data, code) != (self._assignments, self._assigned_code),
+            code,
+        )
+        if has_written := has_other_settings or (self._has_changed_setting and is_other_function):
             self.reset_packages(data)
         elif is_other_function:
             is_same_code = manifest.code_digest == self._code_digest
@@ -215,14 +219,16 @@ class PackageState:
         self._assignments = data
         for function in self._cached_functions:
             function.cache_clear()
+        for dispatcher in [item for watch in self._watches.values() for item in watch.dispatchers]:
+            dispatcher._clear_cache()
         if self._watch is not None:
             self._watch.accept_changes()
             self._watch.take_called_functions()
 
-    def assign_for_task(self, data: bytes) -> None:
-        """data is Assignments.per_task. Call this in the task's context."""
+    def assign_for_task(self, pickles: tuple[bytes, bytes]) -> None:
+        """pickles is Assignments.per_task. Call this in the task's context."""
         self._is_task_running = True
-        for write in _load_writes(data):
+        for write in _load_writes(pickles[0]) + _load_writes(pickles[1]):
             if type(write.value) is not ContextValue:
                 self._task_assignment_undos.append(write.apply_write())
             elif (

@@ -4,6 +4,7 @@ Every method of a class that is reached counts, and so does a whole module in wh
 """
 
 import dis
+import gc
 import sys
 from collections import defaultdict
 from collections.abc import Iterable
@@ -104,7 +105,7 @@ class ReachableState:
             return
         self._followed_ids.add(id(value))
         if value_type is FunctionType:
-            self._follow_function(value)
+            self._follow_function(value, site)
         elif issubclass(value_type, ModuleType):
             if is_inspected_module(name := read_namespace(value).get("__name__")):
                 self._exposed_modules.add(str(name))
@@ -117,12 +118,17 @@ class ReachableState:
                 if type(member) is FunctionType:
                     self._follow_code(member, site)
 
-    def _follow_function(self, function: FunctionType) -> None:
+    def _follow_function(self, function: FunctionType, site: Site) -> None:
         namespace = function.__globals__
-        if not is_inspected_module(module_name := str(namespace.get("__name__"))):
+        if (module_name := str(namespace.get("__name__"))) != "__main__" and is_platform_module(module_name):
             return
         names, has_import = _read_code(function.__code__)
         self.names |= names
+        if not is_inspected_module(module_name):  # The program has stored a function of its own in a package.
+            for value in [*map(namespace.get, names), *gc.get_referents(*function.__closure__ or ())]:
+                self._follow_code(value, site)
+            self._exposed_modules.update(filter(is_inspected_module, names) if has_import else ())
+            return
         self._add_globals(module_name, names if names.isdisjoint(_GLOBAL_REFLECTION) else None)
         if not names.isdisjoint(_ATTRIBUTE_REFLECTION):
             for value in map(namespace.get, names):

@@ -4,7 +4,7 @@ import sys
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from contextvars import ContextVar
-from types import ModuleType
+from types import FunctionType, ModuleType
 from typing import Any
 
 import numpy as np
@@ -44,6 +44,8 @@ class ScopeWatch:
         self._changed_objects: dict[WatchedObject, None] = {}
         self.miss_counts: dict[Any, int] = {}
         """By function of functools.lru_cache."""
+        self.dispatchers: list[Any] = []
+        """The results of functools.singledispatch, which cache the implementation for each class."""
         self._module_count = len(sys.modules)
         self._object_count = 0
         self._add_values([])
@@ -108,3 +110,5 @@ class ScopeWatch:
                 self._detector.watch_object(value, members is not None, WatchedObject(value, members, site))
             if type(value) is CACHED_FUNCTION_TYPE and is_inspected_module(site.module_name):
                 self.miss_counts[value] = value.cache_info().misses
+            elif type(value) is FunctionType and "_clear_cache" in vars(value):
+                self.dispatchers.append(value)

@@ -13,7 +13,7 @@ from reorder.driver.launch import Launch, OutputSpec
 from reorder.primitives.exceptions import load_in_client
 from reorder.primitives.expressions import Literal
 from reorder.primitives.items import apply_to_item, decode_result, encode_item
-from reorder.primitives.payload import pack_importable, pack_object
+from reorder.primitives.payload import add_libraries, pack_importable, pack_object
 from reorder.primitives.stage import AxisMap, Operand
 from reorder.protocol.grid import encode_chunks
 from reorder.protocol.version import encode_dtype
@@ -33,8 +33,9 @@ def map(
     if not callable(function):
         raise TypeError(f"the first argument of map must be callable, not {type(function).__name__}")
     session = get_session()
-    pickled_items = [pack_object(item).data for item in items]
-    kernel = pack_object(partial(apply_to_item, function))
+    payloads = [pack_object(item) for item in items]
+    pickled_items = [item.data for item in payloads]
+    kernel = add_libraries(pack_object(partial(apply_to_item, function)), payloads)
     if not pickled_items:
         return []
     release = session.queue.output_release
