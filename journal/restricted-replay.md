@@ -114,7 +114,7 @@ to a factor of 1.7 between rounds, so differences of 15% mean nothing.
 
 | Step of the loop | 4x more often | Default | 4x rarer | Never |
 | --- | --- | --- | --- | --- |
-| One tile, 1,500 steps | 13.7, 14.5; 49 cuts | 11.2, 11.3; 11 | 8.8, 17.4; 2 | 9.4, 23.7; 1 (two rounds) |
+| One tile, 1,500 steps | 13.7, 14.5; 49 cuts | 11.2, 11.3; 11 | 8.8, 17.4; 2 | 9.1, 24.3; 1 |
 | Stencil, 200 steps | 8.8, 8.7; 25 | 6.6, 8.5; 6 | 9.2, 10.1; 1 | 6.7, 19.1; 1 |
 | Shuffle, 200 steps | 14.8, 16.1; 52 | 13.9, 14.4; 13 | 14.3, 19.1; 4 | 14.2, 35.8; 2 |
 
