@@ -61,18 +61,61 @@ because its depth would reach the recursion limit.
 - `x[i] += 1` stored each patch until the cluster was full, at 331 rows. A view now drops the patches that it does not reach, and
   a patch with few terms is not stored. Successive 300 lines take 0.11, 0.11 and 0.11 CPU-s.
 
-A kernel's operands stay trees, so a program that uses the previous line both directly and under `rolling` still doubles per line.
+Kernels became steps later: see [shared-subexpressions.md](shared-subexpressions.md).
 
-## Not solved
+## Run lengths
 
-xclim's run lengths use one cumulative sum twice and reduce the result three times, line by line. Its dry spells read the
-archive 14 to 21 times. Equal kernels within a piece now run once, which cuts the CPU time of one piece of a run length from
-0.23 to 0.16 s, but not the reads. Forwarding one piece to consecutive reductions would.
+xclim's dry spells reverse time, take a cumulative sum, fill it forward, reverse again, and reduce twice. With one step per
+chunk they read the archive 14 to 21 times on the small archive, and one year's maximum took 16.6 reads and 60 s on M5's. I had
+blamed the repeated reductions. The cause was the direction: the reduction ran forward, so each piece restarted both scans from
+their segments, and the memo kept the carries that were least useful for the next piece.
+
+| Change | Gain by itself |
+| --- | --- |
+| A reduction takes its pieces in the direction of its scans | The maxima of all years take 2.2 reads and 16 s |
+| Against that direction, as in `ffill().bfill()`, a task keeps a carry wherever the distance has halved | 6.2 sweeps for 120 pieces, where restarts take about 60 |
+| `np.where` in a formula blends bit patterns | 3.9 against 8.5 ns per `float32` on a random mask, page faults included. Equal on a uniform mask |
+
+The direction was first chosen in the task. A buffer replaces a scan there, so the order of a sum depended on the free
+capacity. It is now part of the plan.
+
+## Kernels that missed 2x Dask
+
+| Line | Cause | Change |
+| --- | --- | --- |
+| `digitize` | A binary search mispredicts: 19 ns per element | Up to 32 increasing edges are compared with each element: 1.5 ns for six |
+| Cubic `interp` | SciPy's function can fail, so it ran at its line and again for the consumer. 36% was its banded solver | One tridiagonal solve for a strip of series, as a kernel that cannot fail. 65 to 72 s became 25 to 28 s |
+
+Linear `interpolate_na` still runs xarray's function twice, and has the smallest margin.
+
+## The order of sums
+
+Values should not depend on the policy. Sums do, in two ways. Measured on 1461 x 180 x 240 `float32`, with four executors:
+
+| Choice | Means that differ | Largest difference |
+| --- | --- | --- |
+| The operand is stored or lazy (a rolling mean, then its mean over time) | 53% with steps, 64% with long chunks | 19 and 4 units in the last place |
+| The result is stored or lazy (5-day means) | 1.6% and 0% | 2 |
+
+The first is the difference between a file and its `persist()`. Both are within 14 units of the exact mean, and NumPy is 136
+away. The options, in ns per element of a block in the cache, along its leading and its last axis:
+
+| Option | `float32` | `float64` | Why not |
+| --- | --- | --- | --- |
+| Today: NumPy's order within a piece | 0.09, 0.33 | 0.34, 0.27 | |
+| A wider accumulator | 0.41, 0.51 | 7.4, 4.7 | Differences become rare (0 of 20,000), but not impossible. No vector type is wider than `float64` |
+| One binary tree over the global index | 0.43, 0.90 | 0.83, 0.98 | A block that is not aligned has up to 2 log n states, and one state is already 1% of a 30 TB archive |
+| Exact bins (pre-rounding) | 2.6, 13 | 15, 15 | Independent of any order, at 30 to 55 times the cost |
+| The file's plan for stored operands too | | | A task would fetch its lanes from other nodes, so a stored sum would become a shuffle |
+
+Each makes a program that fits slower, so the difference stays, and is documented. Removing only the second, smaller one would
+not let the documents promise more.
 
 ## One planner, one elementwise node
 
 Reductions, reductions by labels, contractions and histograms share `partial_results.py`. Groups along one axis keep their own
-merge: their states are ragged, with one row per group and block, which a regular tree cannot index.
+merge: their states are ragged, with one row per group and block, which a regular tree cannot index. Adapting them would
+remove no code either: their merge is one call of the stage that medians of groups need anyway.
 
 `Map` and `Formula` became `Elementwise`. A single function for the running launch keeps its direct call, because the strips
 and the condition log of a formula are overhead for a small task.
