@@ -18,6 +18,13 @@ overwrote its file and committed, and then the node resumed and finished the old
 
 The pipe's `F_SETSIG` is SIGKILL, which acts on stopped processes. The guard exists only while tasks with effects run.
 
+## Processes that a task starts
+
+The signal goes to a process group, which each unconfined executor leads, so it reaches a task's descendants however they were started.
+Wrapping `subprocess` and `os.fork` would have missed `os.system` and compiled code, and a cgroup needs a delegation that batch
+systems rarely give. The supervisor signals those groups with their node's, and kills one whose node has died, because the pipe
+ends with the node. A process that calls `setsid` escapes.
+
 ## The lease
 
 It counts from the time at which the node *sent* its heartbeat. Counted from the answer's arrival, a resumed node would

@@ -58,6 +58,7 @@ Compiled code leaves no trace of a failed `open`. Marking every function with a 
 
 ## A successful task's changes to a package
 
+This, and the test for settings above, came before [package state](package-state.md).
 Replacing the executor after every launch repeats imports that take up to 10 s. Restoring globals would reset a flag and keep
 the object that it guards. So the numbers and strings of the named modules are compared when another function arrives, and a
 difference replaces the executor. Comparing after every task would import a package with a call counter once per task.

@@ -16,7 +16,8 @@ failures says nothing about typical programs.
 
 Two remain, both in installed packages: a generator that is created on the first call, and a computed array above 4 KiB that
 the client reassigns. The executor cannot import a package afresh to test the first. A digest would detect the second, but would
-also reject tables that differ in the last bit between hosts.
+also reject tables that differ in the last bit between hosts. [Package state](package-state.md) later closed both, and replaced the
+method of the next paragraph.
 
 **Settings of packages.** The client cannot tell what its program has assigned. A baseline from the source covers only literals,
 and a snapshot on import needs a hook that precedes the import. So the client sends all public plain data of a small package,

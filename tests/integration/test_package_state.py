@@ -4,7 +4,6 @@ import importlib
 import pickle
 import sys
 import textwrap
-import threading
 import types
 
 import numpy as np
@@ -43,7 +42,7 @@ STATE_SOURCE = """
     def get_default():
         global _default
         if _default is None:
-            _default = Options()
+            _default = Model()
         return _default
     def make_accessors():
         level = 0
@@ -187,7 +186,7 @@ def test_a_variable_that_an_import_reads_has_the_value_of_the_clients_import(ins
 def test_a_change_that_cannot_be_sent_raises_until_it_is_undone(install_module, setter):
     source = f"SOURCE = None\ndef add(tile): return tile + (SOURCE is not None)\n{setter}"
     module = install_module("unsendable", source)
-    module.SOURCE = types.SimpleNamespace(event=threading.Event())
+    module.SOURCE = types.SimpleNamespace(rows=(row for row in [1]))
     for _ in range(2):
         with pytest.raises(pickle.PicklingError, match=r"has changed unsendable\.SOURCE"):
             get_values(module.add)

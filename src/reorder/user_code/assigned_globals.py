@@ -20,7 +20,7 @@ import numpy as np
 import psutil
 
 from reorder.user_code.classification import CodeManifest
-from reorder.user_code.code_pickling import pickle_with_modules
+from reorder.user_code.code_pickling import LOCK_CONSTRUCTORS, pickle_with_modules
 from reorder.user_code.fresh_import import find_fresh_state
 from reorder.user_code.object_graph import (
     SCALAR_TYPES,
@@ -99,6 +99,8 @@ class _TrialPickler(cloudpickle.Pickler):  # type: ignore[misc]
     def reducer_override(self, value: Any) -> Any:
         if type(value) is object or issubclass(type(value), io.IOBase):
             raise pickle.PicklingError(f"a copy of {value!r} would not be equivalent")
+        if type(value) in LOCK_CONSTRUCTORS:
+            return tuple, ()
         if is_generator(value) or _is_user_code(value):
             is_code_kind = self.kind is _Kind.CODE or not is_generator(value)
             self.kind = _Kind.CODE if is_code_kind else _Kind.GENERATOR
@@ -240,7 +242,7 @@ def _check_is_handle(change: Change, error: Exception) -> None:
 
 
 def _pickle_assignments(assignments: list[tuple[Any, ...]]) -> bytes:
-    return pickle_with_modules(assignments)[0] if assignments else b""
+    return pickle_with_modules(assignments, renews_locks=True)[0] if assignments else b""
 
 
 _scopes: dict[object, _Scope] = {}

@@ -50,7 +50,7 @@ _REFLECTION_NAMES = frozenset(["getattr", "hasattr", "attrgetter", "methodcaller
 _GLOBAL_REFLECTION_NAMES = frozenset(
     ["globals", "eval", "exec", "modules", "import_module", "__import__", "__subclasses__"]
 )
-_LOCK_CONSTRUCTORS = {type(threading.Lock()): threading.Lock, type(threading.RLock()): threading.RLock}
+LOCK_CONSTRUCTORS = {type(threading.Lock()): threading.Lock, type(threading.RLock()): threading.RLock}
 _CACHED_FUNCTION_TYPE = type(lru_cache(print))
 _MODULE_ATTRIBUTES = ("__name__", "__package__", "__file__")
 _REGISTERING_DECORATOR = re.compile(r"^@[\w.]*register", re.MULTILINE)
@@ -104,11 +104,12 @@ class _PendingAttributes:
 
 
 class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
-    def __init__(self, captures_modules: bool, is_nested: bool = False) -> None:
+    def __init__(self, captures_modules: bool, is_nested: bool = False, renews_locks: bool = False) -> None:
         self._buffer = io.BytesIO()
         super().__init__(self._buffer)
         self._captures_modules = captures_modules
         self._is_nested = is_nested
+        self._renews_locks = renews_locks
         self.user_module_names: dict[str, None] = {}
         self._exposed_modules: dict[ModuleType, None] = {}
         """Modules whose attributes the code can access, as opposed to only using them as globals."""
@@ -158,8 +159,10 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         if value_type is _CACHED_FUNCTION_TYPE and self._is_cache_captured(value):
             self._classifier.record_cached_function(value.__wrapped__)
             return code_loading.create_cached_function, (value.__wrapped__, value.cache_parameters())
-        if value_type in _LOCK_CONSTRUCTORS and self.user_module_names and self._captures_modules:
-            return _LOCK_CONSTRUCTORS[value_type], ()
+        if value_type in LOCK_CONSTRUCTORS and (
+            self._renews_locks or (self.user_module_names and self._captures_modules)
+        ):
+            return LOCK_CONSTRUCTORS[value_type], ()
         if value_type is TypeVar and is_user_module(value.__module__) and self._captures_modules:
             return _make_typevar, _decompose_typevar(value)
         if value_type is np.ufunc and (owner := _find_numba_owner(value)) is not None:
@@ -339,8 +342,9 @@ def _pickle_with_sources(value: object) -> tuple[bytes, CodeManifest]:
         raise
 
 
-def pickle_with_modules(value: object) -> tuple[bytes, CodeManifest]:
-    pickler = _CodePickler(captures_modules=True)
+def pickle_with_modules(value: object, renews_locks: bool = False) -> tuple[bytes, CodeManifest]:
+    """With renews_locks, a lock is unpickled as a new one, as that of a user's module always is."""
+    pickler = _CodePickler(captures_modules=True, renews_locks=renews_locks)
     try:
         data, manifest = pickler.pickle_value(value)
         if len(data) <= MAX_MODULE_STATE_BYTES or not pickler.user_module_names:
