@@ -294,7 +294,8 @@ def test_irreproducible_functions_are_detected(executor, function):
 
 def test_imports_output_and_seeded_numbers_are_reproducible(executor):
     first, second = (executor.run_task(import_and_print) for _ in range(2))
-    assert first.summary == second.summary and first.summary.properties == TaskProperties.NONE
+    assert first.summary.digest == second.summary.digest
+    assert first.summary.properties == second.summary.properties == TaskProperties.NONE
     assert first.outputs == second.outputs
 
 

@@ -101,6 +101,8 @@ class TaskSummary(Struct, frozen=True, array_like=True, gc=False):
     digest: int = 0
     """The sum modulo DIGEST_MODULUS of the hashes of the output blocks. It does not depend on version ids."""
     properties: TaskProperties = TaskProperties.NONE
+    executor_seconds: float = 0.0
+    """Unlike the time that its node measures, this excludes the waits of both processes for a core."""
 
 
 class LaunchSummary(Struct, frozen=True, array_like=True, gc=False):
@@ -116,6 +118,8 @@ class LaunchSummary(Struct, frozen=True, array_like=True, gc=False):
     reused_tile_count: int = 0
     member_tile_counts: dict[int, int] | None = None
     """The tiles of slow and of reused tasks, by the index of their primary."""
+    executor_seconds: float = 0.0
+    """The sum of TaskSummary.executor_seconds, with the node's time for a task that has none."""
 
     def combine(self, other: "LaunchSummary") -> "LaunchSummary":
         counts = self.member_tile_counts or other.member_tile_counts
@@ -132,6 +136,7 @@ class LaunchSummary(Struct, frozen=True, array_like=True, gc=False):
             max(self.slowest_block, other.slowest_block),
             self.reused_tile_count + other.reused_tile_count,
             counts,
+            self.executor_seconds + other.executor_seconds,
         )
 
 

@@ -191,6 +191,7 @@ class RetireTree:
                 (seconds, key[1], key[2]),
                 reused_tile_count,
                 {self._index: tile_count} if reused_tile_count or seconds >= MIN_ATTRIBUTED_SECONDS else None,
+                summary.executor_seconds or seconds,
             ),
         )
 

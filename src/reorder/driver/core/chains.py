@@ -184,6 +184,7 @@ class Chain:
             total.block_count,
             total.total_seconds / self.length,
             (total.slowest_block[0] / self.length, *total.slowest_block[1:]),
+            executor_seconds=total.executor_seconds / self.length,
         )
         entry.retired_digest, self._deadline = UNKNOWN_DIGEST, None
         if is_last:

@@ -21,7 +21,7 @@ MAX_CHAIN_LAUNCHES = 32
 MAX_CHAIN_SECONDS = 0.3
 MIN_CHAIN_LIMIT = 4
 """A chain may take MAX_CHAIN_SECONDS, or have this many launches that each take less. A failure wastes it."""
-FAST_SECONDS_PER_BLOCK = 0.003
+FAST_SECONDS_PER_BLOCK = 0.005
 FAST_SECONDS_PER_TILE = 1e-5
 FAST_SECONDS_PER_BYTE = 4e-9
 """A function is fast if its tasks take less than the sum of these three terms."""
@@ -86,7 +86,7 @@ class FusionPolicy:
             return
         summary, history.backoff_count = entry.summary, max(0, history.backoff_count - 1)
         is_plain = not (entry.outputs or summary.properties or summary.reused_tile_count)
-        if not is_plain or summary.total_seconds > _compute_fast_seconds(entry):
+        if not is_plain or summary.executor_seconds > _compute_fast_seconds(entry):
             history.launch_seconds = float("inf")
         else:
             history.launch_seconds = max(summary.slowest_block[0], summary.total_seconds / executor_count)
