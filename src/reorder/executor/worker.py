@@ -33,6 +33,7 @@ from reorder.executor.messages import (
     TaskStatus,
 )
 from reorder.executor.recomputation import run_recorded_call
+from reorder.executor.result_frames import send_result_frame
 from reorder.executor.user_tasks import UserTaskMonitor
 from reorder.linux import request_kill_on_parent_exit
 from reorder.primitives.decoded_cache import decoded_cache, get_cache_capacity
@@ -287,7 +288,7 @@ def run_executor(config: ExecutorConfig) -> None:
     faulthandler.register(STACK_SIGNAL, config.output_files.stack, all_threads=False)
     mapper = LocationMapper(config.arenas)
     runner = TaskRunner(mapper, capture, progress, UserTaskMonitor(capture, is_confined))
-    decode_request, encode_result = msgpack.Decoder(TaskRequest).decode, msgpack.Encoder().encode
+    decode_request = msgpack.Decoder(TaskRequest).decode
     if is_confined:
         confine_executor()
     open_file_cache.is_enabled = True
@@ -298,6 +299,5 @@ def run_executor(config: ExecutorConfig) -> None:
             heap.release_free_memory()
         else:
             start = time.perf_counter()
-            result = encode_result(runner.run_task(decode_request(frame)))
-            connection.sendall(FRAME_HEADER.pack(len(result)) + result)
+            send_result_frame(connection, runner.run_task(decode_request(frame)))
             heap.release_excess(time.perf_counter() - start)

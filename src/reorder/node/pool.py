@@ -27,6 +27,7 @@ from reorder.executor.messages import (
     TaskStatus,
 )
 from reorder.executor.output_files import OutputFiles, read_file_end, remove_runtime_frames
+from reorder.executor.result_frames import ResultFrameReader
 from reorder.executor.worker import run_executor
 from reorder.linux import create_memory_file
 from reorder.node.effect_fence import EffectFence
@@ -46,7 +47,6 @@ MAX_STACK_POLLS = 50
 _RESEND_STATUSES = (TaskStatus.STALE_EXECUTOR, TaskStatus.NETWORK_REQUIRED)
 
 _encode_request = msgpack.Encoder().encode
-_decode_result = msgpack.Decoder(TaskResult).decode
 _logger = logging.getLogger(__name__)
 
 
@@ -73,7 +73,7 @@ class _Executor:
         self.request: TaskRequest | None = None
         self.held_frame: bytes | None = None
         """The encoded request, while a task with side effects waits for the node's lease."""
-        self.received = bytearray()
+        self.results = ResultFrameReader(connection)
         self.unsent = memoryview(b"")
         self.stopped_count = 0
         self.is_killed = False
@@ -297,31 +297,22 @@ class ExecutorPool:
 
     def _receive_result(self, executor: _Executor) -> None:
         try:
-            data = executor.connection.recv(1 << 20 if executor.received else 1 << 16)
+            if (result := executor.results.receive_result()) is None:
+                return
         except ConnectionError:
-            data = b""
-        if not data:
             self._kill_executor(executor)
             return
-        received = executor.received
-        received += data
-        if (
-            len(received) >= FRAME_HEADER.size
-            and len(received) == FRAME_HEADER.size + FRAME_HEADER.unpack_from(received)[0]
-        ):
-            result = _decode_result(memoryview(received)[FRAME_HEADER.size :])
-            received.clear()
-            request, executor.request = executor.request, None
-            executor.is_outdated |= self._fence.release_process(executor.pid)
-            if request is not None and result.status in _RESEND_STATUSES:
-                executor.is_outdated |= result.status == TaskStatus.STALE_EXECUTOR
-                needs_network = result.status == TaskStatus.NETWORK_REQUIRED
-                successor = self._get_executor(executor.slot, executor.side_effects or needs_network)
-                successor.progress[:] = executor.progress
-                self._send_task(successor, request)
-            else:
-                del self._busy[executor.slot]
-                self._on_result(executor.slot, result)
+        request, executor.request = executor.request, None
+        executor.is_outdated |= self._fence.release_process(executor.pid)
+        if request is not None and result.status in _RESEND_STATUSES:
+            executor.is_outdated |= result.status == TaskStatus.STALE_EXECUTOR
+            needs_network = result.status == TaskStatus.NETWORK_REQUIRED
+            successor = self._get_executor(executor.slot, executor.side_effects or needs_network)
+            successor.progress[:] = executor.progress
+            self._send_task(successor, request)
+        else:
+            del self._busy[executor.slot]
+            self._on_result(executor.slot, result)
 
     def _reap_executors(self) -> None:
         for executor in list(self._unreaped):

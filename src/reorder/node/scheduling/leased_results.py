@@ -22,7 +22,7 @@ class OutputReporter:
 
     def report_output(self, task: Task, channel: str, data: Any) -> None:
         context = task.launch.context
-        if channel == RESULT_CHANNEL and isinstance(data, bytes) and needs_lease(len(data), False):
+        if channel == RESULT_CHANNEL and not isinstance(data, str) and needs_lease(len(data), False):
             with suppress(StorageFullError):  # A full node can still report the result.
                 buffer = context.store.allocate(len(data))
                 self._backlog.open_task(task)

@@ -62,7 +62,8 @@ class BlockResult:
     def get_sent_results(self, units: range | None = None) -> frozenset[Any]:
         """Return what the tasks that began in units, or all tasks, sent on RESULT_CHANNEL."""
         runs = [items for run, items in self.outputs.items() if units is None or run.start in units]
-        return frozenset(data for items in runs for channel, data in items if channel == RESULT_CHANNEL)
+        results = [data for items in runs for channel, data in items if channel == RESULT_CHANNEL]
+        return frozenset(bytes(data) if isinstance(data, memoryview) else data for data in results)
 
     def count_output_bytes(self) -> int:
         return sum(len(data) for items in self.outputs.values() for _, data in items)
