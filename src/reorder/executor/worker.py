@@ -14,6 +14,7 @@ from weakref import ref
 
 import numpy as np
 from msgspec import msgpack
+from msgspec.structs import replace
 from numpy.typing import NDArray
 from threadpoolctl import threadpool_limits
 
@@ -269,6 +270,11 @@ def _refuse_breakpoint(*arguments: object, **keywords: object) -> NoReturn:
     )
 
 
+def _record_seconds(result: TaskResult, start: float) -> TaskResult:
+    result.summary = replace(result.summary, executor_seconds=time.perf_counter() - start)
+    return result
+
+
 def run_executor(config: ExecutorConfig) -> None:
     """Serve tasks until the node closes the connection. Call this in a new child process of the node."""
     request_kill_on_parent_exit()
@@ -299,5 +305,5 @@ def run_executor(config: ExecutorConfig) -> None:
             heap.release_free_memory()
         else:
             start = time.perf_counter()
-            send_result_frame(connection, runner.run_task(decode_request(frame)))
+            send_result_frame(connection, _record_seconds(runner.run_task(decode_request(frame)), start))
             heap.release_excess(time.perf_counter() - start)
