@@ -18,9 +18,10 @@ one step per chunk, on two executors of a host with a load of 15 to 40.
 | Assignment at 3,000 points, or at each cell's `argmax`; `table[x]` | Indices checked at the line, and a lazy kernel | 1, 2, 2 | 0.4, 0.9, 0.9 |
 | `svd`, `convolve`, `arange` | Lazy kernels | 1 | 1.8, 0.7, 0.6 |
 | A weighted quantile | xarray's broadcast weights are uploaded once | 1 | 2.1 |
+| Means of 21,600 regions | Groups along the stacked dimension | 1 | 1.2 |
 
-Three are still refused: groups with labels of two dimensions and a result that does not fit, `xr.merge` with
-`compat="no_conflicts"`, which loads one variable into the client, and `rolling_exp`, whose Numba function is judged to have effects.
+Two are still refused: `xr.merge` with `compat="no_conflicts"`, which loads one variable into the client, and `rolling_exp`,
+whose Numba function is judged to have effects.
 
 ## When to give up storing
 

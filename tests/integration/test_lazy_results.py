@@ -119,6 +119,9 @@ ENDINGS = {
     "daily_median": lambda field: field.resample(time="36h").median(),
     "group_std": lambda field: field.groupby(field.time.copy(data=np.arange(240) % 100).rename("n")).std(),
     "group_quantile": lambda field: field.groupby("time.day").quantile(0.8),
+    "region_mean": lambda field: field.groupby(
+        xr.DataArray(np.arange(80).reshape(8, 10) // 2, dims=("y", "x"), name="r")
+    ).mean(),
     "anomaly": lambda field: field.groupby("time.month") - field.groupby("time.month").max(),
     "coarsen": lambda field: field.coarsen(y=2).mean(),
     "rolling_std": lambda field: field.rolling(time=9, min_periods=3).std(),

@@ -20,6 +20,7 @@ from xarray.namedarray.utils import module_available
 
 from reorder.array.core.array import Array
 from reorder.array.core.creation import asarray
+from reorder.array.core.materialization import MaterializationPolicy
 from reorder.array.manipulation.shapes import moveaxis
 from reorder.array.reductions.grouped import reduce_groups
 from reorder.array.reductions.labelled import LABELLED_FUNCTIONS, reduce_by_codes
@@ -309,6 +310,11 @@ def _reduce_by_codes(grouped: Any, name: str, dim: Any, options: Mapping[str, An
         grouped = _drop_absent_groups(grouped)
         if isinstance(data, xr.DataArray) and grouped._group_dim in grouped.encoded.unique_coord.dims:
             return None  # The groupers are dimensions, along which xarray may keep other coordinates.
+        if set(labels.dims) == set(dimensions) and not all(
+            _can_store_groups(item, labels.size, grouped.encoded.unique_coord.size)
+            for item in variables.values()
+        ):
+            return None  # The groups of the stacked dimension can stay an expression.
         codes = _encode_groups([indices for indices in grouped.encoded.group_indices if indices], labels.size)
         if codes is None:
             return None
@@ -340,6 +346,13 @@ def _reduce_by_codes(grouped: Any, name: str, dim: Any, options: Mapping[str, An
         return _label_groups(grouped, grouped._restore_dim_order(result.transpose(..., *group_sizes)))
     return _label_groups(
         grouped, xr.Dataset(results, coordinates, data.attrs if _keeps_attributes(options) else None)
+    )
+
+
+def _can_store_groups(variable: Any, label_count: int, group_count: int) -> bool:
+    nbytes = variable.nbytes * group_count // label_count
+    return not is_distributed(variable) or MaterializationPolicy(variable.data.session).should_store_result(
+        nbytes
     )
 
 
