@@ -61,6 +61,18 @@ def test_retry_of_map_reuses_the_items_around_a_repaired_one_of_another_length(c
     assert statistics["tasks_reused"] >= 12 and statistics["stale_reissues"] == 0
 
 
+def test_retry_of_map_reuses_large_results(client):
+    def make_text(item):
+        return repeat_slowly(item) * 50_000
+
+    items = [str(index) for index in range(24)]
+    with pytest.raises(ValueError, match="missing"):
+        ro.map(make_text, [*items[:-1], None])
+    assert ro.map(make_text, items) == [item * 100_000 for item in items]
+    statistics = client.get_stats()
+    assert statistics["tasks_reused"] >= 12 and statistics["stale_reissues"] == 0
+
+
 def negate_slowly(tile):
     time.sleep(0.12)
     if np.any(tile < 0):
