@@ -6,8 +6,11 @@ cluster shares one StorageRegistry, which also checks that all copies of a key a
 
 from functools import cache
 from itertools import count
+from math import prod
 
+from reorder.protocol.grid import get_region_shape
 from reorder.protocol.messages import Location
+from reorder.protocol.version import decode_dtype
 from reorder.storage.interface import (
     CACHE_VERSION_ID,
     ArenaUnavailableError,
@@ -42,14 +45,16 @@ class StorageRegistry:
             raise Violation(f"node {owner[0]} stored other bytes under key={key} than an earlier copy has")
         self.owners.setdefault(key, set()).add(owner)
 
-    def check_input(self, key, source):
+    def check_input(self, part):
         """A result may stand only if the memory that the task read still held its input."""
+        key, source = part.key, part.source
         expected = self.contents.get(key, b"")
-        is_whole_block = isinstance(source, Location) and source.nbytes == len(expected)
+        nbytes = prod(get_region_shape(part.region)) * decode_dtype(part.dtype_code).itemsize
         if (
-            is_whole_block
+            isinstance(source, Location)
+            and nbytes == len(expected)
             and not source.is_segment
-            and self.stores[source.token].slots[source.offset] != expected
+            and self.stores[source.token].slots[source.offset][part.offset :][:nbytes] != expected
         ):
             raise Violation(f"a task read recycled memory instead of key={key}")
 

@@ -203,7 +203,7 @@ class SimulatedNode(_Shell):
         result.summary = replace(result.summary, properties=result.summary.properties | state.properties)
         if result.status in (TaskStatus.SUCCESS, TaskStatus.STOPPED, TaskStatus.EXCEPTION):
             for part in request.inputs:
-                self._cluster.storage.check_input(part.key, part.source)
+                self._cluster.storage.check_input(part)
         self._cluster.on_task(state)
         if state.stall_tile is not None:
             execution.tile = ravel_index(state.stall_tile, get_chunk_counts(self._runner.stage.loop.tiles))
