@@ -85,8 +85,7 @@ capacity. It is now part of the plan.
 | --- | --- | --- |
 | `digitize` | A binary search mispredicts: 19 ns per element | Up to 32 increasing edges are compared with each element: 1.5 ns for six |
 | Cubic `interp` | SciPy's function can fail, so it ran at its line and again for the consumer. 36% was its banded solver | One tridiagonal solve for a strip of series, as a kernel that cannot fail. 65 to 72 s became 25 to 28 s |
-
-Linear `interpolate_na` still runs xarray's function twice, and has the smallest margin.
+| Linear `interpolate_na` | The same two runs, of a Python loop over the series: 39 to 41 s, 2.05x Dask at worst | One kernel that touches only the gaps |
 
 ## The order of sums
 

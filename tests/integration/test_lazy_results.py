@@ -130,6 +130,7 @@ ENDINGS = {
         time=field.time[:-1] + np.timedelta64(5, "h"), method="cubic"
     ),
     "nearest": lambda field: field.interp(y=np.arange(-1, 9, 0.25), method="nearest"),
+    "gaps": lambda field: field.interpolate_na("time"),
     "reindex": lambda field: field.reindex(y=np.arange(-1.0, 12)),
 }
 
@@ -343,3 +344,17 @@ def test_function_of_windows_and_lanes_is_read_in_lanes(open_field):
     field = open_field("steps")
     result = field.rolling(time=2).sum().data + np.sort(field.data, 0)[::-1]
     assert get_read_grid(result.get_expression())[0] == ((SHAPE[0], 1),)
+
+
+@pytest.mark.parametrize("options", [{}, {"use_coordinate": False}, {"fill_value": 7.0}])
+@pytest.mark.parametrize(("dimension", "dtype"), [("time", "f4"), ("x", "f8")])
+@pytest.mark.usefixtures("client")
+def test_interpolated_gaps_equal_xarray(dimension, dtype, options):
+    rng = np.random.default_rng(1)
+    choices = [np.nan, np.nan, np.nan, np.inf, -np.inf, 0.3, 1, 7]
+    field = make_field().copy(data=rng.choice(choices, SHAPE).astype(dtype)).assign_attrs(units="K")
+    field = field.assign_coords(x=rng.uniform(0.1, 1, SHAPE[2]).cumsum())
+    field[:, 0], field[5, 0, 3] = np.nan, 1
+    actual, expected = (item.interpolate_na(dimension, **options) for item in (field.chunk(time=50), field))
+    xr.testing.assert_allclose(actual.compute(), expected, rtol=1e-14 if dtype == "f8" else 2e-7, atol=1e-14)
+    assert (actual.name, actual.attrs, actual.dtype) == (expected.name, expected.attrs, expected.dtype)

@@ -51,9 +51,7 @@ def count_terms(array):
 
 
 @pytest.mark.parametrize("layout", ["steps", *mark_long(["boxes", "series"])])
-@pytest.mark.parametrize(
-    "name", ["high_pass", "cumsum", *mark_long(sorted(set(LOOP_BODIES) - {"high_pass", "cumsum"}))]
-)
+@pytest.mark.parametrize("name", ["high_pass", *mark_long(sorted(set(LOOP_BODIES) - {"high_pass"}))])
 def test_loop_equals_its_stored_result(open_field, name, layout):  # noqa: F811
     expected = open_field(layout, CAPACITIES[0]).fillna(1)
     for _ in range(45):

@@ -60,6 +60,13 @@ def interpolate(draw):
     return draw.distribute(data).interp(targets, **options)
 
 
+@register_property("missing.apply_ufunc", seed_count=20)
+def interpolate_gaps(draw):
+    data = draw.draw_object(["f8", "f4", "i4"])
+    options = draw.draw_options(use_coordinate=[False], keep_attrs=[False], fill_value=[0.0])
+    return draw.distribute(data).interpolate_na("time", **options)
+
+
 @register_property("missing.push")
 def fill_gaps(draw):
     """xarray needs bottleneck or numbagg to fill NumPy data, so the reference is pandas."""

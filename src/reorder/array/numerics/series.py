@@ -91,6 +91,41 @@ def _fill_rows(axis: int, values: NDArray[Any]) -> None:
             np.copyto(row, previous, where=np.isnan(row))
 
 
+def fill_gaps(array: Array, known: NDArray[Any]) -> Array:
+    """Interpolate each run of NaN along the last axis linearly, at the increasing coordinates known."""
+    check_task_size(array.session, "interpolate_na", array.shape[-1] * array.itemsize)
+    kernel, labels = pack_kernel(_fill_block_gaps, np.asarray(known, float)), range(array.ndim)
+    return apply_blockwise(
+        "interpolate_na",
+        kernel,
+        [(array, labels)],
+        [(labels, array.dtype)],
+        fallible=False,
+        whole=labels[-1:],
+        takes_context=True,
+    )[0]
+
+
+@np.errstate(all="ignore")
+def _fill_block_gaps(known: NDArray[Any], context: TaskContext, block: NDArray[Any]) -> None:
+    """The arithmetic is that of np.interp. A run at either end of a series stays NaN."""
+    for key in iterate_series(block.shape, [block.ndim - 1], CALL_STRIP_ELEMENTS):
+        values = np.array(block[key], order="C").reshape(-1)
+        gaps = np.flatnonzero(np.isnan(values))
+        positions = gaps % len(known)
+        is_first = (np.diff(gaps, prepend=-2) > 1) | (positions == 0)
+        runs = is_first.cumsum() - 1
+        before, after = positions[is_first][runs] - 1, positions[np.roll(is_first, -1)][runs] + 1
+        is_inside = (before >= 0) & (after < len(known))
+        gaps, positions, before, after = (item[is_inside] for item in (gaps, positions, before, after))
+        low, high = (values[gaps - positions + index].astype(float) for index in (before, after))
+        slopes = (high - low) / (known[after] - known[before])
+        filled = slopes * (known[positions] - known[before]) + low
+        from_above = np.where(low == high, low, slopes * (known[positions] - known[after]) + high)
+        values[gaps] = np.where(np.isnan(filled), from_above, filled)  # A neighbor may be infinite.
+        context.outputs[0][key] = values.reshape(block[key].shape)
+
+
 def select_nearest(array: Array, axis: int, known: NDArray[Any], targets: NDArray[Any]) -> Array:
     """Like interpolate_linearly, with the nearest element, or the first of two that are equally near."""
     halves = known / 2

@@ -2,6 +2,7 @@
 
 from collections.abc import Hashable
 from contextvars import ContextVar
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -11,7 +12,7 @@ from xarray.core import missing, variable
 from xarray.core.missing import _floatize_x
 
 from reorder.array.core.array import Array
-from reorder.array.numerics.series import fill_forward, interpolate_linearly, select_nearest
+from reorder.array.numerics.series import fill_forward, fill_gaps, interpolate_linearly, select_nearest
 from reorder.array.numerics.splines import MIN_KNOT_COUNT, interpolate_cubically
 from reorder.array.reductions.least_squares import fit_coefficients, fit_series
 from reorder.primitives.strips import MIN_SERIES_COUNT
@@ -75,6 +76,20 @@ def _is_rectilinear(dimension: Hashable, known: xr.Variable, targets: xr.Variabl
     return is_signed and bool((known.values[1:] > known.values[:-1]).all())
 
 
+def apply_interpolator(original: Original, func: Any, *args: Any, **options: Any) -> Any:
+    """Replace the call in which interpolate_na loops over the series, if its method is plainly linear."""
+    if (
+        isinstance(func, partial)
+        and (func.func, func.args, func.keywords)
+        == (missing.func_interpolate_na, (missing.NumpyInterpolator,), {"method": "linear"})
+        and type(args[0].variable._data) is Array
+        and args[0].dtype.char in "fd"
+        and args[0].size
+    ):
+        func, options = fill_gaps, options | {"dask": "allowed", "vectorize": False}
+    return original(func, *args, **options)
+
+
 def fit_polynomial(
     original: Original,
     obj: Any,
@@ -118,9 +133,14 @@ def is_module_available(original: Original, module: str, minversion: str | None 
 
 PATCHES = [
     Patch(missing, "interp", interpolate),
+    Patch(missing, "apply_ufunc", apply_interpolator),
     Patch(missing, "push", push_values),
     Patch(fit, "polyfit", fit_polynomial),
     Patch(fit, "least_squares", solve_least_squares),
     Patch(variable, "module_available", is_module_available),
 ]
-PRIVATE_ATTRIBUTES = ["xarray:Variable._data"]
+PRIVATE_ATTRIBUTES = [
+    "xarray.core.missing:func_interpolate_na",
+    "xarray.core.missing:NumpyInterpolator",
+    "xarray:Variable._data",
+]
