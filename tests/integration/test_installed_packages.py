@@ -29,6 +29,8 @@ def root(tmp_path_factory):
 @pytest.fixture(scope="module")
 def cluster(root):
     (root / "site-packages").mkdir()
+    (root / "targeted-1.dist-info").mkdir()
+    (root / "targeted-1.dist-info/RECORD").write_text("targeted/__init__.py,,")
     with pytest.MonkeyPatch.context() as patch:
         patch.syspath_prepend(root)
         patch.syspath_prepend(root / "site-packages")
@@ -78,6 +80,17 @@ def retry_after_repair(get_factor, repair):
 def test_a_retry_adopts_tiles_of_an_unchanged_package(client, install_module):
     module = install_module("unchanged", "def get_factor(): return 10")
     assert retry_after_repair(module.get_factor, lambda array: array.__setitem__(-1, 1)) == {10}
+    assert client.get_stats()["tasks_reused"] > 0
+
+
+def test_a_retry_adopts_tiles_of_a_package_outside_site_packages_that_reads_its_data(client, root):
+    (directory := root / "targeted").mkdir()
+    (directory / "factor.txt").write_text("10")
+    source = "with open(__path__[0] + '/factor.txt') as file: _text = file.read()\n"
+    (directory / "__init__.py").write_text(source + "def get_factor(): return int(_text)")
+    importlib.invalidate_caches()
+    get_factor = importlib.import_module("targeted").get_factor
+    assert retry_after_repair(get_factor, lambda array: array.__setitem__(-1, 1)) == {10}
     assert client.get_stats()["tasks_reused"] > 0
 
 

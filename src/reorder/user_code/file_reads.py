@@ -24,6 +24,7 @@ from reorder.user_code.user_modules import (
     is_installed_module,
     is_installed_path,
     is_user_module,
+    list_installed_directories,
 )
 
 _LISTING_EVENTS = frozenset(["os.listdir", "os.scandir"])
@@ -121,6 +122,7 @@ class FileReadDetector:
         """record_data_file receives the files of a package or of a hidden directory that an import reads."""
         self._record_data_file = record_data_file
         self._enter_import = enter_import
+        list_installed_directories()  # Its reads must not count as those of a task.
         self.counters = IoCounterReader()
         self._accesses: FileAccesses | None = None
         self._start_counters = IoCounters()
@@ -267,7 +269,8 @@ def _make_absolute_path(argument: object) -> str | None:
 
 
 def _is_system_path(path: str) -> bool:
-    return (path + os.sep).startswith(_SYSTEM_PREFIXES) or "/__pycache__" in path or is_installed_path(path)
+    prefixes = _SYSTEM_PREFIXES + list_installed_directories()
+    return (path + os.sep).startswith(prefixes) or "/__pycache__" in path or is_installed_path(path)
 
 
 def _is_called_by_library() -> bool:

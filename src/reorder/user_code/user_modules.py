@@ -6,7 +6,7 @@ import sys
 import sysconfig
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
-from functools import lru_cache
+from functools import cache, lru_cache
 from importlib import import_module
 from importlib.machinery import EXTENSION_SUFFIXES
 from importlib.util import decode_source, find_spec, resolve_name
@@ -97,6 +97,13 @@ def _list_installed_names(directory: Path) -> set[str]:
         line for item in patterns for path in directory.glob(item) for line in path.read_bytes().splitlines()
     ]
     return {os.fsdecode(line.partition(b"/")[0].partition(b".")[0]) for line in lines}
+
+
+@cache
+def list_installed_directories() -> tuple[str, ...]:
+    """Return the directories of the packages that are installed on sys.path, but not in site-packages."""
+    directories = [Path(item).absolute() for item in sys.path if not is_installed_path(item + os.sep)]
+    return tuple(f"{path}/{name}/" for path in directories for name in _list_installed_names(path) if name)
 
 
 def iterate_code(code: CodeType) -> Iterator[CodeType]:
