@@ -120,14 +120,51 @@ only the first run gains. The next step is to place blocks so that no node holds
 | Private memory per node afterwards | 57 MiB | 57 MiB |
 | Private memory of a busy transfer process | | 16 MiB |
 
+## Uploads and results
+
+Uploads, and the results of `ro.map`, were the last array bytes on the control connections. With them went `send_bulk`, its credit
+and its compression. Figures are from a virtual machine of 8 cores whose speed varied twofold between runs, three series in turn.
+
+| Problem | Options | Choice |
+| --- | --- | --- |
+| The client does not listen, so a node cannot read from it | A push, with a second rule for pinned targets; or the client dials when the node asks | It dials. The read is then the same as any other. Uploads: 0.53 to 0.67 GB/s before, 0.89 to 2.79 after |
+| When does a lease on the client's array end? | A release message; or with the array | With the array, which never changes and which the driver keeps for a replay anyway |
+| A result has no size until its task ends, so it is no block | Fetch after the launch retires, and rerun lost items; or keep the launch open until the client has read | Keep it open, so that the ordinary replay covers a node loss |
+
+`ro.map` with 64 results of 4 MB, on 2 nodes of 2 executors, on a loaded host:
+
+| Step | Seconds, after the first two runs | CPU of one node's loop |
+| --- | --- | --- |
+| In reports | 1.04 to 1.20 | 0.55 |
+| Leased | 0.80 to 0.93 | 0.24 |
+| Large buffers beside the pickle, loaded without a copy; large allocations of a node leave its heap | 0.64 to 0.69 | 0.37 |
+| As attachments from the executor, into a NumPy array | 0.64 to 0.81 | 0.52 |
+| Into small pages | 0.35 to 0.47 | 0.17 |
+
+NumPy requests huge pages, which this machine's host had often taken back ([arena-page-faults.md](arena-page-faults.md)). The
+loop still receives a result from its executor, in one copy by the kernel. A result of a stolen subtask, or one that migrates,
+still travels in a message; only slow tasks have those.
+
+The joining and hashing of a split block run on threads of the node, not in a transfer process, since the block never leaves the
+arena. When a split block is cancelled, the loop waits for those jobs: the replay may ask for the tiles at once.
+
+## A shuffle's parts in the output block
+
+A remote part that is one range of its consumer's output is decrypted there. The task then assigns that range to itself, which
+NumPy skips, so a task that runs again with another buffer needs no special case. The first part allocates the block, not the
+admission, because the source stage may still need that memory. Quiet, medians of six rounds:
+
+| Cores per host | Shuffle before, GB/s (CPU-s/GB) | After | Of which executors |
+| --- | --- | --- | --- |
+| 4, two series | 2.21, 2.48 (2.39, 2.12) | 2.41, 2.53 (2.20, 2.03) | 0.44 to 0.30 |
+| 16 | 4.55 (4.79) | 5.41 (3.99) | 1.25 to 0.82 |
+
+Records of 1 MiB gained up to 15% with 4 cores and lost 10% with 16, so they stay at 512 KiB. In a profile of replication the cipher
+has 30% of the samples, the kernel's copies 9%, and the interpreter's main loop 12%. The cost per GB doubles from 4 to 16 cores per
+host as plain TCP's does, because the machine is [bound by its memory](main-job-on-32-cores.md).
+
 ## Not built
 
-- **Uploads** stay on the control connection, at 0.7 GB/s. The client does not listen, so a node cannot read from it; the client
-  would have to dial on the node's behalf. Results of `ro.map` still travel in reports, and a split block is still joined and
-  hashed on the loop.
-- **Writing a shuffle's parts into the output block.** It would save one copy of the remote half, about 0.1 s of M6.
-- **Faulting pages in ahead of their use.** The faults moved from the loop to the transfer processes, where they run in parallel.
-  The first M6 takes 1.1 to 1.2 times as long as the next, and 1.9 times on a freshly started machine. The first M1
-  takes about 1.2 times as long. Touching the arena earlier would raise the peak of M4.
-- **Starting the last copy while its launch runs.** Only the program knows that a result is final, and the main job's last
-  launch takes 0.03 s. With a write, the copy and the write already overlap, and together they keep every core busy.
+- **Faulting pages in ahead of their use**, and **starting the last copy while its launch runs**: see
+  [main-job-on-32-cores.md](main-job-on-32-cores.md).
+- **Gathering into the result array.** A gather still assembles its parts in a second copy, and so touches twice its size.

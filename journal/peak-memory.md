@@ -55,3 +55,14 @@ Two nodes of 4 executors and 1 GiB each, 1 GB in 64 MB tiles, arenas full. Peak 
 
 One run each, on a busy 32-core host. The limit costs time where it applies, so half of the arena's untouched pages
 count toward it: a node that holds little data is not slowed.
+
+## Transfer processes, a second job, and a lone task
+
+| Cause | Change | Its effect |
+| --- | --- | --- |
+| Transfer processes were outside `memory_limit`, and never ended | 16 MiB each are subtracted before the arena is sized, and one ends 2 s after its last connection | The arena is up to 6% smaller from 256 MiB on |
+| A dropped result stayed committed, in two copies, until the next job's first commit | A cut that frees 16 MiB and copies nothing is taken at once | Arenas in a second job at 0.5 GB, on a loaded host, one run each: 4.9 to 4.0 times the data |
+| A lone task whose temporaries exceed their share ran beside a full arena | Free pages and blocks with a segment are returned to the system first | Tiles of 66 MB on nodes of 512 MiB: `mean` 101% to 90% of the limit, `nanstd` 112% to 102% |
+
+Not solved: if the arena holds blocks without segments, such as partial states, the same tiles still take a node to 110% to 120%.
+The task would have to wait for those blocks to be written.
