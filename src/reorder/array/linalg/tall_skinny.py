@@ -5,6 +5,7 @@ factor is multiplied by its part of that task's result.
 """
 
 from collections.abc import Callable, Sequence
+from math import isqrt
 from typing import Any
 
 import numpy as np
@@ -61,7 +62,9 @@ def decompose_tall_matrix(matrix: Array, function: Callable[..., Any]) -> list[A
     group_rows = min(
         cluster.max_block_elements // (QR_COPY_FACTOR * column_count), row_count // cluster.executor_count
     )
-    group_rows = max(group_rows, MIN_GROUP_ASPECT_RATIO * column_count)
+    # Smaller groups than these would only make the stack of their triangles the largest task.
+    balanced_rows = min(isqrt(row_count * column_count), cluster.max_block_elements // (2 * column_count))
+    group_rows = max(group_rows, balanced_rows, MIN_GROUP_ASPECT_RATIO * column_count)
     group_count, remainder = divmod(row_count, group_rows)
     tiles = (merge_runs([(group_rows, group_count - 1), (group_rows + remainder, 1)]),)
     stack_shape = (get_chunk_counts(tiles)[0] * column_count, column_count)
