@@ -78,7 +78,13 @@ slower commits from that. They took 1.05 to 1.65 s, like undisturbed ones, so th
 With the two changes, ten kills on the 16 machines took 1.15x in the median and 1.40x at worst, and 1.04x and 1.24x the bytes.
 Undisturbed runs took 3.1 to 4.0 s, from TCP timeouts. The three kills in the commit took 1.14x to 1.25x. The worst was a kill in the shuffle,
 whose remainder took 1.0 s for 0.3 GB, followed by a commit of 1.7 s. The parts that unfinished tasks have fetched are still thrown
-away, up to 0.7 GB. Keeping them, under the renaming of resumed blocks, is the next step; I estimate 0.15 s.
+away, up to 0.7 GB. Keeping them, under the renaming of resumed blocks, is the next step; I estimate 0.2 to 0.4 s. They now
+arrive in the output block, so that block would have to be kept with a record of its parts.
+
+On one quiet machine with 16 nodes on 8 cores and 1 GB in 598 tiles, 13 kills took 1.15x in the median and 1.37x at worst, and 1.04x
+and 1.23x the bytes. None fell into the final commit. Undisturbed runs took 1.66 to 2.41 s, and the one before the worst kill was
+itself 1.22 times their median. On 32 quiet cores with 4 GB, only the first half of the job was reached before my timeout: six kills
+took 0.94x to 1.22x of the preceding run. Undisturbed runs there took 3.8 to 4.6 s, against 3.8 to 4.7 s before these changes.
 
 ## A silent node during the listing
 

@@ -32,3 +32,23 @@ digest would turn a replay into a `NodeLostError`; here it costs only a full ret
 | A detached client | Results were discarded when the view had no driver | They stay until another driver attaches. Serials are unique per client | All finished tiles |
 
 Sources in object stores and from other libraries still count as changed in full when they are opened again.
+
+## The time of a retry
+
+`fault_cost`, 16 nodes on a quiet machine of 8 cores, 640 tiles of 0.25 s. The ratios to an undisturbed run by the same route, in three
+runs each. R2 allows 1.25 and 1.5.
+
+| Route | The last tile fails | Five tiles fail, one by one |
+| --- | --- | --- |
+| An assignment and `ro.map_blocks` | 1.05 | 1.28, 1.29, 1.45 |
+| `xr.apply_ufunc` | | 1.29, 1.33, 1.37 |
+| A replaced file | 1.05 | 1.26, 1.28, 1.29 |
+| `ro.map` | 1.06 | 1.30, 1.30, 1.34 |
+| Passes | 1.08 | 1.30, 1.31, 1.32 |
+| `xr.map_blocks` | 1.05 | 1.36, 1.44, 1.47 |
+
+Release 0.2 took 1.15 to 1.19 for five tiles. Five checks of one tile each add 1.25 s, or 0.12, which is the whole difference by
+arithmetic; I did not run without them. A smaller sample would buy that back with a greater risk of mixed values, so it stays.
+
+With the packages in a directory that is not named `site-packages`, `xr.map_blocks` reused nothing and took 2.0 and 4.2: the data
+files that Dask reads on import counted as the user's. On a loaded host, one run of `ro.map` with five tiles took 1.54.
