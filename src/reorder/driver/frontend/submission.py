@@ -25,7 +25,9 @@ MAX_BATCH_STAGES = 128
 BATCH_IDLE_SECONDS = 0.001
 MAX_BATCH_SECONDS = 0.05
 MAX_PREDICTED_BATCH_SECONDS = 0.25
-YIELD_INTERVAL_SECONDS = 0.004
+MAX_PENDING_COMMANDS = 128
+"""Two full chains of fused launches, with their drops. Yielding more often makes the chains shorter."""
+MAX_YIELD_SECONDS = 0.004
 MAX_HOLD_SECONDS = 1.0
 """A deferred launch that keeps only digests waits this long for a consumer. See forwarding.py."""
 
@@ -76,7 +78,7 @@ class LaunchQueue:
         """submitted_load plus the load of batch."""
         self._withdrawal_steps: list[Step] = []
         self._batch_stage_count = 0
-        self._batch_start = self._batch_end = self._hold_deadline = self._yield_time = 0.0
+        self._batch_start = self._batch_end = self._hold_deadline = 0.0
         self._is_batch_timer_armed = False
 
     @property
@@ -202,9 +204,10 @@ class LaunchQueue:
 
         Each launch releases the GIL for a moment, which restarts the interval after which CPython switches.
         """
-        if self.channel.commands and not self.is_predicting and self.backend.get_time() > self._yield_time:
-            self.backend.wait_until(lambda: True, YIELD_INTERVAL_SECONDS)
-            self._yield_time = self.backend.get_time() + YIELD_INTERVAL_SECONDS
+        if (count := len(self.channel.commands)) and not self.is_predicting:
+            is_first_pending = self.submitted_load.launches == self.channel.retired_load.launches + 1
+            if is_first_pending or count >= MAX_PENDING_COMMANDS:
+                self.backend.wait_until(lambda: True, MAX_YIELD_SECONDS)
 
     def submit_unconfirmed_entry(self, entry: Entry) -> None:
         """Submit an entry that cannot retire before confirm_launch. It precedes the batch.
