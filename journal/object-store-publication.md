@@ -73,6 +73,24 @@ Eleven remain: look, begin the uploads, send them, lock, validate, decide, compl
 could follow the return, but then another tool would find the staging directory in a finished store. Dask, which writes in place
 and is not atomic, needs about five, so a small write stays slower.
 
+## Result
+
+`object_store --rounds 3 --minio PATH` (250 MB, MinIO 2025-01-20 on the same cores, 50 ms added, every result verified) on a quiet
+32-core AMD EPYC, at commit b2320f4. "Before" is eb6ca0d, run just before each series.
+
+| Cores, nodes | Before | `reorder` | Precise Dask | Pipelined Dask | Against pipelined |
+| --- | --- | --- | --- | --- | --- |
+| 4, 2 | 4.89 s | 3.53 s (3.47 to 3.56) | 5.34 s | 5.35 s (4.94 to 5.56) | 1.52x |
+| 16, 4 | 4.38 s | 3.00 s (2.91 to 3.02) | 3.47 s | 2.91 s (2.74 to 2.93) | 0.97x |
+
+`file_features --size small --feature s3 --cores 4 --nodes 2 --rounds 3 --minio PATH` (2 MB, with the opening), as `reorder` / Dask:
+array read 0.27 / 0.41 s, **array write 0.95 / 0.83 s**, xarray read 0.60 / 0.96 s, write 1.37 / 4.14 s, append 1.60 / 3.15 s.
+
+On 16 cores the two writes take 2.0 of the 3.0 s, mostly for their 22 round trips in sequence, so the aim of 2x is missed. Next: a call
+that publishes several stores at once, and a plain PUT with a copy for small chunks, which needs one round trip fewer.
+
+Against moto, on 4 loaded cores, the job takes 6.62 s (5.93 to 7.30) and pipelined Dask 6.81 s (6.49 to 7.89).
+
 ## Cost of the protocol before those changes
 
 `ro.to_zarr` of a new store on moto with 50 ms per request, two executors, three runs after a warm-up, at a load average near
