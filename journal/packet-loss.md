@@ -49,7 +49,7 @@ An unprivileged process could not select CUBIC there, and the choice of a conges
 
 ## Decision
 
-A fixed buffer would limit a connection to 416 KiB per round trip on every network, and Linux cannot undo it before 5.14. So it applies
+A fixed buffer would limit a connection to 416 KiB per round trip on every network, and older kernels cannot undo it. So it applies
 only after a connection has retransmitted 0.5% of its packets, and only below a round trip of 10 ms. 416 KiB is also the most that
 older kernels grant by default. With that rule alone, M1's shuffle took 0.71 to 1.58 s, against 0.68 to 0.81 s with a fixed buffer:
 each new connection had to lose packets first. A process therefore applies what one connection has found to all, for ten minutes.
