@@ -415,3 +415,30 @@ def test_an_error_of_a_librarys_handler_has_the_fault_only_if_it_wraps_it(instal
     else:
         with pytest.raises(ValueError, match="has no fault"):
             ro.get_fault(caught.value)
+
+
+def install_release(directory, package_name, distribution_name, version):
+    metadata_directory = directory / f"{distribution_name}-{version}.dist-info"
+    metadata_directory.mkdir(parents=True)
+    (metadata_directory / "METADATA").write_text(f"Name: {distribution_name}\nVersion: {version}\n")
+    (metadata_directory / "top_level.txt").write_text(package_name)
+    (directory / f"{package_name}.py").write_text("def scale(tile):\n    return 2 * tile\n")
+
+
+@pytest.mark.parametrize(
+    ("package_name", "distribution_name", "client_version"),
+    [("minor", "minor", "1.3.0"), ("aliased", "other_name", "2.2.0"), ("patch", "patch", "1.2.9")],
+)
+def test_a_node_needs_the_clients_minor_version(
+    client, root, tmp_path, monkeypatch, package_name, distribution_name, client_version
+):
+    install_release(root / "site-packages", package_name, distribution_name, "1.2.0")
+    install_release(tmp_path / "site-packages", package_name, distribution_name, client_version)
+    monkeypatch.syspath_prepend(tmp_path / "site-packages")
+    scale, array = importlib.import_module(package_name).scale, ro.ones(4, chunks=2)
+    if package_name == "patch":
+        np.testing.assert_array_equal(ro.map_blocks(scale, array, dtype=float), 2)
+    else:
+        message = f"{distribution_name}, of which the client has version {client_version[:3]} .* has 1.2"
+        with pytest.raises(RuntimeError, match=message):
+            ro.map_blocks(scale, array, dtype=float)

@@ -44,6 +44,7 @@ from reorder.user_code.file_reads import FileAccesses, FileReadDetector
 from reorder.user_code.import_seeds import preserve_global_generators
 from reorder.user_code.installed_code import compute_existence_digest
 from reorder.user_code.library_settings import LibrarySettings
+from reorder.user_code.package_versions import check_package_versions
 from reorder.user_code.process_state import ProcessState
 from reorder.user_code.random_streams import bind_generators, collect_generators
 
@@ -173,6 +174,7 @@ class UserTaskMonitor:
             return run.run_kernel(load(stage.kernel.data), on_failure)
         self._library_state.record_task(request, manifest)
         self._settings = decode_settings(request.environment.settings)
+        check_package_versions(self._settings.package_versions)
         open_file_cache.close_file()
         with isolate_modules(manifest.sources):
             self._file_reads.start_watching(manifest.named_paths, manifest.sources, request.side_effects)

@@ -23,6 +23,7 @@ from reorder.user_code.library_settings import (
     is_equal,
     read_library_options,
 )
+from reorder.user_code.package_versions import PackageVersions, find_package_versions
 from reorder.user_code.user_modules import is_third_party_path
 
 _EXECUTOR_VARIABLES = re.compile(
@@ -48,6 +49,8 @@ class ClientSettings(Struct, frozen=True, array_like=True, gc=False):
     """The variables that the function's packages read when they are imported."""
     unsent_variables: tuple[bytes, ...] = ()
     """The names of the other variables, if the function reads any. It may compute one of these names."""
+    package_versions: PackageVersions = ()
+    """Of the packages that the function names."""
 
 
 _NO_SETTINGS = ClientSettings()
@@ -100,6 +103,7 @@ def capture_settings(manifest: CodeManifest) -> bytes:
         tuple(sorted(filter(_is_program_variable, variables.keys() - names)))
         if manifest.reads_variables
         else (),
+        find_package_versions(frozenset(manifest.packages)),
     )
     return b"" if settings == _NO_SETTINGS else msgpack.encode(settings)
 
