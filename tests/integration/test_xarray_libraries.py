@@ -49,6 +49,7 @@ DASK_CALLS = {
     "broadcast": lambda x: da.broadcast_to(x, (2, 4, 4), chunks=(1, 2, 2)),
     "solve": lambda x: da.linalg.solve(x @ x.T + np.eye(4), x, assume_a="pos"),
     "windows": lambda x: da.lib.stride_tricks.sliding_window_view(x, 2, axis=0),
+    "boundary": lambda x: da.overlap.periodic(x, axis=0, depth=1),
     "gufunc_object": lambda x: da.gufunc(np.sort, signature="(i)->(i)", output_dtypes=float)(
         x.rechunk({1: -1})
     ),
