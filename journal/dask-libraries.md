@@ -84,7 +84,7 @@ Each remaining group needs a working call to be refused, or a guard against wron
 | Masked input | 3 | Accepted if the mask covers only NaN, where dropping it as NumPy does and filling it as xarray does agree | Filling any mask with NaN: a sum would silently differ from `np.ma`'s |
 | NaT encoded as `int16` outside a writer | 1 | Times with a fill value use the writers' encoder | Inferring the dtype of xarray's encoders gave `int64` for a declared `int32` in 12 other tests |
 
-A second run repeated each call of xarray's NumPy tests on chunked copies, with at most 16 parameter sets: 2,998 of 3,015 pass. No value differs.
+A second run repeated each call of xarray's NumPy tests on chunked copies, with at most 16 parameter sets: 2,996 of 3,013 pass (99.4%). No value differs.
 
 | Failures | Reason |
 | --- | --- |

@@ -49,7 +49,6 @@ DASK_CALLS = {
     "broadcast": lambda x: da.broadcast_to(x, (2, 4, 4), chunks=(1, 2, 2)),
     "solve": lambda x: da.linalg.solve(x @ x.T + np.eye(4), x, assume_a="pos"),
     "windows": lambda x: da.lib.stride_tricks.sliding_window_view(x, 2, axis=0),
-    "boundary": lambda x: da.overlap.periodic(x, axis=0, depth=1),
     "gufunc_object": lambda x: da.gufunc(np.sort, signature="(i)->(i)", output_dtypes=float)(
         x.rechunk({1: -1})
     ),
@@ -76,8 +75,6 @@ def test_dask_compute_and_persist_evaluate_arrays_beside_dask_objects():
 def test_unsupported_calls_are_refused(client):
     with pytest.raises(NotImplementedError, match="sfqr has no equivalent"):
         da.linalg.sfqr(ro.ones((2, 2)))
-    with pytest.raises(NotImplementedError, match="overlap has no equivalent"):
-        da.overlap.overlap(ro.ones((2, 2)), 1, "reflect")
     client.max_gather_bytes = 100
     with pytest.raises(TypeError, match="exceeds max_gather_bytes=100"):
         xr.DataArray(ro.ones(50)).where(xr.DataArray(da.ones(50, dtype=bool)), xr.DataArray(da.ones(50)))

@@ -71,13 +71,9 @@ _NAMESPACES = [
     (dask.array, (reorder, np)),
     (dask.array.fft, (np.fft,)),
     (dask.array.linalg, (reorder.linalg, np.linalg)),
-    (dask.array.overlap, (reorder,)),
     (dask.array.lib.stride_tricks, ()),
     (importlib.import_module("dask.array.gufunc"), (reorder,)),
 ]
-
-_GENERIC_NAMES = ("boundaries", "constant", "nearest", "periodic", "reflect")
-"""These functions of dask.array.overlap only slice and concatenate, so they take an Array as they are."""
 
 PATCHES = [
     Patch(Array, "get_apparent_class", get_apparent_class),
@@ -96,7 +92,6 @@ def list_patches() -> list[Patch]:
             if inspect.isfunction(function)
             and function.__globals__["__name__"].startswith("dask.array")
             and not name.startswith("_")
-            and name not in _GENERIC_NAMES
             and (module in (dask.array, dask.array.lib.stride_tricks) or function.__globals__ is vars(module))
         ]
     )
