@@ -19,7 +19,7 @@ from pathlib import Path
 from tests.audit.checker import Report, Tolerance, add_checker_arguments, check_history, print_report
 from tests.audit.driver_process import DriverProcess, HangError
 from tests.audit.history import HistoryWriter, read_history
-from tests.audit.program import PROFILES
+from tests.audit.profiles import PROFILES
 from tests.audit.schedules import SCHEDULES
 from tests.audit.trial import run_trial
 

@@ -11,7 +11,7 @@ from dataclasses import dataclass, field
 
 from tests.audit.history import read_history
 from tests.audit.model import UNKNOWN, Model
-from tests.audit.program import FILENAME, Statement
+from tests.audit.statements.builder import FILENAME, Statement
 
 DEFAULT_WINDOW = {"max_window_launches": 4096, "max_window_tasks": 1_048_576}
 UNPLANNED_ERRORS = ("KeyboardInterrupt", "SourceChangedError")
@@ -87,6 +87,7 @@ class Checker:
         self.model = Model(self.size, self.noise_samples, registers)
         self.unreturned = deque()
         self.pending_failure = None
+        self.interrupted_loop = None  # Its failing iteration may have been launched.
         self.expected_output = []  # Statements that print, in program order.
         self.output = []
         self.is_closing = False
@@ -134,6 +135,7 @@ class Checker:
             self.kept_lineno = self.model.states[-1].lineno
             if self.pending_failure is statement:
                 self.pending_failure = None
+                self.interrupted_loop = statement if statement.kind == "chain_loop" else None
             elif not self.pending_failure:
                 self.apply_statement(statement)  # Its outcome is unknown until the snapshot.
             self.check_retry(event)
@@ -215,6 +217,8 @@ class Checker:
             if self.tolerance == Tolerance.NONE and not is_mismatch_possible:
                 raise ViolationError("P4", f"a single failure raised\n{error['traceback']}")
         else:
+            self.pending_failure = self.pending_failure or self.interrupted_loop
+            self.interrupted_loop = None
             self.check_task_error(error, "the sync after an error")
 
     def check_effect(self, event):
@@ -328,6 +332,10 @@ class Checker:
             "replays_full",
             "stale_reissues",
             "launches_forwarded",
+            "launches_fused",
+            "chains_undone",
+            "cache_hits",
+            "cache_evictions",
         ):
             self.report.counts[name] += self.statistics.get(name, 0)
         self.report.counts["tiles_recomputed"] += sum(self.statistics.get("tiles_recomputed", {}).values())

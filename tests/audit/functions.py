@@ -68,6 +68,22 @@ def mix_tile(tile, constant, delay=0.0, block_id=None):
     return mix_values(tile, constant)
 
 
+def step_tile(tile, lineno, action, first_tile, block_id=None):
+    """A function that can be fused. action is None, "print" at first_tile, or "fail" from first_tile on."""
+    if action == "print" and block_id == first_tile:
+        print(f"output {lineno} task {block_id}")
+    if action == "fail" and block_id >= first_tile:
+        raise ValueError(f"line {lineno} tile {block_id}")
+    return mix_values(tile, lineno)
+
+
+def mix_item(lineno, first_failing_index, item):
+    index, values = item
+    if first_failing_index is not None and index >= first_failing_index:
+        raise ValueError(f"line {lineno} item {index}")
+    return mix_values(values, index)
+
+
 def add_neighbors(values):
     return values + 3 * np.roll(values, 1, axis=0) + 5 * np.roll(values, -1, axis=1)
 

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from tests.audit import functions
-from tests.audit.program import Statement
+from tests.audit.statements.builder import Statement
 
 UNKNOWN = "unknown"
 

@@ -236,6 +236,7 @@ def crash_nodes_during_job(injector):
     injector.random.choice([injector.crash_node] * 4 + [injector.signal_executor, injector.pause_node])()
 
 
+WORKER_FAULTS = ("crash_node", "crash_node", "pause_node", "signal_executor", "crash_driver")
 SMALL_BLOCKS = {"min_block_elements": 4096}
 RARE_COMMITS = {"commit_interval": 30}
 SMALL_WINDOW = {"max_window_launches": 8, "max_window_bytes": 32 * 2**20}
@@ -266,6 +267,23 @@ SCHEDULES = {
     ),
     "unfit_interrupts": Schedule(
         make_random_round("interrupt_driver"), "unfit", options=SMALL_BLOCKS, size=400
+    ),
+    "cached_results": Schedule(
+        make_random_round(*WORKER_FAULTS, "interrupt_driver"), "cache", options=SMALL_BLOCKS, size=400
+    ),
+    "fused_chains": Schedule(
+        make_random_round(*WORKER_FAULTS), "chain", options=RARE_COMMITS | SMALL_BLOCKS, size=200
+    ),
+    "fused_interrupts": Schedule(
+        make_random_round("interrupt_driver"), "chain", options=SMALL_BLOCKS, size=200
+    ),
+    "large_transfers": Schedule(
+        make_random_round(*WORKER_FAULTS, "interrupt_driver", *["signal_transfer_processes"] * 3),
+        "transfer",
+        requires_hosts=True,
+    ),
+    "relayed_transfers": Schedule(
+        break_links, "throughput", options=SMALL_BLOCKS, size=400, open_cluster=open_breakable_cluster
     ),
     "restricted_replays": Schedule(
         make_sweep_round(None, 1, ["node"]), "uncommitted", nodes=5, options=RARE_COMMITS | SMALL_BLOCKS

@@ -30,7 +30,10 @@ from reorder.driver.core import machine
 from tests.audit import functions, planted_bugs  # noqa: F401
 from tests.audit.history import HistoryWriter, read_history
 from tests.audit.main_job import check_main_job
-from tests.audit.program import DATASET_SUFFIX, FILENAME, PROFILES, ProgramGenerator
+from tests.audit.profiles import PROFILES
+from tests.audit.program import ProgramGenerator
+from tests.audit.statements.builder import FILENAME
+from tests.audit.statements.files import DATASET_SUFFIX
 
 LINES_PER_SESSION = 1_000_000
 
