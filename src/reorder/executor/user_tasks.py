@@ -35,6 +35,7 @@ from reorder.primitives.execution import BlockRun, FailureHandler, get_user_mani
 from reorder.primitives.recomputation import make_refusal
 from reorder.primitives.source_io import open_file_cache
 from reorder.primitives.stage import Stage
+from reorder.primitives.tile_chains import TileChain
 from reorder.protocol.messages import TaskProperties
 from reorder.user_code.cached_files import CachedFiles
 from reorder.user_code.classification import CodeManifest
@@ -43,7 +44,7 @@ from reorder.user_code.code_loading import isolate_modules
 from reorder.user_code.file_reads import FileAccesses, FileReadDetector
 from reorder.user_code.import_seeds import preserve_global_generators
 from reorder.user_code.installed_code import compute_existence_digest
-from reorder.user_code.library_settings import LibrarySettings
+from reorder.user_code.library_settings import LibrarySettings, capture_settings, is_equal
 from reorder.user_code.package_versions import check_package_versions
 from reorder.user_code.process_state import ProcessState
 from reorder.user_code.random_streams import bind_generators, collect_generators
@@ -204,7 +205,7 @@ class UserTaskMonitor:
         # The same code can change one argument and not another.
         record = get_function_record(xxh3_64_intdigest(data[:MAX_COMPARED_KERNEL_BYTES]))
         is_suspect = manifest.is_irreproducible or not self._can_verify
-        kernel, initial_state, checks_state = None, None, False
+        kernel, initial_state, checks_state, is_chain = None, None, False, False
         try:
             self._process_state.set_variables(self._settings.variables, self._settings.unsent_variables)
             self._library_settings.apply_settings(self._settings.options)
@@ -216,8 +217,11 @@ class UserTaskMonitor:
             checks_state = not is_suspect and record.is_stateful is None
             if checks_state and len(data) < MAX_COMPARED_KERNEL_BYTES:
                 initial_state = self._capture_state(kernel, manifest)
+            # Within a chain, nothing restores a setting before the next launch. A property undoes the chain.
+            settings = capture_settings() if (is_chain := type(kernel) is TileChain) else None
             start = time.perf_counter()
             is_complete = run.run_kernel(kernel, on_failure)
+            is_suspect |= is_chain and not is_equal(settings, capture_settings())
             tile_seconds = (time.perf_counter() - start) / run.tile_count
             is_cheap = tile_seconds < RERUN_SECONDS or RERUN_FRACTION * run.tile_count >= 1
             if not is_complete or on_failure:
@@ -244,7 +248,7 @@ class UserTaskMonitor:
         finally:
             self._undo_task()
             is_suspect |= self._process_state.finish_task()
-            is_suspect |= self._packages.has_changed and bool(manifest.assignable_modules)
+            is_suspect |= self._packages.has_changed and (is_chain or bool(manifest.assignable_modules))
             if checks_state:
                 record.is_stateful = initial_state is not None and initial_state != self._capture_state(
                     kernel, manifest

@@ -43,6 +43,11 @@ _IRREPRODUCIBLE_NAMES = frozenset(
 )
 _SEEDING_NAMES = frozenset(["default_rng", "Generator", "Random", "RandomState", "seed"])
 _MUTATION_NAMES = frozenset(["setattr", "vars", "__dict__", "modules"])
+_SETTING_WORDS = """
+    chdir environ environb filterwarnings getcontext putenv resetwarnings reset_option set_option set_options
+    set_printoptions setcontext seterr seterrcall setfirstweekday setlocale simplefilter unsetenv
+"""
+_SETTING_NAMES = frozenset(_SETTING_WORDS.split())
 _RUNTIME_PACKAGES = frozenset(["__main__", "builtins", "cloudpickle", "reorder"])
 _EXTENSIBLE_CLASSES = {"pandas": ("DataFrame", "Series"), "xarray": ("DataArray", "Dataset", "Variable")}
 """Programs and libraries give them methods and accessors, which a function can call on an argument."""
@@ -79,6 +84,8 @@ class CodeManifest(Struct, frozen=True, array_like=True, gc=False):
     """The names that it may look up in library_modules, if one of them is a third-party module."""
     reads_variables: bool = False
     """Its code uses os.environ or os.getenv."""
+    can_change_settings: bool = False
+    """It names a way to change a setting of its process, which is restored only when the task ends."""
 
     @property
     def packages(self) -> set[str]:
@@ -205,6 +212,7 @@ class Classifier:
             platform_globals,
             tuple(sorted(self.names | self._defined_names)) if has_third_party else (),
             not self.names.isdisjoint(ENVIRONMENT_NAMES),
+            not self.names.isdisjoint(_SETTING_NAMES),
         )
 
     def _list_named_variables(self) -> tuple[str, ...]:

@@ -42,7 +42,7 @@ def get_fusible_manifest(entry: Entry) -> CodeManifest | None:
     if manifest is None or manifest.is_stateless:
         return manifest
     is_dependent = manifest.named_paths or manifest.assignable_modules or manifest.can_change_libraries
-    return None if is_dependent or manifest.is_irreproducible else manifest
+    return None if is_dependent or manifest.is_irreproducible or manifest.can_change_settings else manifest
 
 
 def _get_operand_versions(stage: Stage) -> list[Version]:

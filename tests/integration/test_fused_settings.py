@@ -1,0 +1,59 @@
+"""A setting that a task makes ends with its launch, also if the next launch could be fused with it."""
+
+import os
+import warnings
+
+import numpy as np
+import pytest
+
+import reorder as ro
+from reorder.user_code import classification
+from tests.fusion_support import force_fusion, pause_dispatch
+
+STEP_COUNT = 6
+SETTING_STEP = 2
+ACCESSORS = {
+    "error state": (lambda: np.seterr(divide="ignore"), lambda: np.geterr()["divide"] == "ignore"),
+    "print options": (lambda: np.set_printoptions(precision=2), lambda: len(str(np.array([1 / 3]))) < 8),
+    "warning filters": (
+        lambda: warnings.filterwarnings("ignore", lineno=7),
+        lambda: any(item[-1] == 7 for item in warnings.filters),
+    ),
+    "variable": (lambda: os.environ.update(REORDER_TEST_STEP="1"), lambda: "REORDER_TEST_STEP" in os.environ),
+}
+
+
+def run_steps(client, function):
+    array = ro.map_blocks(function, ro.asarray(np.zeros(4), chunks=1), -1, dtype=float)
+    client.sync()
+    with ro.deferred(), pause_dispatch(client):
+        for step in range(STEP_COUNT):
+            array = ro.map_blocks(function, array, step, dtype=float)
+    return array.compute()
+
+
+@pytest.mark.parametrize("name", ACCESSORS)
+def test_setting_of_a_task_reaches_no_later_launch(client, monkeypatch, name):
+    """The classifier is made to miss the change, so the executor must detect it."""
+    monkeypatch.setattr(classification, "_SETTING_NAMES", frozenset())
+    force_fusion(client, monkeypatch, "deferred")
+    change_setting, is_setting_changed = ACCESSORS[name]
+
+    def count_changes(tile, step):
+        if step == SETTING_STEP:
+            change_setting()
+        return tile + is_setting_changed()
+
+    np.testing.assert_array_equal(run_steps(client, count_changes), 1)
+    assert client.get_stats()["chains_undone"] == 1
+
+
+def test_setting_that_a_later_launch_resets_hides_no_error(client, monkeypatch):
+    def divide_tile(tile, step):
+        if step in (SETTING_STEP, SETTING_STEP + 2):
+            np.seterr(divide="ignore" if step == SETTING_STEP else "raise")
+        return (tile + 1) / (step != SETTING_STEP + 1)
+
+    force_fusion(client, monkeypatch, "deferred")
+    with np.errstate(divide="raise"), pytest.raises(FloatingPointError):
+        run_steps(client, divide_tile)
