@@ -11,11 +11,10 @@ import numpy as np
 import pytest
 
 import reorder as ro
-from reorder.consensus.encrypted_disk import decrypt_log
-from reorder.transport.credentials import read_connection_file
 from reorder.user_code import client_settings
 from reorder.user_code.package_scope import find_dependencies
 from tests.integration.test_user_modules import get_values
+from tests.log_support import read_coordinator_files
 
 TILE_COUNT = 4
 SLOW_TILE_SECONDS = 0.15
@@ -259,7 +258,7 @@ def test_a_cached_object_outlasts_launches(install_module):
     assert get_values(lambda tile: module.get_load_time() - tile) == load_times
 
 
-def test_no_variable_is_stored_on_a_coordinator(client, cluster, root, monkeypatch):
+def test_no_variable_is_stored_on_a_coordinator(client, cluster, monkeypatch):
     monkeypatch.setenv("REORDER_TEST_TOKEN", token := os.urandom(8).hex())
     lengths = ro.map_blocks(
         lambda tile: tile + len(os.environ["REORDER_TEST_TOKEN"]), ro.zeros(4), dtype=float
@@ -267,12 +266,8 @@ def test_no_variable_is_stored_on_a_coordinator(client, cluster, root, monkeypat
     client.publish("lengths", lengths)
     client.sync(durable=True)
     assert lengths.max() == len(token)
-    files = {
-        path: path.read_bytes() for path in get_data_directory(root).glob("coordinator-*/*") if path.is_file()
-    }
-    secret = read_connection_file(cluster.address).credentials.secret
-    logs = [decrypt_log(data, secret) if path.name == "record.log" else data for path, data in files.items()]
-    assert any(b"lengths" in data for data in logs) and not any(token.encode() in data for data in logs)
+    data = read_coordinator_files(cluster)
+    assert b"lengths" in data and token.encode() not in data
 
 
 CONFIGURATION_SOURCE = """

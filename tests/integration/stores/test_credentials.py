@@ -1,9 +1,10 @@
 """Credentials reach the tasks, and no log, representation or coordinator."""
 
 import contextlib
-import re
+import threading
 import traceback
-import zlib
+from functools import partial
+from http.server import SimpleHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
 import numpy as np
@@ -12,16 +13,11 @@ import s3fs
 import xarray as xr
 
 import reorder as ro
-from reorder.consensus.encrypted_disk import decrypt_log
 from reorder.files.locations import add_s3_variables
-from reorder.transport.credentials import read_connection_file
 from tests.integration.stores.s3_requests import SECRET, VALUES, read_objects
+from tests.log_support import append_decompressed_streams, read_coordinator_files, read_log
 
 pytestmark = pytest.mark.filterwarnings("ignore::zarr.errors.ZarrUserWarning")
-
-
-def read_log(cluster, path):
-    return decrypt_log(path.read_bytes(), read_connection_file(cluster.address).credentials.secret)
 
 
 def test_published_attribute_is_unreadable_without_the_connection_file(client, cluster):
@@ -31,19 +27,40 @@ def test_published_attribute_is_unreadable_without_the_connection_file(client, c
     xr.testing.assert_identical(client.get_published("archive"), dataset)
     client.unpublish("archive")
 
-    def has_password(data):
-        parts = [data]
-        for match in re.finditer(b"\x78\x01", data):
-            with contextlib.suppress(zlib.error):
-                parts.append(zlib.decompressobj().decompress(data[match.start() :]))
-        return b"dummy-password" in b"".join(parts)
-
     directories = [*cluster.coordinator_directories, *cluster.node_directories]
     paths = [path for directory in directories for path in Path(directory).rglob("*.*")]
-    assert any(has_password(read_log(cluster, path)) for path in paths if path.name == "record.log")
+    assert b"dummy-password" in read_coordinator_files(cluster)
     for path in paths:
         with contextlib.suppress(FileNotFoundError, IsADirectoryError):
-            assert not has_password(path.read_bytes()), path
+            assert b"dummy-password" not in append_decompressed_streams(path.read_bytes()), path
+
+
+def test_published_dataset_stores_its_location_and_no_credential(client, cluster, url, options):
+    xr.Dataset({"t": ("x", VALUES[0])}).to_zarr(url, storage_options=options)
+    client.publish("archive", xr.open_zarr(url, storage_options=options))
+    client.sync(durable=True)
+    data = read_coordinator_files(cluster)
+    client.unpublish("archive")
+    assert url.split("/")[3].encode() in data
+    assert SECRET.encode() not in data
+
+
+def test_netcdf_file_over_http_stores_its_location_and_no_token(client, cluster, tmp_path):
+    pytest.importorskip("h5netcdf")
+    xr.Dataset({"t": ("x", VALUES[0])}).to_netcdf(tmp_path / "served.nc")
+    handler = partial(SimpleHTTPRequestHandler, directory=tmp_path)
+    with ThreadingHTTPServer(("127.0.0.1", 0), handler) as server, contextlib.ExitStack() as stack:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        stack.callback(server.shutdown)
+        url = f"http://127.0.0.1:{server.server_port}/served.nc"
+        options = {"headers": {"Authorization": f"Bearer {SECRET}"}}
+        stack.enter_context(xr.open_dataset(url, engine="h5netcdf", chunks={}, storage_options=options))
+        client.sync()
+        data = read_coordinator_files(cluster)
+        client.sync(durable=True)
+        data += read_coordinator_files(cluster)
+    assert url.encode() in data
+    assert SECRET.encode() not in data
 
 
 @pytest.mark.long
