@@ -52,7 +52,8 @@ def break_links(routed: RoutedCluster, links: list[tuple[Peer, ...]], kind: str)
 class ShuffleLoop:
     """Each step sends a part between every two nodes, reads from every node, and commits."""
 
-    def __init__(self, client: ro.Client, node_count: int, tile_length: int) -> None:
+    def __init__(self, client: ro.Client, node_count: int, tile_length: int, uploads: bool) -> None:
+        self._uploads = uploads
         self._client = client
         self._tile_length = tile_length
         self._expected = np.random.default_rng(0).integers(0, 2**50, (node_count * tile_length,) * 2)
@@ -64,6 +65,8 @@ class ShuffleLoop:
         """Return its duration."""
         start = time.perf_counter()
         self._step_count += 1
+        if self._uploads:
+            self._values = ro.asarray(self._expected, chunks=(self._tile_length, -1))
         result = (self._values + self._step_count).rechunk((-1, self._tile_length))
         self._client.sync()
         check_equal(result[::4], self._expected[::4] + self._step_count, "the shuffled array")
@@ -85,6 +88,7 @@ class ShuffleLoop:
 @click.option("--seconds", type=click.FloatRange(min=0), default=30, show_default=True)
 @click.option("--tile-length", type=click.IntRange(min=1), default=128, show_default=True)
 @click.option("--cold", "is_cold", is_flag=True, help="Break the links before their first use.")
+@click.option("--upload", "uploads", is_flag=True, help="Upload the array again in each step.")
 @click.option("--pause-node", "paused_index", type=int, help="Pause this node, perhaps a relay, afterwards.")
 @click.option("--rate", help="Of each node, such as 16mbit. With --links 0, this counts false reroutes.")
 @click.option("--seed", type=int, default=0, show_default=True)
@@ -96,6 +100,7 @@ def main(
     seconds: float,
     tile_length: int,
     is_cold: bool,
+    uploads: bool,
     paused_index: int | None,
     rate: str | None,
     seed: int,
@@ -104,7 +109,7 @@ def main(
     links = parse_links(link_text, node_count, seed)
     options = {"min_block_elements": 1, "max_block_elements": node_count * tile_length**2}
     with open_routed_cluster(node_count) as routed, ro.connect(routed.cluster.address, **options) as client:
-        loop = ShuffleLoop(client, node_count, tile_length)
+        loop = ShuffleLoop(client, node_count, tile_length, uploads)
         durations = {} if is_cold else {"healthy": loop.run_steps(0)}
         before = routed.cluster.get_status()
         if rate is not None:

@@ -29,6 +29,8 @@ def run_scenario(arguments):
         pytest.param("--links 3 --kind large", marks=LONG),
         pytest.param("--links 3 --kind large --cold", marks=LONG),
         pytest.param("--links driver-0,1-0,2-0 --kind large-one-way --cold", marks=LONG),
+        pytest.param("--links driver-0,1-2 --kind large-one-way --upload", marks=LONG),
+        pytest.param("--links 0-driver,1-2 --upload", marks=LONG),
         pytest.param("--links chain --nodes 5", marks=LONG),
     ],
 )

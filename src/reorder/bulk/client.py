@@ -134,7 +134,8 @@ class BulkClient:
         self._connections: dict[int, _Connection] = {}
         self._reads: dict[BulkRead, _OpenRead] = {}
         self._ended_reads: list[_OpenRead] = []
-        self._stalled_addresses: set[str] = set()
+        self._failed_addresses: set[str] = set()
+        """Those to which no connection has been opened since the last one failed."""
         self._waiting_peers: set[_Peer] = set()
         self._changed_peers: dict[_Peer, None] = {}
 
@@ -155,6 +156,7 @@ class BulkClient:
         """Fail the reads from address, and close its connections."""
         for peer in [peer for peer in self._peers.values() if peer.address == address]:
             self._reset_peer(peer, ConnectionAbortedError(f"{address} has left the cluster"))
+        self._failed_addresses.discard(address)
 
     def close(self) -> None:
         for peer in list(self._peers.values()):
@@ -214,8 +216,7 @@ class BulkClient:
                     self._fail_read(state, error)
             self._workers.close_connection(connection.id)
         del self._peers[peer.access_key]
-        if isinstance(error, TimeoutError):
-            self._stalled_addresses.add(peer.address)
+        self._failed_addresses.add(peer.address)
 
     def _fail_read(self, state: _OpenRead, error: OSError) -> None:
         state.error = state.error or error
@@ -271,8 +272,8 @@ class BulkClient:
         share = -(-self._stream_count // len(self._waiting_peers))
         load_bytes = peer.waiting_bytes + sum(each.outstanding_bytes for each in peer.connections)
         for _ in range(min(share, 1 + load_bytes // CHUNK_BYTES) - len(peer.connections) - len(peer.dials)):
-            has_stalled = peer.address in self._stalled_addresses
-            dial = self._loop.create_task(open_data_route(self._endpoint, peer.address, has_stalled))
+            has_failed = peer.address in self._failed_addresses
+            dial = self._loop.create_task(open_data_route(self._endpoint, peer.address, has_failed))
             dial.add_done_callback(lambda task: self._finish_dial(peer, task))
             peer.dials.add(dial)
 
@@ -288,10 +289,9 @@ class BulkClient:
             logger.info("A data connection to %s could not be opened: %r", peer.address, error)
             self._reset_peer(peer, error)
             return
-        self._stalled_addresses.discard(peer.address)
-        connection = _Connection(
-            next(self._connection_ids), peer, RouteWatch(self._endpoint.router, peer.address, route)
-        )
+        watch = RouteWatch(self._endpoint.router, peer.address, route, peer.address in self._failed_addresses)
+        self._failed_addresses.discard(peer.address)
+        connection = _Connection(next(self._connection_ids), peer, watch)
         connection.last_use_time = self._loop.time()
         self._connections[connection.id] = connection
         peer.connections.append(connection)

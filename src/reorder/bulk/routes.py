@@ -18,9 +18,14 @@ _RECEIVE_AGE = struct.Struct("52xI")
 
 
 class RouteWatch:
-    """Keeps a duplicate of the connection's socket, for the kernel's statistics."""
+    """Keeps a duplicate of the connection's socket, for the kernel's statistics.
 
-    def __init__(self, router: Router, peer: str, route: Route) -> None:
+    Only the driver can probe its own routes, which it does in a dial that follows a failure. Silence
+    therefore ends a connection to it at once, unless it results from such a dial.
+    """
+
+    def __init__(self, router: Router, peer: str, route: Route, follows_failure: bool) -> None:
+        self._ends_on_silence = ":" not in peer and router.has_relays and not follows_failure
         self._router = router
         self._peer = peer
         self._relay = route.relay
@@ -41,6 +46,8 @@ class RouteWatch:
         silent_seconds = min(waited_seconds, age_milliseconds / 1000)
         if silent_seconds < self._router.stall_seconds:
             self.cancel_probe()
+        elif self._ends_on_silence:
+            return True
         elif self._probe is None and self._router.can_reroute(self._peer):
             self.is_unreachable = True
             self._probe = self._router.start_task(self._probe_peer())

@@ -80,7 +80,7 @@ class ConnectionRequest(Struct, tag=True, array_like=True):
 
     service: str
     follows_failure: bool
-    """The previous connection has stalled, so the driver should look for another route."""
+    """The previous connection has failed, so the driver should look for another route."""
 
 
 @dataclass(eq=False, slots=True)
