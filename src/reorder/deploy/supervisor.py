@@ -34,8 +34,10 @@ def _leads_group(pid: int) -> bool:
         return False
 
 
-def _list_led_groups(server_pid: int) -> list[int]:
-    return [child.pid for child in psutil.Process(server_pid).children() if _leads_group(child.pid)]
+def _list_led_groups(server_pids: set[int]) -> list[int]:
+    """Return the children of the servers that lead a group. One scan of all processes serves all servers."""
+    processes = psutil.process_iter(["ppid"]) if server_pids else ()
+    return [item.pid for item in processes if item.info["ppid"] in server_pids and _leads_group(item.pid)]
 
 
 class Supervisor:
@@ -83,12 +85,10 @@ class Supervisor:
 
     def signal_processes(self, names: list[str], signal_number: int) -> None:
         """Signal each running server in names, and its descendants."""
-        for name in names:
-            if name in self._pids:
-                executor_groups = _list_led_groups(self._pids[name])
-                for group in [self._pids[name], *executor_groups]:
-                    with suppress(ProcessLookupError):
-                        os.killpg(group, signal_number)
+        server_pids = [self._pids[name] for name in names if name in self._pids]
+        for group in [*server_pids, *_list_led_groups(set(server_pids))]:
+            with suppress(ProcessLookupError):
+                os.killpg(group, signal_number)
 
     def stop_processes(self, names: list[str], grace_seconds: float) -> None:
         """Send SIGTERM, then SIGKILL after grace_seconds. Return when the descendants have exited too."""
