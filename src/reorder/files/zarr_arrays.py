@@ -22,10 +22,16 @@ from reorder.files.object_store.clients import make_client
 from reorder.files.object_store.credentials import pack_source
 from reorder.files.object_store.event_loop import wait_for
 from reorder.files.object_store.publication import PLACEHOLDER
+from reorder.files.object_store.snapshots import PrefetchedListing
 from reorder.files.posix.fingerprints import combine_clock_waits
 from reorder.files.sessions import WriteBarrier
 from reorder.files.zarr_metadata import get_chunk_grid
-from reorder.files.zarr_opening import is_readable_by_tasks, make_source, open_published_node
+from reorder.files.zarr_opening import (
+    is_readable_by_tasks,
+    make_source,
+    open_published_node,
+    prefetch_listing,
+)
 from reorder.files.zarr_options import choose_storage_options
 from reorder.files.zarr_transaction import begin_transaction, check_writable
 from reorder.primitives.expressions import Source
@@ -50,7 +56,12 @@ def from_zarr(
     """
     location, node_path = resolve_location(path, storage_options)
     node_path = join_key(node_path, (component or "").strip("/"))
-    stored = open_published_node(location, node_path, partial(_open_array, location, node_path))
+    with prefetch_listing(location, node_path) as listing:
+        stored = open_published_node(location, node_path, partial(_open_array, location, node_path), listing)
+        return _load_array(stored, chunks, listing)
+
+
+def _load_array(stored: zarr.Array[Any], chunks: Any, listing: PrefetchedListing | None) -> Array:
     if stored.dtype.hasobject:
         return asarray(np.asarray(stored[...], object), chunks=chunks)
     dtype = stored.dtype.newbyteorder("=")
@@ -59,7 +70,7 @@ def from_zarr(
     if not is_readable_by_tasks(stored):
         return asarray(np.asarray(stored[...], dtype), chunks=tuple(map(decode_chunks, tiles)))
     with combine_clock_waits():
-        reader = make_source(stored)
+        reader = make_source(stored, listing)
         source = Source(
             stored.shape, encode_dtype(dtype), pack_source(reader), stored_chunks, reader.detects_changes
         )
@@ -101,7 +112,8 @@ def to_zarr(
     array = asarray(array)
     if array.dtype.hasobject:
         raise TypeError(f"dtype={array.dtype} holds Python objects, which to_zarr cannot store")
-    with begin_transaction(location, WriteBarrier([array.session], is_transaction=True)) as transaction:
+    barrier = WriteBarrier([array.session], is_transaction=True)
+    with begin_transaction(location, barrier, node_path) as transaction:
         transaction.check_replaceable(node_path)
         if not overwrite and transaction.has_entries(node_path):
             raise FileExistsError(

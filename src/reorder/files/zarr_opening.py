@@ -3,8 +3,8 @@
 import json
 import os
 import pickle
-from collections.abc import Callable
-from contextlib import suppress
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 from dataclasses import replace
 from math import prod
 from pathlib import Path
@@ -20,7 +20,7 @@ from reorder.files.locations import Location, join_key, resolve_location
 from reorder.files.object_store.clients import make_client
 from reorder.files.object_store.event_loop import wait_for, wait_for_all, wait_for_both
 from reorder.files.object_store.publication import PLACEHOLDER, is_publishing, wait_for_publication
-from reorder.files.object_store.snapshots import take_object_snapshot
+from reorder.files.object_store.snapshots import PrefetchedListing, take_object_snapshot
 from reorder.files.object_store.store_client import StoreClient
 from reorder.files.posix.snapshots import take_directory_snapshot
 from reorder.files.posix.staging import wait_for_publications
@@ -39,7 +39,25 @@ def wait_for_writers(location: Location, node_path: str) -> None:
         wait_for_publication(make_client(location))
 
 
-def open_published_node(location: Location, node_path: str, open_node: Callable[[], Node]) -> Node:
+@contextmanager
+def prefetch_listing(location: Location, node_path: str) -> Iterator[PrefetchedListing | None]:
+    """List an array of an object store while the block opens it."""
+    if isinstance(location, str) or not (client := make_client(location)).is_writable_by_tasks:
+        yield None
+        return
+    listing = PrefetchedListing(client, node_path)
+    try:
+        yield listing
+    finally:
+        listing.discard_objects()
+
+
+def open_published_node(
+    location: Location,
+    node_path: str,
+    open_node: Callable[[], Node],
+    listing: PrefetchedListing | None = None,
+) -> Node:
     """Like wait_for_writers followed by open_node, whose requests to an object store are concurrent."""
     if not isinstance(location, str) and (client := make_client(location)).is_writable_by_tasks:
         client.invalidate_cache()
@@ -48,6 +66,8 @@ def open_published_node(location: Location, node_path: str, open_node: Callable[
             node, has_lock = wait_for_both(open_node, is_publishing(client))
             if not has_lock:
                 return node
+    if listing is not None:
+        listing.discard_objects()
     wait_for_writers(location, node_path)
     return open_node()
 
@@ -83,7 +103,7 @@ def _get_metadata_name(array: zarr.Array[Any]) -> str:
     return ".zarray" if array.metadata.zarr_format == 2 else "zarr.json"
 
 
-def make_source(array: zarr.Array[Any]) -> ZarrSource:
+def make_source(array: zarr.Array[Any], listing: PrefetchedListing | None = None) -> ZarrSource:
     """Return a reader for the present contents of array, for which is_readable_by_tasks must hold."""
     location, layout = resolve_location(array.store)[0], get_layout(array)
     metadata_name = _get_metadata_name(array)
@@ -97,7 +117,7 @@ def make_source(array: zarr.Array[Any]) -> ZarrSource:
             make_client(location),
             prod(layout.get_file_shape((0,) * array.ndim)) * array.dtype.itemsize,
         )
-        snapshot = take_object_snapshot(client, array.path, metadata_name, file_bytes)
+        snapshot = take_object_snapshot(client, array.path, metadata_name, file_bytes, listing)
         metadata_key = join_key(array.path, metadata_name)
         document, has_lock = wait_for_all(client.read_object(metadata_key), is_publishing(client))
         if has_lock:

@@ -1,7 +1,7 @@
 """A zarr Store that shows a target with staged changes on top, and never writes to the target."""
 
 import copy
-from collections.abc import AsyncIterator, Iterable, Sequence
+from collections.abc import AsyncIterator, Iterable, Mapping, Sequence
 from typing import Self
 
 import xxhash
@@ -24,6 +24,7 @@ class _Buffers:
     def __init__(self) -> None:
         self.is_active = True
         self.target_values: dict[str, Buffer | None] = {}
+        self.target_names: dict[str, Sequence[str]] = {}
         self.staged_values: dict[str, Buffer] = {}
         self._free_bytes = MAX_BUFFERED_BYTES
 
@@ -83,6 +84,13 @@ class OverlayStore(Store):
 
     async def prefetch_values(self, keys: Iterable[str]) -> Sequence[Buffer | None]:
         return await run_all(*map(self._read_target, keys))
+
+    def preload_target(self, values: Mapping[str, bytes | None], names: Mapping[str, Sequence[str]]) -> None:
+        """Record reads of the target that were already made: values by key, and names by prefix."""
+        from_bytes = default_buffer_prototype().buffer.from_bytes
+        for key, data in values.items():
+            self._buffers.target_values[key] = None if data is None else from_bytes(data)
+        self._buffers.target_names.update(names)
 
     async def _read_staged(self, key: str, byte_range: ByteRequest | None) -> Buffer | None:
         if key in self._buffers.staged_values:
@@ -190,7 +198,9 @@ class OverlayStore(Store):
         )
         names = {key.partition("/")[0] for key in keys}
         if not self.is_replaced(prefix):
-            async for name in self._target.list_dir(prefix):
+            if (target_names := self._buffers.target_names.get(prefix)) is None:
+                target_names = [name async for name in self._target.list_dir(prefix)]
+            for name in target_names:
                 if not self.is_replaced(key := join_key(prefix, name)) and not is_foreign_entry(key):
                     names.add(name)
         for name in sorted(names):

@@ -103,6 +103,8 @@ class ZarrTransaction:
         self._area = area
         self._barrier = barrier
         self.store = OverlayStore(area.target, area.staged)
+        if isinstance(area, ObjectStagingArea):
+            self.store.preload_target(area.initial_values, area.initial_names)
         self._task_writes: list[_TaskWrite] = []
         self._client_writes: list[Callable[[], None]] = []
         self._written_keys: set[str] = set()
@@ -263,15 +265,20 @@ async def _has_item(iterator: Any) -> bool:
 
 
 @contextmanager
-def begin_transaction(location: Location, barrier: WriteBarrier) -> Iterator[ZarrTransaction]:
-    """Yield a new transaction. The store is unchanged unless the block calls its commit method."""
+def begin_transaction(
+    location: Location, barrier: WriteBarrier, array_path: str | None = None
+) -> Iterator[ZarrTransaction]:
+    """Yield a new transaction. The store is unchanged unless the block calls its commit method.
+
+    If the block will create an array at array_path, an object store reads what that needs in advance.
+    """
     with ExitStack() as stack:
         stack.callback(barrier.check_held_launches)
         area: StagingArea
         if isinstance(location, str):
             area = stack.enter_context(begin_directory_staging(location))
         elif (client := make_client(location)).is_writable_by_tasks:
-            area = stack.enter_context(begin_object_staging(client))
+            area = stack.enter_context(begin_object_staging(client, array_path))
         else:
             stack.enter_context(_client_store_lock)
             stack.callback(remove_tree, directory := tempfile.mkdtemp(prefix="reorder-staging-"))

@@ -4,7 +4,7 @@ import asyncio
 import threading
 from collections.abc import Awaitable, Callable, Coroutine, Iterable
 from contextlib import suppress
-from typing import Any, TypeVar
+from typing import Any, Generic, TypeVar
 
 from zarr.core.sync import _get_loop
 
@@ -77,17 +77,30 @@ def wait_for_all(*coroutines: Awaitable[Any]) -> list[Any]:
     return wait_for(run_all(*coroutines))
 
 
+class BackgroundCall(Generic[Item]):
+    """Starts a coroutine on zarr-python's event loop."""
+
+    def __init__(self, coroutine: Coroutine[Any, Any, Item]) -> None:
+        self._future = asyncio.run_coroutine_threadsafe(coroutine, _get_loop())
+
+    def wait_for_result(self) -> Item:
+        async def get_result() -> Item:
+            return await asyncio.wrap_future(self._future)
+
+        return wait_for(get_result())
+
+    def cancel_call(self) -> None:
+        """Does not wait for the requests in flight, so use it only for a coroutine that changes nothing."""
+        self._future.cancel()
+
+
 def wait_for_both(function: Callable[[], Item], coroutine: Coroutine[Any, Any, Other]) -> tuple[Item, Other]:
     """Call function in this thread while coroutine runs. The error of function takes precedence."""
-    future = asyncio.run_coroutine_threadsafe(coroutine, _get_loop())
-
-    async def get_result() -> Other:
-        return await asyncio.wrap_future(future)
-
+    call = BackgroundCall(coroutine)
     try:
         result = function()
     except BaseException:
         with suppress(Exception):
-            wait_for(get_result())
+            call.wait_for_result()
         raise
-    return result, wait_for(get_result())
+    return result, call.wait_for_result()

@@ -2,7 +2,7 @@
 
 import errno
 import secrets
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Hashable, Mapping
 from contextlib import suppress
 from datetime import datetime
 from email.utils import parsedate_to_datetime
@@ -181,6 +181,10 @@ class S3Client(FsspecClient):
         file_system = type(file_system)(*file_system.storage_args, **options)
         return {"store": FsspecStore(file_system, self.store.read_only, self.store.path)}
 
+    def get_service_key(self) -> Hashable:
+        """The instance of s3fs keeps the endpoint that it has first resolved."""
+        return self.store.fs, self.store.path
+
     def get_metadata_store(self) -> FsspecStore:
         """With a higher max_concurrency, s3fs sends a HEAD request first, and lists if that finds nothing."""
         file_system = self.store.fs
@@ -273,9 +277,9 @@ class S3Client(FsspecClient):
         entries = await self._list_entries(prefix)
         return {name: make_object_info(item) for name, item in entries.items() if name and name[-1] != "/"}
 
-    async def list_root_names(self) -> list[str]:
+    async def list_names(self, prefix: str) -> list[str]:
         """s3fs would follow an empty listing with one of the parent."""
-        return [name.rstrip("/") for name in await self._list_entries("", Delimiter="/") if name]
+        return [name.rstrip("/") for name in await self._list_entries(prefix, Delimiter="/") if name]
 
     async def _list_entries(self, prefix: str, **options: Any) -> dict[str, Any]:
         bucket, root, _ = self.store.fs.split_path(self._get_path(prefix))

@@ -4,7 +4,7 @@
 2. It creates the decision, which holds the plan. A client that has waited too long creates an abort instead.
    Both are conditional writes, so exactly one succeeds, and a timeout costs only a retry.
 3. The plan is applied. The staged update stays complete until the last step has been confirmed.
-4. The decision is marked as applied, the staged objects are removed, and the lock is released.
+4. The decision is marked as applied and the staged objects are removed. Then the lock is released.
 
 A client that resumes after step 4 changes nothing: the source of each copy is gone, and an upload completes
 only once. See late_changes for the requests that a service cannot refuse. Another is the deletion of a later
@@ -18,6 +18,7 @@ from contextlib import suppress
 from itertools import groupby
 from typing import Literal
 
+import xxhash
 from msgspec import Struct, field, json
 
 from reorder.files.locations import join_key
@@ -51,6 +52,14 @@ class Plan(Struct):
     uploads: dict[str, Upload] = field(default_factory=dict)
     large_keys: list[str] = field(default_factory=list)
     """Those in copied that exceed MAX_SERVER_COPY_BYTES, and so may pass through the client."""
+    digests: dict[str, str] = field(default_factory=dict)
+    """Of some in copied. One shows that its copy is complete, after the staged object has been removed."""
+    parents: list[str] = field(default_factory=list)
+    """Those in copied that create an empty group above a new array, and so need not follow that array."""
+
+
+def compute_digest(data: bytes) -> str:
+    return xxhash.xxh3_128_hexdigest(data)
 
 
 class Lock(Struct, omit_defaults=True):
@@ -161,14 +170,23 @@ class _PlanRun:
         self._plan = plan
         self._runner_name = runner_name
         self._announcement_keys: list[str] = []
+        self._stored_lock: tuple[bytes | None, str | None] | None = None
+        """The result of _remove_staged_objects, if that has succeeded."""
 
-    async def release_lock(self, final_keys: Collection[str] = ()) -> None:
+    async def _remove_staged_objects(self) -> tuple[bytes | None, str | None]:
+        """Return the contents and the version of LOCK_KEY."""
         client, lock, plan = self._client, self._lock, self._plan
         names = await client.list_objects(lock.staged_prefix) if plan.state == "applied" else plan.copied
         keys = [*(join_key(lock.staged_prefix, name) for name in names), *self._announcement_keys]
         _, (data, version) = await run_all(
             client.delete_objects(keys), client.read_with_version(LOCK_KEY, None)
         )
+        return data, version
+
+    async def release_lock(self, final_keys: Collection[str] = ()) -> None:
+        client, lock = self._client, self._lock
+        stored_lock, self._stored_lock = self._stored_lock, None
+        data, version = stored_lock or await self._remove_staged_objects()
         requests = [client.delete_objects([lock.claim_key, *final_keys])]
         if _decode_lock(client, data) == lock:
             requests.append(
@@ -214,9 +232,23 @@ class _PlanRun:
             for keys in _group_by_rank(list(filter(is_metadata_key, plan.removed)), reverse=True):
                 await self._remove_keys(keys)
             await self._remove_keys([key for key in plan.removed if not is_metadata_key(key)])
-            for keys in _group_by_rank([*plan.copied, *plan.uploads]):
+            for keys in _group_by_rank([*plan.copied, *plan.uploads], unordered=plan.parents):
                 await run_concurrently(self._publish_key, keys, MAX_CONCURRENT_COPIES)
-            await client.write_object(self._lock.decision_key, json.encode(Plan("applied")))
+            await run_all(
+                client.write_object(self._lock.decision_key, json.encode(Plan("applied"))),
+                self._remove_verifiable_objects(),
+            )
+
+    async def _remove_verifiable_objects(self) -> None:
+        """If every copy has a digest, a client that repeats the plan needs no staged object any more."""
+        if self._plan.digests.keys() >= set(self._plan.copied):
+            # After an error, release_lock repeats the requests.
+            with suppress(Exception):
+                self._stored_lock = await self._remove_staged_objects()
+
+    async def _has_planned_contents(self, key: str) -> bool:
+        data = await self._client.read_object(key) if key in self._plan.digests else None
+        return data is not None and compute_digest(data) == self._plan.digests[key]
 
     async def _check_committed(self) -> None:
         plan = await read_plan(self._client, self._lock)
@@ -245,6 +277,8 @@ class _PlanRun:
             await self._check_committed()
             if not isinstance(error, FileNotFoundError):
                 raise
+            if await self._has_planned_contents(key):
+                return
             if not retry_delays:
                 raise OSError(
                     f"the staged form of {client.get_url(key)} was removed by another program during its "
@@ -255,11 +289,15 @@ class _PlanRun:
             await self._publish_key(key, retry_delays[1:])
 
 
-def _group_by_rank(keys: Collection[str], reverse: bool = False) -> list[list[str]]:
-    """All chunks form one group."""
+def _group_by_rank(
+    keys: Collection[str], reverse: bool = False, unordered: Collection[str] = ()
+) -> list[list[str]]:
+    """All chunks form one group with the keys in unordered."""
 
     def get_rank(key: str) -> tuple[bool, int, bool]:
-        return get_publication_rank(key) if is_metadata_key(key) else (False, 0, False)
+        return (
+            get_publication_rank(key) if is_metadata_key(key) and key not in unordered else (False, 0, False)
+        )
 
     return [list(group) for _, group in groupby(sorted(keys, key=get_rank, reverse=reverse), get_rank)]
 

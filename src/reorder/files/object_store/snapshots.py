@@ -18,8 +18,8 @@ from reorder.files.backend_source import ReaderIdentity
 from reorder.files.chunk_files import FileRead
 from reorder.files.locations import join_key
 from reorder.files.object_store.clients import IcechunkClient
-from reorder.files.object_store.event_loop import MAX_CONCURRENT_REQUESTS, wait_for
-from reorder.files.object_store.store_client import StoreClient
+from reorder.files.object_store.event_loop import MAX_CONCURRENT_REQUESTS, BackgroundCall, wait_for
+from reorder.files.object_store.store_client import ObjectInfo, StoreClient
 from reorder.primitives.public_pickles import remove_credentials
 from reorder.primitives.source_io import read_counter
 
@@ -177,8 +177,28 @@ class ObjectSnapshot:
         return self
 
 
+class PrefetchedListing:
+    """The objects below prefix, which are requested before it is known to hold an array."""
+
+    def __init__(self, client: StoreClient, prefix: str) -> None:
+        self._call: BackgroundCall[dict[str, ObjectInfo]] | None = BackgroundCall(client.list_objects(prefix))
+
+    def wait_for_objects(self) -> dict[str, ObjectInfo] | None:
+        """Return None if the listing was discarded."""
+        return None if self._call is None else self._call.wait_for_result()
+
+    def discard_objects(self) -> None:
+        if self._call is not None:
+            self._call.cancel_call()
+        self._call = None
+
+
 def take_object_snapshot(
-    client: StoreClient, prefix: str, metadata_name: str, file_bytes: int
+    client: StoreClient,
+    prefix: str,
+    metadata_name: str,
+    file_bytes: int,
+    listing: PrefetchedListing | None = None,
 ) -> ObjectSnapshot:
     opening_time, path = time.time(), client.get_url(prefix)
     concurrency = max(2, min(MAX_CONCURRENT_REQUESTS, MAX_BYTES_IN_FLIGHT // max(1, file_bytes)))
@@ -186,9 +206,12 @@ def take_object_snapshot(
         # No write changes what this store reads, so its path matches that of no target.
         client, path = StoreClient(client.fork_session().store), path.replace("://", "-snapshot://", 1)
         return ObjectSnapshot(client, prefix, path, None, concurrency, metadata_name, opening_time)
-    objects, versions = {}, None
+    objects: dict[str, ObjectInfo] = {}
+    versions = None
     with suppress(NotImplementedError, PermissionError):
-        objects = wait_for(client.list_objects(prefix)) if client.store.supports_listing else {}
+        objects = (listing and listing.wait_for_objects()) or {}
+        if metadata_name not in objects and client.store.supports_listing:
+            objects = wait_for(client.list_objects(prefix))
     # A listing without the metadata, which is known to exist, says nothing about the chunks.
     if metadata_name in objects:
         rows = ((_hash_text(name), _hash_text(info.version)) for name, info in objects.items())

@@ -2,7 +2,8 @@
 
 import asyncio
 import time
-from collections.abc import Callable, Collection, Iterator, Sequence
+from collections import deque
+from collections.abc import Awaitable, Callable, Collection, Hashable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from functools import partial
 from itertools import count
@@ -18,6 +19,7 @@ from reorder.files.locations import join_key
 from reorder.files.object_store import late_changes, publication
 from reorder.files.object_store.event_loop import run_all, wait_for, wait_for_all, wait_for_both
 from reorder.files.object_store.publication import LOCK_FORMAT, PLACEHOLDER, Lock, Plan
+from reorder.files.object_store.snapshots import PrefetchedListing
 from reorder.files.object_store.store_client import ObjectInfo, StoreClient, Upload
 from reorder.files.object_store.writers import CopyWriter, UploadWriter, WriteReport, abort_uploads
 from reorder.files.owners import STAGING_IDLE_TIMEOUT, has_owner_ended, make_owner_name
@@ -31,6 +33,9 @@ _MANIFEST_DIRECTORY = "uploads"
 _STAGING_TIMEOUT = 7 * STAGING_IDLE_TIMEOUT
 """Seconds from the beginning of a write on another host to its removal, after which it cannot commit."""
 
+_checked_services: deque[Hashable] = deque(maxlen=16)
+"""The service keys of the last stores that were found to check conditional writes."""
+
 
 class _StagingStore(WrapperStore[Any]):
     """Writes through a client, which needs fewer round trips than the store."""
@@ -38,9 +43,12 @@ class _StagingStore(WrapperStore[Any]):
     def __init__(self, client: StoreClient) -> None:
         super().__init__(client.store)
         self._client = client
+        self.digests: dict[str, str] = {}
+        """Of the last value that was written to each key."""
 
     async def set(self, key: str, value: Buffer) -> None:
-        await self._client.write_object(key, value.to_bytes())
+        await self._client.write_object(key, data := value.to_bytes())
+        self.digests[key] = publication.compute_digest(data)
 
 
 class ObjectStagingArea:
@@ -52,11 +60,17 @@ class ObjectStagingArea:
         self._lock = Lock(owner_name, f"{self._prefix}/staged", LOCK_FORMAT)
         self._client_keys: Collection[str] = ()
         self._initial_versions: dict[str, str] | None = None
+        self._parent_keys: list[str] = []
         self._is_applied = False
         self._unused_manifest_keys: set[str] = set()
         self.is_empty: bool | None = None
         self.target = client.get_metadata_store()
-        self.staged = StorePath(_StagingStore(client), self._lock.staged_prefix)
+        self._staging_store = _StagingStore(client)
+        self.staged = StorePath(self._staging_store, self._lock.staged_prefix)
+        self.initial_values: dict[str, bytes | None] = {}
+        """Like initial_names, which is by prefix, what begin has read of a target that had no lock."""
+        self.initial_names: dict[str, list[str]] = {}
+        self._initial_listings: dict[str, PrefetchedListing] = {}
 
     def get_path(self, key: str) -> str:
         return self._client.get_url(key)
@@ -70,20 +84,43 @@ class ObjectStagingArea:
         self._client_keys = staged_keys
         if self._client.has_uploads and not self.is_empty:
             # With versioning, an object that is written after an upload has begun outranks that upload.
-            self._initial_versions = wait_for(self._list_replaced(replaced))
+            self._initial_versions = self._list_initial_versions(replaced)
 
-    def begin(self) -> None:
+    def _list_initial_versions(self, replaced: Collection[str]) -> dict[str, str]:
+        versions, remaining_prefixes = {}, set(replaced)
+        for prefix in self._initial_listings.keys() & replaced:
+            if (objects := self._initial_listings[prefix].wait_for_objects()) is not None:
+                keys = [join_key(prefix, name) for name in NODE_METADATA_NAMES]
+                metadata_keys = [key for key in keys if self.initial_values[key] is not None]
+                versions.update(self._get_listed_versions(prefix, objects, metadata_keys))
+                remaining_prefixes.remove(prefix)
+        return versions | wait_for(self._list_replaced(remaining_prefixes))
+
+    def begin(self, array_path: str | None) -> None:
+        """See zarr_transaction.begin_transaction for array_path."""
         (client := self._client).invalidate_cache()
-        objects, locks, has_entries, _ = wait_for_all(
+        prefixes, parts = list({"", array_path or ""}), array_path.split("/") if array_path else []
+        self._parent_keys = ["/".join([*parts[:length], "zarr.json"]) for length in range(len(parts))]
+        # The first is among the contents of the root.
+        parent_keys = self._parent_keys[1:]
+        if array_path is not None and client.has_uploads:
+            self._initial_listings[array_path] = PrefetchedListing(client, array_path)
+        _, objects, locks, nodes, parent_documents = wait_for_all(
+            self._check_service(),
             client.list_objects(STAGING_ROOT),
             publication.read_locks(client),
-            client.has_root_entries(),
-            self._check_service(),
+            run_all(*map(client.read_node_contents, prefixes)),
+            run_all(*map(client.read_object, parent_keys)),
         )
         if locks:
+            self._discard_listings()
             publication.wait_for_publication(client)
         else:
-            self.is_empty = not has_entries
+            self.is_empty = not any(node.has_entries for node in nodes)
+            self.initial_values.update(zip(parent_keys, parent_documents, strict=True))
+            for prefix, node in zip(prefixes, nodes, strict=True):
+                self.initial_values.update(node.documents)
+                self.initial_names[prefix] = node.names
         for name in {key.partition("/")[0] for key in objects}:
             start_time, prefix = name.partition("-")[0], f"{STAGING_ROOT}/{name}"
             if prefix == self._prefix or not start_time.isdigit():
@@ -95,8 +132,24 @@ class ObjectStagingArea:
             ):
                 self._remove_attempt(prefix, has_ended=False)
 
+    def _discard_listings(self) -> None:
+        for listing in self._initial_listings.values():
+            listing.discard_objects()
+
     async def _check_service(self) -> None:
         """Create the marker, and make the requests that releasing a lock needs."""
+        client, service_key = self._client, self._client.get_service_key()
+        creation: Awaitable[object]
+        if service_key is not None and service_key in _checked_services:
+            creation = client.create_or_read(self._marker_key, PLACEHOLDER)
+        else:
+            creation = self._check_conditional_writes()
+        await run_all(creation, client.delete_objects([f"{self._prefix}/absent"]))
+        if service_key is not None and service_key not in _checked_services:
+            _checked_services.append(service_key)
+
+    async def _check_conditional_writes(self) -> None:
+        """Create the marker, and raise if the service overwrites it despite the condition."""
         client = self._client
 
         async def is_creation_refused() -> bool:
@@ -109,10 +162,7 @@ class ObjectStagingArea:
             return False
 
         # A service that checks the condition normally refuses one of two concurrent creations.
-        *refusals, _ = await run_all(
-            is_creation_refused(), is_creation_refused(), client.delete_objects([f"{self._prefix}/absent"])
-        )
-        if any(refusals):
+        if any(await run_all(is_creation_refused(), is_creation_refused())):
             return
         await client.create_or_read(self._marker_key, PLACEHOLDER)
         if await client.create_or_read(self._marker_key, b"overwritten") != PLACEHOLDER:
@@ -213,11 +263,15 @@ class ObjectStagingArea:
         written = (sizes.keys() - removals) | uploads.keys()
         late_changes.wait_for_announced_changes(client, announcements, written, removals, replaced)
         removed = old_versions | wait_for(publication.read_versions(client, removals - written))
+        copied, digests = list(written - uploads.keys()), self._staging_store.digests
+        staged_keys = {key: join_key(self.staged.path, key) for key in copied}
         return objects, Plan(
             invalidated=[key for key in old_versions if is_metadata_key(key) and key in written],
             removed={key: version for key, version in removed.items() if key not in written},
-            copied=list(written - uploads.keys()),
+            copied=copied,
+            digests={key: digests[name] for key, name in staged_keys.items() if name in digests},
             uploads=uploads,
+            parents=[key for key in self._parent_keys if key in written],
             large_keys=[
                 key for key, size in sizes.items() if (size or 0) > publication.MAX_SERVER_COPY_BYTES
             ],
@@ -237,14 +291,24 @@ class ObjectStagingArea:
             objects, metadata = await asyncio.gather(
                 client.list_objects(prefix), publication.read_versions(client, keys)
             )
-            versions.update((join_key(prefix, name), info.version) for name, info in objects.items())
-            if metadata and objects.keys().isdisjoint(NODE_METADATA_NAMES):
-                raise OSError(f"the listing of {client.get_url(prefix)} omits {min(metadata)}, which exists")
+            versions.update(self._get_listed_versions(prefix, objects, metadata))
+        return versions
+
+    def _get_listed_versions(
+        self, prefix: str, objects: dict[str, ObjectInfo], metadata_keys: Collection[str]
+    ) -> dict[str, str]:
+        """objects is the listing of prefix, and metadata_keys were found there by other requests."""
+        if metadata_keys and objects.keys().isdisjoint(NODE_METADATA_NAMES):
+            raise OSError(
+                f"the listing of {self._client.get_url(prefix)} omits {min(metadata_keys)}, which exists"
+            )
+        versions = {join_key(prefix, name): info.version for name, info in objects.items()}
         return {key: version for key, version in versions.items() if not is_foreign_entry(key)}
 
     def close(self) -> None:
         """Settle a publication that was interrupted, and remove the objects of this attempt."""
         client = self._client
+        self._discard_listings()
         if self._is_applied:
             # The update is complete, and a later write removes what remains of this attempt.
             with suppress(Exception):
@@ -274,10 +338,10 @@ def _is_manifest_key(key: str) -> bool:
 
 
 @contextmanager
-def begin_object_staging(client: StoreClient) -> Iterator[ObjectStagingArea]:
+def begin_object_staging(client: StoreClient, array_path: str | None) -> Iterator[ObjectStagingArea]:
     area = ObjectStagingArea(client)
     try:
-        area.begin()
+        area.begin(array_path)
         yield area
     finally:
         client.invalidate_cache()

@@ -4,7 +4,7 @@ The libraries below the store handle credentials and retries.
 """
 
 import asyncio
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Hashable, Mapping
 from contextlib import suppress
 from typing import Any, NamedTuple
 
@@ -15,7 +15,7 @@ from zarr.storage import MemoryStore
 
 from reorder.files.backend_source import ReaderIdentity, identify_reader
 from reorder.files.locations import join_key
-from reorder.files.object_store.event_loop import run_concurrently
+from reorder.files.object_store.event_loop import run_all, run_concurrently
 from reorder.files.zarr_keys import NODE_METADATA_NAMES, is_foreign_entry
 from reorder.primitives.public_pickles import remove_credentials
 
@@ -38,6 +38,19 @@ class Upload(NamedTuple):
     part_tags: tuple[str, ...] = ()
 
 
+class NodeContents(NamedTuple):
+    """What is at the prefix of a Zarr array or group."""
+
+    names: list[str]
+    documents: dict[str, bytes | None]
+    """By the keys of NODE_METADATA_NAMES."""
+
+    @property
+    def has_entries(self) -> bool:
+        """An empty listing alone does not prove that there is no node."""
+        return not all(map(is_foreign_entry, self.names)) or any(self.documents.values())
+
+
 def make_object_info(fields: Any) -> ObjectInfo:
     version = next((str(fields[name]).strip('"') for name in _VERSION_FIELDS if fields.get(name)), "")
     return ObjectInfo(fields.get("size", fields.get("Size")), version)
@@ -58,6 +71,10 @@ class StoreClient:
 
     def get_url(self, key: str = "") -> str:
         return join_key(f"{type(self.store).__name__.lower()}://{self._get_root()}", key)
+
+    def get_service_key(self) -> Hashable | None:
+        """Return a key that identifies the endpoint, the credentials and the store, if those are known."""
+        return None
 
     def _get_root(self) -> str:
         return remove_credentials(str(getattr(self.store, "path", "store")))
@@ -100,16 +117,17 @@ class StoreClient:
             key.removeprefix(prefix): ObjectInfo(None, "") async for key in self.store.list_prefix(prefix)
         }
 
-    async def list_root_names(self) -> list[str]:
-        return [name async for name in self.store.list_dir("")]
+    async def list_names(self, prefix: str) -> list[str]:
+        """Return the names of the objects and prefixes that are directly below prefix."""
+        return [name async for name in self.store.list_dir(prefix)]
+
+    async def read_node_contents(self, prefix: str) -> NodeContents:
+        keys = [join_key(prefix, name) for name in NODE_METADATA_NAMES]
+        names, *documents = await run_all(self.list_names(prefix), *map(self.read_object, keys))
+        return NodeContents(names, dict(zip(keys, documents, strict=True)))
 
     async def has_root_entries(self) -> bool:
-        """An empty listing alone does not prove that there is no store."""
-
-        async def is_listed() -> bool:
-            return not all(map(is_foreign_entry, await self.list_root_names()))
-
-        return any(await asyncio.gather(is_listed(), *map(self.read_object, NODE_METADATA_NAMES)))
+        return (await self.read_node_contents("")).has_entries
 
     async def read_version(self, key: str) -> str:
         """Raise FileNotFoundError if the store reports that the object is absent."""
