@@ -131,6 +131,9 @@ and its compression. Figures are from a virtual machine of 8 cores whose speed v
 | When does a lease on the client's array end? | A release message; or with the array | With the array, which never changes and which the driver keeps for a replay anyway |
 | A result has no size until its task ends, so it is no block | Fetch after the launch retires, and rerun lost items; or keep the launch open until the client has read | Keep it open, so that the ordinary replay covers a node loss |
 
+A node cannot probe its route to the client, so an upload over a link that had broken first waited 8.6 to 10.2 s. The node now ends
+a silent connection after the stall time, and the client's next dial probes: 2.1 to 3.8 s.
+
 `ro.map` with 64 results of 4 MB, on 2 nodes of 2 executors, on a loaded host:
 
 | Step | Seconds, after the first two runs | CPU of one node's loop |
@@ -140,6 +143,8 @@ and its compression. Figures are from a virtual machine of 8 cores whose speed v
 | Large buffers beside the pickle, loaded without a copy; large allocations of a node leave its heap | 0.64 to 0.69 | 0.37 |
 | As attachments from the executor, into a NumPy array | 0.64 to 0.81 | 0.52 |
 | Into small pages | 0.35 to 0.47 | 0.17 |
+
+On a quiet machine with 16 executors it now takes 0.26 to 0.30 s, and Dask 0.29 to 0.34 s.
 
 NumPy requests huge pages, which this machine's host had often taken back ([arena-page-faults.md](arena-page-faults.md)). The
 loop still receives a result from its executor, in one copy by the kernel. A result of a stolen subtask, or one that migrates,

@@ -60,6 +60,9 @@ Three runs each after the first, on one machine.
 The loop wakes beside a running task even when polling executors have free cores, because those do not look idle. The short slice
 lets it preempt that task, and does not change its share. I had expected the strips to gain most.
 
+At 23d556f, on another machine, `two_hosts --cores 32` took 4.37 to 4.51 s against 5.55 to 6.03 s for Dask, and 4.02 to 4.17 s with
+shared memory. That is 1.27 times Dask's speed, as before: the slice's gain is smaller than the difference between machines.
+
 ## Not built
 
 | Idea | Bound on its gain | Why not |

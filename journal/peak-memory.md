@@ -64,5 +64,8 @@ count toward it: a node that holds little data is not slowed.
 | A dropped result stayed committed, in two copies, until the next job's first commit | A cut that frees 16 MiB and copies nothing is taken at once | Arenas in a second job at 0.5 GB, on a loaded host, one run each: 4.9 to 4.0 times the data |
 | A lone task whose temporaries exceed their share ran beside a full arena | Free pages and blocks with a segment are returned to the system first | Tiles of 66 MB on nodes of 512 MiB: `mean` 101% to 90% of the limit, `nanstd` 112% to 102% |
 
+Quiet, at 23d556f: 4.75, 4.75 and 4.76 times the data at 0.5 GB, against 5.11, 5.45 and 5.39 at 9420b86 on the same machine. Two jobs
+in one client (`--jobs 2`) peaked at 5.06 and 4.97, and at 2.56 with 10 GB, in one run.
+
 Not solved: if the arena holds blocks without segments, such as partial states, the same tiles still take a node to 110% to 120%.
 The task would have to wait for those blocks to be written.
