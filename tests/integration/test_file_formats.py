@@ -169,6 +169,7 @@ def test_change_is_detected_whatever_the_clock_of_a_file_server(
     clock = types.SimpleNamespace(
         time_ns=lambda: time.time_ns() + offset,
         clock_gettime_ns=lambda clock_id: time.clock_gettime_ns(clock_id) + offset,
+        monotonic_ns=time.monotonic_ns,
         sleep=time.sleep,
     )
     stored = zarr.create_array(tmp_path, data=VALUES, chunks=(4, 6))

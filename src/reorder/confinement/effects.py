@@ -9,7 +9,7 @@ import socket
 import sys
 import uuid
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 from functools import partial
 from importlib import import_module
 from types import ModuleType
@@ -75,6 +75,13 @@ def _skip_semaphore_probe(module: ModuleType) -> Iterator[None]:
         extension.SemLock = vars(module)["SemLock"] = semaphore_type
 
 
+@contextmanager
+def _skip_numba_semaphore(module: ModuleType) -> Iterator[None]:
+    """Numba creates a named semaphore before its first parallel function, to exclude forks of the process."""
+    yield
+    vars(module)["_backend_init_process_lock"] = nullcontext()
+
+
 def confine_executor() -> None:
     """Irreversibly confine all threads of this process. Requires is_confinement_available().
 
@@ -88,6 +95,7 @@ def confine_executor() -> None:
     os.mkdir = _make_missing_directory
     uuid._generate_time_safe = partial(_generate_time_uuid, uuid.getnode())  # type: ignore[attr-defined]
     add_import_hook("joblib._multiprocessing_helpers", _skip_semaphore_probe)
+    add_import_hook("numba.np.ufunc.parallel", _skip_numba_semaphore)
     make_numba_cache_read_only()
     call_filter = build_base_filter()
     allow_calls(call_filter, _DESCRIPTOR_CALLS, _DESCRIPTOR_CALLS_X86_64)

@@ -10,6 +10,7 @@ from collections.abc import Iterable, Iterator
 from contextvars import ContextVar
 from dataclasses import dataclass
 from functools import cache
+from math import inf
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -19,9 +20,10 @@ from numpy.typing import NDArray
 
 from reorder.errors import SourceChangedError
 from reorder.files.posix.fingerprints import (
+    ChangeThresholds,
     FileFingerprint,
     combine_clock_waits,
-    get_change_threshold,
+    find_change_thresholds,
     make_change_error,
     take_fingerprint,
 )
@@ -29,7 +31,7 @@ from reorder.primitives.source_io import read_counter
 
 _MAX_PATH_LENGTH = 4096
 _MAX_SCANNED_ENTRIES = 100_000
-"""A reader may name a directory that it does not read, such as the user's home directory."""
+"""Of the home directory, the working directory and their parents, which a reader may name but not read."""
 _PATH_SEPARATORS = re.compile(r'://|/vsi[a-z0-9]+/|[:!"{}]')
 """They surround a path in names such as zip://a.zip!b.tif and NETCDF:"a.nc":t."""
 
@@ -47,7 +49,7 @@ class ReaderIdentity(NamedTuple):
     """The resolved paths of those files."""
     directory: str | None
     """The working directory, if the reader has a name that is relative to it."""
-    change_thresholds: tuple[tuple[str, int], ...] = ()
+    change_thresholds: tuple[tuple[str, int | ChangeThresholds], ...] = ()
     """For each directory that the reader names, the ctime after which a file below it counts as changed."""
 
     @contextlib.contextmanager
@@ -73,7 +75,10 @@ class ReaderIdentity(NamedTuple):
     def _check_opened_files(self, paths: Iterable[str]) -> None:
         for path in filter(os.path.isfile, paths):
             for directory, threshold in self.change_thresholds:
-                if path.startswith(directory + os.sep) and os.stat(path).st_ctime_ns > threshold:
+                if not path.startswith(directory + os.sep):
+                    continue
+                thresholds = ChangeThresholds(threshold) if isinstance(threshold, int) else threshold
+                if os.stat(path).st_ctime_ns > thresholds.select_threshold(path):
                     raise make_change_error(path, exists=True)
 
 
@@ -124,6 +129,11 @@ def _list_raster_files(dataset: Any, visited: set[str]) -> set[str]:
     return visited
 
 
+def _get_max_entry_count(directory: str) -> float:
+    is_general = any(Path(item).is_relative_to(directory) for item in (os.path.expanduser("~"), os.getcwd()))
+    return _MAX_SCANNED_ENTRIES if is_general else inf
+
+
 def identify_reader(reader: object) -> ReaderIdentity:
     """Fingerprint every file whose path is part of the state of reader, which must be picklable."""
     (collector := _NameCollector()).dump(reader)
@@ -135,7 +145,7 @@ def identify_reader(reader: object) -> ReaderIdentity:
     with combine_clock_waits():
         fingerprints = tuple(map(take_fingerprint, files))
         thresholds = tuple(
-            (path, get_change_threshold(path, _MAX_SCANNED_ENTRIES)) for path in sorted(directories)
+            (path, find_change_thresholds(path, _get_max_entry_count(path))) for path in sorted(directories)
         )
     directory = None if all(map(os.path.isabs, names)) else os.getcwd()
     paths = tuple(map(os.path.realpath, files))

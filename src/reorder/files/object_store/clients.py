@@ -13,6 +13,7 @@ from zarr.storage import FsspecStore, ObjectStore, ZipStore
 from reorder.files.locations import get_protocols, join_key
 from reorder.files.object_store.fsspec_clients import FsspecClient, GcsClient, S3Client
 from reorder.files.object_store.references import ReferenceClient
+from reorder.files.object_store.server_clock import find_obstore_endpoint, read_date_header
 from reorder.files.object_store.store_client import ObjectInfo, StoreClient, make_object_info
 from reorder.files.posix.fingerprints import get_file_state
 
@@ -87,6 +88,10 @@ class ObstoreClient(StoreClient):
 
     async def read_modification_time(self, key: str) -> float | None:
         return float((await self.store.store.head_async(key))["last_modified"].timestamp())
+
+    async def read_server_time(self, key: str) -> float | None:
+        endpoint = find_obstore_endpoint(self.store.store)
+        return await read_date_header(endpoint) if endpoint else None
 
     async def copy_object(self, source_key: str, destination_key: str) -> None:
         if not self.has_server_copies:

@@ -6,6 +6,7 @@ Opening returns only once the clock has advanced far enough for a later change t
 
 import errno
 import os
+import re
 import stat
 import time
 from collections.abc import Iterator
@@ -34,6 +35,8 @@ _NETWORK_TYPES = (
     *("nfs", "panfs", "pvfs", "smb", "virtiofs", "wekafs"),
 )
 
+_server_clock_offsets: dict[int, int] = {}
+"""By device, a lower bound of its clock minus time.monotonic_ns()."""
 _pending_deadlines: ContextVar[list[int] | None] = ContextVar("reorder_clock_deadlines", default=None)
 
 
@@ -85,11 +88,23 @@ def get_file_state(path: str) -> tuple[int, int, int]:
 
 
 def take_fingerprint(path: str) -> FileFingerprint:
-    state, now = get_file_state(path), time.time_ns()
-    _wait_for_later_time(min(state[2], now), state[2])
-    if abs(now - state[2]) < _MAX_CLOCK_SKEW_NANOSECONDS and _is_network_mount(os.stat(path).st_dev):
-        _wait_for_server_tick(state[2])
-    return FileFingerprint(path, state, now)
+    status, now = read_status(path), time.time_ns()
+    file_time = status.st_mtime_ns
+    _wait_for_later_time(min(file_time, now), file_time)
+    if _is_network_mount(status.st_dev) and (
+        not _is_from_earlier_tick(path, status) or abs(now - file_time) < _MAX_CLOCK_SKEW_NANOSECONDS
+    ):
+        _wait_for_server_tick(file_time)
+    return FileFingerprint(path, (status.st_ino, status.st_size, file_time), now)
+
+
+def _is_from_earlier_tick(path: str, status: os.stat_result) -> bool:
+    """Return whether a ctime that the server has given proves that its clock has passed the file's mtime."""
+    parent_status, now = os.stat(os.path.dirname(path) or os.curdir), time.monotonic_ns()
+    change_time = max(item.st_ctime_ns for item in (status, parent_status) if item.st_dev == status.st_dev)
+    offset = max(change_time - now, _server_clock_offsets.get(status.st_dev, change_time - now))
+    _server_clock_offsets[status.st_dev] = offset
+    return now + offset > status.st_mtime_ns + _SECOND_NANOSECONDS
 
 
 def make_change_error(path: str, exists: bool) -> SourceChangedError:
@@ -109,59 +124,116 @@ def report_removal(path: str) -> Iterator[None]:
         raise make_change_error(error.filename if is_below else path, exists=False) from error
 
 
-def get_change_threshold(directory: str, max_entry_count: float = inf) -> int:
-    """Return a time in nanoseconds that separates the ctime of earlier changes from that of later changes.
+class ChangeThresholds(NamedTuple):
+    """Times in nanoseconds that separate the ctime of earlier changes from that of later changes."""
 
-    One number then fingerprints any number of files below directory. A file server has its own clock, of
-    which the latest ctime is a lower bound. Above max_entry_count, this host's clock has to stand for it.
+    default: int
+    by_mount: tuple[tuple[str, int], ...] = ()
+    """By mount point with a final slash, each before its parents. Empty if one clock sets all times."""
+
+    def select_threshold(self, path: str, follows_link: bool = True) -> int:
+        if not self.by_mount:
+            return self.default
+        resolved = os.path.realpath(path if follows_link else os.path.dirname(path)) + os.sep
+        return next((value for mount, value in self.by_mount if resolved.startswith(mount)), self.default)
+
+
+def find_change_thresholds(directory: str, max_entry_count: float = inf) -> ChangeThresholds:
+    """Return the thresholds that fingerprint any number of files below directory, also behind links.
+
+    A file server has its own clock, of which its latest ctime is a lower bound. A file of a server that is
+    not among the first max_entry_count entries may therefore count as changed.
     """
     now, status = time.time_ns(), read_status(directory)
-    is_remote = _is_network_mount(status.st_dev)
-    if is_remote and (latest_time := _find_latest_change(directory, max_entry_count)) is not None:
-        _wait_for_server_tick(latest_time)
-        return latest_time
-    _wait_for_later_time(now, status.st_ctime_ns)
-    return max(now, status.st_ctime_ns)
+    local_time, latest_times, is_complete = max(now, status.st_ctime_ns), dict[int, int](), True
+    if _is_network_mount(status.st_dev) or any(
+        item.is_network or item.type_name == "autofs" for item in _list_mounts()
+    ):
+        latest_times, is_complete = _find_latest_changes(directory, max_entry_count)
+    server_times = {device: value for device, value in latest_times.items() if _is_network_mount(device)}
+    for value in server_times.values():
+        _wait_for_server_tick(value)
+    if status.st_dev in server_times:
+        default, local_time = server_times[status.st_dev], now
+    else:
+        default = local_time
+        _wait_for_later_time(now, status.st_ctime_ns)
+    if is_complete and (not server_times or len(latest_times) == 1):
+        return ChangeThresholds(default)
+    by_mount = {
+        os.path.join(item.path, ""): server_times.get(item.device, 0 if item.is_network else local_time)
+        for item in _list_mounts()
+    }
+    return ChangeThresholds(default, tuple(sorted(by_mount.items(), reverse=True)))
+
+
+class _Mount(NamedTuple):
+    device: int
+    path: str
+    type_name: str
+
+    @property
+    def is_network(self) -> bool:
+        return self.type_name.startswith(_NETWORK_TYPES) and self.type_name != "fusectl"
+
+
+def _list_mounts() -> list[_Mount]:
+    rows = map(str.split, os.fsdecode(Path("/proc/self/mountinfo").read_bytes()).splitlines())
+    return [
+        _Mount(
+            os.makedev(*map(int, row[2].split(":"))),
+            re.sub(r"\\([0-7]{3})", lambda match: chr(int(match[1], 8)), row[4]),
+            row[row.index("-") + 1],
+        )
+        for row in rows
+    ]
 
 
 @cache
 def _is_network_mount(device: int) -> bool:
-    number = f"{os.major(device)}:{os.minor(device)}"
-    mounts = (line.split() for line in Path("/proc/self/mountinfo").read_text(errors="replace").splitlines())
-    return any(row[2] == number and row[row.index("-") + 1].startswith(_NETWORK_TYPES) for row in mounts)
+    return any(item.device == device and item.is_network for item in _list_mounts())
 
 
-def _find_latest_change(directory: str, max_entry_count: float) -> int | None:
-    """Return the latest ctime at or below directory, also behind links, or None above max_entry_count.
+def _find_latest_changes(directory: str, max_entry_count: float) -> tuple[dict[int, int], bool]:
+    """Return the latest ctime by device at or below directory, and whether all entries were examined.
 
-    Each call waits for the server, so the entries of one level are examined by several threads.
+    Each call waits for the server, so the entries of one level are examined by several threads. In a local
+    directory, only links and subdirectories are examined.
     """
-    latest_time, entry_count = read_status(directory).st_ctime_ns, 0
-    paths, visited = [directory], set[tuple[int, int]]()
+    status, entry_count = read_status(directory), 0
+    latest_times, paths, visited = {status.st_dev: status.st_ctime_ns}, [directory], set[tuple[int, int]]()
 
-    def examine_paths(batch: list[str]) -> tuple[int, list[str]]:
-        change_time, children = 0, []
+    def examine_paths(batch: list[str]) -> tuple[list[os.stat_result], list[str]]:
+        statuses, children = [], []
         for path in batch:
             # A later time that is missed here can only make a read raise.
             with suppress(FileNotFoundError, PermissionError):
-                change_time = max(change_time, (status := os.lstat(path)).st_ctime_ns)
+                statuses.append(status := os.lstat(path))
                 if stat.S_ISLNK(status.st_mode) and os.path.exists(path):
-                    change_time = max(change_time, (status := os.stat(path)).st_ctime_ns)
+                    statuses.append(status := os.stat(path))
                 if stat.S_ISDIR(status.st_mode) and (status.st_dev, status.st_ino) not in visited:
                     visited.add((status.st_dev, status.st_ino))
-                    children += [f"{path}/{name}" for name in os.listdir(path)]
-        return change_time, children
+                    is_remote = _is_network_mount(status.st_dev)
+                    children += [
+                        entry.path
+                        for entry in os.scandir(path)
+                        if is_remote or not entry.is_file(follow_symlinks=False)
+                    ]
+        return statuses, children
 
     with ThreadPoolExecutor(_SCAN_THREAD_COUNT) as pool:
         while paths:
             if (entry_count := entry_count + len(paths)) > max_entry_count:
-                return None
+                return latest_times, False
             size = min(_SCAN_BATCH_SIZE, -(-len(paths) // _SCAN_THREAD_COUNT))
             batches, paths = [paths[start : start + size] for start in range(0, len(paths), size)], []
-            for change_time, children in pool.map(examine_paths, batches):
-                latest_time = max(latest_time, change_time)
+            has_server = any(map(_is_network_mount, latest_times))
+            results = pool.map(examine_paths, batches) if has_server else map(examine_paths, batches)
+            for statuses, children in results:
+                for item in statuses:
+                    latest_times[item.st_dev] = max(item.st_ctime_ns, latest_times.get(item.st_dev, 0))
                 paths += children
-    return latest_time
+    return latest_times, True
 
 
 def _wait_for_server_tick(sample_file_time: int) -> None:

@@ -2,6 +2,7 @@
 
 import errno
 import os
+import stat
 from collections.abc import Collection, Iterable, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field, replace
@@ -11,8 +12,9 @@ from typing import NamedTuple, Self
 from reorder.errors import SourceChangedError
 from reorder.files.chunk_files import FileRead
 from reorder.files.posix.fingerprints import (
+    ChangeThresholds,
     FileFingerprint,
-    get_change_threshold,
+    find_change_thresholds,
     make_change_error,
     read_status,
     report_removal,
@@ -56,6 +58,12 @@ class DirectorySnapshot:
     change_threshold: int
     listings: Mapping[str, frozenset[str]] = field(default_factory=dict)
     """The entries at opening of the subdirectories whose ctime a known write has advanced since."""
+    mount_thresholds: tuple[tuple[str, int], ...] = ()
+    """As in ChangeThresholds.by_mount."""
+
+    def _select_threshold(self, path: str, follows_link: bool = True) -> int:
+        thresholds = ChangeThresholds(self.change_threshold, self.mount_thresholds)
+        return thresholds.select_threshold(path, follows_link)
 
     @property
     def detects_changes(self) -> bool:
@@ -83,7 +91,8 @@ class DirectorySnapshot:
         finally:
             self._check_identity()
         for name in _get_ancestors(subdirectories) - {""}:
-            if was_moved_after(os.lstat(path := f"{self.path}/{name}"), self.change_threshold):
+            status = os.lstat(path := f"{self.path}/{name}")
+            if was_moved_after(status, self._select_threshold(path, stat.S_ISDIR(status.st_mode))):
                 raise make_change_error(path, exists=True)
 
     def _check_identity(self) -> None:
@@ -92,9 +101,8 @@ class DirectorySnapshot:
                 return
         self.fingerprint.check()
 
-    def _check_change_time(self, name: str, change_time: int) -> None:
-        if change_time > self.change_threshold:
-            path = f"{self.path}/{name}"
+    def _check_change_time(self, name: str, change_time: int, follows_link: bool = True) -> None:
+        if change_time > self._select_threshold(path := f"{self.path}/{name}", follows_link):
             raise make_change_error(path, os.path.exists(path))
 
     def _open_file(self, name: str) -> int | None:
@@ -108,7 +116,7 @@ class DirectorySnapshot:
         except OSError as error:
             if error.errno != errno.ELOOP:
                 raise
-            self._check_change_time(name, os.lstat(path).st_ctime_ns)
+            self._check_change_time(name, os.lstat(path).st_ctime_ns, follows_link=False)
         return os.open(path, os.O_RDONLY)
 
     def _is_absent(self, name: str) -> bool:
@@ -124,8 +132,9 @@ class DirectorySnapshot:
                 break
         else:
             return False
-        self._check_change_time(name, change_time)
-        return entry not in _list_unchanged_directory(directory, self.change_threshold)
+        if change_time > self._select_threshold(directory):
+            raise make_change_error(path := f"{self.path}/{name}", os.path.exists(path))
+        return entry not in _list_unchanged_directory(directory, self._select_threshold(directory))
 
     def allow_changes(self, names: Collection[str]) -> Self:
         self._check_identity()
@@ -137,7 +146,7 @@ class DirectorySnapshot:
                     listings[subdirectory] = frozenset()
                     continue
                 entries = frozenset(os.listdir(directory))
-                if read_status(directory).st_ctime_ns <= self.change_threshold:
+                if read_status(directory).st_ctime_ns <= self._select_threshold(directory):
                     listings[subdirectory] = entries
         if len(listings) == len(self.listings):
             return self
@@ -162,4 +171,5 @@ def _get_ancestors(names: Iterable[str]) -> set[str]:
 def take_directory_snapshot(directory: str, metadata_name: str) -> DirectorySnapshot:
     fingerprint = take_fingerprint(os.path.join(directory, metadata_name))
     inode = read_status(directory).st_ino
-    return DirectorySnapshot(directory, inode, fingerprint, get_change_threshold(directory))
+    default, by_mount = find_change_thresholds(directory)
+    return DirectorySnapshot(directory, inode, fingerprint, default, mount_thresholds=by_mount)

@@ -1,0 +1,114 @@
+"""A changed source is detected whatever the difference between a server's clock and the client's."""
+
+import http.server
+import os
+import tempfile
+import threading
+import time
+import types
+from email.utils import formatdate
+from functools import partial
+from pathlib import Path
+
+import numpy as np
+import pytest
+import zarr
+
+from reorder.errors import SourceChangedError
+from reorder.files import backend_source
+from reorder.files.object_store import snapshots as object_snapshots
+from reorder.files.object_store.clients import ObstoreClient
+from reorder.files.posix import fingerprints
+from reorder.files.posix.snapshots import take_directory_snapshot
+
+OFFSET_SECONDS = 7200
+
+
+@pytest.fixture
+def server_directory(monkeypatch):
+    """Return a directory on a device that counts as a file server, whose clock is two hours late."""
+    offset, device = OFFSET_SECONDS * 10**9, os.stat("/dev/shm").st_dev
+    clock = types.SimpleNamespace(
+        time_ns=lambda: time.time_ns() + offset,
+        clock_gettime_ns=lambda clock_id: time.clock_gettime_ns(clock_id) + offset,
+        monotonic_ns=time.monotonic_ns,
+        sleep=time.sleep,
+    )
+    mounts = [
+        item._replace(type_name="nfs") if item.device == device else item
+        for item in fingerprints._list_mounts()
+    ]
+    monkeypatch.setattr(fingerprints, "time", clock)
+    monkeypatch.setattr(fingerprints, "_list_mounts", lambda: mounts)
+    monkeypatch.setattr(fingerprints, "_is_network_mount", device.__eq__)
+    monkeypatch.setattr(fingerprints, "_server_clock_offsets", {})
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
+        yield Path(directory)
+
+
+@pytest.mark.parametrize("link_name", ["c", "c/0"])
+def test_change_behind_a_link_from_a_local_directory_raises(tmp_path, server_directory, link_name):
+    (server_directory / "c").mkdir()
+    (server_directory / "c/0").write_text("old")
+    (tmp_path / link_name).parent.mkdir(exist_ok=True)
+    (tmp_path / link_name).symlink_to(server_directory / link_name)
+    time.sleep(0.02)
+    (tmp_path / "zarr.json").write_text("younger than any file of the server")
+    snapshot, results = take_directory_snapshot(str(tmp_path), "zarr.json"), []
+    snapshot.read_files([(name, results.append) for name in ("zarr.json", "c/0", "c/1")])
+    assert [file is None for file in results] == [False, False, True]
+    (server_directory / "c/0").write_text("new")
+    with pytest.raises(SourceChangedError, match="c/0"):
+        snapshot.read_files([("c/0", results.append)])
+
+
+@pytest.mark.parametrize("is_working_directory", [False, True])
+def test_change_in_a_large_directory_of_a_reader_raises(server_directory, monkeypatch, is_working_directory):
+    monkeypatch.setattr(backend_source, "_MAX_SCANNED_ENTRIES", 2)
+    monkeypatch.chdir(server_directory if is_working_directory else "/")
+    for name in "abcd":
+        (server_directory / name).write_text("old")
+    identity = backend_source.identify_reader([str(server_directory)])
+    with identity.check_read():
+        assert (server_directory / "a").read_text() == "old"
+    (server_directory / "a").write_text("new")
+    with pytest.raises(SourceChangedError), identity.check_read():
+        (server_directory / "a").read_text()
+
+
+@pytest.mark.parametrize(("age_seconds", "should_wait"), [(0, True), (60, False)])
+def test_opening_waits_unless_the_servers_clock_has_passed_the_file(
+    server_directory, age_seconds, should_wait
+):
+    (path := server_directory / "a.nc").touch()
+    os.utime(path, (time.time() - age_seconds,) * 2)
+    opening_time = fingerprints.time.time_ns()
+    with fingerprints.combine_clock_waits() as deadlines:
+        fingerprints.take_fingerprint(str(path))
+    assert (max(deadlines) > opening_time) == should_wait
+
+
+@pytest.mark.long
+def test_change_on_a_late_http_server_raises_through_obstore(tmp_path):
+    obstore = pytest.importorskip("obstore.store")
+
+    class LateHandler(http.server.SimpleHTTPRequestHandler):
+        def date_time_string(self, timestamp=None):
+            return formatdate((timestamp or time.time()) - OFFSET_SECONDS, usegmt=True)
+
+    stored = zarr.create_array(tmp_path, data=np.ones(2), chunks=(2,))
+    os.utime(tmp_path / "zarr.json", (0, 0))
+    with http.server.ThreadingHTTPServer(
+        ("127.0.0.1", 0), partial(LateHandler, directory=tmp_path)
+    ) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        store = obstore.HTTPStore(
+            f"http://127.0.0.1:{server.server_port}", client_options={"allow_http": True}
+        )
+        client = ObstoreClient(zarr.storage.ObjectStore(store, read_only=True))
+        snapshot = object_snapshots.take_object_snapshot(client, "", "zarr.json", 16)
+        snapshot.read_files([("c/0", lambda file: file.read_all())])
+        stored[:] = 2
+        with pytest.raises(SourceChangedError, match="c/0"):
+            snapshot.read_files([("c/0", lambda file: file.read_all())])
+        server.shutdown()
