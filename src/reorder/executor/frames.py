@@ -13,9 +13,6 @@ SPIN_SECONDS = 0.004
 """Linux often wakes several executors on one core, where they then queue. See journal/executor-costs.md."""
 MAX_SPUN_GAP_SECONDS = 0.01
 """An executor spins only if its previous wait was shorter than this."""
-CONTENDED_YIELD_SECONDS = 0.001
-CONTENTION_BACKOFF_FACTOR = 20
-"""After a longer yield other processes need the core, and spinning stops for this multiple of that yield."""
 IDLE_FILE_MILLISECONDS = 500
 
 
@@ -23,7 +20,7 @@ def receive_frames(connection: socket.socket) -> Iterator[bytearray]:
     """Yield the body of each frame. While waiting, close the file that a source has left open."""
     poller = select.poll()
     poller.register(connection, select.POLLIN)
-    received, spin_seconds, resume_time = bytearray(), 0.0, 0.0
+    received, spin_seconds = bytearray(), 0.0
     # With a single core, spinning would only take time from the node.
     max_spin_seconds = SPIN_SECONDS if len(os.sched_getaffinity(0)) > 1 else 0.0
     while True:
@@ -33,12 +30,9 @@ def receive_frames(connection: socket.socket) -> Iterator[bytearray]:
                 frame, received = received[FRAME_HEADER.size : end], received[end:]
                 yield frame
                 continue
-        start = now = time.monotonic()
-        while now - start < spin_seconds and now >= resume_time and not poller.poll(0):
+        start = time.monotonic()
+        while time.monotonic() - start < spin_seconds and not poller.poll(0):
             os.sched_yield()
-            previous, now = now, time.monotonic()
-            if now - previous > CONTENDED_YIELD_SECONDS:
-                resume_time = now + CONTENTION_BACKOFF_FACTOR * (now - previous)
         if open_file_cache.has_file and not poller.poll(IDLE_FILE_MILLISECONDS):
             open_file_cache.close_file()
         if not (data := connection.recv(1 << 16)):
