@@ -53,7 +53,7 @@ Three alternating runs on the quiet machine, in seconds. Polling is part of the 
 
 ## Calls per small launch, against release 0.1
 
-**T5 and T6 remain below release 0.1.** These are Python calls per launch from cProfile, over 600 launches with 8 tiles per
+**Without fusion (`launch-fusion.md`), T5 and T6 remain below release 0.1.** These are Python calls per launch from cProfile, over 600 launches with 8 tiles per
 node, on one core so that no executor polls. CPU time on the shared host varied twofold between equal runs.
 
 | Loop | Role | 7cd7d75 | Before | After |
@@ -86,3 +86,22 @@ Wrong guesses:
 
 What remains of a node's increase is spread over about 150 functions of one or two calls each. A large gain needs fewer
 events per task: sending an executor its next task before the last has ended, or one task for consecutive launches.
+
+## Polling on a crowded host
+
+T5 without fusion, on 48 nodes and 8 quiet cores, in 1,000 tasks/s. Each row is one series of alternating runs. The adaptive rule, in the
+commit "Stop polling for tasks while other processes need the core", pauses for 20 times the length of any yield that took more than 1 ms.
+
+| Series | Always poll | Adaptive | Never poll | 7cd7d75 |
+| --- | --- | --- | --- | --- |
+| 1 | 30, 34 | 53, 59 | 38, 60 | 55, 55 |
+| 2, after later changes to the nodes | 38, 29, 28 | 39, 29, 32 | | 56, 50, 56 |
+| 3, without the nodes' short time slice | 38, 31, 32 | 38, 39, 41 | | |
+| 3, with it | | 41, 36, 36 | 53, 44, 45 | |
+
+So polling explains about half of the loss, and the adaptive rule recovers an uncertain part of that. With enough cores the order is
+the reverse. T6's blocking variant on 8 nodes and 32 cores took 1.19 s (always), 1.37 s (adaptive) and 1.66 s (never), in one run each.
+On 6 nodes and 8 cores it took 2.1 and 2.2 s (always) against 2.7 and 2.3 s (adaptive). The adaptive rule was reverted.
+
+In an unfused task of T6, the two comparisons of the function's state take 22% of the executor's time, because each new number makes
+a new pickle. The check of installed code takes 6%, in 12 calls of `stat`.
