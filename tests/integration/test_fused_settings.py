@@ -57,3 +57,20 @@ def test_setting_that_a_later_launch_resets_hides_no_error(client, monkeypatch):
     force_fusion(client, monkeypatch, "deferred")
     with np.errstate(divide="raise"), pytest.raises(FloatingPointError):
         run_steps(client, divide_tile)
+
+
+def test_each_launch_sees_the_class_attribute_of_its_line(client, monkeypatch):
+    class Parameters:
+        offset = 0
+
+    def add_offset(tile):
+        return tile + Parameters.offset
+
+    force_fusion(client, monkeypatch, "deferred")
+    array = ro.map_blocks(add_offset, ro.asarray(np.zeros(4), chunks=1), dtype=float)
+    client.sync()
+    with ro.deferred(), pause_dispatch(client):
+        for Parameters.offset in [1, 1, 1, 10, 10, 10]:
+            array = ro.map_blocks(add_offset, array, dtype=float)
+    np.testing.assert_array_equal(array, 33)
+    assert client.get_stats()["launches_fused"] > 0

@@ -13,6 +13,7 @@ import pytest
 import reorder as ro
 from reorder.user_code import client_settings
 from reorder.user_code.package_scope import find_dependencies
+from tests.fusion_support import force_fusion, pause_dispatch
 from tests.integration.test_user_modules import get_values
 from tests.log_support import read_coordinator_files
 
@@ -437,3 +438,23 @@ def test_a_node_needs_the_clients_minor_version(
         message = f"{distribution_name}, of which the client has version {client_version[:3]} .* has 1.2"
         with pytest.raises(RuntimeError, match=message):
             ro.map_blocks(scale, array, dtype=float)
+
+
+def test_a_function_of_a_package_is_not_fused(client, install_module, monkeypatch):
+    """In a chain, the package's state would pass from one launch to the next."""
+    source = """
+        offsets = {"current": 0}
+        def add_offset(tile, step):
+            if step in (1, 3):
+                offsets["current"] = int(step == 1)
+            return tile + offsets["current"]
+    """
+    add_offset = install_module("stepping", source).add_offset
+    force_fusion(client, monkeypatch, "deferred")
+    array = ro.map_blocks(add_offset, ro.asarray(np.zeros(4), chunks=1), 0, dtype=float)
+    client.sync()
+    with ro.deferred(), pause_dispatch(client):
+        for step in range(5):
+            array = ro.map_blocks(add_offset, array, step, dtype=float)
+    np.testing.assert_array_equal(array, 1)
+    assert client.get_stats()["launches_fused"] == 0

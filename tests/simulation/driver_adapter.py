@@ -3,6 +3,7 @@
 from math import inf
 
 from reorder.driver.core import (
+    chains,
     commit,
     cut_policy,
     dispatch,
@@ -35,6 +36,8 @@ def draw_constants(random):
         (reduced_versions, "MIN_REDUCTION_FACTOR", random.choice([1, 3, 16])),
         (reduced_versions, "MIN_TASK_SECONDS", 0),
         (replay, "LISTING_TIMEOUT_SECONDS", random.choice([0, 0.002, 0.5, 0.5])),
+        # The kernels of the simulator are pickled by reference, like those of an installed package.
+        (chains, "STATELESS_PACKAGES", chains.STATELESS_PACKAGES | {"tests"}),
     ]
 
 

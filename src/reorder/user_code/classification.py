@@ -86,6 +86,8 @@ class CodeManifest(Struct, frozen=True, array_like=True, gc=False):
     """Its code uses os.environ or os.getenv."""
     can_change_settings: bool = False
     """It names a way to change a setting of its process, which is restored only when the task ends."""
+    has_copied_class: bool = False
+    """It pickles a class by value. A process has one object for that class, with the last loaded state."""
 
     @property
     def packages(self) -> set[str]:
@@ -120,6 +122,7 @@ class Classifier:
         """The globals, attributes and imported names of all code that is not part of the runtime."""
         self.internal_strings: set[str] = set()
         """Strings of the pickle that the code does not use."""
+        self.has_copied_class = False
         self._hasher = xxh3_64()
         self._paths: dict[str, None] = {}
         self._identifiers: dict[str, None] = {}
@@ -213,6 +216,7 @@ class Classifier:
             tuple(sorted(self.names | self._defined_names)) if has_third_party else (),
             not self.names.isdisjoint(ENVIRONMENT_NAMES),
             not self.names.isdisjoint(_SETTING_NAMES),
+            self.has_copied_class,
         )
 
     def _list_named_variables(self) -> tuple[str, ...]:

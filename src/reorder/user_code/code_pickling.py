@@ -273,6 +273,7 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         if reduction is NotImplemented or reduction[-1] is not _class_setstate:
             return reduction
         code_loading.protect_class(class_object)
+        self._classifier.has_copied_class = True
         return *reduction[:-1], code_loading.set_class_state
 
     def _reduce_module(self, module: ModuleType) -> Any:

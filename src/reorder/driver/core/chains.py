@@ -17,6 +17,7 @@ from reorder.primitives.tile_chains import pack_chain
 from reorder.protocol.messages import LaunchSummary
 from reorder.protocol.version import Version
 from reorder.user_code.classification import CodeManifest
+from reorder.user_code.package_scope import STATELESS_PACKAGES
 
 MAX_KERNEL_BYTES = 1 << 14
 RUNNING_TIMEOUT_SECONDS = 1.0
@@ -42,11 +43,18 @@ def get_fusible_manifest(entry: Entry) -> CodeManifest | None:
     if manifest is None or manifest.is_stateless:
         return manifest
     is_dependent = manifest.named_paths or manifest.assignable_modules or manifest.can_change_libraries
-    return None if is_dependent or manifest.is_irreproducible or manifest.can_change_settings else manifest
+    if is_dependent or manifest.is_irreproducible or manifest.can_change_settings:
+        return None
+    # Another package has state of its own, and its files can change before a returned launch runs again.
+    return manifest if manifest.packages <= STATELESS_PACKAGES else None
 
 
 def _get_operand_versions(stage: Stage) -> list[Version]:
     return [operand.expression.version for operand in stage.operands if type(operand.expression) is Stored]
+
+
+def _get_kernel_data(stage: Stage) -> bytes | None:
+    return stage.kernel.data if stage.kernel else None
 
 
 def _describe_call(entry: Entry) -> tuple[object, ...]:
@@ -74,6 +82,9 @@ def find_forwarded_operand(producer: Entry, consumer: Entry) -> int | None:
     if _describe_call(producer) != _describe_call(consumer):
         return None
     stage, next_stage = producer.records[0].stage, consumer.records[0].stage
+    # A task loads all functions before it calls the first, so each would see the class of the last.
+    if first.has_copied_class and _get_kernel_data(stage) != _get_kernel_data(next_stage):
+        return None
     inputs, next_inputs = _get_operand_versions(stage), _get_operand_versions(next_stage)
     changed = [index for index, version in enumerate(inputs) if version.serial != next_inputs[index].serial]
     if len(changed) != 1:
