@@ -74,3 +74,23 @@ def test_each_launch_sees_the_class_attribute_of_its_line(client, monkeypatch):
             array = ro.map_blocks(add_offset, array, dtype=float)
     np.testing.assert_array_equal(array, 33)
     assert client.get_stats()["launches_fused"] > 0
+
+
+def test_captured_value_that_only_a_later_chain_changes_reaches_no_other_launch(client, monkeypatch):
+    """Both chains have the same kernel, and the first one leaves state unchanged."""
+    state = {"increment": 1}
+
+    def advance_tile(tile):
+        if tile[0] == STEP_COUNT + 2:
+            state["increment"] = 100
+        return tile + state["increment"]
+
+    force_fusion(client, monkeypatch, "deferred")
+    array = ro.map_blocks(advance_tile, ro.asarray(np.zeros(1), chunks=1), dtype=float)
+    for _ in range(2):
+        client.sync()
+        with ro.deferred(), pause_dispatch(client):
+            for _ in range(STEP_COUNT):
+                array = ro.map_blocks(advance_tile, array, dtype=float)
+    np.testing.assert_array_equal(array, 2 * STEP_COUNT + 100)
+    assert client.get_stats()["launches_fused"] == STEP_COUNT
