@@ -22,6 +22,10 @@ Two mistakes on the way:
 - Capturing at each launch was quadratic for a `Dataset`: 3.9 s of 4.1 s with 240 variables. The capture is now stored
   in the `f_locals` of the call's frame, which lives exactly as long as the call.
 
+Arithmetic that can fail was evaluated inside the stage that reads a file by its chunks, so its fault named a chunk. The
+first fix stored the operands first, which needed room for three copies. `store_tiles` now keeps the function in the loop
+over tiles, and the planner of passes buffers its operands at any capacity, also under the view of an `out=` argument.
+
 ## Views after recovery
 
 A commit records registers, and a view is not one, so a program that held only `x[::-1]` recovered `x`. Recording every

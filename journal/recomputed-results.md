@@ -13,7 +13,7 @@ error at a later line.
 | Run the function only in its consumers | Breaks P1 |
 | Run it at its line, keep nothing, and trust later runs | Breaks P9 for a function that is rarely non-deterministic |
 | Run it at its line, keep a digest per tile, and verify each later run | Chosen. The digest took 2% of the executors' samples in the main job |
-| Also keep the blocks that fit, without a backup | Not built. It needs versions that a commit neither copies nor relies on. It is the way to M7 at capacity 3 |
+| Also keep the blocks that fit, without a backup | Added later: [result-cache.md](result-cache.md), which also has the current figures |
 
 The result is the `Blockwise` node of the built-in operations, with one fixed kernel. The function and the digests are two of
 its operands, so they are replicated like any block, and no coordinator sees the function.
@@ -50,6 +50,10 @@ take. They need the predictions themselves fused in the window.
 A selection of 10,000 stations ran the stencil 3.3 times per tile and took 52 CPU-s, because each block of points read most
 tiles. Extracting the distinct points tile by tile takes 0.8 runs and 19 CPU-s.
 
+Slices of one tile each ran its function, because equal kernels were shared only for equal regions: `np.gradient` along
+a series ran it 6 times. Regions that need the same tiles now share one run. `to_netcdf` ran it twice in deferred mode,
+because it waited for the held launch although its staged file is invisible.
+
 ## Results
 
 `python -m benchmarks.small_cluster --rounds 1 --warmups 0`, at the commit "Give a forwarded pass versions of its own". Each
@@ -64,7 +68,7 @@ Runs per tile are those of the stencil and of each filter. The xarray version's 
 | 1 | 60.7 s | 9.1 | 4.8, 3 | 34.1 s | 8.4 | 2 | Stopped after 110 s |
 | 0.25 | 70.5 s | 17.1 | 4.8, 3 | 46.8 s | 10.7 | 2 | Stopped after 110 s |
 
-The array version misses M7 at capacity 3, with 2.1 times the time at 9 against 1.5. One copy of the data may then take 1.04
+Without the cache, the array version missed M7 at capacity 3, with 2.1 times the time at 9 against 1.5. One copy of the data may then take 1.04
 times the archive, so no result is stored, and the second sum and the writer each run the whole chain again.
 
 `python -m benchmarks.large_archive --nodes 2 --cores 2 --memory-mib 384 --rounds 1 --warmups 0`, with a Blosc archive of 3.8 GB.
@@ -85,5 +89,8 @@ pause and spill, so the ratios overstate the gap to a Dask with enough memory.
   calls `socket(AF_UNIX)` while `numpy_groupies` is imported. It is not the lookup of the user. Next: let the unconfined
   executor only import the function's modules, and confine a fork of it.
 - A loop of `x = x - f(x)` doubles its description per line, and was refused before 14 lines. Expressions are trees.
-- A Boolean selection from such a result ran the function 24 times per tile in a small test, once per time step.
-- The processor level is not pinned for a live result. A node that lowers it can cause `RecomputationError`.
+- Consumers that need another order than that of the function's tiles multiply its runs, because passes nest. On whole
+  series of 5 times the capacity, a Boolean selection ran it 11 times per tile, `rfft2` 8 times, and a flat sort more than
+  150 times before it was stopped. Most reductions, scans, windows and selections run it once.
+- In deferred mode, `store` into a target that only the client can write runs the function twice, and a grouped mean whose
+  tasks cut across the function's tiles ran it 1.7 times.

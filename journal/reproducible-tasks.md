@@ -51,6 +51,15 @@ A fixed level such as AVX2 would slow clusters of equal machines, and make their
 level is the intersection over the members. NumPy selects kernels on import, and executors are forks of a node that has
 imported it, so an executor for a lower level is a new interpreter.
 
+A result that is computed again must reproduce its digests, so the level is pinned while one lives.
+
+| Option | Verdict |
+| --- | --- |
+| Run the function at its old level, on the nodes that have it | Every stage has a fixed placement, so the older node could run no consumer |
+| Compute the digests again at the new level | Values that the program has seen would change |
+| Keep older nodes out whenever the driver has uncommitted work | A busy program without such results would never get them |
+| Keep them out while a binding, or the driver's heartbeat, says that such a result lives | Chosen. A restarted member, and a node that a cluster needs in order to commit, join anyway: data matters more than digests |
+
 ## What a discarded task leaves in a library
 
 Module attributes, options and seeds are restored after each task, but no list covers every object of every library: a
