@@ -116,9 +116,25 @@ ran at the same time, at a load of about 35:
 | 0.2 | 105, 85, 75 | 7.1, 5.7, 6.2 |
 | 0.3 | 107, 91, 88 | 8.1, 6.5, 6.5 |
 
-Imports and Numba's compilation in replaced executors dominate the totals. The warm round costs 5 to 13% more. Over 40 warm
-calls of xgcm, pint and xrft, the client took 10 to 23 ms more per call and the nodes 3 ms less to 9 ms more. That is about the
-cost per `open_zarr` of the [deleted reader of coordinates](xarray-patches.md#patches-for-speed-alone), the likely cause.
+Imports and Numba's compilation in replaced executors dominate the totals. The warm round cost 5 to 13% more. The deleted reader of
+coordinates was suspected, and was only one of the causes:
+
+| Cause | Cost per call | Now |
+| --- | --- | --- |
+| [Coordinates](xarray-patches.md#patches-for-speed-alone) went through zarr-python's threads | 12 ms in the client | Restored |
+| Every launch of a user function listed the settings of 431 modules | 16 ms in the client for xgcm | Replaced by a comparison with a fresh import |
+| That replacement walked the packages' objects at each change of function | 3.6 s in the executors for xsdba | Executors keep the result |
+| An executor checks the files of its imported packages before each launch | 5 to 7 ms per executor | Stays: it detects an upgraded package |
+| The driver forks to run ahead of xclim's many launches | One fork in the client, for 30 predicted launches | Stays |
+
+CPU milliseconds of a warm call, in the client and in all servers. Medians of nine calls that alternate between 0.2 and 4625d81, at a load of 30 to 40:
+
+| Version | xclim | xsdba | xgcm | xskillscore | xrft | xeofs | flox | pint | Sum |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 0.2 | 255 + 957 | 122 + 1,921 | 62 + 77 | 62 + 90 | 75 + 228 | 340 + 1,010 | 60 + 110 | 59 + 64 | 5,489 |
+| 0.3 | 290 + 746 | 167 + 2,267 | 66 + 100 | 67 + 117 | 82 + 214 | 395 + 930 | 65 + 129 | 61 + 82 | 5,768 |
+
+The sum is still 5% higher, and the single calls range from 15% lower to 21% higher.
 
 A function that calls xclim's unit conversion costs one more import (8 s) at its second launch. The check of
 libraries' settings was suspected, but 0.2 has the same cost, and no setting of xclim changes.

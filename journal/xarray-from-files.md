@@ -1,6 +1,6 @@
 # Untuned analyses from compressed files (B1)
 
-**Goal.** A geometric mean of 3x the faster of Dask and frisky on 23 analyses, and none below 1.2x. **Both are missed.**
+**Goal.** A geometric mean of 3x the faster of Dask and frisky on 23 analyses, and none below 1.2x. **Both are missed.** The last section has the figures of release 0.3.
 
 `python -m benchmarks.xarray_analyses`: 3 nodes of 2 executors with separate host labels, against 6 single-threaded workers
 of Dask 2027.1 with flox 0.11.2, and of frisky 0.7.2, on the same 6 cores. The systems alternate: one first run, then three
@@ -218,3 +218,73 @@ What did not work, or was rejected:
 - A streaming task can leave a slow node only if some are waiting. Four blocks per executor would store 43 MB of states for the stencil
   instead of 11, on every run, to gain on a slow node alone. Not built.
 - Full collections of the client's heap take 145 ms of `open_mfdataset`. Pausing the collector would only postpone one.
+
+### Result
+
+`xarray_analyses --size large`, at b2fb8bb: 3 hosts of 2 executors with TLS, against Dask 2027.1 with flox, frisky 0.7.2, and frisky with
+dask-array, on the same 6 cores. The systems alternate for one first run and three timed ones, and every result is verified. Five groups of
+analyses ran side by side on a separate 32-core machine, so they shared its caches and memory bandwidth. Times are milliseconds for a variable of
+379 MB, and the ratio is to the fastest peer. A peer that raises is left out, which may raise a ratio. dask-array skips `open_mfdataset`, where it can hang.
+
+| Analysis | Median | First | Worst | Dask | frisky | frisky, dask-array | Ratio |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `reduce_derived` | 847 | 618 | 912 | 1,368 | 1,224 | 926 | 1.09 |
+| `write_rechunked` | 1,628 | 2,084 | 1,753 | 1,939 | 1,841 | 2,636 | 1.13 |
+| `average_variables` | 1,038 | 917 | 1,047 | 1,515 | 1,254 | 1,178 | 1.13 |
+| `average_files` | 1,957 | 1,722 | 2,102 | 5,051 | 2,271 | skipped | 1.16 |
+| `apply_stencil_with_slow_node` | 1,620 | 1,436 | 1,680 | 2,309 | 1,977 | 1,939 | 1.197 |
+| `compute_quadratic_mean` | 833 | 866 | 839 | 1,512 | 1,065 | 1,030 | 1.24 |
+| `compute_eulerian_mean` | 912 | 1,753 | 942 | 1,712 | 1,158 | fails | 1.27 |
+| `select_stations` | 260 | 298 | 446 | 416 | 335 | 335 | 1.29 |
+| `select_derived` | 98 | 123 | 98 | 225 | 135 | 154 | 1.38 |
+| `reduce_beyond_memory` | 1,932 | 2,212 | 2,454 | 3,090 | 3,253 | 2,734 | 1.42 |
+| `compute_vorticity` | 806 | 968 | 820 | 1,494 | 1,937 | 1,368 | 1.70 |
+| `write_netcdf` | 434 | 1,554 | 482 | 755 | fails | fails | 1.74 |
+| `compute_regional_means` | 363 | 372 | 430 | 661 | 807 | fails | 1.82 |
+| `run_small_queries` | 350 | 307 | 364 | 1,080 | 730 | 659 | 1.88 |
+| `apply_stencil` | 501 | 480 | 551 | 1,448 | 1,055 | 1,097 | 2.11 |
+| `regrid_field` | 386 | 393 | 573 | 925 | 906 | 889 | 2.30 |
+| `compute_hourly_climatology` | 295 | 594 | 360 | 1,007 | 750 | fails | 2.54 |
+| `compute_eofs` | 1,788 | 4,321 | 2,400 | 14,269 | 11,050 | 5,132 | 2.87 |
+| `detrend_series` | 669 | 796 | 826 | 3,542 | 2,235 | 2,496 | 3.34 |
+| `multiply_matrices` | 973 | 1,628 | 1,281 | 11,323 | 9,236 | 4,130 | 4.24 |
+| `compute_quantiles` | 549 | 1,206 | 604 | 2,488 | 2,860 | 4,036 | 4.53 |
+| `compute_rolling_percentile` | 513 | 1,930 | 806 | 3,638 | 4,602 | fails | 7.09 |
+| `compute_anomaly_mean` | 496 | 1,804 | 518 | 12,825 | 6,536 | fails | 13.18 |
+
+Geometric mean of the 23 known analyses: **2.06x**, and 2.88x Dask alone. Worst: 1.09x. Below 1.2x: 5.
+
+| Analysis | Median | First | Worst | Dask | frisky | frisky, dask-array | Ratio |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `accumulate_degree_days` | 886 | 1,350 | 890 | 956 | 579 | 521 | 0.59 |
+| `find_spells` | 827 | 1,031 | 1,119 | 1,127 | 992 | 1,278 | 1.199 |
+| `coarsen_to_store` | 594 | 685 | 807 | 908 | 813 | 726 | 1.22 |
+| `find_warmest_day` | 486 | 344 | 547 | 801 | 619 | 610 | 1.26 |
+| `compute_error` | 552 | 594 | 608 | 1,082 | 815 | 702 | 1.27 |
+| `count_hot_days` | 325 | 426 | 349 | 682 | 507 | fails | 1.56 |
+| `compute_daily_changes` | 519 | 739 | 588 | 1,376 | 893 | fails | 1.72 |
+| `compute_daily_range` | 434 | 430 | 450 | 1,184 | 914 | fails | 2.11 |
+| `compute_composite` | 578 | 611 | 655 | 1,586 | 1,382 | fails | 2.39 |
+| `find_smoothed_maximum` | 525 | 2,248 | 1,161 | 15,464 | 10,048 | 1,657 | 3.16 |
+
+Geometric mean of the 10 held-out analyses: **1.50x**, and 2.48x Dask alone. Worst: 0.59x. Below 1.2x: 2.
+
+The 19 analyses that were also measured before these changes went from 1.8x to 1.92x, in two series that were not alternated. The held-out ones
+had 1.83x in 0.2, without TLS and on a loaded machine. Whether that difference is real was not measured.
+
+### Roofline
+
+Sampled on a spare core during that series: a chunk of the three variables decodes in 17.2, 20.3 and 19.4 ms, and encodes in 92 ms. xarray opens the
+store in 18 ms. The bound is that opening, plus the codec's time divided by 6 cores.
+
+| Analysis | Bound, ms | Measured | A third of the best peer | The rest |
+| --- | --- | --- | --- | --- |
+| `reduce_derived` | 483 | 847 | 309 | Decoding is 83% of the executors' samples, and slower beside 29 busy cores than on the spare one: alone it takes 561 to 652 ms |
+| `write_rechunked` | 910 | 1,628 | 614 | 631 MB through TLS, of which 379 MB are the second copy of the rechunked array |
+| `average_variables` | 477 | 1,038 | 393 | Opening 40 variables takes 100 ms, and their 160 states travel between hosts |
+| `compute_eulerian_mean` | 483 | 912 | 386 | The peers decode two variables, not three |
+| `select_stations` | 158 | 260 | 112 | |
+| `reduce_beyond_memory` | 1,330 | 1,932 | 911 | |
+
+For these six, 3x is below the bound. **None of the five analyses under 1.2x is shown to be within 15% of its roofline.** `average_files` spends 0.8 s
+in the client, in xarray's code per file and in our fingerprints, while the executors are idle. The slow node keeps its blocks.
