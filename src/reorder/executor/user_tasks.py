@@ -222,6 +222,7 @@ class UserTaskMonitor:
             start = time.perf_counter()
             is_complete = run.run_kernel(kernel, on_failure)
             is_suspect |= is_chain and not is_equal(settings, capture_settings())
+            self._packages.check_large_values()
             tile_seconds = (time.perf_counter() - start) / run.tile_count
             is_cheap = tile_seconds < RERUN_SECONDS or RERUN_FRACTION * run.tile_count >= 1
             if not is_complete or on_failure:

@@ -28,12 +28,20 @@ from reorder.files.posix.fingerprints import (
     take_fingerprint,
 )
 from reorder.primitives.source_io import read_counter
+from reorder.user_code.assigned_globals import pickle_assigned_globals
+from reorder.user_code.code_pickling import pickle_with_modules
+from reorder.user_code.package_scope import is_platform_module
+from reorder.user_code.package_state import PackageState
+from reorder.user_code.user_modules import get_package_name
 
 _MAX_PATH_LENGTH = 4096
 _MAX_SCANNED_ENTRIES = 100_000
 """Of the home directory, the working directory and their parents, which a reader may name but not read."""
 _PATH_SEPARATORS = re.compile(r'://|/vsi[a-z0-9]+/|[:!"{}]')
 """They surround a path in names such as zip://a.zip!b.tif and NETCDF:"a.nc":t."""
+
+_STORABLE_ENGINES = ("cfgrib", "rioxarray")
+"""A coordinator may store their readers, and the state of a package can hold credentials."""
 
 _opened_paths: ContextVar[set[str] | None] = ContextVar("reorder_opened_paths", default=None)
 
@@ -152,6 +160,17 @@ def identify_reader(reader: object) -> ReaderIdentity:
     return ReaderIdentity(secrets.token_bytes(16), fingerprints, paths, directory, thresholds)
 
 
+def capture_reader_state(backend: object) -> tuple[bytes, ...] | None:
+    """Return the program's changes to the installed packages that the array of an engine can use."""
+    module_name = type(backend).__module__
+    if get_package_name(module_name) in _STORABLE_ENGINES or (
+        is_platform_module(module_name) and module_name != "__main__"
+    ):
+        return None
+    assignments = pickle_assigned_globals(pickle_with_modules(backend)[1])
+    return assignments.lasting, assignments.per_task[0]
+
+
 @dataclass(frozen=True)
 class BackendSource:
     """The reader may have inputs that identity lacks, so a launch that reads it commits before it returns."""
@@ -160,13 +179,18 @@ class BackendSource:
     identity: ReaderIdentity
     manager: Any = None
     """Its method close closes the file, which would otherwise keep a lock."""
+    assignments: tuple[bytes, ...] | None = None
+    """The result of capture_reader_state."""
 
     @property
     def paths(self) -> tuple[str, ...]:
         return self.identity.paths
 
     def __getitem__(self, slices: tuple[slice, ...]) -> NDArray[Any]:
-        with self.identity.check_read():
+        packages, replacement = PackageState.instance, contextlib.ExitStack()
+        if packages is not None and self.assignments is not None:
+            replacement.enter_context(packages.replace_assignments(self.assignments))
+        with replacement, self.identity.check_read():
             try:
                 values = np.asarray(self.reader[slices])
             finally:

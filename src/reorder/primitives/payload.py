@@ -15,6 +15,7 @@ from reorder.user_code.classification import CodeManifest
 from reorder.user_code.code_pickling import pickle_with_modules
 from reorder.user_code.function_keys import make_function_key
 from reorder.user_code.number_arguments import bind_numbers, split_numbers
+from reorder.user_code.platform_patches import get_platform_watch
 
 MAX_INLINE_BYTES = 4096
 MAX_PACKED_FUNCTIONS = 256
@@ -60,7 +61,7 @@ _load_large = lru_cache(maxsize=8)(pickle.loads)
 def pack_object(value: object) -> Payload:
     """Capture any object, including a lambda or a function of a notebook or of the user's own modules."""
     key = make_function_key(value)
-    return _pickle_object(value) if key is None else _pack_cached(key, value)
+    return _check_patches(_pickle_object(value) if key is None else _pack_cached(key, value))
 
 
 def pack_kernel(kernel: object) -> Payload:
@@ -69,10 +70,24 @@ def pack_kernel(kernel: object) -> Payload:
     if not numbers:
         return pack_object(kernel)
     if (key := make_function_key(template)) is None:
-        return _pickle_object(kernel)
-    data = _pack_cached(key, template).data
+        return _check_patches(_pickle_object(kernel))
+    data = _check_patches(_pack_cached(key, template)).data
     offset = _find_manifest_offset(data)
     return Payload(bind_numbers(data[:offset], numbers) + data[offset:])
+
+
+def _check_patches(payload: Payload) -> Payload:
+    """A function is not stateless while the program has replaced a part of NumPy that it calls."""
+    manifest = payload.get_manifest()
+    if (
+        manifest
+        and manifest.is_stateless
+        and manifest.platform_globals
+        and get_platform_watch(manifest).patches
+    ):
+        data = payload.data[: _find_manifest_offset(payload.data)]
+        return _append_manifest(data, replace(manifest, is_stateless=False))
+    return payload
 
 
 def copy_manifest(source: Payload, target: Payload) -> Payload:

@@ -1,7 +1,8 @@
 """In the client: pickles the program's changes to installed packages, as in package.SCALE = 2.
 
-Every change is sent, except for the handles and large caches that a package creates in each process itself.
-Any other change that cannot be sent raises an error. See journal/package-state.md.
+Every change is sent, except for the handles that a package creates in each process itself. Of a large cache,
+only a digest is sent. Any other change that cannot be sent raises an error.
+See journal/package-state.md.
 """
 
 import io
@@ -12,28 +13,41 @@ from collections import deque
 from contextlib import suppress
 from contextvars import ContextVar
 from enum import Enum
-from types import FunctionType, MethodType
+from operator import attrgetter, is_
+from types import MethodType
 from typing import Any, NamedTuple
 
 import cloudpickle
 import numpy as np
 import psutil
 
+from reorder.user_code.cached_values import (
+    ExpectedValue,
+    compute_deep_digest,
+    is_cached_getter,
+    read_cached_result,
+)
 from reorder.user_code.classification import CodeManifest
 from reorder.user_code.code_pickling import LOCK_CONSTRUCTORS, pickle_with_modules
 from reorder.user_code.fresh_import import find_fresh_state
 from reorder.user_code.object_graph import (
+    CACHED_RESULT_KEY,
+    IMMUTABLE_TYPES,
     SCALAR_TYPES,
     ChangeDetector,
     Marker,
+    is_buffer,
     is_code,
     is_generator,
+    is_process_number,
     make_module_site,
+    read_members,
 )
 from reorder.user_code.package_changes import Change, PackageComparison, Path
 from reorder.user_code.package_code import (
     find_related_names,
     is_filled_on_demand,
+    is_hash_name,
     is_written_by_package,
     is_written_only_by_setters,
 )
@@ -42,12 +56,14 @@ from reorder.user_code.package_scope import (
     is_inspected_module,
 )
 from reorder.user_code.package_state import ContextValue, resolve_path
+from reorder.user_code.platform_patches import get_platform_watch
 from reorder.user_code.reachability import ReachableState
-from reorder.user_code.user_modules import ENVIRONMENT_NAMES, get_filename, get_package_name, is_user_module
+from reorder.user_code.user_modules import ENVIRONMENT_NAMES, get_filename, get_package_name, is_user_code
 
 MAX_SCOPES = 32
-MAX_CACHE_BYTES = 1 << 20
-"""Each executor computes a larger value for itself, if its package does so on demand."""
+MAX_CACHE_BYTES = 8 << 20
+"""Each executor computes a larger value that its package computes on demand, and compares digests."""
+_get_code = attrgetter("__code__")
 _DATA_TYPES = (int, float, complex, str, bytes, tuple, list, dict, set, np.ndarray)
 
 
@@ -101,21 +117,11 @@ class _TrialPickler(cloudpickle.Pickler):  # type: ignore[misc]
             raise pickle.PicklingError(f"a copy of {value!r} would not be equivalent")
         if type(value) in LOCK_CONSTRUCTORS:
             return tuple, ()
-        if is_generator(value) or _is_user_code(value):
+        if is_generator(value) or is_user_code(value):
             is_code_kind = self.kind is _Kind.CODE or not is_generator(value)
             self.kind = _Kind.CODE if is_code_kind else _Kind.GENERATOR
             return tuple, ()
         return super().reducer_override(value)
-
-
-def _is_user_code(value: Any) -> bool:
-    if type(value) is FunctionType:
-        name = value.__globals__.get("__name__")
-    else:
-        name = (
-            (value.__module__ if issubclass(type(value), type) else value.__name__) if is_code(value) else ""
-        )
-    return name == "__main__" or is_user_module(name)
 
 
 def _make_assignment(change: Change, value: object) -> tuple[Any, ...]:
@@ -127,6 +133,8 @@ def _is_flag(change: Change) -> bool:
 
 
 def _is_cache(change: Change) -> bool:
+    if change.key == CACHED_RESULT_KEY:
+        return True
     is_container = type(change.key) is not str
     return change.was_empty and is_filled_on_demand(change.site.packages, change.site.name, is_container)
 
@@ -136,7 +144,17 @@ class _Scope:
 
     def __init__(self, module_names: tuple[str, ...], names: tuple[str, ...]) -> None:
         reachable, self._detector = ReachableState(module_names, names), ChangeDetector()
-        for value, members, _ in reachable.find_new_objects():
+        objects = reachable.find_new_objects()
+        getters = [(value, site) for value, _, site in objects if is_cached_getter(value)]
+        self._results = [(getter, read_cached_result(getter)) for getter, _ in getters]
+        results = [
+            (getter, value, site)
+            for (getter, value), (_, site) in zip(self._results, getters, strict=True)
+            if is_inspected_module(site.module_name) and _is_mutable(value)
+        ]
+        objects += reachable.find_new_objects(*[item[1:] for item in results]) if results else []
+        self._functions, self._codes = reachable.functions, list(map(_get_code, reachable.functions))
+        for value, members, _ in objects:
             self._detector.watch_object(value, members is not None, True)
         first_names = sorted(
             {get_package_name(name) if is_inspected_module(name) else name for name in module_names}
@@ -145,6 +163,11 @@ class _Scope:
         self._variables, self._module_count = self._fresh.read_variables(), len(sys.modules)
         comparison = PackageComparison(self._fresh, reachable)
         self._paths = {id(value): path for path, value in comparison.counterparts.values()}
+        comparison.changes += [
+            Change(self._paths[id(getter)], CACHED_RESULT_KEY, value, site)
+            for getter, value, site in results
+            if id(getter) in self._paths
+        ]
         lasting, self.code_assignments, self.generator_assignments = self._select_assignments(
             comparison.changes
         ).values()
@@ -161,22 +184,31 @@ class _Scope:
             self._fresh.read_variables(),
             len(sys.modules),
         )
-        return has_same_imports and not self._detector.take_changes()
+        has_same_results = all(read_cached_result(getter) is value for getter, value in self._results)
+        has_same_code = all(map(is_, map(_get_code, self._functions), self._codes))
+        return has_same_imports and has_same_results and has_same_code and not self._detector.take_changes()
 
     def _select_assignments(self, changes: list[Change]) -> dict[_Kind, list[Any]]:
         sendable: list[tuple[Change, tuple[Any, ...], _Kind]] = []
         withheld: list[Change] = []
+        expectations: list[tuple[Any, ...]] = []
         for change in changes:
             if change.value is Marker.ABSENT and len(change.owner_path) == 1 and _is_edited(change):
                 continue
+            if is_process_number(change.value) and is_hash_name(change.site.packages, change.site.name):
+                continue  # Each process has its own seed for the hashes of strings.
             is_cache = type(change.value) not in SCALAR_TYPES and _is_cache(change)
-            pickler = _TrialPickler(MAX_CACHE_BYTES if is_cache else float("inf"))
+            pickler = _TrialPickler(MAX_CACHE_BYTES if is_cache and change.key is not None else float("inf"))
             try:
                 assignment = _make_assignment(change, self._refer_to_counterparts(change.value))
                 pickler.dump(assignment)
                 sendable.append(
                     (change, assignment, _Kind.CODE if type(change.value) is ContextVar else pickler.kind)
                 )
+            except _SizeLimitError:
+                expected = ExpectedValue(compute_deep_digest(change.value))
+                expectations.append(_make_assignment(change, expected))
+                withheld.append(change)
             except Exception as error:
                 _check_is_handle(change, error)
                 withheld.append(change)
@@ -188,6 +220,7 @@ class _Scope:
         related_owners = {change.owner_path for change in withheld if len(change.owner_path) > 1}
         sent_names = {change.site.name for change, *_ in sendable if not _is_flag(change)}
         selected: dict[_Kind, list[Any]] = {kind: [] for kind in _Kind}
+        selected[_Kind.CODE] += expectations
         for change, assignment, kind in sendable:
             name = change.key[0] if type(change.key) is tuple else change.site.name
             if type(name) is not str and change.owner_path in related_owners:
@@ -216,6 +249,11 @@ class _Scope:
         return value
 
 
+def _is_mutable(value: object) -> bool:
+    is_constant = is_code(value) or issubclass(type(value), IMMUTABLE_TYPES)
+    return not is_constant and (is_buffer(value) or read_members(value) is not None)
+
+
 def _is_edited(change: Change) -> bool:
     """The fresh import has then run a later version of the module, as the executors will."""
     with suppress(OSError):
@@ -227,6 +265,8 @@ def _is_edited(change: Change) -> bool:
 def _check_is_handle(change: Change, error: Exception) -> None:
     """Raise unless the package's own code can have created the value of change."""
     site = change.site
+    if change.key == CACHED_RESULT_KEY:
+        return
     if type(change.value) is MethodType and change.fresh_text == "builtins:method":
         return  # Its object belongs to a platform package, and has a history of its own.
     names = [site.name, *(key[0] for key in [change.key] if type(key) is tuple and type(key[0]) is str)]
@@ -249,19 +289,16 @@ _scopes: dict[object, _Scope] = {}
 
 
 def pickle_assigned_globals(manifest: CodeManifest) -> Assignments:
-    patches, data_modules = [], dict[str, None]()
+    watch = get_platform_watch(manifest)
+    patches = [
+        _make_assignment(Change(path, name, value, make_module_site(path[0])), value)
+        for path, name, value in watch.patches
+    ]
+    data_modules = dict.fromkeys(sorted(module_name for module_name, _ in watch.tables))
     for module_name, name in manifest.platform_globals:
-        *class_names, key = name.split(".")
-        owner = sys.modules.get(module_name)
-        value = getattr(getattr(owner, class_names[0], None) if class_names else owner, "__dict__", {}).get(
-            key
-        )
         package_name = get_package_name(module_name)
-        if _is_user_code(value):
-            change = Change((module_name, *class_names), key, value, make_module_site(module_name))
-            patches.append(_make_assignment(change, value))
-        elif (
-            type(value) in _DATA_TYPES
+        if (
+            type(getattr(sys.modules.get(module_name), "__dict__", {}).get(name)) in _DATA_TYPES
             and package_name not in STATELESS_PACKAGES
             and package_name not in sys.stdlib_module_names
         ):
@@ -269,7 +306,8 @@ def pickle_assigned_globals(manifest: CodeManifest) -> Assignments:
     module_names = (*filter(is_inspected_module, manifest.library_modules), *data_modules)
     if not module_names:
         return Assignments(per_task=(_pickle_assignments(patches), b""))
-    scope = _scopes.pop(scope_key := (module_names, manifest.library_names), None)
+    names = (*manifest.library_names, *sorted(name for _, name in watch.tables))
+    scope = _scopes.pop(scope_key := (module_names, names), None)
     _scopes[scope_key] = scope = scope if scope and scope.is_current() else _Scope(*scope_key)
     if len(_scopes) > MAX_SCOPES:
         del _scopes[next(iter(_scopes))]

@@ -7,7 +7,8 @@ import os
 import re
 import sys
 from collections.abc import Callable, Iterable
-from functools import lru_cache, wraps
+from functools import cache, lru_cache, wraps
+from importlib import metadata
 from types import CodeType, FunctionType, ModuleType
 from typing import ParamSpec, TypeVar
 
@@ -51,6 +52,11 @@ _SETTING_NAMES = frozenset(_SETTING_WORDS.split())
 _RUNTIME_PACKAGES = frozenset(["__main__", "builtins", "cloudpickle", "reorder"])
 _EXTENSIBLE_CLASSES = {"pandas": ("DataFrame", "Series"), "xarray": ("DataArray", "Dataset", "Variable")}
 """Programs and libraries give them methods and accessors, which a function can call on an argument."""
+_OPENING_NAMES = frozenset(
+    f"{verb}_{noun}"
+    for verb in ("load", "open")
+    for noun in ("dataarray", "dataset", "datatree", "groups", "mfdataset")
+)
 _POSSIBLE_PATH = re.compile(r"[^\0\n\ud800-\udc7f\udd00-\udfff]{1,4095}")
 
 
@@ -112,6 +118,11 @@ def declare_irreproducible(function: Callable[_Parameters, _Result]) -> Callable
 @lru_cache(maxsize=16)
 def _list_attributes(class_object: type, _attribute_count: int) -> frozenset[str]:
     return frozenset(name for name in dir(class_object) if not name.startswith("__"))
+
+
+@cache
+def _list_engines() -> tuple[metadata.EntryPoint, ...]:
+    return tuple(metadata.entry_points(group="xarray.backends"))
 
 
 class Classifier:
@@ -190,6 +201,10 @@ class Classifier:
             self.record_code(code := compile_source(source))
             imported_names = find_imported_names(code, sys.modules[name].__package__)
             self.record_modules(item for item in imported_names if not is_user_module(item))
+        if not _OPENING_NAMES.isdisjoint(self.names | self._defined_names):
+            for engine in _list_engines():
+                if engine.name in self._identifiers and is_inspected_module(engine.module):
+                    self.record_definition(engine.module, engine.attr or "")
         paths = [
             text
             for text in self._paths

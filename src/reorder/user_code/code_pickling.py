@@ -15,6 +15,7 @@ import threading
 from functools import lru_cache
 from importlib import import_module
 from pathlib import PurePath
+from pkgutil import resolve_name
 from types import BuiltinFunctionType, FunctionType, ModuleType
 from typing import Any, TypeVar
 
@@ -41,7 +42,9 @@ from reorder.user_code.user_modules import (
     find_imported_names,
     get_filename,
     import_user_modules,
+    is_installed_module,
     is_installed_path,
+    is_user_code,
     is_user_module,
     read_source,
 )
@@ -52,6 +55,7 @@ _GLOBAL_REFLECTION_NAMES = frozenset(
 )
 LOCK_CONSTRUCTORS = {type(threading.Lock()): threading.Lock, type(threading.RLock()): threading.RLock}
 _CACHED_FUNCTION_TYPE = type(lru_cache(print))
+_NAMED_CALLABLE_TYPES = (FunctionType, BuiltinFunctionType, np.ufunc, type(np.mean))
 _MODULE_ATTRIBUTES = ("__name__", "__package__", "__file__")
 _REGISTERING_DECORATOR = re.compile(r"^@[\w.]*register", re.MULTILINE)
 
@@ -87,6 +91,16 @@ def _find_numba_owner(ufunc: np.ufunc) -> object:
         return None
     candidates = filter(_is_numba_object, gc.get_objects())
     return next((item for item in candidates if getattr(item, "__dict__", {}).get("ufunc") is ufunc), None)
+
+
+def _find_replaced_name(function: Any) -> str | None:
+    """Return the name of an installed function in whose place the program has put its own, or None."""
+    module_name, qualified_name = getattr(function, "__module__", ""), getattr(function, "__qualname__", "")
+    value = sys.modules.get(module_name)
+    for name in qualified_name.split("."):
+        value = getattr(value, "__dict__", {}).get(name)
+    is_replaced = value is not function and is_user_code(value) and not is_user_code(function)
+    return f"{module_name}:{qualified_name}" if is_replaced and is_installed_module(module_name) else None
 
 
 class _Call:
@@ -147,6 +161,10 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
 
     def reducer_override(self, value: Any) -> Any:
         value_type = type(value)
+        if value_type in _NAMED_CALLABLE_TYPES and (name := _find_replaced_name(value)):
+            # A task unpickles this before the replacement is assigned.
+            self._classifier.record_definition(*name.split(":"))
+            return resolve_name, (name,)
         if value_type is FunctionType:
             return self._reduce_function(value)
         if issubclass(value_type, type):
@@ -173,7 +191,7 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
             return value_type, (os.fspath(value),)
         if value_type is BuiltinFunctionType and isinstance(value.__self__, ModuleType):
             self._classifier.record_definition(value.__self__.__name__)
-        elif value_type is _CACHED_FUNCTION_TYPE:
+        elif value_type in (_CACHED_FUNCTION_TYPE, type(np.mean)):
             self._classifier.record_definition(value.__module__, value.__qualname__)
         elif issubclass(value_type, GENERATOR_TYPES):
             self._classifier.record_generator(value)
@@ -208,7 +226,8 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         if function.__globals__ is vars(code_loading):
             return NotImplemented
         self._classifier.record_declarations(function)
-        if not self._is_captured(function) and _should_pickle_by_reference(function):
+        is_replacement = is_user_code(function) and is_installed_module(function.__module__)
+        if not (self._is_captured(function) or is_replacement) and _should_pickle_by_reference(function):
             self._classifier.record_definition(function.__module__, function.__qualname__)
             return NotImplemented
         facts = analyze_code(function.__code__, function.__code__.co_filename)

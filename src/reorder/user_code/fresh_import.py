@@ -8,6 +8,7 @@ import pickle
 import posix
 import subprocess
 import sys
+import tempfile
 from collections import deque
 from collections.abc import Collection
 from contextlib import suppress
@@ -32,6 +33,7 @@ from reorder.user_code.package_scope import (
 from reorder.user_code.user_modules import get_package_name
 
 MAX_KEPT_STATES = 8
+IMPORT_TIMEOUT_SECONDS = 600
 _PROGRAM = (
     "import pickle, sys; sys.path[:], *arguments = pickle.load(sys.stdin.buffer); "
     f"from {__name__} import write_fresh_state; write_fresh_state(*arguments)"
@@ -92,19 +94,29 @@ def find_fresh_state(first_names: list[str], module_names: Collection[str]) -> F
 
 
 def _import_in_new_process(*arguments: list[str]) -> FreshState:
-    process = subprocess.run(
-        [sys.executable, *(["-B"] if sys.dont_write_bytecode else []), "-c", _PROGRAM],
-        input=pickle.dumps((sys.path, *arguments)),
-        capture_output=True,
-        check=False,
-    )
-    if process.returncode:
-        raise RuntimeError(
-            f"a new interpreter exited with status {process.returncode} when it imported {arguments[0]}, so "
-            "the program's changes to those packages are unknown: "
-            + process.stderr[-2000:].decode(errors="replace")
-        )
-    state: FreshState = pickle.loads(process.stdout)
+    options = ["-B"] * sys.dont_write_bytecode + ["-O"] * sys.flags.optimize
+    # A process that an import starts would keep a pipe open, and a plot's window would block the import.
+    with tempfile.TemporaryFile() as output, tempfile.TemporaryFile() as errors:
+        try:
+            status = subprocess.run(
+                [sys.executable, *options, "-c", _PROGRAM],
+                input=pickle.dumps((sys.path, *arguments)),
+                stdout=output,
+                stderr=errors,
+                env=os.environ | {"MPLBACKEND": "agg"},
+                timeout=IMPORT_TIMEOUT_SECONDS,
+                check=False,
+            ).returncode
+            failure = status and f"exited with status {status}"
+        except subprocess.TimeoutExpired:
+            failure = f"did not finish within {IMPORT_TIMEOUT_SECONDS} s"
+        (errors if failure else output).seek(0)
+        if failure:
+            raise RuntimeError(
+                f"a new interpreter {failure} when it imported {arguments[0]}, so the program's changes to "
+                "those packages are unknown: " + errors.read()[-2000:].decode(errors="replace")
+            )
+        state: FreshState = pickle.load(output)
     return state
 
 

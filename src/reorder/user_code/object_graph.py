@@ -7,7 +7,7 @@ import gc
 import io
 import pickle
 import sys
-from collections import Counter, deque
+from collections import Counter, OrderedDict, defaultdict, deque
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 from contextvars import ContextVar
@@ -78,6 +78,15 @@ _INTERPRETER_ATTRIBUTES = frozenset(
 
 class Marker(Enum):
     ABSENT = 0
+
+
+CACHED_RESULT_KEY = "<result>"
+"""The member of a cached function without parameters."""
+
+
+def is_process_number(value: object) -> bool:
+    """Return whether value is large enough to be an address or a hash, which differ between processes."""
+    return type(value) is int and abs(value) >= _MIN_ADDRESS
 
 
 def is_generator(value: object) -> bool:
@@ -196,7 +205,9 @@ def _read_attributes(value: object) -> Members:
 
 def _read_items(value: Any) -> Members | None:
     if issubclass(value_type := type(value), dict):
-        return {(key,): item for key, item in list(dict.items(value))}
+        mapping_type: Any = OrderedDict if issubclass(value_type, OrderedDict) else dict
+        items: Members = {(key,): item for key, item in list(mapping_type.items(value))}
+        return items | {"default_factory": value.default_factory} if value_type is defaultdict else items
     if value_type is MappingProxyType:
         return {"mapping": gc.get_referents(value)[0]}
     for base in (list, tuple, deque):
@@ -223,7 +234,9 @@ def write_member(owner: Any, key: Key, value: Any) -> None:
         type.__delattr__(owner, key) if value is Marker.ABSENT else type.__setattr__(owner, key, value)
     elif type(owner) is FunctionType:
         setattr(owner, key, value if value is not Marker.ABSENT else {} if key == "__dict__" else None)
-    elif type(owner) is CellType or any(slot.__name__ == key for slot in _get_slots(type(owner)) or ()):
+    elif type(owner) in (CellType, defaultdict) or any(
+        slot.__name__ == key for slot in _get_slots(type(owner)) or ()
+    ):
         object.__delattr__(owner, key) if value is Marker.ABSENT else object.__setattr__(owner, key, value)
     elif value is Marker.ABSENT:
         get_attribute_dictionary(owner).pop(key, None)
@@ -232,11 +245,17 @@ def write_member(owner: Any, key: Key, value: Any) -> None:
 
 
 def list_contents(owner: object, members: Members) -> list[Any]:
-    """Return the argument of write_contents that gives owner the items of members."""
-    return [key[0] if type(owner) is set else item for key, item in members.items() if type(key) is tuple]
+    """Return the argument of write_contents that gives owner the items of members, or their order."""
+    lists_keys = issubclass(type(owner), set | dict)
+    return [key[0] if lists_keys else item for key, item in members.items() if type(key) is tuple]
 
 
 def write_contents(owner: Any, contents: list[Any]) -> None:
+    if issubclass(type(owner), dict):
+        mapping_type: Any = OrderedDict if issubclass(type(owner), OrderedDict) else dict
+        for key in filter(partial(dict.__contains__, owner), contents):
+            mapping_type.__setitem__(owner, key, mapping_type.pop(owner, key))
+        return
     base: Any = next(item for item in SEQUENCE_TYPES if issubclass(type(owner), item))
     base.clear(owner)
     (base.update if base is set else base.extend)(owner, contents)
@@ -273,7 +292,15 @@ def identify_value(value: Any, has_members: bool = False) -> str:
     if value_type in SCALAR_TYPES:
         return hex(value) if value_type is int else repr(value)
     if value_type is FunctionType:
-        return f"{value.__module__}:{value.__qualname__}:{value.__code__.co_qualname}"
+        code = value.__code__
+        is_lambda = code.co_name == "<lambda>"
+        constants = [item for item in code.co_consts if type(item) in SCALAR_TYPES] if is_lambda else ()
+        body = (
+            xxh3_128(ascii((code.co_code, code.co_names, constants)).encode()).hexdigest()
+            if is_lambda
+            else ""
+        )
+        return f"{value.__module__}:{value.__qualname__}:{code.co_qualname}{body}"
     if issubclass(value_type, type):
         return f"{value.__module__}:{value.__qualname__}"
     if issubclass(value_type, ModuleType):
@@ -298,7 +325,7 @@ def identify_keys(members: Members) -> Iterator[Any]:
 
 
 def _identify_key(key: Any) -> str:
-    if type(key) is int and abs(key) >= _MIN_ADDRESS:
+    if is_process_number(key):
         return "address"
     if type(key) in (tuple, frozenset):
         return repr((sorted if type(key) is frozenset else list)(map(_identify_key, key)))
@@ -412,13 +439,13 @@ def make_module_site(module_name: str) -> Site:
 
 
 def iterate_objects(
-    value: object, site: Site, seen: dict[int, object]
+    value: object, site: Site, seen: dict[int, object], follows_code: bool = True
 ) -> Iterator[tuple[Any, Members | None, Site]]:
     """Yield value and what it reaches, if not in seen: each object with members, and each buffer."""
     pending = [(value, site)]
     while pending:
         item, site = pending.pop()
-        if id(item) in seen:
+        if id(item) in seen or (not follows_code and is_code(item)):
             continue
         members = read_members(item)
         if members is not None or is_buffer(item):

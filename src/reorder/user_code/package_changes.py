@@ -2,11 +2,13 @@
 
 import sys
 from contextvars import ContextVar, copy_context
+from types import FunctionType
 from typing import Any, NamedTuple
 
 from reorder.user_code.fresh_import import Description, FreshState
 from reorder.user_code.object_graph import (
     IMMUTABLE_TYPES,
+    SCALAR_TYPES,
     SEQUENCE_TYPES,
     Key,
     Marker,
@@ -37,7 +39,7 @@ class RemovedKey(NamedTuple):
 class Change(NamedTuple):
     owner_path: Path
     key: Key | RemovedKey | None
-    """None if value is the whole contents of a list or set."""
+    """None if value is the whole contents of a list or set, or the keys of a dictionary in their order."""
     value: Any
     site: Site
     """Of value."""
@@ -54,6 +56,22 @@ def _is_equivalent(text: str, fresh_text: str) -> bool:
     if text == fresh_text:
         return True
     return "()" in (text[-2:], fresh_text[-2:]) and text.rpartition("(")[0] == fresh_text.rpartition("(")[0]
+
+
+def _has_other_code(value: Any, fresh_text: str) -> bool:
+    """Return whether value is the package's own function, with a body that the program has assigned."""
+    if type(value) is not FunctionType or value.__globals__.get("__name__") != value.__module__:
+        return False
+    name = value.__qualname__
+    is_same_function = fresh_text == f"{value.__module__}:{name}:{name}"
+    return is_same_function and value.__code__.co_qualname != name and not value.__closure__
+
+
+def _has_other_order(identifiers: dict[Any, Key], fresh: dict[Any, Description]) -> bool:
+    """Return whether assigning the changed items of a dictionary would leave its keys in another order."""
+    keys = {item: key[0] for item, key in identifiers.items() if type(key) is tuple}
+    is_reordered = list(keys) != list({item: None for item in fresh if item in keys} | keys)
+    return is_reordered and SCALAR_TYPES.issuperset(map(type, keys.values()))
 
 
 class PackageComparison:
@@ -86,7 +104,10 @@ class PackageComparison:
             if type(description) is str and _is_equivalent(identify_value(value), description):
                 continue
             member_site = site.enter_member(owner, key)
-            if not isinstance(description, int):
+            fresh_text = self._fresh.objects[description].text if type(description) is int else description
+            if _has_other_code(value, str(fresh_text)):
+                self.changes.append(Change((*path, key), "__code__", value.__code__, member_site, ""))
+            elif not isinstance(description, int):
                 changes.append(Change(path, key, value, member_site, description))
             elif not self._match_object((*path, key), value, description, member_site):
                 changes.append(Change(path, key, value, member_site, self._fresh.objects[description].text))
@@ -98,6 +119,8 @@ class PackageComparison:
         if issubclass(type(owner), SEQUENCE_TYPES) and any(type(item.key) is not str for item in changes):
             changes = [item for item in changes if type(item.key) is str]
             changes.append(Change(path, None, list_contents(owner, members), site, "" if fresh else None))
+        if issubclass(type(owner), dict) and _has_other_order(identifiers, fresh):
+            changes.append(Change(path, None, list_contents(owner, members), site, ""))
         self.changes += changes
         return True
 

@@ -113,6 +113,14 @@ def is_written_by_package(packages: frozenset[str], name: str) -> bool:
     return any(_iterate_writers(packages, name))
 
 
+def is_hash_name(packages: frozenset[str], name: str) -> bool:
+    """Return whether a function that calls hash or id stores name."""
+    users = _list_users(packages, name, len(sys.modules))
+    return any(
+        name in item.stored_names and not item.loaded_globals.isdisjoint(["hash", "id"]) for item in users
+    )
+
+
 def is_written_only_by_setters(packages: frozenset[str], name: str) -> bool:
     """A function that initializes a global on demand reads it, or has no parameter."""
     writers = [item for item in _iterate_writers(packages, name) if name in item.stored_names]

@@ -7,18 +7,26 @@ import pickle
 import sys
 from collections import defaultdict
 from collections.abc import Iterator
-from contextlib import AbstractContextManager, nullcontext
+from contextlib import AbstractContextManager, contextmanager, nullcontext
 from contextvars import ContextVar
 from enum import Enum, IntEnum
 from functools import lru_cache
 from importlib import import_module
 from importlib.machinery import EXTENSION_SUFFIXES
-from types import ModuleType
-from typing import Any, NamedTuple
+from types import FunctionType, ModuleType
+from typing import Any, ClassVar, NamedTuple
 from weakref import WeakSet
 
+from reorder.user_code.cached_values import (
+    ExpectedValue,
+    compute_deep_digest,
+    make_mismatch_error,
+    read_cached_result,
+    write_cached_result,
+)
 from reorder.user_code.classification import CodeManifest
 from reorder.user_code.object_graph import (
+    CACHED_RESULT_KEY,
     SCALAR_TYPES,
     SEQUENCE_TYPES,
     Key,
@@ -74,6 +82,10 @@ def resolve_path(path: Path) -> Any:
 
 
 def _read_member(owner: Any, key: Key) -> Any:
+    if key == CACHED_RESULT_KEY:
+        return read_cached_result(owner)
+    if type(owner) is FunctionType and key == "__code__":
+        return owner.__code__
     if issubclass(type(owner), type) and type(key) is str:
         return vars(owner).get(key, Marker.ABSENT)
     if type(owner) is ModuleType:
@@ -96,6 +108,9 @@ class _Write(NamedTuple):
         if self.key is None:
             original = list_contents(self.owner, read_any_members(self.owner))
             write_contents(self.owner, self.value)
+        elif self.key == CACHED_RESULT_KEY:
+            original = read_cached_result(self.owner)
+            write_cached_result(self.owner, self.value)
         elif (original := _read_member(self.owner, self.key)) is not self.value:
             write_member(self.owner, self.key, self.value)
         return self._replace(value=original)
@@ -160,7 +175,14 @@ def _find_lifetime(undo: _Write, value: Any) -> _Lifetime:
 
 
 class PackageState:
+    instance: ClassVar["PackageState | None"] = None
+    """That of this process, if it is an executor."""
+
     def __init__(self) -> None:
+        PackageState.instance = self
+        self._expectations: list[_Write] = []
+        self._verified_values: set[tuple[int, bytes]] = set()
+        """The id and digest of each value that has met an expectation since the last reset."""
         self._watches: dict[tuple[tuple[str, ...], ...], ScopeWatch] = {}
         self._watch: ScopeWatch | None = None
         """Of the last task."""
@@ -215,10 +237,11 @@ class PackageState:
         self._undo_kept(_Lifetime.SETTINGS)
         _undo_writes(self._assignment_undos)
         self._assignments, self._has_changed_setting = b"", False
-        self._assignment_undos += map(_Write.apply_write, _load_writes(data))
-        self._assignments = data
+        self._verified_values.clear()
         for function in self._cached_functions:
             function.cache_clear()
+        self._assignment_undos += map(_Write.apply_write, _load_writes(data))
+        self._assignments = data
         for dispatcher in [item for watch in self._watches.values() for item in watch.dispatchers]:
             dispatcher._clear_cache()
         if self._watch is not None:
@@ -227,14 +250,47 @@ class PackageState:
 
     def assign_for_task(self, pickles: tuple[bytes, bytes]) -> None:
         """pickles is Assignments.per_task. Call this in the task's context."""
-        self._is_task_running = True
+        self._is_task_running, self._expectations = True, []
         for write in _load_writes(pickles[0]) + _load_writes(pickles[1]):
-            if type(write.value) is not ContextValue:
+            if type(write.value) is ExpectedValue:
+                self._expectations.append(write)
+            elif type(write.value) is not ContextValue:
                 self._task_assignment_undos.append(write.apply_write())
             elif (
                 write.key is not None and type(variable := _read_member(write.owner, write.key)) is ContextVar
             ):
                 variable.set(write.value.value)
+
+    def check_large_values(self) -> None:
+        """Raise if the task has used a value that was not sent, and that differs from the client's."""
+        for owner, key, expected, site in self._expectations:
+            value = _read_member(owner, key or "")
+            if not _is_empty(value) and (id(value), expected.digest) not in self._verified_values:
+                if compute_deep_digest(value) != expected.digest:
+                    raise make_mismatch_error(site)
+                self._verified_values.add((id(value), expected.digest))
+
+    @contextmanager
+    def replace_assignments(self, pickles: tuple[bytes, ...]) -> Iterator[None]:
+        """Apply pickles in place of the assignments of the last function, while a file's reader runs."""
+        current = reversed(self._assignment_undos + self._task_assignment_undos)
+        undos, variables = list(map(_Write.apply_write, current)), []
+        expectations, self._expectations = self._expectations, []
+        try:
+            for write in [item for data in pickles for item in _load_writes(data)]:
+                if type(write.value) is ExpectedValue:
+                    self._expectations.append(write)
+                elif type(write.value) is not ContextValue:
+                    undos.append(write.apply_write())
+                elif type(variable := _read_member(write.owner, write.key or "")) is ContextVar:
+                    variables.append(variable.set(write.value.value))
+            yield
+            self.check_large_values()
+        finally:
+            self._expectations = expectations
+            for token in variables:
+                token.var.reset(token)
+            _undo_writes(undos)
 
     def accept_import(self) -> AbstractContextManager[None]:
         return nullcontext() if self._watch is None else self._watch.accept_import()

@@ -54,6 +54,8 @@ class ReachableState:
         """The names and strings of all code that is reached."""
         self.globals = defaultdict[str, set[str]](set)
         """By the name of their module."""
+        self.functions: list[FunctionType] = []
+        """Those of the inspected packages that are reached."""
         self._objects: list[tuple[Any, Members | None, Site]] = []
         self._seen: dict[int, object] = {}
         self._followed_ids: set[int] = set()
@@ -129,6 +131,7 @@ class ReachableState:
                 self._follow_code(value, site)
             self._exposed_modules.update(filter(is_inspected_module, names) if has_import else ())
             return
+        self.functions.append(function)
         self._add_globals(module_name, names if names.isdisjoint(_GLOBAL_REFLECTION) else None)
         if not names.isdisjoint(_ATTRIBUTE_REFLECTION):
             for value in map(namespace.get, names):

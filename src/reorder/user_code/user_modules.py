@@ -11,7 +11,7 @@ from importlib import import_module
 from importlib.machinery import EXTENSION_SUFFIXES
 from importlib.util import decode_source, find_spec, resolve_name
 from pathlib import Path
-from types import CodeType, ModuleType
+from types import CodeType, FunctionType, ModuleType
 from typing import NamedTuple
 
 INSTALLED_ATTRIBUTE = "__reorder_installed__"
@@ -51,6 +51,17 @@ def is_user_module(name: object) -> bool:
         return False
     location = namespace.get("__file__") or next(iter(namespace.get("__path__") or ()), None)
     return isinstance(location, str) and _is_user_location(name, location)
+
+
+def is_user_code(value: object) -> bool:
+    """Return whether value is a function, class or module of the main program or of the user's modules."""
+    if type(value) is FunctionType:
+        name = value.__globals__.get("__name__")  # functools.wraps replaces __module__.
+    elif issubclass(type(value), type):
+        name = value.__module__
+    else:
+        name = getattr(value, "__name__", "") if issubclass(type(value), ModuleType) else ""
+    return name == "__main__" or is_user_module(name)
 
 
 def is_installed_module(name: object) -> bool:

@@ -19,7 +19,9 @@ from reorder.driver.frontend.faults import Fault
 from reorder.driver.frontend.session import Session
 from reorder.driver.launch import Launch, OutputSpec
 from reorder.primitives.execution import DtypeMismatchError
-from reorder.primitives.payload import Payload, pack_kernel, pack_object
+from reorder.primitives.expressions.leaf_nodes import Literal
+from reorder.primitives.expressions.traversal import iterate_leaves
+from reorder.primitives.payload import Payload, add_libraries, pack_kernel, pack_object
 from reorder.primitives.stage import Axes, Operand
 from reorder.primitives.tiling import merge_runs
 from reorder.primitives.time_casts import find_changed_times
@@ -121,6 +123,16 @@ def _promote_values(result: Any, dtype: np.dtype[Any]) -> Any:
     return promoted
 
 
+def _pack_objects(value: Input) -> list[Payload]:
+    """Return the payloads of the Python objects in value, whose methods the function may call."""
+    if not value.dtype.hasobject:
+        return []
+    if not isinstance(value, Array):
+        return [pack_object(value)]
+    leaves = iterate_leaves(value.get_expression())
+    return [leaf.value for leaf in leaves if isinstance(leaf, Literal) and leaf.value.get_manifest()]
+
+
 def _launch_stage(
     call: UserCall, kernel: Payload, dtypes: Dtypes, exact_dtypes: bool, wait: bool
 ) -> list[Array]:
@@ -144,6 +156,9 @@ def _launch_stage(
                 create_array(launch, *load_input(launch, *item))
                 for item in zip(arrays, output_tiles, strict=True)
             ]
+
+    if objects := [item for value in call.inputs for item in _pack_objects(value)]:
+        kernel = add_libraries(kernel, objects)
 
     def plan_stage(launch: Launch) -> StagePlan:
         operands = call.make_operands([load_input(launch, value) for value in call.inputs])

@@ -22,7 +22,7 @@ from xarray.core import indexing
 from zarr.storage import FsspecStore, ObjectStore
 
 from reorder.errors import SourceChangedError
-from reorder.files.backend_source import BackendSource, identify_reader
+from reorder.files.backend_source import BackendSource, capture_reader_state, identify_reader
 from reorder.files.decoding import DecodedSource
 from reorder.files.hdf5_chunks import has_known_filters
 from reorder.files.netcdf_source import NetcdfSource, check_file_read, get_netcdf_chunks
@@ -283,7 +283,8 @@ def _make_backend_source(reader: Any, backend: Any, manager: Any, path: Any) -> 
     identity = getattr(backend, _IDENTITY_ATTRIBUTE, None) or identify_reader(backend)
     if (fingerprint := getattr(manager, FINGERPRINT_ATTRIBUTE, None)) is not None:
         identity = identity._replace(fingerprints=(fingerprint, *identity.fingerprints))
-    return BackendSource(reader, identity, manager if isinstance(path, str | os.PathLike) else None)
+    manager = manager if isinstance(path, str | os.PathLike) else None
+    return BackendSource(reader, identity, manager, capture_reader_state(backend))
 
 
 def _take_opened_fingerprint(manager: Any, path: str) -> FileFingerprint:

@@ -1,0 +1,78 @@
+"""The values that an installed package computes on demand, and that the program may have changed since."""
+
+from inspect import CO_VARARGS, CO_VARKEYWORDS
+from types import FunctionType
+from typing import Any, NamedTuple
+
+from xxhash import xxh3_128
+
+from reorder.user_code.object_graph import (
+    CACHED_FUNCTION_TYPE,
+    Marker,
+    Site,
+    identify_keys,
+    identify_value,
+    is_process_number,
+    iterate_objects,
+    make_module_site,
+)
+
+
+class ExpectedValue(NamedTuple):
+    """Stands for a value that is too large to send. An executor computes its own, and compares the two."""
+
+    digest: bytes
+
+
+def compute_deep_digest(value: object) -> bytes:
+    """Return a digest that is equal for equal values in different processes."""
+    digests, seen = [], dict[int, object]()
+    site = make_module_site("")
+    objects = list(iterate_objects(value, site, seen, follows_code=False))
+    for item, members, _ in objects or [(value, None, site)]:
+        texts = [
+            f"{key}={identify_value(member, id(member) in seen)}"
+            for key, member in zip(identify_keys(members or {}), (members or {}).values(), strict=True)
+            if not is_process_number(member)
+        ]
+        digests.append(xxh3_128(ascii((identify_value(item, members is not None), sorted(texts))).encode()))
+    return xxh3_128(b"".join(sorted({item.digest() for item in digests}))).digest()
+
+
+def make_mismatch_error(site: Site) -> RuntimeError:
+    return RuntimeError(
+        f"{site.module_name}.{site.global_name} is too large to send to the nodes, and the value that the "
+        "package computed for it there differs from the client's. If the program has changed it, make that "
+        "change inside the function, or pass the value as an argument"
+    )
+
+
+def is_cached_getter(value: Any) -> bool:
+    """Return whether value is a cached function without parameters, such as one that returns settings."""
+    if type(value) is not CACHED_FUNCTION_TYPE or type(value.__wrapped__) is not FunctionType:
+        return False
+    code = value.__wrapped__.__code__
+    is_variadic = code.co_flags & (CO_VARARGS | CO_VARKEYWORDS)
+    return not (code.co_argcount or code.co_kwonlyargcount or code.co_freevars or is_variadic)
+
+
+def read_cached_result(getter: Any) -> Any:
+    return getter() if getter.cache_info().currsize else Marker.ABSENT
+
+
+def write_cached_result(getter: Any, value: Any) -> None:
+    """The cache has no interface for writing, so its function returns value for one call."""
+    getter.cache_clear()
+    if value is Marker.ABSENT:
+        return
+    function = getter.__wrapped__
+    code = function.__code__
+    function.__code__, function.__defaults__ = _return_argument.__code__, (value,)
+    try:
+        getter()
+    finally:
+        function.__code__, function.__defaults__ = code, None
+
+
+def _return_argument(value: object) -> object:
+    return value

@@ -1,0 +1,211 @@
+"""A function sees the client's changes to caches, to platform packages, and to code that it does not name."""
+
+import functools
+import importlib
+import re
+import sys
+from unittest import mock
+
+import numpy as np
+import pytest
+import scipy.constants
+import scipy.ndimage
+import xarray as xr
+
+import reorder as ro
+from reorder.user_code import classification
+from reorder.user_code.assigned_globals import MAX_CACHE_BYTES
+from tests.integration.test_installed_packages import client as client
+from tests.integration.test_installed_packages import cluster as cluster
+from tests.integration.test_installed_packages import install_module as install_module
+from tests.integration.test_installed_packages import root as root
+from tests.integration.test_user_modules import get_values
+
+SOURCE = """
+    import collections, functools, numpy
+    PLAIN, ORDERED = {"a": 0, "b": 3}, collections.OrderedDict(a=0, b=3)
+    DEFAULTS = collections.defaultdict(int)
+    METHODS = {"a": lambda: 0, "b": lambda: 3}
+    method, _table = METHODS["a"], None
+    @functools.lru_cache
+    def get_settings(): return {"level": 0}
+    def get_table():
+        global _table
+        if _table is None:
+            _table = numpy.zeros(LENGTH)
+        return _table
+    def get_first(): return 0
+    def get_second(): return 0
+    def add(tile):
+        total = next(iter(PLAIN.values())) + next(iter(ORDERED.values())) + DEFAULTS.default_factory()
+        return tile + total + method() + get_settings()["level"] + get_table()[0] + get_first() + get_second()
+"""
+
+
+def move_to_end(module, value):
+    key = "a" if value else "b"
+    module.PLAIN[key] = module.PLAIN.pop(key)
+
+
+def wrap_function(module, value):
+    original = getattr(module.get_first, "__wrapped__", module.get_first)
+    module.get_first = functools.wraps(original)(lambda: original() + value) if value else original
+
+
+CHANGES = {
+    "order": move_to_end,
+    "ordered dictionary": lambda module, value: module.ORDERED.move_to_end("a" if value else "b"),
+    "default factory": lambda module, value: setattr(module.DEFAULTS, "default_factory", lambda: value),
+    "other lambda": lambda module, value: setattr(module, "method", module.METHODS["b" if value else "a"]),
+    "cached result": lambda module, value: module.get_settings().update(level=value),
+    "table of 2 MiB": lambda module, value: module.get_table().put(0, value),
+    "wrapper": wrap_function,
+    "body": lambda module, value: setattr(
+        module.get_second, "__code__", ((lambda: 3) if value else (lambda: 0)).__code__
+    ),
+}
+
+
+@pytest.mark.parametrize("name", CHANGES)
+def test_a_change_of_the_client_applies_while_it_lasts(install_module, name):
+    module = sys.modules.get("indirect") or install_module("indirect", SOURCE + "    LENGTH = 1 << 18")
+    for value in (3, 0):
+        CHANGES[name](module, value)
+        assert get_values(module.add) == {module.add(0)} == {value}
+
+
+def test_a_cache_that_is_too_large_to_send_raises_only_while_it_differs(install_module):
+    module = install_module("large_table", SOURCE + f"    LENGTH = {MAX_CACHE_BYTES // 4}")
+    assert {module.add(0)} == get_values(module.add) == {0}
+    module.get_table()[0] = 3
+    with pytest.raises(RuntimeError, match=r"large_table\._table is too large to send"):
+        get_values(module.add)
+    module.get_table()[0] = 0
+    assert get_values(module.add) == {0}
+
+
+def test_a_cached_hash_stays_in_its_process(install_module):
+    source = """
+        class Unit:
+            def __init__(self): self._hash = None
+            def __hash__(self):
+                self._hash = self._hash or hash("kelvin")
+                return self._hash
+        KELVIN = Unit()
+        def add(tile): return tile + (hash(KELVIN) == hash(Unit()))
+    """
+    module = install_module("hashes", source)
+    module.KELVIN._hash = hash("another seed")
+    assert get_values(module.add) == {1}
+
+
+def test_a_patch_of_an_internal_function_of_scipy_applies(client, monkeypatch):
+    def smooth(tile):
+        return scipy.ndimage.gaussian_filter(tile + 1, 1).round(6)
+
+    original = (filters := scipy.ndimage._filters)._gaussian_kernel1d
+    assert get_values(smooth) == {1}
+    with monkeypatch.context() as patch:
+        patch.setattr(filters, "_gaussian_kernel1d", functools.wraps(original)(lambda *a: 3 * original(*a)))
+        assert get_values(smooth) == set(smooth(np.zeros(1))) == {3}
+    with mock.patch.object(filters, "_gaussian_kernel1d", mock.Mock(return_value=np.array([2.0]))):
+        assert get_values(smooth) == {2}
+    assert get_values(smooth) == {1}
+
+
+def test_a_table_that_scipy_reads_internally_has_the_clients_items(client, monkeypatch):
+    monkeypatch.setitem(scipy.constants.physical_constants, "electron mass", (3.0, "kg", 0.0))
+    assert get_values(lambda tile: tile + scipy.constants.value("electron mass")) == {3}
+
+
+@pytest.mark.parametrize("name", ["median", "_median"])
+def test_a_patch_of_numpy_applies_to_a_stateless_function(client, monkeypatch, name):
+    def add_median(tile):
+        return tile + np.median(tile)
+
+    owner = np if name == "median" else sys.modules[np.median.__wrapped__.__globals__["__name__"]]
+    original = getattr(owner, name)
+    assert get_values(add_median) == {0}
+    with monkeypatch.context() as patch:
+        patch.setattr(owner, name, lambda *arguments, **options: original(*arguments, **options) + 3)
+        assert get_values(add_median) == {3}
+    assert get_values(add_median) == {0}
+
+
+@pytest.mark.long
+def test_a_patch_of_an_internal_function_of_xarray_applies(client, monkeypatch):
+    def add_sum(tile):
+        return tile + xr.DataArray(tile).sum().item()
+
+    assert get_values(add_sum) == {0}
+    monkeypatch.setattr(xr.core.duck_array_ops, "sum", lambda *arguments, **options: np.float64(3))
+    assert get_values(add_sum) == set(add_sum(np.zeros(1))) == {3}
+
+
+def test_the_package_of_an_object_in_a_tile_has_the_clients_state(install_module):
+    module = install_module("tile_items", "LEVEL = 0\nclass Item:\n def __float__(self): return LEVEL * 1.0")
+    items = ro.asarray(np.array([module.Item(), module.Item()]), chunks=1)
+    for module.LEVEL in (3, 0):
+        result = ro.map_blocks(lambda a, b: a + b.astype(float), ro.zeros(2, chunks=1), items, dtype=float)
+        assert set(result.compute()) == {module.LEVEL}
+
+
+ENGINE_SOURCE = """
+    import numpy, xarray
+    from xarray.backends import BackendArray, BackendEntrypoint
+    from xarray.core import indexing
+    LEVEL = 0
+    class LevelArray(BackendArray):
+        shape, dtype = (4,), numpy.dtype(float)
+        def __getitem__(self, key):
+            return indexing.explicit_indexing_adapter(key, (4,), indexing.IndexingSupport.BASIC, self.read)
+        def read(self, key):
+            return numpy.full(4, float(LEVEL))[key]
+    class Engine(BackendEntrypoint):
+        def open_dataset(self, filename_or_obj, *, drop_variables=None):
+            return xarray.Dataset({"level": ("x", indexing.LazilyIndexedArray(LevelArray()))})
+"""
+
+
+@pytest.mark.long
+def test_the_package_of_an_engine_has_the_clients_state(install_module, root):
+    module = install_module("level_engine", ENGINE_SOURCE)
+    arrays = []
+    for module.LEVEL in (3, 0):
+        arrays.append(xr.open_dataset("levels", engine=module.Engine, chunks={"x": 2}).level)
+    module.LEVEL = 5
+    assert get_values(lambda tile: tile + module.LEVEL) == {5}
+    assert [float(array.mean()) for array in arrays] == [3, 0]
+
+    (directory := root / "site-packages/level_engine-1.dist-info").mkdir()
+    (directory / "METADATA").write_text("Name: level_engine\nVersion: 1")
+    (directory / "entry_points.txt").write_text("[xarray.backends]\nlevels = level_engine:Engine")
+    importlib.invalidate_caches()
+    classification._list_engines.cache_clear()
+    module.LEVEL = 7
+
+    def add_level(tile):
+        xr.backends.refresh_engines()
+        return tile + xr.open_dataset("levels", engine="levels").level.values[0]
+
+    assert get_values(add_level) == {7}
+
+
+@pytest.mark.long
+def test_a_parallel_function_of_numba_has_no_effect(client):
+    numbagg = pytest.importorskip("numbagg")
+
+    def add_confinement(tile):
+        values = numbagg.move_exp_nanmean(np.stack([tile, tile]), alpha=0.5)[0]
+        with open("/proc/self/status") as file:
+            return values + int(re.search(r"Seccomp_filters:\s+(\d+)", file.read())[1])
+
+    def count_filters(tile):
+        with open("/proc/self/status") as file:
+            return tile + int(re.search(r"Seccomp_filters:\s+(\d+)", file.read())[1])
+
+    assert (
+        get_values(add_confinement)
+        == get_values(count_filters)
+        != get_values(count_filters, side_effects=True)
+    )
