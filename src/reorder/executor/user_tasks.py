@@ -214,11 +214,12 @@ class UserTaskMonitor:
             )
             kernel, has_generators = self._load_function(data, run, manifest.assignable_modules)
             is_suspect |= has_generators
-            checks_state = not is_suspect and record.is_stateful is None
+            # Nothing is restored between the launches of a chain, so a change must undo it, by a property.
+            is_chain = type(kernel) is TileChain
+            checks_state = not is_suspect and (is_chain or record.is_stateful is None)
             if checks_state and len(data) < MAX_COMPARED_KERNEL_BYTES:
                 initial_state = self._capture_state(kernel, manifest)
-            # Within a chain, nothing restores a setting before the next launch. A property undoes the chain.
-            settings = capture_settings() if (is_chain := type(kernel) is TileChain) else None
+            settings = capture_settings() if is_chain else None
             start = time.perf_counter()
             is_complete = run.run_kernel(kernel, on_failure)
             is_suspect |= is_chain and not is_equal(settings, capture_settings())
