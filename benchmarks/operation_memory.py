@@ -113,6 +113,9 @@ def measure_operation(name: str, path: Path, kind: str, **cluster_options: Any) 
 @click.option("--input", "inputs", type=click.Choice(list(INPUTS)), multiple=True, default=["stored"])
 @click.option("--memory-mib", default=512, show_default=True, help="memory_limit of each node.")
 @click.option("--executors", "executor_count", default=1, show_default=True, help="Per node.")
+@click.option(
+    "--hosts", "host_count", default=1, show_default=True, help="With 2, blocks pass transfer processes."
+)
 @output_option
 def main(
     names: list[str],
@@ -120,10 +123,11 @@ def main(
     inputs: list[str],
     memory_mib: int,
     executor_count: int,
+    host_count: int,
     output: Path | None,
 ) -> None:
     limit, results = memory_mib << 20, {}
-    options = {"memory_limit": limit, "executors_per_node": executor_count}
+    options = {"memory_limit": limit, "executors_per_node": executor_count, "hosts": host_count}
     for layout in layouts:
         with TemporaryDirectory() as directory:
             create_archive(Path(directory), GRID_SHAPES[layout], DATA_TO_MEMORY_RATIO * NODE_COUNT * limit)

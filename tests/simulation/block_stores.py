@@ -111,6 +111,7 @@ class SimulatedStore:
         self.slots = []
         self.blocks = {}
         self.pin_count = 0
+        self.reserved_bytes = 0
         self.full_probability = 0.0
         """The probability that an allocation or a durable write finds no space."""
         self.token = next(registry.numbers)
@@ -122,6 +123,7 @@ class SimulatedStore:
         self._write_behind_probability = write_behind_probability
         self._free_slots = {}
         self._on_loss = None
+        self._is_releasing_memory = False
         registry.stores[self.token] = self
         restored = {}
         for key, old_segment in disk.links.items():
@@ -205,7 +207,18 @@ class SimulatedStore:
         return 0
 
     def release_memory(self, unbacked_bytes):
-        pass
+        def finish_write():
+            self._is_releasing_memory = False
+
+        if not self._is_releasing_memory and self._random.random() < 0.3:
+            self._is_releasing_memory = True
+            self._post_callback(finish_write)
+
+    def is_releasing_memory(self):
+        return self._is_releasing_memory
+
+    def reserve_memory(self, unbacked_bytes):
+        self.reserved_bytes = unbacked_bytes
 
     def get_memory(self, buffer):
         return memoryview(self.slots[buffer.location.offset])

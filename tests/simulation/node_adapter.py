@@ -61,6 +61,7 @@ def get_retained_state(node):
     return {
         "blocks": [key for key in node.store.get_keys() if key[0] != CACHE_VERSION_ID],
         "pins": node.store.pin_count,
+        "reserved bytes": node.store.reserved_bytes,
         "running tasks": list(node.executions),
         "pulls and leases": list(transfers._server._open_pulls),
         "reads": list(node.bulk.open_reads),

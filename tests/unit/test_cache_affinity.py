@@ -22,9 +22,13 @@ def add_task(queue, sequence, block, file_name, block_count=2):
 @pytest.fixture
 def queue():
     """Slot 0 reads block 0 of the file u, and slot 1 is idle."""
-    queue = IssueQueue(
-        2, SimpleNamespace(can_start=lambda task, running: True, prepare_lone_task=lambda task: None)
+    budget = SimpleNamespace(
+        can_start=lambda task, running: True,
+        is_waiting=lambda: False,
+        reserve_memory=lambda task, running: True,
+        end_reservation=lambda: None,
     )
+    queue = IssueQueue(2, budget)
     add_task(queue, 1, 0, b"u")
     assert queue.assign_slot(queue.pop_issuable_task(0.0), 0.0) == 0
     return queue

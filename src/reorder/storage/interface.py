@@ -127,7 +127,16 @@ class Store(Protocol):
         """Return the bytes of the memory arena that take no memory: never used, or returned to the system."""
 
     def release_memory(self, unbacked_bytes: int) -> None:
-        """Raise get_unbacked_bytes toward unbacked_bytes, with free pages and blocks that have a segment."""
+        """Raise get_unbacked_bytes toward unbacked_bytes, with free pages and blocks that have a segment.
+
+        If those do not suffice, write other unpinned blocks, which a later call can evict.
+        """
+
+    def is_releasing_memory(self) -> bool:
+        """Return whether release_memory awaits a write. That ends with its success, failure or timeout."""
+
+    def reserve_memory(self, unbacked_bytes: int) -> None:
+        """Until the next call, evict or overflow where an allocation would leave fewer unbacked_bytes."""
 
     def get_metrics(self) -> dict[str, float]:
         """Return memory_used_bytes, memory_peak_bytes, disk_used_bytes, spilled_bytes and block_count."""

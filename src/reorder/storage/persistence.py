@@ -22,6 +22,8 @@ SMALL_BLOCK_BYTES = 64 << 10
 PRESSURE_FRACTION = 0.75
 WRITE_BEHIND_DISK_FRACTION = 0.9
 RETRY_DELAY_SECONDS = 5.0
+WRITE_TIMEOUT_SECONDS = 10.0
+"""No task waits for a batch that has run for this long."""
 BATCH_BYTES = 64 << 20
 BATCH_JOB_COUNT = 256
 
@@ -50,6 +52,8 @@ class Persistence:
         self._writer = writer
         self._requests: deque[_Request] = deque()
         self._batch: dict[Block, WriteJob] = {}
+        self._batch_deadline = 0.0
+        self._is_batch_awaited = False
         self._large_blocks: OrderedDict[Block, float] = OrderedDict()
         """Blocks in memory for which write-behind makes eviction possible, with their insertion times."""
         self._other_blocks: OrderedDict[Block, float] = OrderedDict()
@@ -78,6 +82,23 @@ class Persistence:
         self._credit_bytes = min(credit_bytes, WRITE_BEHIND_BYTES_PER_SECOND)
         self._uptime = uptime
         self.start_batch()
+
+    def write_for_eviction(self, nbytes: int) -> None:
+        """Start to write nbytes of unpinned blocks, or await the batch that has to end first."""
+        blocks = [block for block in self._large_blocks if not block.pin_count]
+        if not self._batch and self._uptime >= self._retry_time:
+            for block in blocks:
+                if nbytes <= 0 or len(self._batch) == BATCH_JOB_COUNT:
+                    break
+                if self._add_optional_job(block):
+                    nbytes -= block.size
+            self._submit_optional_batch()
+        memory = self._table.memory
+        has_candidates = blocks or any(block.arena is memory and not block.pin_count for block in self._batch)
+        self._is_batch_awaited = bool(self._batch and has_candidates)
+
+    def is_batch_awaited(self) -> bool:
+        return self._is_batch_awaited and self._uptime < self._batch_deadline
 
     def reclaim_disk(self, nbytes: int) -> bool:
         """Undo write-behind, then discard cached blocks, to free nbytes of the disk limit. Return success."""
@@ -110,15 +131,21 @@ class Persistence:
             self._select_requested(request)
             if self._batch:
                 function = partial(write_durable_batch, self._directory, list(self._batch.values()))
-                self._writer.submit(function, partial(self._finish_batch, request))
+                self._submit_batch(function, request)
             else:
                 self._writer.schedule(partial(self._requests.popleft().callback, request.error))
         if not self._batch and self._uptime >= self._retry_time:
             self._select_optional()
-            if self._batch:
-                jobs = list(self._batch.values())
-                function = partial(write_optional_batch, self._directory, jobs, self._table.memory.capacity)
-                self._writer.submit(function, partial(self._finish_batch, None))
+            self._submit_optional_batch()
+
+    def _submit_optional_batch(self) -> None:
+        if jobs := list(self._batch.values()):
+            function = partial(write_optional_batch, self._directory, jobs, self._table.memory.capacity)
+            self._submit_batch(function, None)
+
+    def _submit_batch(self, function: Callable[[], None], request: _Request | None) -> None:
+        self._batch_deadline = self._uptime + WRITE_TIMEOUT_SECONDS
+        self._writer.submit(function, partial(self._finish_batch, request))
 
     def _select_requested(self, request: _Request) -> None:
         """Fill the batch. A key stays in request until a later call finds it durable or absent."""
@@ -157,7 +184,6 @@ class Persistence:
         table = self._table
         resident_bytes = table.memory.allocator.used_bytes - table.eviction_queue.nbytes
         excess_bytes = resident_bytes - PRESSURE_FRACTION * table.memory.capacity
-        headroom_bytes = (1 - WRITE_BEHIND_DISK_FRACTION) * table.disk_bytes
         batch_bytes = 0
         for queue in self._large_blocks, self._other_blocks:
             while queue and batch_bytes < BATCH_BYTES and len(self._batch) < BATCH_JOB_COUNT:
@@ -167,15 +193,23 @@ class Persistence:
                 if not (is_urgent or (is_old and self._credit_bytes > 0)):
                     break
                 disk_bytes = get_segment_disk_bytes(block.nbytes) if block.segment is None else 0
-                if disk_bytes and table.get_free_disk_bytes() - disk_bytes < headroom_bytes:
+                if not self._add_optional_job(block):
                     queue.move_to_end(block)
                     break
-                self._add_job(block)
-                if disk_bytes:
-                    table.redundant_blocks[block] = None
                 batch_bytes += disk_bytes
                 if not is_urgent:
                     self._credit_bytes -= max(disk_bytes, MINIMUM_FILE_COST_BYTES)
+
+    def _add_optional_job(self, block: Block) -> bool:
+        """Return False if the segment of block would exceed WRITE_BEHIND_DISK_FRACTION of the disk limit."""
+        table = self._table
+        if block.segment is None:
+            headroom_bytes = (1 - WRITE_BEHIND_DISK_FRACTION) * table.disk_bytes
+            if table.get_free_disk_bytes() - get_segment_disk_bytes(block.nbytes) < headroom_bytes:
+                return False
+            table.redundant_blocks[block] = None
+        self._add_job(block)
+        return True
 
     def _add_job(self, block: Block) -> None:
         self.dequeue(block)
@@ -190,7 +224,7 @@ class Persistence:
         self._batch[block] = block.job
 
     def _finish_batch(self, request: _Request | None, _: None) -> None:
-        batch, self._batch = self._batch, {}
+        batch, self._batch, self._is_batch_awaited = self._batch, {}, False
         for block, job in batch.items():
             self._finish_job(block, job, request)
         self.start_batch()

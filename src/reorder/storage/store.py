@@ -1,6 +1,7 @@
 """The block store of a node. interface.Store documents its methods."""
 
 from collections.abc import Callable, Iterable
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from typing import cast
@@ -47,6 +48,7 @@ class BlockStore:
         )
         self._copier = Copier(copiers)
         self._first_tick_time: float | None = None
+        self._reserved_bytes = 0
         self._restore_segments(segment_files)
 
     def set_loss_handler(self, handler: Callable[[], None]) -> None:
@@ -57,6 +59,7 @@ class BlockStore:
             raise ValueError(f"nbytes={nbytes} must not be negative")
         memory = self._memory
         size = round_up(nbytes, memory.alignment)
+        min_unbacked_bytes = self._reserved_bytes and min(self._reserved_bytes, memory.get_unbacked_bytes())
         offset = memory.allocate(size) if size else 0
         if offset is None:
             self._evict_range(size)
@@ -70,6 +73,12 @@ class BlockStore:
                     raise
             self.discard_version(CACHE_VERSION_ID)
             return self.allocate(nbytes)
+        if min_unbacked_bytes and self._trim_arena(min_unbacked_bytes) > 0:
+            with suppress(StorageFullError):  # The reservation is an estimate, so it never fails a launch.
+                block = self._allocate_overflow(nbytes)
+                memory.free(offset, size)
+                memory.trim_free_chunks(min_unbacked_bytes)
+                return block
         return Block(Location(memory.path, offset, nbytes, memory.token), memory, size)
 
     def insert(self, key: BlockKey, buffer: Buffer) -> None:
@@ -199,12 +208,14 @@ class BlockStore:
         return self._memory.get_unbacked_bytes()
 
     def release_memory(self, unbacked_bytes: int) -> None:
-        memory = self._memory
-        memory.trim_free_chunks(unbacked_bytes)
-        if (missing_bytes := unbacked_bytes - memory.get_unbacked_bytes()) > 0:
-            for block in self._table.eviction_queue.select_oldest_blocks(missing_bytes):
-                self._table.evict(block)
-            memory.trim_free_chunks(unbacked_bytes)
+        if (missing_bytes := self._trim_arena(unbacked_bytes)) > 0:
+            self._persistence.write_for_eviction(missing_bytes)
+
+    def is_releasing_memory(self) -> bool:
+        return self._persistence.is_batch_awaited()
+
+    def reserve_memory(self, unbacked_bytes: int) -> None:
+        self._reserved_bytes = unbacked_bytes
 
     def get_metrics(self) -> dict[str, float]:
         return {
@@ -245,6 +256,17 @@ class BlockStore:
             block, segment = restored[inode]
             table.add_key(key, block)
             table.add_link(block, segment, key, location.path)
+
+    def _trim_arena(self, unbacked_bytes: int) -> int:
+        """Release free pages, then those of evictable blocks. Return the bytes that are still missing."""
+        memory, queue = self._memory, self._table.eviction_queue
+        while unbacked_bytes > memory.get_unbacked_bytes():
+            memory.trim_free_chunks(unbacked_bytes)
+            if not (blocks := queue.select_oldest_blocks(unbacked_bytes - memory.get_unbacked_bytes())):
+                break
+            for block in blocks:
+                self._table.evict(block)
+        return unbacked_bytes - memory.get_unbacked_bytes()
 
     def _evict_range(self, size: int) -> None:
         queue = self._table.eviction_queue

@@ -77,7 +77,7 @@ class IssueQueue:
         """Remove and return the oldest ready task, if there is a slot and memory for it."""
         if not (self._idle_slots and self.ready) or (task := self.get_oldest_task()) is None:
             return None
-        if self.running and not self._can_start(task):
+        if self._budget.is_waiting() or (self.running and not self._can_start(task)):
             return None
         if task.stage.lazy_operands and (sibling := self._find_affine_task(task)) is not None:
             self.remove_task(sibling)
@@ -117,9 +117,12 @@ class IssueQueue:
     def _can_start(self, task: Task) -> bool:
         return bool(self._idle_slots) and self._budget.can_start(task, self.running.values())
 
-    def assign_slot(self, task: Task, now: float) -> int:
-        if not self.running:
-            self._budget.prepare_lone_task(task)
+    def assign_slot(self, task: Task, now: float) -> int | None:
+        """Return None if task has to wait for memory. It is then ready again, without its buffers."""
+        if not self._budget.reserve_memory(task, self.running.values()):
+            task.release_buffers()
+            self.add_task(task)
+            return None
         # The executor that last ran this block probably has its inputs in cache and in its page table.
         slot = task.block % self._slot_count
         if slot not in self._idle_slots:
@@ -136,6 +139,8 @@ class IssueQueue:
         """Return the task that has stopped. A cancelled one keeps its state until it is released."""
         task = self.running.pop(slot)
         self._idle_slots[slot] = None
+        if not self.running:
+            self._budget.end_reservation()
         if task.state is RUNNING:
             task.set_state(WAITING)
         return task

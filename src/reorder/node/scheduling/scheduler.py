@@ -305,7 +305,8 @@ class Scheduler:
         except StorageFullError as error:
             table.fail_allocation(task, error)
             return
-        slot = self.issue.assign_slot(task, now)
+        if (slot := self.issue.assign_slot(task, now)) is None:
+            return
         table.actions.append(StartTask(slot, build_request(task, inputs)))
         if isinstance(task, (Subtask, StolenTask)):
             self._request_keys(slot, task)

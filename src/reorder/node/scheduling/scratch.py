@@ -18,33 +18,57 @@ from reorder.storage.interface import Store
 KERNEL_COPIES = 2
 FILE_COPIES = 3
 """Temporaries as a multiple of a task's largest operand or output. A file's chunk is also held encoded."""
+ESTIMATE_THRESHOLD = 0.75
+"""While this fraction of the arena takes no memory, a small launch does not pay for a reservation."""
 
 
 class ScratchBudget:
     """The share of memory_limit beside the arena, and half of the arena's pages that are not in memory.
 
-    The other half is left for the blocks that arrive while the tasks run. One task may always run.
+    The other half is left for the blocks that arrive while the tasks run. One task may always run,
+    after the store has written the blocks that it can evict for it.
     """
 
     def __init__(self, arena_bytes: int, store: Store) -> None:
         self._store = store
         self._arena_bytes = arena_bytes
         cache_bytes = get_cache_capacity(arena_bytes // HEAP_DIVISOR)
-        self._reserved_bytes = arena_bytes * (1 - ARENA_FRACTION) / ARENA_FRACTION - cache_bytes
+        self._share_bytes = int(arena_bytes * (1 - ARENA_FRACTION) / ARENA_FRACTION) - cache_bytes
+        self._is_waiting = False
 
     def can_start(self, task: Task, running: Collection[Task]) -> bool:
         if not running:
             return True
-        excess_bytes = _get_scratch_bytes(task) + sum(map(_get_scratch_bytes, running)) - self._reserved_bytes
+        excess_bytes = self._compute_excess_bytes(task, running)
         return excess_bytes <= 0 or excess_bytes <= self._store.get_unbacked_bytes() / 2
 
-    def prepare_lone_task(self, task: Task) -> None:
-        """Take the memory that task needs beyond the share from the arena."""
-        unbacked_bytes = self._store.get_unbacked_bytes()
-        if unbacked_bytes < self._arena_bytes / 2:  # Otherwise a small launch would pay for the estimate.
-            excess_bytes = int(_get_scratch_bytes(task) - self._reserved_bytes)
-            if excess_bytes > unbacked_bytes:
-                self._store.release_memory(excess_bytes)
+    def is_waiting(self) -> bool:
+        """Return whether the writes that reserve_memory asked for are still in progress."""
+        if self._is_waiting:
+            self._is_waiting = self._store.is_releasing_memory()
+        return self._is_waiting
+
+    def reserve_memory(self, task: Task, running: Collection[Task]) -> bool:
+        """Take from the arena what task and running need beyond the share. Their buffers must be pinned.
+
+        Return False if task has to wait until blocks have been written.
+        """
+        excess_bytes = 0
+        if self._store.get_unbacked_bytes() < ESTIMATE_THRESHOLD * self._arena_bytes:
+            excess_bytes = max(0, self._compute_excess_bytes(task, running))
+        if excess_bytes and excess_bytes > self._store.get_unbacked_bytes():
+            self._store.release_memory(excess_bytes)
+            self._is_waiting = self._store.is_releasing_memory()
+            if self._is_waiting:
+                return False
+        self._store.reserve_memory(excess_bytes)
+        return True
+
+    def end_reservation(self) -> None:
+        self._store.reserve_memory(0)
+
+    def _compute_excess_bytes(self, task: Task, running: Collection[Task]) -> int:
+        return _get_scratch_bytes(task) + sum(map(_get_scratch_bytes, running)) - self._share_bytes
 
 
 def _get_scratch_bytes(task: Task) -> int:

@@ -1,0 +1,143 @@
+"""A task whose temporaries need memory of an arena that is full of blocks without segments."""
+
+import errno
+import os
+import threading
+
+import numpy as np
+import pytest
+
+from reorder.node.scheduling import scratch
+from reorder.protocol.messages import Squash
+from reorder.storage import persistence, segment_writer
+from tests.unit.scripted_node import ScriptedNode, make_dispatch
+from tests.unit.storage_harness import MIB, StoreHarness, make_bytes
+
+ARENA_BYTES = 24 * MIB
+BLOCK_BYTES = 4 * MIB
+EXCESS_BYTES = 12 * MIB
+"""What the task needs beyond the third of ARENA_BYTES that is set aside for temporaries."""
+KEYS = [(100, index) for index in range(5)]
+
+
+@pytest.fixture
+def harness(tmp_path, monkeypatch, request):
+    monkeypatch.setattr(scratch, "get_cache_capacity", lambda heap_bytes: 0)
+    monkeypatch.setattr(scratch, "_get_scratch_bytes", lambda task: ARENA_BYTES // 3 + EXCESS_BYTES)
+    with StoreHarness(tmp_path, ARENA_BYTES, getattr(request, "param", 64 * MIB)) as harness:
+        for key in KEYS:
+            harness.put(key, BLOCK_BYTES)
+        yield harness
+
+
+@pytest.fixture
+def node(harness):
+    return ScriptedNode(harness.store, memory_bytes=ARENA_BYTES)
+
+
+@pytest.fixture
+def write_gate(harness, monkeypatch):
+    """No segment is written until the event is set."""
+
+    def write_after_event(*arguments):
+        event.wait()
+        return write_segment(*arguments)
+
+    event, write_segment = threading.Event(), segment_writer.write_segment
+    monkeypatch.setattr(segment_writer, "write_segment", write_after_event)
+    yield event
+    event.set()
+
+
+def start_launch(node, sequence=1):
+    source = node.add_version(2 * sequence, np.arange(8), (8,))
+    node.handle_event(make_dispatch(sequence, source, 2 * sequence + 1)[0])
+
+
+def wait_for_task_start(harness, node):
+    harness.wait_until(lambda: node.advance() or node.requests)
+
+
+def get_resident_bytes(harness):
+    """The first 2 MiB of the file are the arena's header."""
+    return os.fstat(harness.store.get_arena_descriptors()[0]).st_blocks * 512 - 2 * MIB
+
+
+def test_task_starts_after_blocks_have_been_written_and_evicted(harness, node, write_gate):
+    start_launch(node)
+    assert not node.requests
+    write_gate.set()
+    wait_for_task_start(harness, node)
+    assert get_resident_bytes(harness) <= ARENA_BYTES - EXCESS_BYTES
+    assert len(harness.list_files()) < len(KEYS)
+    node.finish_all_tasks()
+    assert node.tree.launches.value == 1
+    assert all(harness.read(key) == make_bytes(key, BLOCK_BYTES) for key in KEYS)
+
+
+def test_blocks_that_arrive_during_a_task_do_not_take_its_memory(harness, node):
+    start_launch(node)
+    wait_for_task_start(harness, node)
+    keys = [(101, index) for index in range(3)]
+    for key in keys:
+        harness.put(key, BLOCK_BYTES)
+    assert get_resident_bytes(harness) <= ARENA_BYTES - EXCESS_BYTES
+    assert all(harness.read(key) == make_bytes(key, BLOCK_BYTES) for key in keys)
+    node.finish_all_tasks()
+    harness.put((102, 0), BLOCK_BYTES)
+    assert harness.get_location((102, 0)).path == harness.get_location(KEYS[-1]).path
+
+
+@pytest.mark.parametrize("harness", [0], indirect=True)
+def test_full_disk_neither_delays_a_task_nor_fails_an_allocation(harness, node):
+    start_launch(node)
+    assert node.requests
+    harness.put((101, 0), 3 * MIB)
+    assert harness.read((101, 0)) == make_bytes((101, 0), 3 * MIB)
+
+
+def test_task_does_not_wait_for_pinned_blocks(harness, node, write_gate):
+    for key in KEYS:
+        harness.store.acquire(key)
+    harness.advance_time(0.25)
+    start_launch(node)
+    assert node.requests
+
+
+def test_task_starts_after_one_failed_batch(harness, node, monkeypatch):
+    def fail_write(path, *arguments):
+        paths.append(path)
+        raise OSError(errno.EIO, os.strerror(errno.EIO))
+
+    paths = []
+    monkeypatch.setattr(segment_writer, "write_segment", fail_write)
+    start_launch(node)
+    wait_for_task_start(harness, node)
+    assert 0 < len(paths) < len(KEYS)
+
+
+def test_stalled_write_costs_one_timeout_for_all_tasks(harness, node, write_gate):
+    start_launch(node)
+    assert not node.requests
+    harness.advance_time(persistence.WRITE_TIMEOUT_SECONDS)
+    node.advance()
+    node.finish_task()
+    start_launch(node, 2)
+    assert node.requests
+
+
+@pytest.mark.parametrize("is_new_epoch", [False, True])
+def test_cancelled_task_leaves_no_buffer_and_no_wait(harness, node, write_gate, is_new_epoch):
+    start_launch(node)
+    assert not node.requests
+    if is_new_epoch:
+        node.begin_epoch()
+    else:
+        node.handle_event(Squash(1, None, 2, (0, 0, 0)))
+    for key in [*KEYS, (2, 0)]:
+        harness.store.discard(key)
+    assert harness.get_metric("memory_used_bytes") == 0
+    write_gate.set()
+    start_launch(node, 2)
+    wait_for_task_start(harness, node)
+    assert [request.sequence for request in node.requests.values()] == [2]
