@@ -123,29 +123,33 @@ and the condition log of a formula are overhead for a small task.
 
 `large_archive --cores 2 --nodes 2 --layout steps --analysis NAME --systems SYSTEM --rounds 1 --warmups 0`, and `--layout series`.
 The Blosc archives in `/dev/shm` have 4.8 GB with one time step per chunk, and 6.1 GB with chunks of one year. Nodes and Dask's
-workers have 512 MiB each, and Dask may spill without a limit. Sixteen such runs shared a quiet AMD EPYC machine of 32 cores, each
-on its own two. Times are median seconds of three, with `reorder`'s worst and Dask's best in parentheses. A dash means that the
-process did not finish in 120 s, start-up included.
+workers have 512 MiB each, and Dask may spill without a limit.
+Four such runs shared a quiet AMD EPYC machine of 8 cores, each on its own two, and the systems alternated. Times are median
+seconds of three, with `reorder`'s worst and Dask's best in parentheses. "> 90" means that the process was stopped after 90 s,
+which includes its start-up, whereas the other times do not.
 
 | Analysis | Steps | Reads | Dask | Years | Reads | Dask |
 | --- | --- | --- | --- | --- | --- | --- |
-| `rolling` | 9.9 (10.4) | 1.0 | - | 7.5 (7.9) | 1.8 | - |
-| `cumsum` | 8.0 (9.0) | 3.0 | 68.1 (67.7) | 3.8 (4.0) | 1.0 | 39.3 (37.8) |
-| `ffill` | 13.8 (15.7) | 3.0 | - | 7.8 (8.9) | 1.0 | 53.7 (51.5) |
-| `interp-nearest` | 4.6 (4.6) | 1.0 | - | 2.9 (3.1) | 1.0 | 61.1 (61.1) |
-| `interp-cubic` | 58.1 (58.1) | 17 | - | 53.6 (55.9) | 2.5 | 104 (96.0); one of three did not finish |
-| `interpolate-na` | 38.7 (43.7) | 17 | - | 33.5 (36.2) | 2.5 | 77.6 (68.0) |
-| `resample` | 3.3 (3.5) | 1.0 | - | 4.2 (4.5) | 1.0 | 42.6 (41.6) |
-| `rfft` | 26.5 (29.5) | 12 | - | 15.9 (18.0) | 1.0 | 66.0 (63.7) |
-| `digitize` | 15.6 (15.6) | 1.0 | 49.5 (47.2) | 17.5 (17.9) | 1.0 | 32.7 (30.4) |
-| `five-day-rain` | 25.2 (27.1) | 2.0 | - | 18.7 (21.4) | 2.5 | - |
-| `dry-spells` | - | | - | `UnrepeatableResultError` | | - |
+| `rolling` | 8.2 (8.3) | 1.0 | > 90 | 5.8 (6.3) | 1.8 | > 90 |
+| `cumsum` | 12.3 (12.5) | 3.0 | 69.2 (64.8) | 4.6 (4.8) | 1.0 | 43.9 (34.8) |
+| `ffill` | 14.3 (14.6) | 3.0 | > 90 | 7.3 (7.6) | 1.0 | 60.0 (57.8) |
+| `interp-nearest` | 5.4 (5.6) | 1.0 | > 90 | 4.0 (4.7) | 1.0 | 74.7 (72.5) |
+| `interp-cubic` | 47.2 (48.8) | 24 | > 130 | 26.6 (27.5) | 2.0 | 108.7 (107.0) |
+| `interpolate-na` | 25.9 (27.7) | 12 | > 90, two runs | 12.4 (13.1) | 1.0 | 92.4 (91.4), two runs |
+| `rfft` | 28.9 (30.0) | 12 | > 90 | 17.3 (17.3) | 1.0 | 65.7 (53.6) |
+| `digitize` | 7.6 (8.0) | 1.0 | 45.6 (44.4) | 7.8 (9.4) | 1.0 | 35.3 (31.9) |
+| `five-day-rain` | 22.6 (25.3) | 2.0 | > 90 | 14.4 (18.3) | 2.5 | > 90 |
+| `dry-spells` | 77.6 (80.6) | 11 | > 240, two runs | 161 (173) | 3.7 | > 360 |
+
+The code is af6188e, except 9a087e2 for `interpolate-na`, and a742e31 for `interp-cubic` and for `dry-spells` with steps. On
+another machine, at the start of this work, `digitize` took 15.6 and 17.5 s, `interp-cubic` 58 and 54 s, `interpolate-na` 39 and
+34 s, and `resample` 3.3 and 4.2 s against Dask's more than 120 and 43. Dry spells did not finish.
 
 Dask was not measured with more memory, where it may be much faster.
 
 A first attempt gave Dask's workers the allocator settings of the other benchmarks, which keep freed memory. They then sat at
 430 MB of their 512 MiB, so workers with a limit now return it, as they do under a nanny.
 
-`digitize` on chunks of one year misses 2x Dask, with 1.9x. Dry spells miss altogether. With one step per chunk they complete on
-the small archive above, in 35 s, but not within the limit here. With chunks of one year, xclim calls a Numba function whose task
-is judged to have an external effect, so its result cannot be computed again.
+Dry spells on chunks of one year have the least certain margin: about 2.1x if Dask had been about to finish. xclim's Numba
+function runs at its line and in both reductions. An executor that has imported xclim had 416 MB resident, and about a sixth of
+the samples were still in Numba's compiler after the first launch. I suspect that executors are replaced, and did not confirm it.

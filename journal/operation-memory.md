@@ -83,3 +83,18 @@ With tiles of 66 MB, on one and on two executors per node, one run each:
 | `topk` | 101%, 97% | 85%, 85% | Its lanes are cut to the size of a block |
 
 With tiles of 1 MB all three stayed between 82% and 91% before these changes, so the earlier 104% of `topk` did not recur.
+
+## All operations again
+
+Running all 34, and not only those that had changed, found three above the limit with tiles of 66 MB. One run each, on one and on
+two executors per node:
+
+| Operation | Before | After | Change |
+| --- | --- | --- | --- |
+| `widen` | 101%, 101% | 78%, 65% | A function without `out=` runs in strips on a large block |
+| `nanstd` | 105%, 104% | 85%, 84% | A reduction reads strips from the blocks, and does not join them first |
+| `nonzero` | 94%, 105% | 79%, 81% | Strips |
+| `svd` | 99.8% on one | 89%, 92% | Groups of a third of a block |
+
+At af6188e the highest of 170 runs (both tile sizes stored, on one and two executors, and 66 MB chunks of a file) is 96.8%, for
+`isin-table` with tiles of 1 MB. `svd` of the 1 MB tiles is refused before it launches, because its stacked triangles exceed a task.
