@@ -8,6 +8,7 @@ import numpy as np
 
 from reorder.primitives.expressions import Expression, Strided, get_read_grid
 from reorder.primitives.planning import ClusterShape, plan_loop
+from reorder.primitives.remote import reads_remote_source
 from reorder.primitives.stage import Loop, Operand, make_identity_axes
 from reorder.primitives.tiling import count_tiles
 from reorder.protocol.grid import (
@@ -42,7 +43,8 @@ def choose_read_tiles(expression: Expression, tiles: Grid) -> Grid:
 def plan_buffer_loop(cluster: ClusterShape, expression: Expression, tiles: Grid, seed: int) -> Loop:
     """Return the loop that stores the file-backed expression for a consumer with tiles.
 
-    A block travels as soon as it exists, so reading in several waves overlaps the two.
+    A block travels as soon as it exists, so reading in several waves overlaps the two. Each wave over a remote
+    source would wait for a round trip, whereas the requests of one block are concurrent.
     """
     size = prod(expression.shape)
     receiver_count = max(cluster.executor_count, size // cluster.max_block_elements)
@@ -50,7 +52,8 @@ def plan_buffer_loop(cluster: ClusterShape, expression: Expression, tiles: Grid,
         size // (READ_WAVE_COUNT * cluster.executor_count) + 1,
         READ_WAVE_COUNT * MIN_FRAGMENT_BYTES * receiver_count // max(1, expression.dtype.itemsize),
     )
-    cluster = cluster._replace(max_block_elements=min(cluster.max_block_elements, block_elements))
+    if not reads_remote_source(expression):
+        cluster = cluster._replace(max_block_elements=min(cluster.max_block_elements, block_elements))
     operands = [Operand(expression, make_identity_axes(len(expression.shape)))]
     return plan_loop(choose_read_tiles(expression, tiles), operands, False, cluster, seed)
 
