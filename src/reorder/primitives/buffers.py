@@ -43,8 +43,8 @@ def choose_read_tiles(expression: Expression, tiles: Grid) -> Grid:
 def plan_buffer_loop(cluster: ClusterShape, expression: Expression, tiles: Grid, seed: int) -> Loop:
     """Return the loop that stores the file-backed expression for a consumer with tiles.
 
-    A block travels as soon as it exists, so reading in several waves overlaps the two. Each wave over a remote
-    source would wait for a round trip, whereas the requests of one block are concurrent.
+    A block travels as soon as it exists, so reading in several waves overlaps the two. Each wave over a
+    remote source would wait for a round trip, whereas the requests of one block are concurrent.
     """
     size = prod(expression.shape)
     receiver_count = max(cluster.executor_count, size // cluster.max_block_elements)

@@ -9,6 +9,7 @@ from email.utils import parsedate_to_datetime
 from functools import lru_cache
 from importlib import import_module
 from typing import Any
+from weakref import WeakSet
 
 from zarr.abc.store import ByteRequest, OffsetByteRequest, RangeByteRequest, SuffixByteRequest
 from zarr.storage import FsspecStore
@@ -23,6 +24,9 @@ _MAX_S3_PART_BYTES = 1 << 30
 _MAX_IMMEDIATE_BODY_BYTES = 32 << 20
 """A larger body waits for the service's consent ("100 Continue"), which costs a round trip."""
 _UPLOAD_TOKEN_NAME = "reorder-upload"
+
+_services_without_upload_listing: WeakSet[Any] = WeakSet()
+"""The file systems whose listing by prefix has omitted every upload. MinIO lists only by an exact key."""
 
 
 class FsspecClient(StoreClient):
@@ -334,7 +338,7 @@ class S3Client(FsspecClient):
         bucket, root, _ = self.store.fs.split_path(self.store.path)
         options = {"Bucket": bucket, "Prefix": root, **self.store.fs.req_kw}
         with suppress(PermissionError):
-            while unconfirmed:
+            while unconfirmed and self.store.fs not in _services_without_upload_listing:
                 page = await _widen_connection_pool(self.store.fs)._call_s3(
                     "list_multipart_uploads", **options
                 )
@@ -350,6 +354,8 @@ class S3Client(FsspecClient):
                     unconfirmed.items(),
                     MAX_CONCURRENT_COPIES,
                 )
+                if len(unconfirmed) == len(uploads):
+                    _services_without_upload_listing.add(self.store.fs)
         except FileNotFoundError:
             return False
         return True

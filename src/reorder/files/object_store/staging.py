@@ -33,6 +33,9 @@ _MANIFEST_DIRECTORY = "uploads"
 _STAGING_TIMEOUT = 7 * STAGING_IDLE_TIMEOUT
 """Seconds from the beginning of a write on another host to its removal, after which it cannot commit."""
 
+_CONFIRMATION_DELAY_SECONDS = 0.01
+"""Lets the requests for the lock be sent first, because signing one for each upload blocks the event loop."""
+
 _checked_services: deque[Hashable] = deque(maxlen=16)
 """The service keys of the last stores that were found to check conditional writes."""
 
@@ -184,7 +187,7 @@ class ObjectStagingArea:
         for retry_count in count():
             self._lock = replace(self._lock, retry_count=retry_count)
             lock_and_plan = partial(self._lock_and_plan, replaced, validate, reports, uploads)
-            result, has_uploads = wait_for_both(lock_and_plan, self._client.confirm_uploads(uploads))
+            result, has_uploads = wait_for_both(lock_and_plan, self._confirm_uploads(uploads))
             objects, plan = result
             if not has_uploads:
                 raise self._make_staging_error()
@@ -198,6 +201,10 @@ class ObjectStagingArea:
             final_keys = (keys | used_keys | {self._lock.decision_key}) - self._unused_manifest_keys
             if self._settle_publication(plan, final_keys):
                 return
+
+    async def _confirm_uploads(self, uploads: dict[str, Upload]) -> bool:
+        await asyncio.sleep(_CONFIRMATION_DELAY_SECONDS)
+        return await self._client.confirm_uploads(uploads)
 
     def _settle_publication(self, plan: Plan, final_keys: Collection[str]) -> bool:
         """Return whether plan was applied. After an error the caller would repeat an applied append."""
