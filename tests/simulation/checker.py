@@ -546,7 +546,10 @@ class CheckedProgram:
     def _wait_for_repair(self):
         """Every holder regains its blocks, and those that were confirmed as saved reach its disk."""
         self.cluster.record_progress()
-        while self.cluster.has_every_block() and not (self.cluster.is_repaired() and self.cluster.is_saved()):
+        cluster = self.cluster
+        while cluster.coordinators.get_leader() is None or (
+            cluster.has_every_block() and not (cluster.is_repaired() and cluster.is_saved())
+        ):
             self._session.backend.sleep(0.2)
 
     def _check_final_variable(self, variable):
