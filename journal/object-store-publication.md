@@ -69,7 +69,7 @@ A task also begins each upload while it encodes the chunk, and sends it while it
 tasks took 0.65 to 0.99 s (median 0.79) instead of 0.88 to 1.17 s (median 0.97), in two alternating series of five on a loaded host.
 The price is that a task records its uploads only at its end, so a dead node's are left to the bucket's lifecycle rule.
 
-Eleven remain: look, begin the uploads, send them, lock, validate, decide, complete, metadata, mark, fence, unlock. The last three
+Eleven then remained: look, begin the uploads, send them, lock, validate, decide, complete, metadata, mark, fence, unlock. The last three
 could follow the return, but then another tool would find the staging directory in a finished store. Dask, which writes in place
 and is not atomic, needs about five, so a small write stays slower.
 
@@ -86,8 +86,7 @@ and is not atomic, needs about five, so a small write stays slower.
 `file_features --size small --feature s3 --cores 4 --nodes 2 --rounds 3 --minio PATH` (2 MB, with the opening), as `reorder` / Dask:
 array read 0.27 / 0.41 s, **array write 0.95 / 0.83 s**, xarray read 0.60 / 0.96 s, write 1.37 / 4.14 s, append 1.60 / 3.15 s.
 
-On 16 cores the two writes take 2.0 of the 3.0 s, mostly for their 22 round trips in sequence, so the aim of 2x is missed. Next: a call
-that publishes several stores at once, and a plain PUT with a copy for small chunks, which needs one round trip fewer.
+On 16 cores the two writes took 2.0 of the 3.0 s. [Round trips of the main job](object-store-round-trips.md) continues from there.
 
 Against moto, on 4 loaded cores, the job takes 6.62 s (5.93 to 7.30) and pipelined Dask 6.81 s (6.49 to 7.89).
 
