@@ -1,7 +1,9 @@
 """A function sees the client's changes to caches, to platform packages, and to code that it does not name."""
 
+import contextlib
 import functools
 import importlib
+import io
 import re
 import sys
 from unittest import mock
@@ -9,6 +11,7 @@ from unittest import mock
 import numpy as np
 import pytest
 import scipy.constants
+import scipy.integrate
 import scipy.ndimage
 import xarray as xr
 
@@ -209,3 +212,62 @@ def test_a_parallel_function_of_numba_has_no_effect(client):
         == get_values(count_filters)
         != get_values(count_filters, side_effects=True)
     )
+
+
+def test_a_package_finds_the_programs_subclasses(install_module):
+    source = (
+        "class Base: pass\ndef add(tile): return tile + sum(item.level for item in Base.__subclasses__())"
+    )
+    module = install_module("plugins", source)
+    assert get_values(module.add) == {0}
+
+    class Plugin(module.Base):
+        level = 3
+
+    assert get_values(module.add) == get_values(module.add) == {Plugin.level}
+
+
+@pytest.mark.long
+def test_a_changed_constant_inside_scipy_applies(client, monkeypatch):
+    solver = importlib.import_module("scipy.integrate._ivp.rk")
+
+    def count_steps(tile):
+        return tile + scipy.integrate.solve_ivp(lambda time, y: -y, (0, 9), [1.0]).t.size
+
+    assert get_values(count_steps) == (before := {count_steps(0)})
+    monkeypatch.setattr(solver, "SAFETY", 0.5)
+    assert get_values(count_steps) == {count_steps(0)} != before
+
+
+def test_the_streams_and_shared_handles_of_a_package_stay_in_the_client(install_module):
+    source = """
+        import sys
+        LEVEL, output = 0, sys.stdout
+        class Bar:
+            monitor = None
+            def __new__(cls):
+                cls.monitor = cls.monitor or (item for item in ())
+                return object.__new__(cls)
+        def add(tile, file=sys.stdout):
+            Bar(), output.flush(), file.flush()
+            return tile + LEVEL
+    """
+    with contextlib.redirect_stdout(io.StringIO()):
+        module = install_module("console", source)
+    module.LEVEL = 3
+    assert {module.add(0)} == get_values(module.add) == {3}
+
+
+@pytest.mark.long
+def test_an_accessor_exists_although_the_function_does_not_import_its_package(install_module):
+    source = """
+        import xarray
+        @xarray.register_dataarray_accessor("constant")
+        class Accessor:
+            def __init__(self, array): self.level = 3
+    """
+    install_module("unchanged_accessor", source)
+    try:
+        assert get_values(lambda tile: tile + xr.DataArray(tile).constant.level) == {3}
+    finally:
+        del xr.DataArray.constant

@@ -48,6 +48,7 @@ from reorder.user_code.package_code import (
     find_related_names,
     is_filled_on_demand,
     is_hash_name,
+    is_stored_by_constructor,
     is_written_by_package,
     is_written_only_by_setters,
 )
@@ -154,6 +155,16 @@ class _Scope:
         ]
         objects += reachable.find_new_objects(*[item[1:] for item in results]) if results else []
         self._functions, self._codes = reachable.functions, list(map(_get_code, reachable.functions))
+        packages = {
+            get_package_name(str(function.__module__))
+            for function in self._functions
+            if "__subclasses__" in function.__code__.co_names
+        }
+        self._base_classes = [
+            value
+            for value, _, _ in objects
+            if issubclass(type(value), type) and get_package_name(str(value.__module__)) in packages
+        ]
         for value, members, _ in objects:
             self._detector.watch_object(value, members is not None, True)
         first_names = sorted(
@@ -187,6 +198,19 @@ class _Scope:
         has_same_results = all(read_cached_result(getter) is value for getter, value in self._results)
         has_same_code = all(map(is_, map(_get_code, self._functions), self._codes))
         return has_same_imports and has_same_results and has_same_code and not self._detector.take_changes()
+
+    def list_subclass_assignments(self) -> list[tuple[Any, ...]]:
+        """A package that finds its plugins through __subclasses__ must find the program's classes too."""
+        pending, found = list(self._base_classes), dict[type, None]()
+        while pending:
+            subclasses = [item for item in type.__subclasses__(pending.pop()) if item not in found]
+            found.update(dict.fromkeys(subclasses))
+            pending += subclasses
+        if not (classes := list(filter(is_user_code, found))):
+            return []
+        name = self._base_classes[0].__module__
+        change = Change((name,), "__reorder_subclasses__", classes, make_module_site(name))
+        return [_make_assignment(change, classes)]
 
     def _select_assignments(self, changes: list[Change]) -> dict[_Kind, list[Any]]:
         sendable: list[tuple[Change, tuple[Any, ...], _Kind]] = []
@@ -269,6 +293,9 @@ def _check_is_handle(change: Change, error: Exception) -> None:
         return
     if type(change.value) is MethodType and change.fresh_text == "builtins:method":
         return  # Its object belongs to a platform package, and has a history of its own.
+    is_class_attribute = issubclass(type(resolve_path(change.owner_path)), type)
+    if is_class_attribute and is_stored_by_constructor(site.packages, site.name):
+        return  # The first instance creates what all of them share, as tqdm does with its thread.
     names = [site.name, *(key[0] for key in [change.key] if type(key) is tuple and type(key[0]) is str)]
     is_argument = len(change.owner_path) == 1 and is_written_only_by_setters(site.packages, site.name)
     if is_argument or not any(
@@ -311,6 +338,6 @@ def pickle_assigned_globals(manifest: CodeManifest) -> Assignments:
     _scopes[scope_key] = scope = scope if scope and scope.is_current() else _Scope(*scope_key)
     if len(_scopes) > MAX_SCOPES:
         del _scopes[next(iter(_scopes))]
-    code = _pickle_assignments(scope.code_assignments + patches)
+    code = _pickle_assignments(scope.code_assignments + patches + scope.list_subclass_assignments())
     per_task = (code, _pickle_assignments(scope.generator_assignments))
     return scope.assignments._replace(per_task=per_task)

@@ -80,6 +80,7 @@ class Marker(Enum):
     ABSENT = 0
 
 
+STANDARD_STREAM_TEXT = "<standard stream>"
 CACHED_RESULT_KEY = "<result>"
 """The member of a cached function without parameters."""
 
@@ -305,6 +306,8 @@ def identify_value(value: Any, has_members: bool = False) -> str:
         return f"{value.__module__}:{value.__qualname__}"
     if issubclass(value_type, ModuleType):
         return f"{read_namespace(value).get('__name__')}:"
+    if value is sys.__stdout__ or value is sys.__stderr__:
+        return STANDARD_STREAM_TEXT
     type_name = identify_value(value_type)
     if has_members or _is_interpreter_container(value) or is_generator(value):
         return type_name

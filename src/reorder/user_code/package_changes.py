@@ -10,6 +10,7 @@ from reorder.user_code.object_graph import (
     IMMUTABLE_TYPES,
     SCALAR_TYPES,
     SEQUENCE_TYPES,
+    STANDARD_STREAM_TEXT,
     Key,
     Marker,
     Members,
@@ -58,6 +59,13 @@ def _is_equivalent(text: str, fresh_text: str) -> bool:
     return "()" in (text[-2:], fresh_text[-2:]) and text.rpartition("(")[0] == fresh_text.rpartition("(")[0]
 
 
+def _is_console_object(value: object, description: Description | None) -> bool:
+    """Return whether value is the stream or the shell that an import finds in a notebook."""
+    if description == STANDARD_STREAM_TEXT:
+        return hasattr(type(value), "write")
+    return description == "None" and str(type(value).__module__).startswith(("IPython.", "ipykernel."))
+
+
 def _has_other_code(value: Any, fresh_text: str) -> bool:
     """Return whether value is the package's own function, with a body that the program has assigned."""
     if type(value) is not FunctionType or value.__globals__.get("__name__") != value.__module__:
@@ -101,6 +109,8 @@ class PackageComparison:
         changes = []
         for identifier, key in identifiers.items():
             value, description = members[key], fresh.get(identifier)
+            if _is_console_object(value, description):
+                continue
             if type(description) is str and _is_equivalent(identify_value(value), description):
                 continue
             member_site = site.enter_member(owner, key)

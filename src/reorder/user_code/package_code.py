@@ -3,7 +3,7 @@
 import dis
 import inspect
 import sys
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
 from functools import lru_cache
 from itertools import pairwise
@@ -56,6 +56,26 @@ def _index_functions(module_name: str, _spec_id: int) -> dict[str, list[CodeType
             for name in list_mentioned_names(part):
                 index[name].append(part)
     return dict(index)
+
+
+@lru_cache(maxsize=1024)
+def find_literal_constants(module_name: str) -> dict[str, object]:
+    """Return the globals that a module assigns only once, with a literal, and that no function assigns.
+
+    The compiler uses STORE_GLOBAL at the top level too if a function declares the name as global.
+    """
+    if (code := load_module_code(module_name)) is None:
+        return {}
+    instructions = [item for item in dis.get_instructions(code) if item.opname != "EXTENDED_ARG"]
+    stores = [pair for pair in pairwise(instructions) if pair[1].opname == "STORE_NAME"]
+    store_counts = Counter(store.argval for _, store in stores)
+    return {
+        store.argval: load.argval
+        for load, store in stores
+        if load.opname in ("LOAD_CONST", "LOAD_SMALL_INT")
+        and store_counts[store.argval] == 1
+        and not store.is_jump_target
+    }
 
 
 def list_mentioned_names(code: CodeType) -> frozenset[str]:
@@ -111,6 +131,11 @@ def _iterate_writers(packages: frozenset[str], name: str) -> Iterator[_FunctionF
 
 def is_written_by_package(packages: frozenset[str], name: str) -> bool:
     return any(_iterate_writers(packages, name))
+
+
+def is_stored_by_constructor(packages: frozenset[str], name: str) -> bool:
+    users = _list_users(packages, name, len(sys.modules))
+    return any(item.name in _CONSTRUCTORS and name in item.stored_names for item in users)
 
 
 def is_hash_name(packages: frozenset[str], name: str) -> bool:

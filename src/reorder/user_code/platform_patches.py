@@ -1,6 +1,6 @@
-"""In the client: finds the program's replacements of the functions that a platform package calls internally.
+"""In the client: finds the program's replacements of the functions and constants inside a platform package.
 
-The user's code is recognized without a fresh import. See journal/package-state.md.
+The user's code and a changed literal are recognized without a fresh import. See journal/package-state.md.
 """
 
 import sys
@@ -12,10 +12,18 @@ from typing import Any, NamedTuple
 
 from reorder.user_code.classification import CodeManifest
 from reorder.user_code.object_graph import get_attribute_dictionary
-from reorder.user_code.package_scope import STATELESS_PACKAGES, is_platform_module, read_namespace
+from reorder.user_code.package_code import find_literal_constants
+from reorder.user_code.package_scope import (
+    STATELESS_PACKAGES,
+    is_inspected_module,
+    is_platform_module,
+    read_namespace,
+)
 from reorder.user_code.user_modules import get_package_name, is_user_code, iterate_code
 
 MAX_WATCHES = 256
+MAX_REGISTRY_LENGTH = 32
+"""SciPy looks up solvers by name in such dictionaries."""
 _FOLLOWED_STATELESS_PACKAGES = frozenset(["numpy", "pandas", "xarray"])
 _PROCESS_PACKAGES = frozenset(["__main__", "builtins", "logging", "sys", "threading", "warnings"])
 """Their hooks belong to one process."""
@@ -43,14 +51,14 @@ def _list_names(code: CodeType) -> frozenset[str]:
 
 
 class PlatformWatch:
-    """Follows the names in the code of the packages that a function uses, and watches the callables."""
+    """Follows the names in the code of the packages that a function uses, and watches what they name."""
 
     def __init__(self, manifest: CodeManifest) -> None:
         self.patches: list[Patch] = []
         self.tables: list[tuple[str, str]] = []
         """The module and name of each table of scipy.constants, whose items the program may set."""
         self._watched: dict[int, tuple[dict[str, Any], list[str]]] = {}
-        """By id, each namespace and the names of its callables that are reached."""
+        """By id, each namespace and the names of its callables and constants that are reached."""
         self._class_namespaces: list[dict[str, Any]] = []
         self._visited_members: set[tuple[int, str]] = set()
         self._visited_values: dict[int, object] = {}
@@ -95,13 +103,33 @@ class PlatformWatch:
         value = namespace.get(name)
         if type(value) in (dict, list) and owner_path[0].startswith("scipy.constants"):
             self.tables.append((owner_path[0], name))
+        if type(value) is dict and len(value) <= MAX_REGISTRY_LENGTH and owner_path[0].startswith("scipy."):
+            self._pending += filter(callable, list(value.values()))
+        accessor = (
+            get_attribute_dictionary(value).get("_accessor")
+            if owner_path[0] in ("pandas", "xarray")
+            else None
+        )
+        if isinstance(accessor, type) and is_inspected_module(accessor.__module__):
+            # An executor imports the owner of an assignment, which registers the accessor.
+            self._watch_member(namespace, name)
+            self.patches.append(Patch((accessor.__module__,), "__name__", accessor.__module__))
+        is_constant = type(value) in (bool, int, float) and len(owner_path) == 1 and name[:2] != "__"
+        if is_constant and get_package_name(owner_path[0]) in self._packages:
+            literal = find_literal_constants(owner_path[0]).get(name)
+            if literal is not None:
+                self._watch_member(namespace, name)
+                self.patches += [Patch(owner_path, name, value)] if value != literal else []
         if not (callable(value) or type(value) in (classmethod, property)):
             return
-        self._watched.setdefault(id(namespace), (namespace, []))[1].append(name)
+        self._watch_member(namespace, name)
         if _is_replacement(value):
             self.patches.append(Patch(owner_path, name, value))
         elif get_package_name(owner_path[0]) in self._packages:
             self._pending.append(value)
+
+    def _watch_member(self, namespace: dict[str, Any], name: str) -> None:
+        self._watched.setdefault(id(namespace), (namespace, []))[1].append(name)
 
     def _follow_value(self, value: Any) -> None:
         if id(value) in self._visited_values:
