@@ -171,19 +171,26 @@ def _check_attribute(path: str) -> None:
 def patch_importers(patches: Sequence[Patch]) -> list[Patch]:
     """Return patches of module functions, and the same for every library that has imported one by name."""
     replacements = {id(getattr(patch.owner, patch.name)): patch.replacement for patch in patches}
+    # Every call of id runs the audit hooks of the process, so it is made only for values of these types.
+    function_types = tuple({type(getattr(patch.owner, patch.name)) for patch in patches})
     targets = {(patch.owner, patch.name): patch.replacement for patch in patches}
     for module_name, module in list(sys.modules.items()):
         if module_name.partition(".")[0] not in _UNRELATED_PACKAGES and type(module) is types.ModuleType:
-            for name, value in list(vars(module).items()):
-                if id(value) in replacements:
+            for name, value in vars(module).copy().items():
+                if type(value) in function_types and id(value) in replacements:
                     targets[module, name] = replacements[id(value)]
     return [Patch(*target, replacement) for target, replacement in targets.items()]
+
+
+@functools.lru_cache(maxsize=1024)
+def _get_replacement_parameters(replacement: Callable[..., Any]) -> tuple[inspect.Parameter, ...]:
+    return tuple(inspect.signature(replacement).parameters.values())
 
 
 def _adapt_parameters(patch: Patch, feature: Feature) -> Patch:
     """Return a patch to which every call of the patched function means the same as to that function."""
     function = getattr(patch.owner, patch.name)
-    _, *expected = inspect.signature(patch.replacement).parameters.values()
+    _, *expected = _get_replacement_parameters(patch.replacement)
     if isinstance(function, property) or all(item.kind in _VARIADIC_KINDS for item in expected):
         return patch
     signature = inspect.signature(function)

@@ -7,8 +7,8 @@ would gather an Array. The lazy code calls functions of dask.array, so those dis
 import importlib
 import inspect
 import sys
-from functools import partial
-from types import FrameType
+from functools import cache, partial
+from types import FrameType, ModuleType
 from typing import Any
 
 import dask.array
@@ -82,11 +82,17 @@ PATCHES = [
 ]
 
 
+@cache
+def _make_replacement(namespaces: tuple[ModuleType, ...], name: str) -> Original:
+    """Every connect gets the same object, so its signature is computed once."""
+    return partial(call_equivalent, namespaces, name)
+
+
 def list_patches() -> list[Patch]:
     return PATCHES + patch_importers(
         dask_evaluation.PATCHES
         + [
-            Patch(module, name, partial(call_equivalent, namespaces, name))
+            Patch(module, name, _make_replacement(namespaces, name))
             for module, namespaces in _NAMESPACES
             for name, function in vars(module).items()
             if inspect.isfunction(function)
