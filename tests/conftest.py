@@ -1,3 +1,4 @@
+import gc
 import os
 import signal
 from pathlib import Path
@@ -10,7 +11,7 @@ import reorder as ro
 from reorder.deploy.resources import get_usable_core_count
 from tests.support import connect_to_empty_cluster
 
-pytest_plugins = ["pytester", "tests.cluster_logs"]
+pytest_plugins = ["pytester", "tests.cluster_logs", "tests.long_cases"]
 
 hypothesis.settings.register_profile(
     "untimed", deadline=None, suppress_health_check=[hypothesis.HealthCheck.too_slow]
@@ -27,6 +28,17 @@ def pytest_xdist_auto_num_workers():
 def enable_interrupts():
     """A shell starts a background job with SIGINT ignored, and Python then raises no KeyboardInterrupt."""
     signal.signal(signal.SIGINT, signal.default_int_handler)
+
+
+@pytest.fixture(scope="module", autouse=True)
+def freeze_imported_objects():
+    """Otherwise each full garbage collection traverses all imported modules and collected tests.
+
+    The simulator unfreezes them, so the freeze is renewed for each module.
+    """
+    if not gc.get_freeze_count():
+        gc.collect()
+        gc.freeze()
 
 
 @pytest.fixture(autouse=True)

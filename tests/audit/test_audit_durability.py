@@ -16,6 +16,7 @@ def cluster():
         yield cluster
 
 
+@pytest.mark.long
 def test_updated_array_survives_although_a_snapshot_shares_its_old_value(cluster):
     with ro.connect(cluster.address) as client:
         array = upload_ones()
@@ -37,6 +38,7 @@ def test_republished_name_survives(cluster):
         assert np.all(np.asarray(client.get_published("result")) == 2)
 
 
+@pytest.mark.long
 def test_accumulator_that_was_saved_as_zeros_survives(cluster):
     with ro.connect(cluster.address) as client:
         total = ro.zeros(1_000_000, chunks=100_000)
@@ -47,6 +49,7 @@ def test_accumulator_that_was_saved_as_zeros_survives(cluster):
         assert np.all(np.asarray(total) == 1)
 
 
+@pytest.mark.long
 def test_lost_array_does_not_block_updates_of_a_durable_one(cluster):
     with ro.connect(cluster.address, data_loss_timeout=1) as client:
         durable_array = upload_ones()

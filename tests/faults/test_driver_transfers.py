@@ -26,6 +26,7 @@ def map_items(increment):
     assert ro.map(make_result, seeds) == list(map(make_result, seeds))
 
 
+@pytest.mark.long_except("9-upload_array")
 @pytest.mark.parametrize("move_bytes", [upload_array, map_items])
 @pytest.mark.parametrize("number", [signal.SIGKILL, pytest.param(signal.SIGSTOP, marks=pytest.mark.long)])
 def test_transfer_survives_the_loss_of_its_transfer_process(cluster, move_bytes, number):  # noqa: F811

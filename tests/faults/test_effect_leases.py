@@ -114,6 +114,7 @@ def test_processes_that_a_task_has_started_end_with_it(cluster, tmp_path, fault)
         wait_until(lambda: has_exited(descendant), timeout=2)
 
 
+@pytest.mark.long
 def test_task_with_effects_runs_again_once_the_quorum_is_back(cluster, tmp_path):
     with ro.connect(cluster.address, mode="deferred") as client:
         _result, _ = start_writer(tmp_path)

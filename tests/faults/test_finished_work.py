@@ -54,6 +54,7 @@ def test_retry_adopts_the_finished_tiles_and_prints_each_once(client, capsys):
     assert client.get_stats()["tasks_reused"] >= 2 * TILE_COUNT // 3
 
 
+@pytest.mark.long
 def test_retry_adopts_nothing_of_another_closure_or_of_a_random_function(client):
     def make_function(addend):
         return lambda tile: add_slowly(tile, addend)
@@ -73,6 +74,7 @@ def test_idle_nodes_run_the_tiles_of_a_slow_block(client):
     assert len(set(pids[: TILE_COUNT // 3])) > 1
 
 
+@pytest.mark.long
 def test_retry_adopts_the_tiles_of_a_node_that_has_been_drained(cluster, client):
     array = fail_and_repair(add_slowly)
     cluster.drain_node(0)
@@ -101,6 +103,7 @@ def kill_node_during_launch(cluster):
     cluster.restart_node(1)
 
 
+@pytest.mark.long
 def test_replay_adopts_the_tiles_of_the_surviving_nodes(cluster, client, capsys):
     values = np.arange(3.0 * TILE_COUNT)
     array = ro.asarray(values, chunks=1)
@@ -113,6 +116,7 @@ def test_replay_adopts_the_tiles_of_the_surviving_nodes(cluster, client, capsys)
     assert statistics["tasks_reused"] > 0 and 0 < statistics["tasks_recomputed"] <= len(values) // 2
 
 
+@pytest.mark.long
 def test_random_function_with_effects_has_one_value_after_a_kill(cluster, client, tmp_path):
     def save_random_number(tile):
         result = add_random_number(tile)

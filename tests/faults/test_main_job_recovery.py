@@ -96,6 +96,7 @@ def test_killed_node_costs_its_share_of_the_job(cluster, archive_path, expected,
     assert 0 < statistics["tasks_recomputed"] < statistics["tasks_committed"] // 2
 
 
+@pytest.mark.long
 def test_returning_node_costs_no_task(cluster, archive_path, expected):
     cluster.kill_node(2)
     wait_until(lambda: len(cluster.get_status().members) == NODE_COUNT - 1)

@@ -9,6 +9,7 @@ import reorder as ro
 from tests.array_support import assert_same, make_values
 
 
+@pytest.mark.long_except("precise")
 @pytest.mark.parametrize("mode", ["precise", "deferred"])
 def test_persisted_array_survives_the_loss_of_its_file_and_of_a_node(tmp_path, mode):
     values = make_values((12, 8, 6))

@@ -126,6 +126,7 @@ def test_rarely_non_deterministic_function_is_reported(client, tmp_path):
     check_rare_difference_is_reported(tmp_path)
 
 
+@pytest.mark.long
 def test_skipped_digest_check_is_detected(tmp_path):
     with (
         ro.LocalCluster(**CLUSTER_OPTIONS, preload=["tests.faults.skipped_digest_check"]) as cluster,
@@ -159,6 +160,7 @@ def test_loss_of_a_node_during_a_forwarded_pass(cluster, client, series, capsys)
     cluster.restart_node(0, wipe=True)
 
 
+@pytest.mark.long
 def test_retry_adopts_the_finished_tiles_of_every_pass(client, series):
     def check_slowly(tile):
         time.sleep(0.15)

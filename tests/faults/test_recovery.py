@@ -61,6 +61,7 @@ def test_node_killed_during_a_launch_costs_only_time(cluster):
         assert client.get_faults() == []
 
 
+@pytest.mark.long
 def test_paused_node_is_evicted_and_rejoins_without_stale_data(cluster):
     with connect(cluster):
         array = upload_values()
@@ -87,6 +88,7 @@ def test_every_node_restarts_in_turn_with_an_empty_disk(cluster):
         np.testing.assert_array_equal(noise, expected)
 
 
+@pytest.mark.long
 def test_both_holders_lost_and_then_one_returns(cluster):
     with connect(cluster, data_loss_timeout=0.3) as client:
         array = upload_values()
@@ -105,6 +107,7 @@ def test_both_holders_lost_and_then_one_returns(cluster):
         np.testing.assert_array_equal(array, VALUES)
 
 
+@pytest.mark.long
 def test_too_few_nodes_roll_back_to_the_last_commit():
     with (
         ro.LocalCluster(nodes=2, executors_per_node=1) as cluster,
@@ -125,6 +128,7 @@ def test_too_few_nodes_roll_back_to_the_last_commit():
         np.testing.assert_array_equal(array, VALUES + 1)
 
 
+@pytest.mark.long
 def test_launch_that_fails_only_in_the_replay_is_a_node_loss(cluster):
     node_pid = cluster.node_pids[3]
 
@@ -181,6 +185,7 @@ def test_leader_killed_between_commits(cluster):
             cluster.restart_coordinator(leader, wipe=step == 2)
 
 
+@pytest.mark.long
 def test_lost_majority_raises_and_the_launch_commits_when_it_returns(cluster):
     with connect(cluster, recovery_timeout=3) as client:
         array = upload_values()
@@ -270,6 +275,7 @@ def test_new_client_recovers_the_arrays_of_a_driver_killed_with_a_full_window(cl
     assert cluster.get_status().version_count == 0
 
 
+@pytest.mark.long
 def test_stopped_executor_is_replaced(cluster):
     with connect(cluster):
         (executor,) = psutil.Process(cluster.node_pids[0]).children()
@@ -301,6 +307,7 @@ def test_array_in_a_fork_of_the_driver_is_refused(client):
     assert os.waitpid(pid, 0)[1] == 0
 
 
+@pytest.mark.long
 def test_orderly_stop_keeps_committed_arrays_and_closing_keeps_saved_ones(tmp_path):
     options = {"nodes": 2, "executors_per_node": 1, "data_directory": tmp_path}
     with ro.LocalCluster(**options) as cluster, connect(cluster) as client:
@@ -315,6 +322,7 @@ def test_orderly_stop_keeps_committed_arrays_and_closing_keeps_saved_ones(tmp_pa
                 np.testing.assert_array_equal(saved, VALUES)
 
 
+@pytest.mark.long
 def test_corrupt_restored_segments_do_not_count_as_copies(cluster):
     with connect(cluster, data_loss_timeout=1) as client:
         array = upload_values()
@@ -332,6 +340,7 @@ def test_corrupt_restored_segments_do_not_count_as_copies(cluster):
         np.testing.assert_array_equal(array, VALUES)
 
 
+@pytest.mark.long
 def test_launches_before_a_cancelled_one_survive_a_node_loss(cluster):
     with connect(cluster, mode="deferred", commit_interval=3600) as client:
         array = upload_values()
@@ -347,6 +356,7 @@ def test_launches_before_a_cancelled_one_survive_a_node_loss(cluster):
         np.testing.assert_array_equal(array, VALUES + 1)
 
 
+@pytest.mark.long
 def test_replay_stays_within_the_window(cluster):
     with connect(cluster, commit_interval=3600, max_window_launches=4) as client:
         array = upload_values()

@@ -51,6 +51,7 @@ def repeat_slowly(item):
     return item * 2
 
 
+@pytest.mark.long
 def test_retry_of_map_reuses_the_items_around_a_repaired_one_of_another_length(client):
     items = [str(index) for index in range(24)]
     with pytest.raises(ValueError, match="missing"):

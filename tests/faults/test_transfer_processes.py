@@ -84,6 +84,7 @@ def test_lost_transfer_process_is_replaced_without_a_new_epoch(cluster, number):
         assert (successor != pid, client.get_stats()["recoveries"]) == (True, 0)
 
 
+@pytest.mark.long
 def test_repeated_kills_during_transfers_change_no_value(cluster):
     is_finished, killed_pids = threading.Event(), set()
 

@@ -179,6 +179,7 @@ def test_killed_driver_leaves_the_old_or_the_new_store(shared_cluster, tmp_path,
     assert len(os.listdir(parent)) == 1
 
 
+@pytest.mark.long
 def test_write_survives_a_node_loss_and_a_late_task(tmp_path):
     values = np.random.default_rng(0).random((64, 2000))
     with (

@@ -60,6 +60,7 @@ def test_numpy_operands_are_captured_by_value(size):
     assert_same(total, 2 * np.arange(float(size)))
 
 
+@pytest.mark.long_except("float32", "uint8")
 @pytest.mark.parametrize("dtype", [bool, np.uint8, np.int64, np.float32, np.complex64])
 def test_operators_promote_like_numpy(dtype):
     expected, array = make_pair(dtype=dtype)

@@ -27,6 +27,7 @@ def size_class(request, client, monkeypatch):
         monkeypatch.setattr("reorder.array.indexing.subscripts.MAX_SMALL_MASK_ELEMENTS", 0)
 
 
+@pytest.mark.long_except("small-basic", "small-host", "large-distributed")
 @pytest.mark.parametrize("kind", ["basic", "host", "distributed"])
 def test_random_keys_select_and_assign_like_numpy(kind, size_class):
     generator = np.random.default_rng(len(kind))

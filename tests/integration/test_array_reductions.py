@@ -19,6 +19,7 @@ def get_name(function):
     return function.__name__
 
 
+@pytest.mark.long_except("any", "argmax", "count_nonzero", "max", "mean", "nanmin", "nanstd", "prod", "sum")
 @pytest.mark.filterwarnings("ignore::RuntimeWarning")
 @pytest.mark.parametrize("function", FUNCTIONS, ids=get_name)
 def test_axes_and_dtypes(function):

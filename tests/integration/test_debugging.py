@@ -105,6 +105,7 @@ def test_rerun_uses_the_error_state_of_the_launch(client):
         fault.rerun_task()
 
 
+@pytest.mark.long
 def test_find_failures_lists_ten_thousand_tiles(client):
     def reject_tile(tile):
         raise ValueError(f"invalid value {tile[0]}")

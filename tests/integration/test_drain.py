@@ -55,6 +55,7 @@ def test_drained_nodes_take_no_data_with_them():
         assert logs.count("Starting node-0") == logs.count("Starting node-5") == 1
 
 
+@pytest.mark.long
 def test_node_command_drains_on_sigterm_and_serves_its_log():
     with ro.LocalCluster(1, **SMALL) as cluster:
         command = ["node", "-c", cluster.address, "--executors-per-node", "1", "--memory-limit", "128MiB"]

@@ -120,6 +120,7 @@ def test_failing_arithmetic_on_tiles_across_file_chunks_names_the_tile(client, t
     assert ro.get_fault(caught.value).tile_slices == (slice(0, 2048), slice(896, 960))
 
 
+@pytest.mark.long_except("True-0.4", "False-20")
 @pytest.mark.parametrize("capacity", [20, 2.5, 1.2, 0.4])
 @pytest.mark.parametrize("is_transposed", [False, True])
 def test_failing_arithmetic_names_the_tile_at_any_capacity(shared_cluster, tmp_path, capacity, is_transposed):

@@ -38,7 +38,7 @@ class Archive:
         return ro.asarray(values, chunks=2)
 
 
-@pytest.mark.parametrize("seed", mark_long_seeds(range(SEED_COUNT), 2))
+@pytest.mark.parametrize("seed", mark_long_seeds(range(SEED_COUNT), 1))
 def test_random_program(client, tmp_path, monkeypatch, seed):
     if seed % 2:
         # Nothing is stored voluntarily, as on an archive that is larger than the cluster.

@@ -182,6 +182,7 @@ def test_deferred_dataset_writer_runs_each_function_once(client, series, tmp_pat
     assert (count_forwarded_launches(client), count_recomputed_tiles(client)) == (2, 0)
 
 
+@pytest.mark.long_except("deferred-compressed", "precise-contiguous")
 @pytest.mark.parametrize("encoding", [{}, {"zlib": True}], ids=["contiguous", "compressed"])
 def test_deferred_netcdf_writer_runs_the_function_once(client, series, tmp_path, monkeypatch, encoding):
     def write_result(function, argument, path):

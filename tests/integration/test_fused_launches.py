@@ -158,6 +158,7 @@ def test_least_failure_is_raised_with_the_state_before_it(fusing_client):
         np.testing.assert_array_equal(restored, VALUES + 12)
 
 
+@pytest.mark.long_except("repetition-*", "fork-keep", "deferred-read")
 @pytest.mark.parametrize("use", ["keep", "view", "reduce", "read"])
 def test_intermediate_that_the_program_uses_has_its_value(fusing_client, use):
     array, kept = create_array(), None
@@ -220,6 +221,7 @@ def test_output_and_warnings_appear_once_and_in_order(fusing_client, capsys):
     assert get_fusion_counts(fusing_client)[1] > 0
 
 
+@pytest.mark.long_except("repetition")
 def test_endless_younger_launch_does_not_hide_an_error(fusing_client, monkeypatch):
     def advance_tile(tile):
         if tile[0, 0] % 1000 == 13:
@@ -327,6 +329,7 @@ def test_irreproducible_function_is_never_fused(repeating_client):
     assert get_fusion_counts(repeating_client) == (0, 0)
 
 
+@pytest.mark.long_except("fork")
 def test_function_with_an_effect_in_one_step_has_it_once(fusing_client, tmp_path):
     def advance_tile(tile, encoded_path):
         if tile[0, 0] in (12, 25):

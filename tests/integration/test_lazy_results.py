@@ -159,7 +159,7 @@ def test_result_that_does_not_fit_is_not_stored(open_field, name, layout):
         np.testing.assert_array_equal(result.data[key].compute(), values[key], strict=True)
 
 
-@pytest.mark.parametrize("seed", [1, 2, *mark_long(range(3, 40))])
+@pytest.mark.parametrize("seed", [1, *mark_long(range(2, 40))])
 def test_random_program_at_each_capacity(open_field, seed):
     rng = np.random.default_rng(seed)
     names, layout = rng.choice(list(STEPS), 3).tolist(), rng.choice(list(LAYOUTS))
@@ -211,6 +211,7 @@ def smooth_periodically(values):
     return (np.roll(values, 1, 0) + np.roll(values, -1, 2)) / 2
 
 
+@pytest.mark.long_except("negative", "smooth_in_place")
 @pytest.mark.parametrize("advance", [smooth_by_slices, smooth_in_place, smooth_periodically, np.negative])
 def test_description_grows_linearly_with_the_lines(open_field, advance):
     actual, expected, sizes = open_field("boxes").fillna(1).data, make_field().fillna(1).values, []

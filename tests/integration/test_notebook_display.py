@@ -126,6 +126,7 @@ def test_script_traceback_has_only_the_users_frames(shared_cluster, tmp_path):
     assert lines[-1].startswith("To debug: ro.get_fault().rerun_task()")
 
 
+@pytest.mark.long
 def test_no_progress_without_a_terminal(shared_cluster, tmp_path):
     result = subprocess.run(
         make_command(tmp_path, shared_cluster, SLOW_LINE), capture_output=True, check=True

@@ -153,6 +153,7 @@ def test_interrupt_squashes_the_waiting_launch(connect_kernel):
     assert kernel.run_valid_cell("print(np.array_equal((x * 1).compute(), np.arange(100)))").text == "True\n"
 
 
+@pytest.mark.long_except("False")
 @pytest.mark.parametrize("progress_bar", [True, False])
 def test_progress_bar_leaves_nothing_behind(connect_kernel, progress_bar):
     kernel = connect_kernel(mode="deferred", progress_bar=progress_bar)
@@ -200,6 +201,7 @@ def test_failed_cells_do_not_accumulate_temporaries(connect_kernel):
     assert int(stored.text) == 24_000_000
 
 
+@pytest.mark.long
 def test_restart_keeps_the_arrays_and_does_not_wait_for_launches(shared_cluster):
     manager, connection = start_new_kernel()
     try:

@@ -268,6 +268,7 @@ KEPT_GENERATORS = {
 }
 
 
+@pytest.mark.long_except("0-global", "None-cache")
 @pytest.mark.parametrize("name", KEPT_GENERATORS)
 @pytest.mark.parametrize("seed", [0, None])
 def test_a_generator_that_a_package_seeds_on_its_first_call_is_rejected(client, root, name, seed):
@@ -288,6 +289,7 @@ def test_a_generator_that_the_clients_call_created_gives_distinct_draws(client, 
     assert len(get_values(package.add_total) | get_values(package.add_total)) == 24
 
 
+@pytest.mark.long_except("import {0}")
 @pytest.mark.parametrize("statement", ["import {0}", "{0} = __import__('_'.join({1}))"])
 def test_a_retry_adopts_no_tile_after_a_dependency_that_only_tasks_import_changed(client, root, statement):
     outer, inner = f"outer_{len(statement)}", f"inner_{len(statement)}"

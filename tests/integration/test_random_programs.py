@@ -155,7 +155,7 @@ def run_past_fault(generator, step, actual, expected, client):
     return [array for array in speculative.values() if array.register not in old_registers]
 
 
-@pytest.mark.parametrize("seed", mark_long_seeds(range(SEED_COUNT), 3))
+@pytest.mark.parametrize("seed", mark_long_seeds(range(SEED_COUNT), 1))
 def test_random_program(any_mode_client, seed):
     generator = np.random.default_rng(seed)
     expected = {0: np.arange(7 * 6 * 5).reshape(7, 6, 5).copy()}

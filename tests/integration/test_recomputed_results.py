@@ -26,7 +26,7 @@ from tests.capacity_support import (
     count_recomputed_tiles,
     open_archive,
 )
-from tests.support import get_next_lineno, mark_long_seeds
+from tests.support import get_next_lineno
 
 
 @pytest.fixture
@@ -88,7 +88,8 @@ def apply_step(name, array):
 STEP_NAMES = ["center", "overlap", "gufunc", "residual", "patch", "inverse"]
 
 
-@pytest.mark.parametrize("seed", mark_long_seeds(range(12), 2))
+@pytest.mark.long_except("20-precise-0", "0.9-precise-1", "0.4-deferred-1")
+@pytest.mark.parametrize("seed", range(12))
 @pytest.mark.parametrize(
     ("capacity", "mode"), [(20, "precise"), (1.6, "precise"), *product([0.9, 0.4], ["precise", "deferred"])]
 )

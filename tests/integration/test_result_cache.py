@@ -176,7 +176,7 @@ def compute_consumers(cluster, directory, seed):
         return results, client.get_stats()
 
 
-@pytest.mark.parametrize("seed", mark_long_seeds(range(24), 2))
+@pytest.mark.parametrize("seed", mark_long_seeds(range(24), 1))
 def test_program_has_the_same_bits_with_and_without_the_cache(shared_cluster, tmp_path, seed):
     results, _ = compute_consumers(shared_cluster, tmp_path / "cached", seed)
     with patch.object(ResultCache, "plan_launch", lambda *_: None):

@@ -341,6 +341,7 @@ def test_predictions_stay_within_the_window(shared_cluster):
         assert statistics["window_peak_bytes"] <= 3 * 8000
 
 
+@pytest.mark.long
 def test_predictions_do_not_overfill_the_cluster():
     options = {"nodes": 2, "executors_per_node": 1, "memory_limit": "32MiB", "disk_limit": "16MiB"}
     with (
@@ -376,7 +377,7 @@ def test_launches_block_where_runahead_is_unavailable(shared_cluster, monkeypatc
     assert (statistics["runahead_state"], statistics["runahead_forks"]) == (expected_state, 0)
 
 
-@pytest.mark.parametrize("seed", mark_long_seeds(range(8), 2))
+@pytest.mark.parametrize("seed", mark_long_seeds(range(8), 1))
 def test_random_program_matches_numpy(client, seed):
     def add_or_fail(block, step, should_fail):
         if should_fail:

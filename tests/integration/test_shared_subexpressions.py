@@ -127,6 +127,7 @@ def halve_values(values):
     return values / 2
 
 
+@pytest.mark.long
 def test_loop_of_a_user_function_runs_it_once_for_each_line(shared_cluster, tmp_path):
     with connect_with_capacity(shared_cluster, 0.9) as client:
         actual, expected = open_archive(tmp_path), VALUES

@@ -38,6 +38,7 @@ def test_bytes_transferred_matches_the_loopback_counter(pytestconfig):
     assert process.returncode == 0, process.stderr
 
 
+@pytest.mark.long_except("auto")
 @pytest.mark.parametrize("compressors", [None, "auto"])
 def test_bytes_read_matches_the_counters_of_the_executors(tmp_path, compressors):
     values = np.random.default_rng(0).integers(0, 1000, (8, 1 << 18))

@@ -93,6 +93,7 @@ def test_corrupt_netcdf_chunk_is_named(tmp_path):
     assert ro.get_fault(caught.value).filename == __file__
 
 
+@pytest.mark.long_except("3")
 @pytest.mark.parametrize("zarr_format", [2, 3])
 def test_overwrite_append_and_region(tmp_path, zarr_format):
     path = tmp_path / "store"

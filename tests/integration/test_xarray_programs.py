@@ -177,6 +177,7 @@ class Program:
         return compute_result([*self.observations, *self.variables.values()])
 
 
+@pytest.mark.long_except("2", "4")
 @pytest.mark.parametrize("seed", range(*map(int, os.environ.get("REORDER_XARRAY_SEEDS", "0:6").split(":"))))
 def test_program_equals_numpy(shared_cluster, tmp_path, seed):
     expected = Program(Draw(seed, tmp_path, is_reference=True), None).run_statements()

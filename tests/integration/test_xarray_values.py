@@ -180,6 +180,7 @@ def test_flags_can_be_indexed_by_name(client):
     assert (flags["C_CONTIGUOUS"], flags["WRITEABLE"], flags["OWNDATA"]) == (True, True, False)
 
 
+@pytest.mark.long_except("*True-precise", "*False-deferred")
 @pytest.mark.parametrize("mode", ["precise", "deferred"])
 @pytest.mark.parametrize("has_template", [False, True])
 @pytest.mark.parametrize(("dtype", "offset"), [("f4", np.float64(1e9)), ("i4", np.int64(2**40)), ("i4", 0.5)])

@@ -41,6 +41,7 @@ def read_files(directory):
     return {path: path.read_bytes() for path in directory.rglob("*") if path.is_file()}
 
 
+@pytest.mark.long_except("v2", "v2-fortran", "v3-blosc", "v3-sharded", "v3-transposed", "v3-zstd")
 @pytest.mark.parametrize("name", STORAGE_OPTIONS)
 def test_reads_and_region_writes_match_zarr_python(tmp_path, name):
     expected = VALUES.copy()

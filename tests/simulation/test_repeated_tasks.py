@@ -67,6 +67,7 @@ def start_epoch(cluster):
     node_adapter.request_epoch(cluster.nodes["node-2"])
 
 
+@pytest.mark.long_except("(0, *", "(1, *")
 @pytest.mark.parametrize(
     ("inject_fault", "max_repeated_count"),
     [

@@ -101,6 +101,7 @@ def test_backups_move_to_a_second_host():
     assert all("node-7" in shard.holders for shard in shards)
 
 
+@pytest.mark.long_except("?")
 @pytest.mark.parametrize("seed", range(30))
 def test_no_holder_is_ever_forgotten(seed):
     random = Random(seed)
@@ -176,6 +177,7 @@ def test_capacity_is_about_the_sum_and_a_join_never_lowers_it(storage_bytes):
     assert storage_bytes > 130 or not any("node-4" in shard.holders for shard in shards[::8])
 
 
+@pytest.mark.long_except("?")
 @pytest.mark.parametrize("seed", range(30))
 def test_map_of_unequal_nodes_is_complete_and_stable(seed):
     random = Random(seed)

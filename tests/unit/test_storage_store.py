@@ -360,6 +360,7 @@ def test_release_memory_takes_free_pages_and_then_blocks_that_have_a_segment(tmp
             assert node.read(key) == make_bytes(key, 8 * MIB)
 
 
+@pytest.mark.long_except("0", "1")
 @pytest.mark.parametrize("seed", range(6))
 def test_random_operations_match_a_model(tmp_path, seed):
     generator = random.Random(seed)

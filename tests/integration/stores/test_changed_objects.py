@@ -22,6 +22,7 @@ from tests.integration.stores.s3_requests import SECRET, VALUES
 pytestmark = pytest.mark.filterwarnings("ignore::zarr.errors.ZarrUserWarning")
 
 
+@pytest.mark.long_except("modified")
 @pytest.mark.parametrize("change", ["modified", "removed"])
 def test_changed_object_is_named(url, options, change):
     stored = zarr.create_array(url, data=VALUES, chunks=(4, 6), storage_options=options)
@@ -32,6 +33,7 @@ def test_changed_object_is_named(url, options, change):
         array.sum()
 
 
+@pytest.mark.long
 def test_cached_listing_does_not_hide_a_store(url, options):
     store = zarr.storage.FsspecStore.from_url(url, storage_options={**options, "use_listings_cache": True})
     dataset = xr.Dataset({"t": (("time", "x"), VALUES)}).chunk()
@@ -56,6 +58,7 @@ def test_changed_netcdf_object_is_named(url, options):
         opened.t.sum().item()
 
 
+@pytest.mark.long
 def test_changes_are_detected_without_a_listing(tmp_path, monkeypatch):
     monkeypatch.setattr(
         snapshots, "time", types.SimpleNamespace(time=lambda: time.time() + 600, sleep=time.sleep)
@@ -93,6 +96,7 @@ def test_zip_store_is_written_read_and_checked(tmp_path, monkeypatch):
         opened.t.sum().item()
 
 
+@pytest.mark.long_except("c/1/0")
 @pytest.mark.parametrize("omitted_name", ["zarr.json", "c/1/0"])
 def test_incomplete_listing_gives_no_fill_values(url, options, monkeypatch, omitted_name):
     zarr.create_array(url, data=VALUES, chunks=(4, 6), storage_options=options)

@@ -86,6 +86,7 @@ def test_nodes_read_and_write_and_no_credential_is_stored(client, cluster, url, 
         assert SECRET.encode() not in read_log(cluster, Path(directory, "record.log"))
 
 
+@pytest.mark.long
 def test_failed_overwrite_of_the_source_changes_nothing_and_shows_no_credential(
     client, cluster, url, options
 ):
@@ -112,6 +113,7 @@ def test_failed_overwrite_of_the_source_changes_nothing_and_shows_no_credential(
         assert not [path for path in logs if SECRET.encode() in read_log(cluster, path)]
 
 
+@pytest.mark.long_except("True")
 @pytest.mark.parametrize("is_url", [True, False])
 def test_variables_set_after_the_start_of_the_nodes_reach_the_tasks(
     client, url, options, monkeypatch, is_url

@@ -45,6 +45,7 @@ def test_icechunk_session_gets_a_whole_write_or_nothing(client, tmp_path, is_in_
     np.testing.assert_array_equal(xr.open_zarr(repository.readonly_session("main").store).t, (values + 1) * 2)
 
 
+@pytest.mark.long_except("0")
 @pytest.mark.parametrize("seed", range(4))
 def test_writes_to_one_icechunk_session_equal_those_to_memory(tmp_path, seed):
     icechunk, random = pytest.importorskip("icechunk"), np.random.default_rng(seed)

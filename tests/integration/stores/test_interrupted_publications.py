@@ -86,6 +86,7 @@ def test_killed_client_leaves_the_old_or_the_new_store(client, cluster, url, opt
     np.testing.assert_array_equal(zarr.open_array(url, mode="r", storage_options=options), sign * VALUES + 1)
 
 
+@pytest.mark.long
 def test_writer_retries_after_a_reader_has_aborted_its_publication(url, options, monkeypatch):
     zarr.create_array(url, data=VALUES, chunks=(2, 6), storage_options=options)
     monkeypatch.setattr(publication, "LOCK_IDLE_TIMEOUT", 0)
@@ -167,6 +168,7 @@ def test_plan_that_release_0_2_left_is_completed(url, options, monkeypatch):
     np.testing.assert_array_equal(ro.from_zarr(url, storage_options=options).compute(), -VALUES)
 
 
+@pytest.mark.long
 def test_write_completes_after_a_node_is_killed(cluster, url, options):
     zarr.create_array(url, data=VALUES, chunks=(2, 6), storage_options=options)
     array = -ro.from_zarr(url, storage_options=options)

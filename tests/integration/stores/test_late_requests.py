@@ -59,6 +59,7 @@ def suspend_write(monkeypatch, write, method_name, key):
             resume_write()
 
 
+@pytest.mark.long
 def test_late_deletion_removes_no_chunk_of_a_later_write(url, options, monkeypatch, write_values):
     with suspend_write(monkeypatch, lambda: write_values(-VALUES[:4]), "delete_versions", "c/1/0"):
         with pytest.raises(TimeoutError, match=r"could still change .*c/1/0"):
@@ -70,6 +71,7 @@ def test_late_deletion_removes_no_chunk_of_a_later_write(url, options, monkeypat
     np.testing.assert_array_equal(zarr.open_array(url, storage_options=options), VALUES)
 
 
+@pytest.mark.long
 @pytest.mark.parametrize(("row_count", "is_large"), [(4, False), (8, False), (8, True)])
 def test_late_copy_through_the_client_changes_no_later_write(
     url, options, monkeypatch, write_values, row_count, is_large
@@ -89,6 +91,7 @@ def test_late_copy_through_the_client_changes_no_later_write(
     np.testing.assert_array_equal(zarr.open_array(url, storage_options=options), VALUES[:row_count] * 2)
 
 
+@pytest.mark.long
 def test_writer_whose_lock_is_deleted_late_still_excludes_others(url, options, monkeypatch, write_values):
     check_conflicts, store_client = (
         zarr_transaction.ZarrTransaction._check_conflicts,
@@ -131,6 +134,7 @@ def test_plan_whose_lock_was_deleted_is_completed_before_a_later_commit(
     assert not [key for key in read_objects(url, options) if "claims" in key]
 
 
+@pytest.mark.long
 def test_client_without_uploads_leaves_their_plan_to_another(url, options, monkeypatch, write_values):
     (store_client := make_store_client(url, options)).has_uploads = False
     with suspend_write(monkeypatch, lambda: write_values(-VALUES), "complete_upload", "c/1/0"):

@@ -90,6 +90,7 @@ def test_chunks_are_not_copied_and_a_failed_write_leaves_no_upload(tmp_path, url
     assert (read_objects(url, options), list_uploads(url, options)) == (before, [])
 
 
+@pytest.mark.long_except("upload")
 @pytest.mark.parametrize("lost_object", ["upload", "metadata", "report"])
 def test_update_that_is_not_wholly_staged_is_discarded(url, options, monkeypatch, lost_object):
     zarr.create_array(url, data=VALUES, chunks=(2, 6), storage_options=options)
