@@ -5,6 +5,7 @@ import secrets
 import socket
 
 from reorder.protocol.bulk import ConnectionRequest
+from reorder.transport.address import is_listener
 from reorder.transport.endpoint import Endpoint
 from reorder.transport.route_search import Route
 
@@ -13,10 +14,10 @@ SERVICE_NAME = "bulk"
 
 async def open_data_route(endpoint: Endpoint, peer: str, follows_failure: bool) -> Route:
     """Return a socket whose other end serves the leases of peer, or raise OSError."""
-    if ":" in peer:
+    if is_listener(peer):
         return await endpoint.router.open_route(peer, SERVICE_NAME)
     service = f"{SERVICE_NAME}-{secrets.token_hex(8)}"
-    # The routes of one search race each other, so several may arrive. A loser fails like any connection.
+    # One route search can open several sockets. If the driver has closed the first, its read is retried.
     sockets: asyncio.Queue[socket.socket] = asyncio.Queue()
     endpoint.router.services[service] = sockets.put_nowait
     try:

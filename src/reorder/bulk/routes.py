@@ -9,6 +9,7 @@ import struct
 from contextlib import suppress
 from socket import IPPROTO_TCP, TCP_INFO
 
+from reorder.transport.address import is_listener
 from reorder.transport.route_search import Route
 from reorder.transport.routing import PROBE_SERVICE, Router
 from reorder.transport.stalls import POLL_SECONDS
@@ -25,7 +26,7 @@ class RouteWatch:
     """
 
     def __init__(self, router: Router, peer: str, route: Route, follows_failure: bool) -> None:
-        self._ends_on_silence = ":" not in peer and router.has_relays and not follows_failure
+        self._ends_on_silence = not is_listener(peer) and router.has_relays and not follows_failure
         self._router = router
         self._peer = peer
         self._relay = route.relay

@@ -76,8 +76,9 @@ class CoordinatorLink:
         self.is_commit_requested = False
         """Nodes wait to leave or to take over shards. The driver should commit whatever retires."""
         self.has_uncommitted_work = False
-        self.pins_level = False
         """Kept current by the driver. While it is true, primaries move only if they must."""
+        self.pins_level = False
+        """Kept current by the driver. See DriverHeartbeat."""
         self.lease_deadline = -inf
         """Until this time, the node may run tasks with external effects."""
         self._effect_deadline = self._writer_deadline = -inf

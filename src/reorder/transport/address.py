@@ -11,6 +11,11 @@ def parse_address(address: str) -> tuple[str, int]:
     return host.removeprefix("[").removesuffix("]"), int(port)
 
 
+def is_listener(peer: str) -> bool:
+    """Return whether peer is an address. An endpoint that does not listen, such as a driver, has a name."""
+    return ":" in peer
+
+
 def format_address(host: str, port: int) -> str:
     return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
 

@@ -20,7 +20,7 @@ from typing import Any
 import msgspec
 from msgspec import Struct
 
-from reorder.transport.address import format_address, parse_address
+from reorder.transport.address import format_address, is_listener, parse_address
 from reorder.transport.connection import Connection
 from reorder.transport.credentials import Credentials
 from reorder.transport.dialing import DialQueue
@@ -77,7 +77,7 @@ class Endpoint:
         force_tls: bool = False,
         on_bytes_sent: Callable[[str, int], None] | None = None,
     ) -> None:
-        if name is not None and (not name or ":" in name):
+        if name is not None and (not name or is_listener(name)):
             raise ValueError(f"name={name!r} must be non-empty and contain no colon, which marks an address")
         self.name = name
         self.credentials = credentials
@@ -146,7 +146,7 @@ class Endpoint:
         for connection in list(self._pending_handshakes):
             connection.abort()
         for link in list(self._links.values()):
-            link.write_control_frames()
+            link.write_new_frames()
             self._end_link(link, Connection.close)
 
     # Sending
@@ -160,21 +160,21 @@ class Endpoint:
         links, self._unflushed_links = self._unflushed_links, {}
         self._stall_monitor.watch_links(links)
         for link in links:
-            link.write_control_frames()
+            link.write_new_frames()
 
     # Life cycle of a link
 
     def _open_link(self, peer: str) -> PeerLink:
         if self.name is None:
             raise RuntimeError("an Endpoint without a name must listen before it sends")
-        if ":" in peer:
+        if is_listener(peer):
             parse_address(peer)
         link = PeerLink(peer, next(self._link_numbers), self._on_bytes_sent)
         if self._is_closed:
             link.is_open = False
             return link
         self._add_link(link)
-        if ":" in peer and self._server is not None:  # The peer may dial first.
+        if is_listener(peer) and self._server is not None:  # The peer may dial first.
             self._dial_queue.add_link(link)
         else:
             self._start_connecting(link)
@@ -199,7 +199,7 @@ class Endpoint:
     async def _connect_link(self, link: PeerLink, wait_seconds: float) -> None:
         """Dial the peer, or wait for it to dial if it does not listen. A connection from it cancels this."""
         is_resuming = link.peer_identity is not None
-        if ":" not in link.peer:
+        if not is_listener(link.peer):
             await asyncio.sleep(wait_seconds if is_resuming else 0)
             link.connect_task = None
             self._fail_link(link, None)
@@ -301,7 +301,7 @@ class Endpoint:
     def _handle_stall(self, link: PeerLink) -> None:
         if self.router.can_reroute(link.peer):
             self._start_reroute(link)
-        elif ":" not in link.peer and (sender := link.get_greeted_sender()) is not None:
+        elif not is_listener(link.peer) and (sender := link.get_greeted_sender()) is not None:
             self._reset_sender(link, sender)  # Only the peer can dial.
 
     def _reset_sender(self, link: PeerLink, sender: Connection) -> None:
@@ -476,5 +476,5 @@ class Endpoint:
 
 def _log_link_event(link: PeerLink, event: str) -> None:
     """Clients are omitted, because their links end at every exit."""
-    if ":" in link.peer:
+    if is_listener(link.peer):
         logger.info("The link to %s %s", link.peer, event)

@@ -90,9 +90,9 @@ class PeerLink:
             self._stall = (self.stream.acknowledged_count, now)
         return now - self._stall[1]
 
-    def write_control_frames(self) -> None:
+    def write_new_frames(self) -> None:
         if self.sender is not None:
-            self._write_frames(self.stream.take_control_frames())
+            self._write_frames(self.stream.take_new_frames())
 
     def _write_frames(self, frames: Sequence[bytes | bytearray]) -> None:
         if frames and self.sender is not None:

@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Callable, Iterable
 
+from reorder.transport.address import is_listener
 from reorder.transport.link import PeerLink
 from reorder.transport.routing import Router
 from reorder.transport.stalls import POLL_SECONDS
@@ -30,7 +31,7 @@ class StallMonitor:
         knows_route = sender.is_dialer or not sender.is_relayed
         is_route_outdated = knows_route and sender.relay != router.get_next_hop(link.peer)
         return (
-            sender.is_stalled(now, router.stall_seconds, expects_heartbeats=":" in link.peer)
+            sender.is_stalled(now, router.stall_seconds, expects_heartbeats=is_listener(link.peer))
             or is_route_outdated
         )
 

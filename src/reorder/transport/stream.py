@@ -27,11 +27,11 @@ _PREFIX = struct.Struct(">IBQQ")
 
 class FrameStream:
     __slots__ = (
-        "_control_writer",
         "_is_next_frame_urgent",
         "_received_count",
         "_received_segments",
         "_unreported_bytes",
+        "_writer",
         "acknowledged_count",
         "unacknowledged_frames",
     )
@@ -39,7 +39,7 @@ class FrameStream:
     def __init__(self) -> None:
         self.unacknowledged_frames: deque[bytes | bytearray] = deque()
         self.acknowledged_count = 0
-        self._control_writer = BatchWriter(_PREFIX.size)
+        self._writer = BatchWriter(_PREFIX.size)
         self._received_count = 0
         self._unreported_bytes = 0
         self._is_next_frame_urgent = False
@@ -51,11 +51,11 @@ class FrameStream:
         return self._unreported_bytes > ACKNOWLEDGEMENT_BYTES
 
     def append_message(self, message: Struct) -> None:
-        self._control_writer.append_message(message)
+        self._writer.append_message(message)
 
-    def take_control_frames(self) -> list[bytes | bytearray]:
+    def take_new_frames(self) -> list[bytes | bytearray]:
         frames: list[bytes | bytearray] = []
-        for batch in self._control_writer.take_batches():
+        for batch in self._writer.take_batches():
             if len(batch) <= MAX_SEGMENT_BYTES:
                 frames.append(self._finish_frame(batch, _IS_LAST_SEGMENT))
             else:
