@@ -23,9 +23,8 @@ def compute_transfer_bytes(memory_limit: int, executor_count: int) -> int:
 
 
 def compute_arena_bytes(memory_limit: int, executor_count: int) -> int:
-    process_bytes = PROCESS_BYTES * (1 + executor_count) + compute_transfer_bytes(
-        memory_limit, executor_count
-    )
+    transfer_bytes = compute_transfer_bytes(memory_limit, executor_count)
+    process_bytes = PROCESS_BYTES * (1 + executor_count) + transfer_bytes
     return max(memory_limit // 4, int((memory_limit - process_bytes) * ARENA_FRACTION))
 
 

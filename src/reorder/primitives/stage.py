@@ -11,6 +11,7 @@ from math import prod
 from typing import Any
 
 from msgspec import Struct, msgpack
+from msgspec.structs import replace
 
 from reorder.primitives.axes import Axes as Axes
 from reorder.primitives.axes import AxisMap as AxisMap
@@ -106,6 +107,11 @@ class Stage(Struct, array_like=True, gc=False):
     @property
     def is_upload(self) -> bool:
         return self.kernel is None and not self.operands
+
+    def map_operands(self, function: Callable[[Expression], Expression]) -> "Stage":
+        """Return a copy of this stage with function applied to the expression of each operand."""
+        operands = [Operand(function(operand.expression), operand.axes) for operand in self.operands]
+        return replace(self, operands=tuple(operands))
 
     def get_allocated_bytes(self) -> int:
         """Return the bytes of new blocks, over all nodes. They are negative for a stage that frees blocks."""

@@ -31,7 +31,7 @@ class CachedVersions:
         return sum([result.nbytes for result in list(self._results) if result.is_on_nodes])
 
     def prepare_dispatch(self, entry: Entry, window: Window, limits: Limits, stored_bytes: int) -> bool:
-        """Select the plan of entry, and evict what it has no room for. Return False if it has to wait."""
+        """Select the plan of entry, and evict results until it fits. Return False if it has to wait."""
         if not self._results and entry.cache_plan is None:
             return True
         self._results = {result: None for result in self._results if result.is_on_nodes}

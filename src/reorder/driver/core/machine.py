@@ -253,10 +253,7 @@ class DriverCore:
             recovery.handle_tick(now, self.link.last_contact_time)
             return
         self.link.has_uncommitted_work = bool(window.get_oldest_entry() or self.committer.get_oldest_entry())
-        written = (value for entry in window.get_entries() for value in entry.writes.values() if value)
-        self.link.pins_level = any(
-            item.is_recomputed for item in chain(self.tables.retired.values(), written)
-        )
+        self.link.pins_level = self._has_recomputed_value()
         self.link.set_metrics(window.measure_progress(now))
         reader = self._requests.reader
         is_input_lost = window.fault is not None and window.fault.kind == FaultKind.DATA_LOST
@@ -306,12 +303,17 @@ class DriverCore:
                 self.tables.stored_bytes + self.cached_versions.count_bytes()
             )
             window.dispatch_entries(
-                self._admit_effects, self._make_room, self.limits.window, prediction_limit, replay.load, now
+                self._admit_effects,
+                self._reserve_storage,
+                self.limits.window,
+                prediction_limit,
+                replay.load,
+                now,
             )
             if window.running and not window.running[0].records:
                 self._advance_pipeline()
 
-    def _make_room(self, entry: Entry) -> bool:
+    def _reserve_storage(self, entry: Entry) -> bool:
         return self.cached_versions.prepare_dispatch(
             entry, self.window, self.limits, self.tables.stored_bytes
         )
@@ -378,6 +380,10 @@ class DriverCore:
 
     def _has_work(self) -> bool:
         return bool(not self.window.is_empty or self._requests.requests or self.committer.get_oldest_entry())
+
+    def _has_recomputed_value(self) -> bool:
+        written = (value for entry in self.window.get_entries() for value in entry.writes.values() if value)
+        return any(value.is_recomputed for value in chain(self.tables.retired.values(), written))
 
     # What waits for a commit
 

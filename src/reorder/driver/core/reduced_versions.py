@@ -4,10 +4,10 @@ Without them, a replay would need every input of a reduction to restore one bloc
 """
 
 from collections import OrderedDict
-from math import prod
 
 from reorder.driver.core.versions import VersionTable
 from reorder.driver.entry import Entry, StageRecord
+from reorder.primitives.expressions import get_nbytes
 from reorder.protocol.cluster import View
 from reorder.protocol.version import Version
 
@@ -22,7 +22,7 @@ MEMORY_DIVISOR = 64
 def _is_reduction(record: StageRecord) -> bool:
     operands = [operand.expression for operand in record.stage.operands]
     sizes = [version.nbytes for version in record.inputs]
-    sizes += [prod(operand.shape) * operand.dtype.itemsize for operand in operands]
+    sizes += map(get_nbytes, operands)
     return MIN_REDUCTION_FACTOR * record.stage.get_allocated_bytes() <= max(sizes, default=0)
 
 

@@ -109,9 +109,8 @@ class ReplayPlanner:
         record = entry.records[stage_index]
         stage, plan, blocks = record.stage, [], set[int]()
         if stage.kernel is None and len(stage.operands) > 1:
-            stage = replace(
-                stage, operands=stage.operands[:1]
-            )  # The order of the steps replaces the barrier.
+            # The other operands are the barrier between passes, which the order of the steps replaces.
+            stage = replace(stage, operands=stage.operands[:1])
         if (divided := self._divide_stage(stage)) is not None:
             return [self._plan_run(entry, stage_index, divided)]
         for version in (output.version for output in stage.outputs):

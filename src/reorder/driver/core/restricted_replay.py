@@ -30,7 +30,7 @@ class RestrictedReplay:
         self._running: deque[ReplayStep] = deque()
         self.load = Load()
         """Of the running steps."""
-        self._is_overtaken = False
+        self._follows_launches = False
         """The window has dispatched launches while the listing was overdue."""
         self.has_dispatched = False
         self.tile_count = 0
@@ -46,7 +46,7 @@ class RestrictedReplay:
     @property
     def needs_epoch(self) -> bool:
         """Steps must precede the launches that wait for them. A Squash would discard their finished tasks."""
-        return self._is_overtaken and bool(self._queued)
+        return self._follows_launches and bool(self._queued)
 
     @property
     def is_finished(self) -> bool:
@@ -59,8 +59,8 @@ class RestrictedReplay:
             self._listing_sequence = self._listing_sequence or dispatcher.list_blocks(self._kept)
             if tree.replicas.value < self._listing_sequence:
                 return
-            self._is_overtaken = dispatcher.last_sequence > self._listing_sequence
-            self.has_dispatched = self._is_overtaken
+            self._follows_launches = dispatcher.last_sequence > self._listing_sequence
+            self.has_dispatched = self._follows_launches
             self._plan_steps(is_live, versions)
         if self.needs_epoch:
             return

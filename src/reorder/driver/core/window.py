@@ -178,7 +178,7 @@ class Window:
     def dispatch_entries(
         self,
         admit_effects: Callable[[Entry], bool],
-        make_room: Callable[[Entry], bool],
+        reserve_storage: Callable[[Entry], bool],
         limit: Load,
         prediction_limit: Load,
         replay_load: Load,
@@ -197,7 +197,7 @@ class Window:
                     return
                 if entry.runs_alone and (self.complete or self.running or not admit_effects(entry)):
                     return
-                if not make_room(entry):
+                if not reserve_storage(entry):
                     return
                 is_occupied = self._dispatched_load.launches or replay_load.launches
                 if is_occupied and not self._dispatched_load.add(entry.load).is_within(limit):
@@ -214,9 +214,8 @@ class Window:
             self.running.append(self.queued.popleft())
         while self.queued_predictions and self.fault is None and not self._is_running_effects():
             entry = self.queued_predictions[0]
-            if not self._dispatched_load.add(entry.load).is_within(prediction_limit) or self._is_held(
-                entry, now
-            ):
+            is_within_limit = self._dispatched_load.add(entry.load).is_within(prediction_limit)
+            if not is_within_limit or self._is_held(entry, now):
                 return
             if self._dispatch_chain(limit, prediction_limit, now):
                 continue

@@ -5,7 +5,6 @@ operands, so a loop computes it once. journal/small-launches.md has the gain.
 """
 
 from collections.abc import Sequence
-from math import prod
 from typing import Any, NamedTuple
 
 from reorder.driver.call_site import capture_caller_state
@@ -18,6 +17,7 @@ from reorder.primitives.expressions import (
     Expression,
     Literal,
     Stored,
+    get_nbytes,
     make_map,
 )
 from reorder.primitives.payload import Payload
@@ -103,5 +103,5 @@ def _make_plan(expression: Elementwise, tiles: Grid, cluster: ClusterShape, keep
     # The seed places only a loop that has no stored operand.
     loop = plan_loop(tiles, (Operand(expression, axes),), False, cluster, seed=0, is_elementwise=keeps_blocks)
     blocks = get_output_blocks(loop, axes, expression.shape)
-    nbytes = prod(expression.shape) * expression.dtype.itemsize
+    nbytes = get_nbytes(expression)
     return _Plan(expression.shape, axes, loop, blocks, Load(1, loop.tile_count, nbytes))

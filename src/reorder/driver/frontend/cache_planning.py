@@ -22,6 +22,7 @@ from reorder.primitives.expressions import (
     Expression,
     Source,
     Stored,
+    get_nbytes,
     get_read_grid,
     get_structure_key,
     get_versions,
@@ -89,17 +90,13 @@ def get_owners(node: Expression) -> set[Version]:
     return {digests} if (digests := get_digest_version(node)) else set(get_versions(node))
 
 
-def count_node_bytes(node: Expression) -> int:
-    return prod(node.shape) * node.dtype.itemsize
-
-
 class StorageBudget(NamedTuple):
     cache_bytes: int
     """For cached results and buffers, which have no backup."""
     buffer_bytes: int
     """What the ordinary plan may use for buffers."""
     min_node_bytes: int
-    """A smaller expression would have been stored at its line if that paid, unless it is recomputed."""
+    """Up to this size, only a recomputed result is cached. MaterializationPolicy can store the others."""
 
 
 class CachePlanner:
@@ -185,10 +182,7 @@ class CachePlanner:
         return self._replace_operands(stage, find_item)
 
     def _replace_operands(self, stage: Stage, find_item: _ItemFinder) -> Stage:
-        operands = [
-            Operand(self._replace_node(item.expression, find_item), item.axes) for item in stage.operands
-        ]
-        return replace(stage, operands=tuple(operands))
+        return stage.map_operands(lambda node: self._replace_node(node, find_item))
 
     def _replace_node(self, node: Expression, find_item: _ItemFinder) -> Expression:
         if not has_source(node):
@@ -213,7 +207,7 @@ class CachePlanner:
             if type(node := value.expression) is Blockwise and get_digest_version(node) is digests
         }
         reserved_bytes = WORKING_BYTES_FACTOR * MIN_BUFFER_FRACTION * self._count_buffer_bytes([stage])
-        nbytes = sum(map(count_node_bytes, nodes.values()))
+        nbytes = sum(map(get_nbytes, nodes.values()))
         if len(nodes) < len(stage.digested) or nbytes + reserved_bytes > self._get_free_bytes():
             return stage
         outputs = [
@@ -239,7 +233,7 @@ class CachePlanner:
         for node in _iterate_covered_nodes(
             stage, lambda item: is_recomputed(item) or shared.is_selected(item)
         ):
-            original, nbytes = self._originals.get(node, node), count_node_bytes(node)
+            original, nbytes = self._originals.get(node, node), get_nbytes(node)
             is_unstored = is_recomputed(node) or nbytes > self._budget.min_node_bytes
             if is_unstored and nbytes > min_bytes and _has_stable_key(original):
                 candidates[get_cache_key(original)] = node
@@ -252,8 +246,8 @@ class CachePlanner:
         placeholder = CacheItem(original, Stored(make_placeholder(node.shape, node.dtype)), _NO_RESULT)
         remaining_stages = [fill, self._substitute_item(stage, placeholder)]
         buffer_bytes = WORKING_BYTES_FACTOR * self._count_buffer_bytes(remaining_stages)
-        if count_node_bytes(node) + MIN_BUFFER_FRACTION * buffer_bytes > self._get_free_bytes():
-            fraction = (self._get_free_bytes() - buffer_bytes) / count_node_bytes(node)
+        if get_nbytes(node) + MIN_BUFFER_FRACTION * buffer_bytes > self._get_free_bytes():
+            fraction = (self._get_free_bytes() - buffer_bytes) / get_nbytes(node)
             if not is_recomputed(node) or (part := _select_leading_part(node, fraction)) is None:
                 return stage
             fill = self._plan_fill(part, stage)

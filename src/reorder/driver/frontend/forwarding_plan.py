@@ -59,7 +59,7 @@ class LaunchPlan(Struct, array_like=True):
     def compute_key(self) -> bytes:
         """Equal keys imply equal results, provided that the serials of the inputs name the same values."""
         stages = [
-            _replace_operands(stage, lambda node: replace_versions(node, _remove_id)) for stage in self.stages
+            stage.map_operands(lambda node: replace_versions(node, _remove_id)) for stage in self.stages
         ]
         return blake2b(encode_with_digests((stages, self.environments, self.uploads), {})).digest()
 
@@ -80,12 +80,6 @@ def replace_versions(node: Expression, get_replacement: Callable[[Version], Expr
     old = node.get_children()
     new = tuple([replace_versions(child, get_replacement) for child in old])
     return node if new == old else node.replace_children(new)
-
-
-def _replace_operands(stage: Stage, function: Callable[[Expression], Expression]) -> Stage:
-    return replace(
-        stage, operands=tuple([Operand(function(item.expression), item.axes) for item in stage.operands])
-    )
 
 
 def _get_digest_serial(node: Expression) -> int | None:
@@ -195,7 +189,7 @@ class ForwardingPlanner:
         }
         rewrite_node = partial(self._rewrite_node, self._versions | copies, covered, is_unconfined)
         try:
-            stages = [_replace_operands(stage, rewrite_node) for stage in plan.stages]
+            stages = [stage.map_operands(rewrite_node) for stage in plan.stages]
         except _MissingInputError:
             return None
         for stage in stages:

@@ -262,11 +262,8 @@ class FrontEnd:
                 self.result_cache.wait_for_free_storage()
             if shared_bytes > max(0, self.get_buffer_bytes(result_bytes)):
                 self.waiter.wait_for_level(SyncLevel.OBSERVABLE)
-        buffer_bytes, unplanned, writes = (
-            self.get_buffer_bytes(result_bytes),
-            copy_launch(launch),
-            launch.writes,
-        )
+        buffer_bytes = self.get_buffer_bytes(result_bytes)
+        unplanned, writes = copy_launch(launch), launch.writes
         planner = PassPlanner(launch, buffer_bytes, self.allocate_temporary_serial)
         planner.rewrite_launch()
         if may_use_cache and launch.writes is writes:

@@ -22,6 +22,7 @@ from reorder.primitives.expressions import (
     Gather,
     Overlay,
     Stored,
+    get_nbytes,
     get_versions,
 )
 from reorder.primitives.planning import get_output_blocks, plan_tile_loop
@@ -61,11 +62,7 @@ def find_shared_reads(stage: Stage) -> SharedReads:
 
 def count_shared_bytes(stages: Sequence[Stage]) -> int:
     """Return the size of everything that stages should read from buffers."""
-    return sum(
-        prod(node.shape) * node.dtype.itemsize
-        for stage in stages
-        for node in find_shared_reads(stage).nodes.values()
-    )
+    return sum(get_nbytes(node) for stage in stages for node in find_shared_reads(stage).nodes.values())
 
 
 class PassPlanner:
@@ -97,9 +94,7 @@ class PassPlanner:
         launch.stages, launch.reported_operands = [], {}
         for index, stage in enumerate(stages):
             if self._joined:
-                stage.operands = tuple(
-                    [Operand(self.replace_joined(item.expression), item.axes) for item in stage.operands]
-                )
+                stage.operands = stage.map_operands(self.replace_joined).operands
             results = self._add_stage(stage, reported.get(index), self._buffer_bytes, stage is stages[-1])
             for output, result in zip(stage.outputs, results, strict=False):
                 if type(result) is Stored and result.version is output.version:
@@ -226,10 +221,7 @@ class PassPlanner:
                     node.shape, encode_dtype(node.dtype), (node, *patches), starts, (1,) * ndim * len(patches)
                 )
             )
-        operands = [
-            Operand(shared.replace_nodes(item.expression, replacements), item.axes) for item in stage.operands
-        ]
-        return tuple(operands), buffers
+        return stage.map_operands(lambda node: shared.replace_nodes(node, replacements)).operands, buffers
 
     def _make_output(self, loop: Loop, spec: OutputSpec) -> Output:
         blocks = get_output_blocks(loop, spec.axes, spec.shape)

@@ -35,7 +35,7 @@ USABLE_FRACTION = 0.98
 """Of the free storage. The rest is for the small results that follow, which would evict a full cache."""
 
 WORKING_SET_FACTOR = 3
-"""Operations on a stored array store their results too, so it must leave room for them."""
+"""Operations on a stored array store their results too, so it must leave capacity for them."""
 
 
 class CachingSession(Protocol):

@@ -3,7 +3,6 @@
 from _thread import RLock
 from collections.abc import Callable, Sequence
 from functools import partial
-from math import prod
 from typing import Any, TypeVar
 
 import numpy as np
@@ -27,6 +26,7 @@ from reorder.primitives.expressions import (
     Reads,
     collect_reads,
     evaluate_region,
+    get_nbytes,
     get_versions,
     is_derived,
 )
@@ -181,7 +181,7 @@ class Session(FrontEnd):
         region = make_full_region(expression.shape)
         reads: Reads = []
         collect_reads(expression, region, reads)
-        nbytes = prod(expression.shape) * expression.dtype.itemsize
+        nbytes = get_nbytes(expression)
         if sum(version.get_region_nbytes(part) for version, part in reads) <= 4 * nbytes + (1 << 20):
             return self.read_region(expression, region)
         # A sparse selection is cheaper to compact on the nodes than to transfer with its gaps.

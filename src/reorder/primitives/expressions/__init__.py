@@ -29,6 +29,7 @@ from reorder.primitives.expressions.selection_nodes import Gather, Reshape, Stri
 from reorder.primitives.expressions.traversal import (
     Reads,
     collect_reads,
+    get_nbytes,
     get_structure_key,
     get_versions,
     has_source,
@@ -74,6 +75,7 @@ __all__ = [
     "evaluate_into",
     "evaluate_region",
     "evaluate_regions",
+    "get_nbytes",
     "get_read_amplification",
     "get_read_grid",
     "get_structure_key",

@@ -1,6 +1,7 @@
 """Queries and rewrites of the tree of an expression."""
 
 from collections.abc import Callable, Hashable, Iterator
+from math import prod
 from typing import Any, NamedTuple
 
 from msgspec import Struct
@@ -31,6 +32,10 @@ def iterate_nodes(expression: Expression) -> Iterator[Expression]:
 def iterate_leaves(expression: Expression) -> Iterator[Expression]:
     """Yield every Stored, Literal and Source, once per occurrence."""
     return (node for node in iterate_nodes(expression) if not node.get_children())
+
+
+def get_nbytes(expression: Expression) -> int:
+    return prod(expression.shape) * expression.dtype.itemsize
 
 
 def get_versions(expression: Expression) -> list[Version]:
