@@ -12,7 +12,7 @@ import pytest
 
 from reorder.errors import RemoteTaskError
 from reorder.primitives.exceptions import MAX_ENCODED_BYTES, decode_exception, encode_exception
-from reorder.primitives.execution import DtypeMismatchError
+from reorder.primitives.kernel_results import DtypeMismatchError
 from reorder.primitives.payload import pack_object
 
 REMOTE_PROGRAM = """

@@ -43,7 +43,6 @@ from reorder.primitives.execution import (
     CURRENT_TILE,
     KEYS_REQUESTED,
     BlockRun,
-    DtypeMismatchError,
     PartReader,
     get_user_manifest,
     load_kernel,
@@ -52,6 +51,7 @@ from reorder.primitives.execution import (
 )
 from reorder.primitives.expressions import Reader
 from reorder.primitives.input_keys import compute_input_keys
+from reorder.primitives.kernel_results import DtypeMismatchError
 from reorder.primitives.network_access import NetworkRequired, network_access
 from reorder.primitives.recomputation import RestartRequired, call_runner, make_refusal
 from reorder.primitives.source_io import open_file_cache, read_counter

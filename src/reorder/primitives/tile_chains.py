@@ -8,7 +8,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from reorder.primitives.execution import store_values
+from reorder.primitives.kernel_results import store_values
 from reorder.primitives.payload import Payload, copy_manifest, pack_importable
 from reorder.user_code.number_arguments import load_functions
 

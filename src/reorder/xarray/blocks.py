@@ -18,7 +18,8 @@ from reorder.array.core.file_stages import launch_stage
 from reorder.array.core.lowering import create_array, find_session, pack_kernel
 from reorder.array.sorting.columnsort import differs_ignoring_nan
 from reorder.driver.launch import OutputSpec
-from reorder.primitives.execution import DtypeMismatchError, TaskContext
+from reorder.primitives.execution import TaskContext
+from reorder.primitives.kernel_results import DtypeMismatchError
 from reorder.primitives.payload import Payload, pack_object
 from reorder.primitives.stage import AxisMap, Operand
 from reorder.protocol.grid import Chunks, encode_chunks, get_bounds, get_grid_shape, get_region_slices

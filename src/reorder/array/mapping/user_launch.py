@@ -18,9 +18,9 @@ from reorder.array.core.lowering import Input, Tiled, create_array, find_session
 from reorder.driver.frontend.faults import Fault
 from reorder.driver.frontend.session import Session
 from reorder.driver.launch import Launch, OutputSpec
-from reorder.primitives.execution import DtypeMismatchError
 from reorder.primitives.expressions.leaf_nodes import Literal
 from reorder.primitives.expressions.traversal import iterate_leaves
+from reorder.primitives.kernel_results import DtypeMismatchError
 from reorder.primitives.payload import Payload, add_libraries, pack_kernel, pack_object
 from reorder.primitives.stage import Axes, Operand
 from reorder.primitives.tiling import merge_runs

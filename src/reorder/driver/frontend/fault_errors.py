@@ -15,7 +15,7 @@ from reorder.errors import (
     RecomputationError,
 )
 from reorder.primitives.exceptions import break_reference_cycles, decode_exception, decode_task_output
-from reorder.primitives.execution import DtypeMismatchError
+from reorder.primitives.kernel_results import DtypeMismatchError
 from reorder.protocol.messages import FaultKind, TaskFault
 
 _CLUSTER_ERRORS: dict[FaultKind, tuple[type[ClusterError], str]] = {

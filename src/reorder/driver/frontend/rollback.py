@@ -8,7 +8,7 @@ from reorder.driver.frontend.faults import FaultHistory, describe_launch
 from reorder.driver.frontend.registers import Retention
 from reorder.driver.frontend.submission import LaunchQueue
 from reorder.driver.launch import Origin
-from reorder.primitives.execution import DtypeMismatchError
+from reorder.primitives.kernel_results import DtypeMismatchError
 
 
 def roll_back(queue: LaunchQueue, history: FaultHistory, failure: Failure) -> BaseException:
