@@ -4,7 +4,7 @@ A read copies its bytes some time after its start, whether or not it has been ca
 leaves poison. A target that is recycled before on_end, or a lease that ends early, thus yields wrong bytes.
 """
 
-from reorder.protocol.fragments import select_bytes
+from reorder.protocol.block_bytes import select_bytes
 from reorder.protocol.messages import Location
 from tests.simulation.block_stores import POISON
 from tests.simulation.network import LINK_TIMEOUT, RETRANSMIT_INTERVAL

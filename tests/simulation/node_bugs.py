@@ -105,8 +105,8 @@ def keep_stale_blocks_after_restart():
         with patch.object(store, "discard_version"):
             initialize(cache, store)
 
-    initialize = reuse.ResultCache.__init__
-    return patch.object(reuse.ResultCache, "__init__", initialize_without_discard)
+    initialize = reuse.KeptResults.__init__
+    return patch.object(reuse.KeptResults, "__init__", initialize_without_discard)
 
 
 def name_result_on_thief():

@@ -13,8 +13,8 @@ from reorder.bulk.compression import RecordCompressor
 from reorder.bulk.records import RecordError, RecordKind, RecordStream, ScratchBuffer
 from reorder.bulk.requests import MAX_REQUEST_BYTES, ChunkRequest, RecordBudget, divide_region
 from reorder.bulk.sockets import DataSocket, close_socket
+from reorder.protocol.block_bytes import select_bytes
 from reorder.protocol.bulk import LeasedRegion
-from reorder.protocol.fragments import select_bytes
 
 logger = logging.getLogger(__name__)
 

@@ -12,7 +12,7 @@ class ResultRequest(Message):
 
 class ResultHeader(Message):
     record: bytes
-    """An encoded node.scheduling.reuse.CachedResult."""
+    """An encoded node.scheduling.reuse.KeptResult."""
     outputs: BufferLease
     squash_count: int
     """The Squash commands that the sender has received. A receiver with another count drops the result."""

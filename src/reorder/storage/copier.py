@@ -4,7 +4,7 @@ from collections.abc import Callable
 from functools import partial
 from itertools import pairwise
 
-from reorder.protocol.fragments import copy_bytes
+from reorder.protocol.block_bytes import copy_bytes
 from reorder.protocol.identifiers import Epoch
 from reorder.protocol.messages import Location
 from reorder.storage.arena_mapping import ArenaMapping, PeerArenas

@@ -8,7 +8,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from reorder.array.core.formulas import make_warning_site
-from reorder.array.core.materialization import MaterializationPolicy, get_nbytes
+from reorder.array.core.materialization import MaterializationPolicy
 from reorder.array.core.redistribution import get_policy
 from reorder.array.core.streaming import get_state_limit
 from reorder.driver.call_site import raises_on_floating_point
@@ -21,6 +21,7 @@ from reorder.primitives.expressions import (
     KernelCall,
     KernelOutput,
     WarningSite,
+    get_nbytes,
     get_read_grid,
     has_source,
 )

@@ -13,14 +13,22 @@ from reorder.array.core.chunking import normalize_chunks
 from reorder.array.core.formulas import can_defer_functions, defer_functions
 from reorder.array.core.graphs import fold_expression, should_fold
 from reorder.array.core.kernel_graphs import fold_kernels
-from reorder.array.core.materialization import get_nbytes
 from reorder.array.core.reading import check_gather_size, evaluate_on_driver
 from reorder.array.core.redistribution import get_policy, plan_blocks, store_tiles
 from reorder.array.core.views import broadcast_expression
 from reorder.driver.call_site import raises_on_floating_point
 from reorder.driver.frontend.session import Session, get_session
 from reorder.driver.launch import Launch
-from reorder.primitives.expressions import Blockwise, Expression, Literal, Scan, Source, Stored, has_source
+from reorder.primitives.expressions import (
+    Blockwise,
+    Expression,
+    Literal,
+    Scan,
+    Source,
+    Stored,
+    get_nbytes,
+    has_source,
+)
 from reorder.primitives.payload import Payload, pack_importable, pack_object
 from reorder.primitives.recomputation import discard_values
 from reorder.primitives.stage import Operand, make_identity_axes

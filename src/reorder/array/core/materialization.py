@@ -17,6 +17,7 @@ from reorder.primitives.expressions import (
     Elementwise,
     Expression,
     Stored,
+    get_nbytes,
     get_read_amplification,
     get_versions,
     has_source,
@@ -55,10 +56,6 @@ RESULT_FRACTION = 0.5
 
 MAX_SMALL_RESULT_BYTES = 1 << 12
 """A result of this size is no larger than the description of an expression."""
-
-
-def get_nbytes(expression: Expression) -> int:
-    return prod(expression.shape) * expression.dtype.itemsize
 
 
 def _pins_excess(expression: Expression, min_version_count: int) -> bool:

@@ -16,6 +16,7 @@ from reorder.primitives.expressions import (
     Expression,
     Stored,
     evaluate_region,
+    get_nbytes,
     has_source,
     is_formula,
     iterate_nodes,
@@ -70,7 +71,7 @@ def gather_expressions(session: Session, items: Sequence[tuple[Expression, Grid]
         and 0 not in expression.shape
         and not expression.dtype.hasobject
     ]
-    nbytes = sum(prod(items[index][0].shape) * items[index][0].dtype.itemsize for index in indices)
+    nbytes = sum(get_nbytes(items[index][0]) for index in indices)
     results = {}
     if len(indices) > 1 and nbytes <= min(
         MAX_BATCH_BYTES, session.max_gather_bytes, session.get_free_bytes() // 2

@@ -3,11 +3,11 @@
 from itertools import pairwise
 from math import prod
 
-from reorder.array.core.materialization import MaterializationPolicy, get_nbytes
+from reorder.array.core.materialization import MaterializationPolicy
 from reorder.driver.call_site import raises_on_floating_point
 from reorder.driver.launch import Launch, OutputSpec
 from reorder.primitives.buffers import MIN_FRAGMENT_BYTES, plan_buffer_loop
-from reorder.primitives.expressions import Expression, Stored, has_source
+from reorder.primitives.expressions import Expression, Stored, get_nbytes, has_source
 from reorder.primitives.layout import find_layout
 from reorder.primitives.planning import get_output_blocks, plan_tile_loop
 from reorder.primitives.shared_reads import has_map

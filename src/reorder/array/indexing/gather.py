@@ -24,7 +24,7 @@ from reorder.array.core.lowering import (
     make_array,
     pack_cached,
 )
-from reorder.array.core.materialization import MaterializationPolicy, get_nbytes
+from reorder.array.core.materialization import MaterializationPolicy
 from reorder.array.core.redistribution import get_policy
 from reorder.array.core.views import (
     Shape,
@@ -38,6 +38,7 @@ from reorder.driver.launch import Launch, OutputSpec
 from reorder.primitives.expressions import (
     Expression,
     Gather,
+    get_nbytes,
     get_read_grid,
     get_versions,
     has_source,

@@ -21,7 +21,7 @@ from reorder.array.core.lowering import (
     load_input,
     pack_kernel,
 )
-from reorder.array.core.materialization import MaterializationPolicy, get_nbytes
+from reorder.array.core.materialization import MaterializationPolicy
 from reorder.array.core.partial_sums import add_block_sum
 from reorder.array.core.redistribution import get_policy, store_file_chunks
 from reorder.array.core.safety import are_numeric
@@ -30,7 +30,7 @@ from reorder.array.core.views import transpose_expression
 from reorder.array.core.writing import cast_expression
 from reorder.array.linalg.einsum_kernel import Subscripts, evaluate_einsum
 from reorder.driver.launch import Launch, OutputSpec
-from reorder.primitives.expressions import BoxContext, Strided, get_structure_key, has_source
+from reorder.primitives.expressions import BoxContext, Strided, get_nbytes, get_structure_key, has_source
 from reorder.primitives.planning import get_output_blocks
 from reorder.primitives.stage import AxisMap, Loop, Operand, make_identity_axes
 from reorder.primitives.tiling import get_max_chunk

@@ -18,13 +18,21 @@ from reorder.array.core.file_stages import StagePlan, launch_stage
 from reorder.array.core.formulas import make_warning_site
 from reorder.array.core.lazy_results import should_defer_result
 from reorder.array.core.lowering import create_array, pack_kernel
-from reorder.array.core.materialization import MaterializationPolicy, get_nbytes
+from reorder.array.core.materialization import MaterializationPolicy
 from reorder.array.core.redistribution import get_policy, store_file_chunks
 from reorder.array.core.streaming import get_state_limit
 from reorder.array.core.views import apply_view, make_slice_view
 from reorder.driver.launch import Launch, OutputSpec
 from reorder.primitives.execution import RegionReader, TaskContext
-from reorder.primitives.expressions import Expression, Scan, ScanKernel, ScanRule, get_read_grid, has_source
+from reorder.primitives.expressions import (
+    Expression,
+    Scan,
+    ScanKernel,
+    ScanRule,
+    get_nbytes,
+    get_read_grid,
+    has_source,
+)
 from reorder.primitives.payload import pack_importable
 from reorder.primitives.stage import AxisMap, Operand
 from reorder.primitives.tiling import (

@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 from reorder.node.scheduling.checks import MIN_REUSED_PER_CHECK, ReuseCheck, choose_checked_units
 from reorder.node.scheduling.issue import IssueQueue
 from reorder.node.scheduling.launch import NodeLaunch, StageCost
-from reorder.node.scheduling.reuse import CachedResult, ResultCache
+from reorder.node.scheduling.reuse import KeptResult, KeptResults
 from reorder.node.scheduling.splitting import SplitBlock
 from reorder.node.scheduling.states import (
     DETACHED,
@@ -22,21 +22,21 @@ from reorder.node.scheduling.task import (
     ProbeTask,
     find_block_task,
 )
-from reorder.protocol.fragments import copy_bytes
+from reorder.protocol.block_bytes import copy_bytes
 from reorder.protocol.messages import TaskSummary
 from reorder.storage.interface import Buffer, StorageFullError, Store
 
 
 class _TileAdoption(NamedTuple):
     split: SplitBlock
-    cached: CachedResult
+    cached: KeptResult
     matches: NDArray[np.bool_]
     checked_units: range | None
     """The matching units that run again."""
 
 
 class ResultAdopter:
-    def __init__(self, store: Store, issue: IssueQueue, cache: ResultCache, table: TaskTable) -> None:
+    def __init__(self, store: Store, issue: IssueQueue, cache: KeptResults, table: TaskTable) -> None:
         self._store = store
         self._issue = issue
         self._cache = cache
@@ -109,7 +109,7 @@ class ResultAdopter:
             self._issue.add_task(task)
 
     def _end_adoption(
-        self, task: BlockTask, cached: CachedResult, units: range | None = None, digest: int | None = None
+        self, task: BlockTask, cached: KeptResult, units: range | None = None, digest: int | None = None
     ) -> None:
         """Discard cached. If task runs units of it again, their outputs must have digest."""
         task.check = (
@@ -117,7 +117,7 @@ class ResultAdopter:
         )
         self._cache.discard_result(cached)
 
-    def _admit_check(self, task: BlockTask, cached: CachedResult, matches: NDArray[np.bool_]) -> bool:
+    def _admit_check(self, task: BlockTask, cached: KeptResult, matches: NDArray[np.bool_]) -> bool:
         """Return whether task runs tiles that it could reuse. One block per executor always does."""
         launch, match_count = task.launch, int(np.count_nonzero(matches))
         if not (cached.has_launch_failed and task.stage.per_tile and match_count):
@@ -126,7 +126,7 @@ class ResultAdopter:
         is_cheap = MIN_REUSED_PER_CHECK <= match_count < len(matches)
         return is_cheap or launch.checked_count <= launch.context.member.executor_count
 
-    def _adopt_block(self, task: BlockTask, cached: CachedResult) -> None:
+    def _adopt_block(self, task: BlockTask, cached: KeptResult) -> None:
         if not self._table.verify_digest(task, cached.result.digest):
             return
         for key, source_key in zip(task.get_output_keys(), cached.keys, strict=True):
@@ -136,7 +136,7 @@ class ResultAdopter:
         self._table.complete_result(task, cached.result)
 
     def _adopt_tiles(
-        self, task: BlockTask, cached: CachedResult, matches: NDArray[np.bool_], checked_units: range | None
+        self, task: BlockTask, cached: KeptResult, matches: NDArray[np.bool_], checked_units: range | None
     ) -> None:
         try:
             split = self._table.split_block(task)

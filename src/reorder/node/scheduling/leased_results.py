@@ -8,7 +8,7 @@ from reorder.node.scheduling.backlog import LaunchBacklog
 from reorder.node.scheduling.task import Task
 from reorder.node.transfer.serving import needs_lease
 from reorder.node.transfer.unnamed_buffers import BufferExchange
-from reorder.protocol.fragments import copy_bytes
+from reorder.protocol.block_bytes import copy_bytes
 from reorder.protocol.messages import RESULT_CHANNEL, ResultLease, TaskOutput
 from reorder.storage.interface import Buffer, StorageFullError
 

@@ -9,7 +9,7 @@ from functools import partial
 
 from reorder.node.context import EpochContext
 from reorder.node.scheduling.issue import IssueQueue
-from reorder.node.scheduling.reuse import ResultCache, decode_cached_result, encode_cached_result
+from reorder.node.scheduling.reuse import KeptResults, decode_cached_result, encode_cached_result
 from reorder.node.scheduling.states import (
     CANCELLED,
     DETACHED,
@@ -44,7 +44,7 @@ class ResultSender:
     """The previous primary's side, for one epoch."""
 
     def __init__(
-        self, context: EpochContext, exchange: BufferExchange, issue: IssueQueue, cache: ResultCache
+        self, context: EpochContext, exchange: BufferExchange, issue: IssueQueue, cache: KeptResults
     ) -> None:
         self._exchange = exchange
         self._context = context
@@ -101,7 +101,7 @@ class ResultReceiver:
         exchange: BufferExchange,
         previous_view: View | None,
         table: TaskTable,
-        cache: ResultCache,
+        cache: KeptResults,
         get_squash_count: Callable[[], int],
     ) -> None:
         self._exchange = exchange

@@ -37,7 +37,7 @@ def can_reuse_task(task: Task) -> bool:
     return bool(task.stage.outputs) and (task.stage.per_tile or not task.launch.command.side_effects)
 
 
-class CachedResult(Struct, eq=False):
+class KeptResult(Struct, eq=False):
     result: BlockResult
     block: tuple[int, Region]
     """Its index and its tile ranges."""
@@ -53,9 +53,9 @@ class CachedResult(Struct, eq=False):
     expiry_time: float | None = None
 
 
-def _describe_result(task: BlockTask, result: BlockResult) -> CachedResult:
+def _describe_result(task: BlockTask, result: BlockResult) -> KeptResult:
     launch = task.launch
-    return CachedResult(
+    return KeptResult(
         result,
         (task.block, task.stage.loop.get_tile_ranges(task.block)),
         task.shard,
@@ -69,16 +69,16 @@ def _describe_result(task: BlockTask, result: BlockResult) -> CachedResult:
 
 
 encode_cached_result = msgpack.Encoder(enc_hook=BlockResult.get_state).encode
-decode_cached_result = msgpack.Decoder(CachedResult, dec_hook=lambda _, state: restore_result(state)).decode
+decode_cached_result = msgpack.Decoder(KeptResult, dec_hook=lambda _, state: restore_result(state)).decode
 
 
-class ResultCache:
+class KeptResults:
     def __init__(self, store: Store) -> None:
         self._store = store
-        self._live: dict[int, list[CachedResult]] = {}
+        self._live: dict[int, list[KeptResult]] = {}
         """By the id of the first output version."""
-        self._retained: dict[tuple[int, Region], list[CachedResult]] = {}
-        self._retained_by_version: dict[int, list[CachedResult]] = {}
+        self._retained: dict[tuple[int, Region], list[KeptResult]] = {}
+        self._retained_by_version: dict[int, list[KeptResult]] = {}
         """Those of _retained whose version a restricted replay may keep, until its Free."""
         self._indices = count()
         self._driver: str | None = None
@@ -103,14 +103,14 @@ class ResultCache:
             cached.has_launch_failed = has_failed and cached.is_reproducible
             self.insert_result(cached, buffers)
 
-    def insert_result(self, cached: CachedResult, buffers: list[Buffer]) -> None:
+    def insert_result(self, cached: KeptResult, buffers: list[Buffer]) -> None:
         """Retain a result whose blocks have no names."""
         cached.keys, cached.expiry_time = [self._allocate_key() for _ in buffers], None
         for key, buffer in zip(cached.keys, buffers, strict=True):
             self._store.insert(key, buffer)
         self._retained.setdefault(cached.block, []).append(cached)
 
-    def take_result(self, shards: set[int]) -> tuple[CachedResult, list[Buffer]] | None:
+    def take_result(self, shards: set[int]) -> tuple[KeptResult, list[Buffer]] | None:
         """Remove a retained result of shards, and return it with its pinned blocks."""
         for cached in chain.from_iterable(self._retained.values()):
             if cached.shard in shards and self.has_blocks(cached):
@@ -119,7 +119,7 @@ class ResultCache:
                 return cached, buffers
         return None
 
-    def find_result(self, task: BlockTask) -> CachedResult | None:
+    def find_result(self, task: BlockTask) -> KeptResult | None:
         """Return the result that task may adopt, as far as their input keys are equal."""
         if not self._retained or not can_reuse_task(task) or not task.launch.command.can_reuse:
             return None
@@ -135,10 +135,10 @@ class ResultCache:
         ]
         return max(reversed(candidates), key=lambda cached: cached.serial == serial, default=None)
 
-    def has_blocks(self, cached: CachedResult) -> bool:
+    def has_blocks(self, cached: KeptResult) -> bool:
         return all(key in self._store for key in cached.keys)
 
-    def discard_result(self, cached: CachedResult) -> None:
+    def discard_result(self, cached: KeptResult) -> None:
         if cached in (results := self._retained.get(cached.block, [])):
             results.remove(cached)
             if not results:
@@ -203,20 +203,20 @@ class ResultCache:
     def _allocate_key(self) -> BlockKey:
         return (CACHE_VERSION_ID, next(self._indices))
 
-    def _retain_for_retry(self, results: list[CachedResult]) -> None:
+    def _retain_for_retry(self, results: list[KeptResult]) -> None:
         for cached in results:
             if cached.is_reproducible:
                 cached.has_launch_failed = True
                 self._retain_result(cached)
 
-    def _retain_result(self, cached: CachedResult) -> None:
+    def _retain_result(self, cached: KeptResult) -> None:
         if self.has_blocks(cached):
             version_keys, cached.keys = cached.keys, [self._allocate_key() for _ in cached.keys]
             for key, version_key in zip(cached.keys, version_keys, strict=True):
                 self._store.alias(key, version_key)
             self._retained.setdefault(cached.block, []).append(cached)
 
-    def _discard_results(self, predicate: Callable[[CachedResult], bool]) -> None:
+    def _discard_results(self, predicate: Callable[[KeptResult], bool]) -> None:
         for cached in [
             cached for results in self._retained.values() for cached in results if predicate(cached)
         ]:

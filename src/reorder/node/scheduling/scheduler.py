@@ -35,7 +35,7 @@ from reorder.node.scheduling.outcomes import (
     report_unusable_input,
 )
 from reorder.node.scheduling.requests import build_request, pin_inputs
-from reorder.node.scheduling.reuse import ResultCache, can_reuse_task
+from reorder.node.scheduling.reuse import KeptResults, can_reuse_task
 from reorder.node.scheduling.scratch import ScratchBudget
 from reorder.node.scheduling.states import (
     RUNNING,
@@ -105,7 +105,7 @@ class Scheduler:
         self._store = store
         self.issue = IssueQueue(member.executor_count, ScratchBudget(member.memory_bytes, store))
         self.finished_count = 0
-        self._cache = ResultCache(store)
+        self._cache = KeptResults(store)
         self._finished = FinishedTasks(store)
         self._table = TaskTable(self.issue, self._cache, self._finished)
         self._adopter = ResultAdopter(store, self.issue, self._cache, self._table)

@@ -13,7 +13,7 @@ from reorder.node.scheduling.issue import IssueQueue
 from reorder.node.scheduling.leased_results import OutputReporter
 from reorder.node.scheduling.outcomes import has_finished_tiles
 from reorder.node.scheduling.results import BlockResult
-from reorder.node.scheduling.reuse import ResultCache, can_reuse_task
+from reorder.node.scheduling.reuse import KeptResults, can_reuse_task
 from reorder.node.scheduling.splitting import SplitBlock
 from reorder.node.scheduling.states import (
     CANCELLED,
@@ -42,7 +42,7 @@ class TaskTable:
     backlog: LaunchBacklog
     _reporter: OutputReporter
 
-    def __init__(self, issue: IssueQueue, cache: ResultCache, finished: FinishedTasks) -> None:
+    def __init__(self, issue: IssueQueue, cache: KeptResults, finished: FinishedTasks) -> None:
         self._finished = finished
         self._issue = issue
         self._cache = cache

@@ -7,7 +7,7 @@ from reorder.node.context import EpochContext
 from reorder.node.transfer.events import BlockFailure
 from reorder.node.transfer.waiting import BlockWaiters
 from reorder.protocol import bulk
-from reorder.protocol.fragments import select_bytes
+from reorder.protocol.block_bytes import select_bytes
 from reorder.protocol.grid import get_region_shape
 from reorder.protocol.messages import InlinePart, Lease, Missing, Pull, Release
 from reorder.storage.interface import Buffer
