@@ -13,6 +13,15 @@ from reorder.primitives.payload import Payload, copy_manifest, pack_importable
 from reorder.user_code.number_arguments import load_functions
 
 
+def _count_local_references() -> int:
+    """Return getrefcount of an object that only a local variable holds: 2, or 1 from Python 3.14 on."""
+    value = object()
+    return getrefcount(value)
+
+
+_LOCAL_REFERENCE_COUNT = _count_local_references()
+
+
 @dataclass(frozen=True)
 class TileChain:
     """Each function receives what it would read from a stored result: a read-only tile in C order."""
@@ -33,7 +42,11 @@ class TileChain:
             tile = function(*items)
             if type(tile) is not ndarray or tile.dtype is not dtype or tile.shape != shape:
                 tile = self._convert_result(tile, arguments)
-            elif getrefcount(tile) > 2 or tile.base is not None or not tile.flags.c_contiguous:
+            elif (
+                getrefcount(tile) > _LOCAL_REFERENCE_COUNT
+                or tile.base is not None
+                or not tile.flags.c_contiguous
+            ):
                 tile = tile.copy()  # Memory that has another owner might be overwritten by the next call.
             tile.setflags(False)  # type: ignore[call-arg]  # The keyword would take three times as long.
             items[index] = tile
