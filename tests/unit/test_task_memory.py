@@ -8,9 +8,13 @@ import numpy as np
 import pytest
 
 from reorder.node.scheduling import scratch
+from reorder.primitives.expressions import Blockwise, KernelCall, KernelOutput, Stored
+from reorder.primitives.payload import Payload
+from reorder.primitives.planning import plan_tile_loop
+from reorder.primitives.stage import Operand, Stage, make_identity_axes
 from reorder.protocol.messages import Squash
 from reorder.storage import persistence, segment_writer
-from tests.unit.scripted_node import ScriptedNode, make_dispatch
+from tests.unit.scripted_node import ScriptedNode, make_dispatch, make_version
 from tests.unit.storage_harness import MIB, StoreHarness, make_bytes
 
 ARENA_BYTES = 24 * MIB
@@ -141,3 +145,16 @@ def test_cancelled_task_leaves_no_buffer_and_no_wait(harness, node, write_gate, 
     start_launch(node, 2)
     wait_for_task_start(harness, node)
     assert [request.sequence for request in node.requests.values()] == [2]
+
+
+@pytest.mark.parametrize(("is_recomputed", "expected_bytes"), [(True, 4 * 8000), (False, 3 * 80)])
+def test_estimate_covers_the_whole_tile_of_a_recomputed_function(is_recomputed, expected_bytes):
+    """The function has tiles of 1,000 elements, and the task reads 10 elements of its result."""
+    shape, axes = (2000,), make_identity_axes(1)
+    outputs = (KernelOutput(shape, "<i8", axes),)
+    call = KernelCall(Payload(b""), (((1000, 2),),), (((1, 2),),), MIB, (axes,), outputs)
+    call.is_verified = is_recomputed
+    expression = Blockwise(shape, "<i8", (Stored(make_version(1, shape, (1000,))),), call)
+    loop = plan_tile_loop((((10, 200),),), 200)
+    stage = Stage(loop, (Operand(expression, axes),), (), Payload(b""), lazy_operands=True)
+    assert scratch._estimate_scratch_bytes(stage, 0, False) == expected_bytes

@@ -10,7 +10,8 @@ from reorder.node.scheduling.task import (
     Task,
 )
 from reorder.primitives.decoded_cache import get_cache_capacity
-from reorder.primitives.expressions import Reads, collect_reads, has_source
+from reorder.primitives.expressions import Expression, Reads, collect_reads, has_source, iterate_nodes
+from reorder.primitives.recomputation import is_recomputed
 from reorder.primitives.stage import Stage
 from reorder.protocol.grid import get_region_shape
 from reorder.storage.interface import Store
@@ -18,6 +19,8 @@ from reorder.storage.interface import Store
 KERNEL_COPIES = 2
 FILE_COPIES = 3
 """Temporaries as a multiple of a task's largest operand or output. A file's chunk is also held encoded."""
+RECOMPUTED_COPIES = 4
+"""The same for a tile of a function that runs again inside the task, however little of it the task uses."""
 ESTIMATE_THRESHOLD = 0.75
 """While this fraction of the arena takes no memory, a small launch does not pay for a reservation."""
 
@@ -87,15 +90,28 @@ def _estimate_scratch_bytes(stage: Stage, block: int, side_effects: bool) -> int
         tile_ranges = tuple((start, start + 1) for start, _ in tile_ranges)
     copy_count = FILE_COPIES if side_effects else KERNEL_COPIES if stage.kernel else 1
     sizes = [item.version.get_region_nbytes(item.version.get_block_region(block)) for item in stage.outputs]
+    recomputed_bytes = 0
     for operand in stage.operands:
         expression, region = operand.expression, operand.get_region(stage.loop, tile_ranges)
         nbytes = prod(get_region_shape(region)) * expression.dtype.itemsize
         if has_source(expression):
             copy_count = FILE_COPIES
+            recomputed_bytes = max(recomputed_bytes, _get_recomputed_tile_bytes(expression))
         else:
             # A broadcast or a sliding window is a view of fewer bytes.
             reads: Reads = []
             collect_reads(expression, region, reads)
             nbytes = min(nbytes, sum(version.get_region_nbytes(part) for version, part in reads))
         sizes.append(nbytes)
-    return copy_count * max(sizes, default=0)
+    return max(copy_count * max(sizes, default=0), RECOMPUTED_COPIES * recomputed_bytes)
+
+
+def _get_recomputed_tile_bytes(expression: Expression) -> int:
+    """Return the largest operand region that a user's function in expression reads for its first element."""
+    sizes = [
+        prod(get_region_shape(region)) * child.dtype.itemsize
+        for node in iterate_nodes(expression)
+        if is_recomputed(node) and all(node.shape)
+        for child, region in node.get_child_regions(((0, 1),) * len(node.shape))
+    ]
+    return max(sizes, default=0)
