@@ -1,7 +1,7 @@
 # Round trips of the main job on S3
 
 **Problem.** With 50 ms of added latency on 16 cores, the main job took 3.00 s and pipelined Dask 2.91 s. A timeline of every
-request of every process showed 37 round trips in sequence, of about 58 ms each: 3 to open, 4 to read, 13 for the first write and 17
+request of every process showed 35 round trips in sequence, of about 58 ms each: 3 to open, 4 to read, 12 for the first write and 16
 for the second. The [protocol](object-store-publication.md) needs 11 per write. The rest came from writing into a group.
 Waiting for a commit, which was suspected, took 1 ms per write.
 
@@ -48,6 +48,8 @@ machine. Its processors waited for their host for a fifth to a half of their CPU
 | 4, 2 | Not run | 3.45 s (3.41 to 4.11) | 6.32 and 8.08 s | 5.80 and 5.96 s | 1.7x |
 
 "Before" ran as its own series just before. The series on 4 cores reached a time limit in its third round, so Dask has two runs there.
+A complete series on 4 cores of a loaded host (load 37 to 44) gave 3.96 s (3.56 to 4.82), precise Dask 7.50 s and pipelined Dask
+6.77 s (6.33 to 6.87), which is 1.71x.
 
 `file_features --size small --feature s3/array --cores 4 --nodes 2`, as `reorder` / Dask: read 0.20 / 0.41 s (0.27 s before), write
 0.85 / 0.84 s (0.95 s before). The small write is level with Dask, and not faster.
