@@ -28,12 +28,23 @@ def seed(request):
     return request.param
 
 
-@pytest.fixture(params=[kill_node, drain_node, start_epoch])
+def kill_executors(cluster, remaining_count=200):
+    """Kill each task once. A dead executor leaves arbitrary bytes in its outputs."""
+    for node in cluster.nodes.values():
+        for slot, execution in list(node.executions.items()):
+            if (key := (execution.request.stage, execution.request.block)) not in cluster.killed_tasks:
+                cluster.killed_tasks.add(key)
+                node.kill_task(slot)
+    if remaining_count:
+        cluster.scheduler.call_later(0.0005, kill_executors, cluster, remaining_count - 1)
+
+
+@pytest.fixture(params=[kill_node, drain_node, start_epoch, kill_executors])
 def reads(request, seed, monkeypatch):
     """The reads that start. A fifth of them fail, and a fault comes with one of the first."""
     monkeypatch.setattr(bulk, "MAX_REMOTE_INLINE_BYTES", 8)
     cluster = ClusterOfSeparateHosts(seed, CLUSTER_SIZE, mean_task_time=0.002)
-    cluster.on_task = lambda state: None
+    cluster.on_task, cluster.killed_tasks = lambda state: None, set()
     backend = cluster.start_driver(Settings(runahead=False, min_block_elements=1))
     session = front_end_adapter.open_session(backend)
     reads, start_read = [], SimulatedBulk.start_read

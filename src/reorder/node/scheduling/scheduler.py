@@ -232,8 +232,10 @@ class Scheduler:
 
     def _admit_task(self, task: Task) -> None:
         self._table.open_task(task)
-        if task.launch.command.resumed_ids and self._resume_task(task):
-            return
+        if not (task.launch.command.resumed_ids and self._resume_task(task)):
+            self._request_inputs(task)
+
+    def _request_inputs(self, task: Task) -> None:
         if type(task) is AliasTask:
             self._resolver.request_local_block(task, cast(Version, task.stage.base), task.block)
         elif type(task) is not UploadTask:
@@ -397,6 +399,11 @@ class Scheduler:
             self._table.cancel_task(task)
         elif (fault := record_exit(task, event)) is not None:
             self._table.fail_task(task, fault)
+        elif any(transfer.target for transfer in task.transfers):
+            # These parts are in the output, whose bytes are arbitrary after the executor's death.
+            task.release_buffers()
+            self._resolver.release_inputs(task)
+            self._request_inputs(task)
         else:
             task.release_buffers()
             self.issue.add_task(task)
