@@ -49,10 +49,23 @@ def _find_versions(package_names: frozenset[str], times: object) -> PackageVersi
 
 @lru_cache(maxsize=1)
 def _map_packages(_times: object) -> dict[str, list[str]]:
-    return dict(metadata.packages_distributions())
+    """Like metadata.packages_distributions, which raises if any distribution lacks its metadata file."""
+    distribution_names: dict[str, list[str]] = {}
+    for distribution in filter(_has_metadata, metadata.distributions()):
+        # Distribution.files would create a path object for each of the tens of thousands of installed files.
+        lines = (distribution.read_text("top_level.txt") or distribution.read_text("RECORD") or "").split()
+        distribution_name = distribution.name
+        for name in {line.partition("/")[0].partition(".")[0] for line in lines}:
+            distribution_names.setdefault(name, []).append(distribution_name)
+    return distribution_names
+
+
+def _has_metadata(distribution: metadata.Distribution) -> bool:
+    """An interrupted installer can leave a directory without it. The empty name reads an egg-info file."""
+    return any(map(distribution.read_text, ("METADATA", "PKG-INFO", "")))
 
 
 @lru_cache(maxsize=1024)
 def _read_version(distribution_name: str, _times: object) -> str | None:
-    distribution = next(iter(metadata.distributions(name=distribution_name)), None)
+    distribution = next(filter(_has_metadata, metadata.distributions(name=distribution_name)), None)
     return None if distribution is None else ".".join(str(distribution.version).split(".")[:2])
