@@ -15,8 +15,7 @@ def test_drain_hands_over_the_blocks_that_exist():
     ):
         lost = ro.arange(1000, chunks=10)
         client.sync(durable=True)
-        for index in (0, 1):
-            cluster.kill_node(index)
+        cluster.launcher.kill_servers(["node-0", "node-1"])  # A repair could finish between two kills.
         for index in (0, 1):
             cluster.restart_node(index, wipe=True)
         kept = ro.arange(1000, chunks=10)
