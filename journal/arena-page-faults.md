@@ -85,4 +85,4 @@ The first figure of the first row was also the machine's first touch of its memo
 
 In a profile of those runs the loop used 3.6 CPU-s per GB that it sent. The copy into the arena was 5% of the samples and the
 copy of strided parts 4%. TLS, the socket, the codec and the copies between frames took nearly all the rest, so receiving
-directly into the arena was not built.
+directly into the arena was not built. [Transfer processes](bulk-transfer.md) have since taken this work from the loop, and do so.

@@ -1,5 +1,8 @@
 # Blocks, fusion and the other mechanisms, each by itself
 
+Launches of user functions have since been [fused](launch-fusion.md) too. Of what is listed as not built, block counts now follow measured cost
+([small-launches.md](small-launches.md)), tasks are stolen ([reuse.md](reuse.md)) and slow links are compressed ([bulk-transfer.md](bulk-transfer.md)).
+
 ## Problem
 
 A task costs a node about 100 to 250 µs of Python however small it is, and a 32 x 32 tile costs 2 to 7 µs of work.

@@ -102,13 +102,14 @@ Two hosts cost 1.07 times the shared-memory run, which meets that half of M6. Th
 1.25x, and transfers cannot close it: the job takes 4.2 s without any. The aim of 1.3 CPU-s/GB is missed too. Plain TCP takes
 0.7 to 1.3, and encryption and decryption add 0.3 on data in the cache. The threaded version replicated at 6.0 GB/s and gathered
 at 1.5 GB/s; a gather now has one thread. With 16 cores an upload puts 1.9 bytes on the wire per byte, against about 1 before;
-I have not found out why.
+I have not found out why. Uploads and gathers have since moved to [threads of the client](#uploads-and-results).
 
 On 16 machines, plain TCP (`machines plain-tcp`) takes 0.5 s for the shuffle's 120 MB per node. It takes 1.3 s for the last copy
 of a node that has only ocean cells: 225 MB to 8 peers. With 1.15 s of computing, the sum is 3.0 s, against 3.3 to 4.4 s. Eight
 times the connections, four times the credit and records of 1 MiB changed nothing beyond the noise. In turn with 9fe0683
 on those machines, M1 took 4.0 s (3.8 to 4.3) against 3.8 s, and its first run 4.7 s against 6.3 s: where the link is the limit,
 only the first run gains. The next step is to place blocks so that no node holds only ocean cells; the mean node copies half as much.
+That diagnosis was wrong: the time went to retransmission timeouts, and placement would gain about 0.1 s ([packet-loss.md](packet-loss.md)).
 
 ## Costs
 

@@ -50,8 +50,8 @@ obstore provider, Icechunk, fsspec's configuration, or a function's closure or v
 | A plan in a local obstore could never put a chunk where a directory had been | That store is a directory |
 | `AWS_*` variables set after the nodes started, and `session=`, did not reach the tasks | They become options |
 | A failed `rio.to_raster` destroyed the old file | It is staged |
-| MinIO ignores the ETag in `DeleteObjects` | Documented. No other request fences a deletion there |
-| A URL with a password in `attrs` is published | Documented: attributes are the user's data |
+| MinIO ignores the ETag in `DeleteObjects` | No other request fences a deletion there. Later closed by [announcements](object-store-publication.md) |
+| A URL with a password in `attrs` is published | Attributes are the user's data. The log has since been [encrypted](stored-credentials.md) |
 | After `simplecache::s3://`, s3fs has an instance on the wrong event loop | Also without a client |
 
 ## Statements: 36 programs
@@ -61,7 +61,7 @@ The region was the failing tile for views, overlaps, core dimensions, `xr.map_bl
 `errno`, `sys.exit`, `inputs` before and after a repair, a rerun's draws, failed in-place updates, publications and
 `save_mfdataset`, `cancel`, Ctrl-C, a full cluster, effects after a failure, a killed node, and an append, an update and
 `unpublish` without a quorum. `get_fault(error)` follows `__context__`, so an unrelated error inside a handler gets the handled
-error's fault; that stays, because libraries wrap errors that way.
+error's fault; that stays, because libraries wrap errors that way. The rule has since been [narrowed](../docs/debugging.md) to errors that replace another.
 
 Reading the code found one more: a request that failed after an object store's commit, or in the clean-up, raised although the
 append was complete, so a retry appended twice. The writer now runs its plan once more and returns if that is confirmed. The
@@ -77,3 +77,4 @@ the target's metadata without HEAD requests saves about three more in a prefix t
 `object_store --cores 4 --nodes 2 --rounds 5` took 6.34 s (5.48 to 7.43), against 7.45 s for precise and 6.11 s (5.76 to 8.35)
 for pipelined Dask. The two writes take 4.3 s of that: about 30 round trips in sequence, and 0.8 to 1.1 s in which moto
 completes 32 uploads. Next: overlap the check of the service with the metadata reads, and the two writes with each other.
+The later steps are in [object-store-publication.md](object-store-publication.md) and [object-store-round-trips.md](object-store-round-trips.md).

@@ -1,5 +1,7 @@
 # Functions that need a whole axis
 
+Sorts and products whose results do not fit are in [large-sorts-and-products.md](large-sorts-and-products.md).
+
 ## Problem
 
 Sorts, quantiles, scans, FFTs and factorizations need an axis whole, and climate archives are usually split along

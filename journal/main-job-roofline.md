@@ -1,5 +1,7 @@
 # The main job: roofline and profile
 
+A later roofline, with the job's own functions and codecs, is in [main-job-on-32-cores.md](main-job-on-32-cores.md).
+
 ## Method
 
 The array is 240 x 721 x 1440 float32, which is 1.0 GB. T1 has 2,392 tiles and T2 has 32. The cluster is 4 nodes with

@@ -53,7 +53,8 @@ Wrong guesses, on the main job at a quarter of its archive's size, or at full si
 - A slab of a chunk that is one 66 MB time step is a few rows. Blosc compresses blocks independently, so a pass decodes
   only the blocks that it needs. It still read the whole file: 45.6 GB for the fit on a store of 2.3 GB. Reading only those
   blocks made that 3.0 GB, and took the executors' system time from 11.0 to 3.5 s and the fit from 29.6 to 23.3 s, in one
-  run each. A station lookup went from 2,279 to 90 MB. Zstandard chunks are decoded whole in every pass.
+  run each. A station lookup went from 2,279 to 90 MB. Zstandard chunks were decoded whole in every pass; they now
+  [stop after the selection](xarray-from-files.md#release-03-following-the-profile).
 - Reading a file in four waves lets the shuffle start before the read ends. Between nodes of one host that gains nothing:
   0.35 s against 0.31 s in one wave, for 531 MB. It is meant for links that are slower than the codec, where its gain by
   itself has not been measured.

@@ -45,7 +45,7 @@ The audit found two faults of the first version. The pass wrote the consumer's o
 the consumer then had to run by itself. And output was queued after a wait, so an interrupt lost it.
 
 It does not speed up launches whose results fit (T1, T3). A fork and a blocking pass per chain cost more than those launches
-take. They need the predictions themselves fused in the window.
+take. They need the predictions themselves fused in the window, which [launch-fusion.md](launch-fusion.md) does.
 
 A selection of 10,000 stations ran the stencil 3.3 times per tile and took 52 CPU-s, because each block of points read most
 tiles. Extracting the distinct points tile by tile takes 0.8 runs and 19 CPU-s.
@@ -88,7 +88,8 @@ pause and spill, so the ratios overstate the gap to a Dask with enough memory.
   in its imports are gone: `mkdir` of an existing directory, and Numba's probe of its cache. A third remains: compiled code
   calls `socket(AF_UNIX)` while `numpy_groupies` is imported. It is not the lookup of the user. Next: let the unconfined
   executor only import the function's modules, and confine a fork of it.
-- A loop of `x = x - f(x)` doubles its description per line, and was refused before 14 lines. Expressions are trees.
+- A loop of `x = x - f(x)` doubles its description per line, and was refused before 14 lines, because expressions were trees.
+  [Shared subexpressions](shared-subexpressions.md) have since made it linear.
 - Consumers that need another order than that of the function's tiles multiply its runs, because passes nest. On whole
   series of 5 times the capacity, a Boolean selection ran it 11 times per tile, `rfft2` 8 times, and a flat sort more than
   150 times before it was stopped. Most reductions, scans, windows and selections run it once.

@@ -85,7 +85,7 @@ offset, as (size, compression MB/s, decompression MB/s), on a loaded host:
 The samples are 35 to 40% NaN, which is most of the gain; uniform random float32 shrinks only to 0.91. A stride of 8 serves
 every item size, so the transport needs no dtype. Zstandard would saturate the node's loop before the link.
 
-`benchmarks/slow_links.py`, four hosts exchanging anomalies, single runs at a load average of 23:
+`benchmarks/slow_links.py` (since removed), four hosts exchanging anomalies, single runs at a load average of 23:
 
 | Link per host | Version | Array MB/s | Bytes on the wire | CPU s per GB | Control round trip, ms |
 | --- | --- | --- | --- | --- | --- |

@@ -125,6 +125,7 @@ so 3x is out of reach there. These are the large analyses that came near or unde
 
 The worst held-out analysis, `accumulate_degree_days`, selects four steps of a cumulative sum. A scan runs at its line and
 stores its whole result, where the peers drop what is not selected. A lazy scan over a file would be the next step.
+[Lazy scans](lazy-results.md) now exist, but only for results that do not fit.
 
 With a slow node, a streaming task cannot move: stealing applies only to user functions.
 
