@@ -458,3 +458,15 @@ def test_a_function_of_a_package_is_not_fused(client, install_module, monkeypatc
             array = ro.map_blocks(add_offset, array, step, dtype=float)
     np.testing.assert_array_equal(array, 1)
     assert client.get_stats()["launches_fused"] == 0
+
+
+def test_a_loop_runs_the_code_of_a_package_that_it_has_reloaded(client, install_module, monkeypatch):
+    """A repetition of the last iteration would have the same descriptor, and the old code."""
+    force_fusion(client, monkeypatch, "repetition")
+    array = ro.asarray(np.zeros(4), chunks=1)
+    for step in range(16):
+        if step % 8 == 0:
+            time.sleep(0.2)  # Any predictions finish.
+            module = install_module("reloaded_step", f"def add_offset(tile): return tile + {10**step}")
+        array = ro.map_blocks(module.add_offset, array, dtype=float)
+    np.testing.assert_array_equal(array, 8 + 8 * 10**8)

@@ -26,6 +26,11 @@ IDLE_TIMEOUT_SECONDS = 0.1
 """For the next launch or drop that a complete chain needs in order to retire."""
 
 
+def uses_libraries(manifest: CodeManifest) -> bool:
+    """Return whether a function depends on state or code that can change without changing its pickle."""
+    return manifest.can_change_libraries or not manifest.packages <= STATELESS_PACKAGES
+
+
 def get_fusible_manifest(entry: Entry) -> CodeManifest | None:
     """Return the manifest of a launch that maps stored tiles to tiles, and that can be repeated later."""
     if len(entry.records) != 1 or entry.load.launches != 1 or entry.abort_cause or not entry.can_reuse:
@@ -42,11 +47,10 @@ def get_fusible_manifest(entry: Entry) -> CodeManifest | None:
     manifest = stage.kernel.get_manifest()
     if manifest is None or manifest.is_stateless:
         return manifest
-    is_dependent = manifest.named_paths or manifest.assignable_modules or manifest.can_change_libraries
+    is_dependent = manifest.named_paths or manifest.assignable_modules
     if is_dependent or manifest.is_irreproducible or manifest.can_change_settings:
         return None
-    # Another package has state of its own, and its files can change before a returned launch runs again.
-    return manifest if manifest.packages <= STATELESS_PACKAGES else None
+    return None if uses_libraries(manifest) else manifest
 
 
 def _get_operand_versions(stage: Stage) -> list[Version]:
