@@ -1,0 +1,84 @@
+# Audit of fusion, the cache and the driver's transfers
+
+## Problem
+
+Fusion, the result cache, partial copies, finished passes and the driver's data connections were new, and the audit's
+histories reached none of them on purpose. In the [last audit](audit-of-restricted-replay.md), reading the code found more than
+random histories did. So the code was read first, and each suspected hole was tried on a local cluster.
+
+## Defects
+
+The first four have one cause. An executor restores its state when a *task* ends, and "a launch sees only the state of its line"
+rested on a task having one launch. A chain has up to 32. Each gave a wrong value without an error, and only when the launches
+happened to be fused. The fusion tests compared values of pure functions, so they could not see it.
+
+| | Defect | Example | Fix |
+| --- | --- | --- | --- |
+| A1 | A setting that one launch made reached the later ones: `np.seterr`, print options, warning filters, `os.environ` | An error of the next launch was hidden. A sum of 780 came out as 429 in precise mode and 263 in deferred mode | A function that names a setter is not fused. A chain's task also compares the settings before and after, at 45 µs for each copy |
+| A2 | A task loads all functions first, and cloudpickle keeps one object per class, so every launch saw the last value of a class attribute | `Parameters.k = 2` from the 26th of 60 launches on gave 119, not 95 | Launches with a class that is pickled by value fuse only if their pickles are equal |
+| A3 | A function of an installed package was fused, although the manual excluded it | The package's state passed between launches. After an edit and a reload, 6 launches that had returned ran again with the new code | Not fused |
+| A4 | Only an executor's first task of a kernel was checked for changed captured values | A change that depends on the data, in a second chain: 508, not 112 | Every task of a chain is checked. A capture of 20 functions takes 19 µs |
+| A5 | The order of a package's dictionary was not compared with the fresh import | Tasks iterated in the old order | The order is compared |
+| A6 | Repetition also predicted a function of an installed package, as it did in release 0.2. A reload changes no descriptor, so predictions with the old code were adopted | 89 to 91, not 95, in 4 of 6 runs. The fix of A3 exposed it | Not repeated. The fork still predicts such a loop |
+
+For A1 the comparison alone misses a setting that a later launch of the chain changes back, and the list of names alone misses
+a computed name. Only both together escape. Fusing only provably stateless functions would be complete, but the main job's filter
+is not one of them. A captured value that a later launch of the same chain changes back is not detected either.
+
+## Guesses that were wrong
+
+| Suspicion | Result |
+| --- | --- |
+| A fused function gets a contiguous tile and an unfused one a strided view, so sums differ in their last bits | Equal bits for means, sums and products |
+| A global counter, a captured list or array, or a default argument that is a cache, leaks within a chain | Detected in the first launch, and never fused. That led to A4 |
+| A call that returns at once from a chain misses a change of the driver: a global, an array, a dictionary, an option, a variable, a new file | Right in both modes |
+| A2 also affects a function that is computed again or forwarded inside its consumer | No: each is loaded just before it runs |
+| A cached result and an evicted one give other bits, or a view finds the cache entry of its base | 13 consumers of 5 kinds of result at 2 capacities, before and after an eviction: equal bits |
+| A store that is replaced and opened again finds the old cache entry | No. It is now a statement of the audit |
+| A result of `ro.map` that is loaded without a copy is read-only or unaligned | No |
+| A partial copy joins bytes of a lost block with other bytes from its replay | By reading: a replay with another digest falls back to the full replay, which discards the version's id |
+| Bucket sorts mishandle NaN, NaT, signed zeros, ties or extreme integers | Right. Complex numbers and strings are refused if they do not fit, which the manual now says |
+| The sort of `float16` is wrong | It is, for one vector of 240,004 elements with many NaN and ties. So is that of NumPy 2.4.6 alone on this processor, unless `kind="stable"`. Not worked around |
+
+Of 22 kinds of change to a package's state, 20 reached the tasks. The others were A5, and a deleted global that the package looks up in `globals()`.
+
+## Keys and nonces
+
+No defect, by reading and the unit tests. Power loss was not injected.
+
+- **Log.** Each rewrite draws a salt, and so a key. Nonces are random, and compaction keeps the frames per key far below 2^32. A retry
+  after a failed write repeats ciphertext and encrypts nothing again. A torn frame, or a tail of zeros, fails its tag, and the replica then does not vote.
+- **Migration.** Opening a log rewrites it by sync and rename, so a power loss leaves the old file or the new one, and both open.
+  The old plaintext stays in the file system's free blocks.
+- **Limit.** Frames are not numbered, and a plaintext file is accepted. The encryption hides the log from a reader of the
+  disk, and does not protect it from a writer.
+- **The client's access key** has 32 random bytes per client, and travels only in an upload's lease. The client is the owner of
+  a connection although it dials, so the two directions keep distinct keys. Both ends add a salt, so counters never repeat under a key.
+
+## Review of changed tests
+
+| Test | Verdict |
+| --- | --- |
+| Searches of the coordinators' log for credentials | **Too weak**, also before the encryption: large descriptions are compressed, and no test published a dataset from S3 or opened NetCDF over HTTP on a cluster. They now decrypt and decompress, and the two new ones must find the location |
+| `retry_runs_in_full_if_a_kept_tile_is_stale`, case (36, 7) | Valid. With the old rule planted, it alone fails. In 16 runs of 8 cases, (24, 4) among them, no tile was stale. 7 of them reused and checked nothing, so `stale_reissues == 1` does not hold for every case |
+| The object-store tests, split into a package | Every function is kept. Two decrypt the log, and one forwards more arguments |
+| `replica_that_lost_a_cut_forms_no_quorum` | As strict: the flipped bit destroys the same record or an earlier one. Timeouts are unchanged |
+| `program_has_the_same_effects_at_any_capacity` | As strict, with more capacities. A cache hit proves as well that a result was not stored |
+| `short_loops_stop_being_predicted`, the executor probe, the summary comparison, the inherited variable | As strict. They follow intended changes |
+| Tests of `send_bulk` | They went with that method |
+| The simulator's `check_input` and bulk reads | Stricter. Reads now finish in parts, so each seed is another run than before |
+
+No fault test's limit, timing or seed was relaxed.
+
+## Histories
+
+Five schedules are new: `fused_chains`, `fused_interrupts`, `cached_results`, `large_transfers` and `relayed_transfers`. Their
+first 20 histories, of 8 s each, had 8,515 statements, 2,769 fused launches, 55 undone chains, 124 cache hits, 37 evictions, 204 large uploads,
+102 large maps and 60 recoveries. No statistic counts the bytes of the driver's data connections: their use follows from the sizes and host labels.
+
+The one violation was the checker's. Ctrl-C interrupted a deferred loop after its failing iteration had been launched, and the next
+sync rightly raised that error. The checker now accepts that error, and no other, after such an interrupt.
+
+Commit 3315ea4, with only A1 fixed, all 62 schedules in both modes, with and without host labels, 4 s, seed 11: 248 histories, 42,271 statements,
+8,689 verified reads, 756 recoveries, 1,967 fused launches, 170 evictions, and no violation. So the histories found none of the six defects:
+their fused function is pure.
