@@ -6,9 +6,11 @@ import importlib
 import io
 import re
 import sys
+import time
 from unittest import mock
 
 import numpy as np
+import psutil
 import pytest
 import scipy.constants
 import scipy.integrate
@@ -271,3 +273,17 @@ def test_an_accessor_exists_although_the_function_does_not_import_its_package(in
         assert get_values(lambda tile: tile + xr.DataArray(tile).constant.level) == {3}
     finally:
         del xr.DataArray.constant
+
+
+def test_a_process_that_an_import_starts_neither_blocks_nor_outlives_the_comparison(install_module, tmp_path):
+    source = f"""
+        import pathlib, subprocess, sys
+        if "reorder.user_code.fresh_import" in sys.orig_argv[-1]:
+            pathlib.Path("{tmp_path}/pid").write_text(str(subprocess.Popen(["sleep", "600"]).pid))
+        def add(tile): return tile + 3
+    """
+    assert get_values(install_module("starts_process", source).add) == {3}
+    with contextlib.suppress(psutil.NoSuchProcess):
+        process = psutil.Process(int((tmp_path / "pid").read_text()))
+        while process.status() != psutil.STATUS_ZOMBIE:
+            time.sleep(0.01)

@@ -6,6 +6,7 @@ Whatever differs from that in the client is the work of its program. See journal
 import os
 import pickle
 import posix
+import signal
 import subprocess
 import sys
 import tempfile
@@ -97,19 +98,22 @@ def _import_in_new_process(*arguments: list[str]) -> FreshState:
     options = ["-B"] * sys.dont_write_bytecode + ["-O"] * sys.flags.optimize
     # A process that an import starts would keep a pipe open, and a plot's window would block the import.
     with tempfile.TemporaryFile() as output, tempfile.TemporaryFile() as errors:
-        try:
-            status = subprocess.run(
-                [sys.executable, *options, "-c", _PROGRAM],
-                input=pickle.dumps((sys.path, *arguments)),
-                stdout=output,
-                stderr=errors,
-                env=os.environ | {"MPLBACKEND": "agg"},
-                timeout=IMPORT_TIMEOUT_SECONDS,
-                check=False,
-            ).returncode
-            failure = status and f"exited with status {status}"
-        except subprocess.TimeoutExpired:
-            failure = f"did not finish within {IMPORT_TIMEOUT_SECONDS} s"
+        with subprocess.Popen(
+            [sys.executable, *options, "-c", _PROGRAM],
+            stdin=subprocess.PIPE,
+            stdout=output,
+            stderr=errors,
+            env=os.environ | {"MPLBACKEND": "agg"},
+            start_new_session=True,
+        ) as process:
+            try:
+                process.communicate(pickle.dumps((sys.path, *arguments)), IMPORT_TIMEOUT_SECONDS)
+                failure = process.returncode and f"exited with status {process.returncode}"
+            except subprocess.TimeoutExpired:
+                failure = f"did not finish within {IMPORT_TIMEOUT_SECONDS} s"
+            finally:
+                with suppress(ProcessLookupError):
+                    os.killpg(process.pid, signal.SIGKILL)
         (errors if failure else output).seek(0)
         if failure:
             raise RuntimeError(

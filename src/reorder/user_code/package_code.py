@@ -3,7 +3,7 @@
 import dis
 import inspect
 import sys
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from functools import lru_cache
 from itertools import pairwise
@@ -60,22 +60,31 @@ def _index_functions(module_name: str, _spec_id: int) -> dict[str, list[CodeType
 
 @lru_cache(maxsize=1024)
 def find_literal_constants(module_name: str) -> dict[str, object]:
-    """Return the globals that a module assigns only once, with a literal, and that no function assigns.
+    """Return the literal of each global that a module assigns once and no function assigns, or else None.
 
     The compiler uses STORE_GLOBAL at the top level too if a function declares the name as global.
     """
     if (code := load_module_code(module_name)) is None:
         return {}
-    instructions = [item for item in dis.get_instructions(code) if item.opname != "EXTENDED_ARG"]
-    stores = [pair for pair in pairwise(instructions) if pair[1].opname == "STORE_NAME"]
-    store_counts = Counter(store.argval for _, store in stores)
-    return {
-        store.argval: load.argval
-        for load, store in stores
-        if load.opname in ("LOAD_CONST", "LOAD_SMALL_INT")
-        and store_counts[store.argval] == 1
-        and not store.is_jump_target
-    }
+    # dis.get_instructions is slower, and the first launch of a function waits for this.
+    labels, literal, extension = set(dis.findlabels(code.co_code)), None, 0
+    constants: dict[str, object] = {}
+    for index, (opcode, byte) in enumerate(zip(code.co_code[::2], code.co_code[1::2], strict=True)):
+        name, argument, extension = dis.opname[opcode], extension | byte, 0
+        literal = None if 2 * index in labels else literal
+        if name == "EXTENDED_ARG":
+            extension = argument << 8
+            continue
+        if name == "STORE_NAME":
+            constants[key] = None if (key := code.co_names[argument]) in constants else literal
+        literal = (
+            code.co_consts[argument]
+            if name == "LOAD_CONST"
+            else argument
+            if name == "LOAD_SMALL_INT"
+            else None
+        )
+    return constants
 
 
 def list_mentioned_names(code: CodeType) -> frozenset[str]:
