@@ -16,6 +16,7 @@ from zarr.storage import FsspecStore
 
 from reorder.files.locations import add_s3_variables, get_protocols, join_key
 from reorder.files.object_store.event_loop import MAX_CONCURRENT_COPIES, run_concurrently, wait_for
+from reorder.files.object_store.server_clock import read_date_header
 from reorder.files.object_store.store_client import ObjectInfo, StoreClient, Upload, make_object_info
 from reorder.primitives.public_pickles import remove_credentials
 
@@ -87,9 +88,11 @@ class FsspecClient(StoreClient):
         )
 
     async def read_server_time(self, key: str) -> float | None:
+        file_system = self.store.fs
+        if "abfs" in get_protocols(self.store):
+            return await read_date_header(file_system.service_client.url)
         if "http" not in get_protocols(self.store):
             return None
-        file_system = self.store.fs
         session, url = await file_system.set_session(), file_system.encode_url(self._get_path(key))
         async with session.get(url, **file_system.kwargs) as response:
             return _parse_date(response.headers.get("Date"))

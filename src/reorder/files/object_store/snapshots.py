@@ -1,6 +1,5 @@
 """Reads the objects of an array concurrently, and compares their versions with a listing taken at opening."""
 
-import math
 import time
 from collections.abc import Collection, Iterable
 from concurrent.futures import ThreadPoolExecutor
@@ -193,6 +192,18 @@ class PrefetchedListing:
         self._call = None
 
 
+def _read_opening_time(client: StoreClient, metadata_key: str) -> float:
+    """Return a time of the server's clock that is earlier than that of any later change."""
+    server_time = wait_for(client.read_server_time(metadata_key))
+    if server_time is None:
+        # With this lower bound, a chunk that is younger than the metadata counts as changed.
+        with suppress(FileNotFoundError):
+            server_time = wait_for(client.read_modification_time(metadata_key))
+    if server_time is not None:
+        time.sleep(1)  # Modification times are in whole seconds.
+    return server_time or 0.0
+
+
 def take_object_snapshot(
     client: StoreClient,
     prefix: str,
@@ -200,7 +211,7 @@ def take_object_snapshot(
     file_bytes: int,
     listing: PrefetchedListing | None = None,
 ) -> ObjectSnapshot:
-    opening_time, path = time.time(), client.get_url(prefix)
+    opening_time, path = 0.0, client.get_url(prefix)
     concurrency = max(2, min(MAX_CONCURRENT_REQUESTS, MAX_BYTES_IN_FLIGHT // max(1, file_bytes)))
     if isinstance(client, IcechunkClient):
         # No write changes what this store reads, so its path matches that of no target.
@@ -218,10 +229,7 @@ def take_object_snapshot(
         table = np.fromiter(rows, (np.uint64, 2), len(objects))
         versions = table[table[:, 0].argsort()].T.copy()
     else:
-        server_time = wait_for(client.read_server_time(join_key(prefix, metadata_name)))
-        # Modification times are in whole seconds.
-        time.sleep(1 if server_time else max(0, math.floor(opening_time) + 1 - time.time()))
-        opening_time = server_time or opening_time
+        opening_time = _read_opening_time(client, join_key(prefix, metadata_name))
     is_verified = versions is not None and all(info.version for info in objects.values())
     identity = client.identify_files()
     return ObjectSnapshot(
