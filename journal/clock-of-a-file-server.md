@@ -10,4 +10,11 @@ reads the changed values without an error.
 | The latest `ctime` of a sample | Safe, but every file outside the sample that is younger would raise |
 | Examine every file, in 32 threads (chosen) | One `lstat` per file at opening, as an object store needs one listing. Not measured on a real server |
 
-A directory that another library's reader names is still limited, to 100,000 entries, because it may be the user's home directory.
+## The remaining uses of the client's clock
+
+| Case | Now | Cost |
+| --- | --- | --- |
+| Links from a local directory, or to a second server | One threshold per mount point. Device numbers differ between hosts, so they cannot be the key | A host with a network mount lists local arrays too, without `lstat` of regular files |
+| A large directory that another library's reader names | Examined completely. The home and working directories keep the limit of 100,000 entries, with the latest `ctime` of those | A younger file beyond the limit raises |
+| An unlistable bucket through obstore or adlfs | The `Date` header of a request without credentials, or else the time of the metadata. The alternative, a request for each chunk, is too many for an archive | One request per array |
+| A NetCDF file written in the present tick of a very late server | Opening waits for a tick, unless a `ctime` of that server proves that it has passed. Always waiting would cost 1 s per file on Lustre | One `stat` of the directory |

@@ -20,8 +20,8 @@ one step per chunk, on two executors of a host with a load of 15 to 40.
 | A weighted quantile | xarray's broadcast weights are uploaded once | 1 | 2.1 |
 | Means of 21,600 regions | Groups along the stacked dimension | 1 | 1.2 |
 
-Two are still refused: `xr.merge` with `compat="no_conflicts"`, which loads one variable into the client, and `rolling_exp`,
-whose Numba function is judged to have effects.
+One is still refused: `xr.merge` with `compat="no_conflicts"`, which loads one variable into the client. `rolling_exp`
+was refused too, because Numba creates a named semaphore with its thread pool. A confined executor now skips that.
 
 ## When to give up storing
 

@@ -4,7 +4,6 @@ import contextlib
 import functools
 import importlib
 import io
-import re
 import sys
 import time
 from unittest import mock
@@ -194,26 +193,6 @@ def test_the_package_of_an_engine_has_the_clients_state(install_module, root):
         return tile + xr.open_dataset("levels", engine="levels").level.values[0]
 
     assert get_values(add_level) == {7}
-
-
-@pytest.mark.long
-def test_a_parallel_function_of_numba_has_no_effect(client):
-    numbagg = pytest.importorskip("numbagg")
-
-    def add_confinement(tile):
-        values = numbagg.move_exp_nanmean(np.stack([tile, tile]), alpha=0.5)[0]
-        with open("/proc/self/status") as file:
-            return values + int(re.search(r"Seccomp_filters:\s+(\d+)", file.read())[1])
-
-    def count_filters(tile):
-        with open("/proc/self/status") as file:
-            return tile + int(re.search(r"Seccomp_filters:\s+(\d+)", file.read())[1])
-
-    assert (
-        get_values(add_confinement)
-        == get_values(count_filters)
-        != get_values(count_filters, side_effects=True)
-    )
 
 
 def test_a_package_finds_the_programs_subclasses(install_module):

@@ -306,6 +306,14 @@ def test_making_a_directory_is_an_effect_only_if_it_is_missing(series, tmp_path)
 
 
 @pytest.mark.long
+def test_thread_pool_of_numba_is_not_an_effect(series):
+    pytest.importorskip("numbagg")
+    result = xr.DataArray(series, dims=("time", "y", "x")).rolling_exp(time=5).mean()
+    expected = xr.DataArray(VALUES[:, 0, 0], dims="time").rolling_exp(time=5).mean()
+    np.testing.assert_allclose(result[:, 0, 0], expected, rtol=1e-5)
+
+
+@pytest.mark.long
 def test_cache_of_numba_is_not_an_effect(series, tmp_path):
     pytest.importorskip("numba")
     path = tmp_path / "compiled.py"

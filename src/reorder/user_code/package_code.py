@@ -67,7 +67,8 @@ def find_literal_constants(module_name: str) -> dict[str, object]:
     if (code := load_module_code(module_name)) is None:
         return {}
     # dis.get_instructions is slower, and the first launch of a function waits for this.
-    labels, literal, extension = set(dis.findlabels(code.co_code)), None, 0
+    labels = set(dis.findlabels(code.co_code))  # type: ignore[arg-type]
+    literal, extension = None, 0
     constants: dict[str, object] = {}
     for index, (opcode, byte) in enumerate(zip(code.co_code[::2], code.co_code[1::2], strict=True)):
         name, argument, extension = dis.opname[opcode], extension | byte, 0
@@ -76,7 +77,8 @@ def find_literal_constants(module_name: str) -> dict[str, object]:
             extension = argument << 8
             continue
         if name == "STORE_NAME":
-            constants[key] = None if (key := code.co_names[argument]) in constants else literal
+            key = code.co_names[argument]
+            constants[key] = None if key in constants else literal
         literal = (
             code.co_consts[argument]
             if name == "LOAD_CONST"
