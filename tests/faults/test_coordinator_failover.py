@@ -135,6 +135,7 @@ async def test_replica_that_lost_a_cut_forms_no_quorum(cluster, disk_state, tmp_
     assert await cluster.read_value() == b"new"
 
 
+@pytest.mark.long
 @run_with_clients
 async def test_trust_disk_recovers_two_unverified_replicas(cluster):
     await cluster.driver.commit_value(b"kept")

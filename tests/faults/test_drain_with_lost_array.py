@@ -6,6 +6,7 @@ import pytest
 import reorder as ro
 
 
+@pytest.mark.long
 def test_drain_hands_over_the_blocks_that_exist():
     with (
         ro.LocalCluster(nodes=5, hosts=5, executors_per_node=1, memory_limit="128MiB") as cluster,

@@ -147,6 +147,7 @@ def test_consumer_of_a_function_of_stored_data_raises_at_its_line(cluster, tmp_p
             result.sum()
 
 
+@pytest.mark.long
 def test_loss_of_a_node_during_a_forwarded_pass(cluster, client, series, capsys):
     with ThreadPoolExecutor() as pool, ro.deferred():
         kill = pool.submit(kill_during_launch, cluster, client)

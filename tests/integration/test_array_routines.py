@@ -319,6 +319,21 @@ def sized_client(request, shared_cluster):
         yield client
 
 
+@pytest.mark.long_except(
+    "whole_lanes-*",
+    "split_lanes-*sort*",
+    "split_lanes-*cumsum*",
+    "split_lanes-*median",
+    "split_lanes-quantile",
+    "split_lanes-unique",
+    "split_lanes-take_along*",
+    "split_lanes-fft",
+    "split_lanes-lstsq_tall",
+    "split_lanes-matmul",
+    "split_lanes-svd",
+    "split_lanes-convolve",
+    "split_lanes-nonzero",
+)
 @pytest.mark.parametrize("name", CASES)
 def test_result_equals_numpy(sized_client, name):
     inputs = [INPUTS[parameter] for parameter in inspect.signature(CASES[name]).parameters]

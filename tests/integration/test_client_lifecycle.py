@@ -76,6 +76,7 @@ result = ro.map_blocks(lambda tile: 1 // 0, ro.zeros(2), dtype=float)
     assert (tmp_path / "log").read_text() == "buffered"
 
 
+@pytest.mark.long
 def test_uncaught_interrupt_ends_a_script_with_an_endless_launch(shared_cluster):
     source = """
 ro.connect(sys.argv[1], mode="deferred")

@@ -182,6 +182,7 @@ def test_encoding_keeps_the_values_or_raises(tmp_path, values, encoding, is_stor
             assert not path.exists()
 
 
+@pytest.mark.long_except("3")
 @pytest.mark.parametrize("zarr_format", [2, 3])
 def test_update_stores_only_what_it_changes_of_a_sparse_live_array(client, tmp_path, zarr_format):
     expected = make_dataset(0, 41)
@@ -341,6 +342,7 @@ def test_files_opened_by_tasks_behave_like_those_opened_by_the_client(client, tm
         xr.open_mfdataset(paths, parallel=True, engine="netcdf4")
 
 
+@pytest.mark.long_except("3")
 @pytest.mark.parametrize("zarr_format", [2, 3])
 def test_live_arrays_survive_successive_region_writes(tmp_path, zarr_format):
     """The store is sparse, so writes create directories. Later regions enclose the earlier ones."""

@@ -103,6 +103,7 @@ def test_a_retry_adopts_no_tile_after_an_indirect_dependency_changed(client, ins
     assert factors == {2} and client.get_stats()["tasks_reused"] == 0
 
 
+@pytest.mark.long_except("True")
 @pytest.mark.parametrize("is_lazy", [False, True])
 def test_a_retry_adopts_no_tile_after_an_imported_constant_changed(client, install_module, is_lazy):
     install_module(name := f"constant_{is_lazy}", "_factor = 10")
@@ -202,6 +203,7 @@ CHANGES = {
 }
 
 
+@pytest.mark.long_except("setter", "object")
 @pytest.mark.parametrize("name", CHANGES)
 def test_the_change_of_a_successful_launch_reaches_no_later_one(install_module, name):
     module, change = install_module(f"settings_{name}", SETTINGS_SOURCE), CHANGES[name]
@@ -323,6 +325,7 @@ def install_package(root, name, source):
     return importlib.import_module(name)
 
 
+@pytest.mark.long_except("constant", "dictionary", "function", "object")
 @pytest.mark.parametrize("name", ASSIGNMENTS)
 def test_a_setting_of_a_module_that_the_function_does_not_name_applies(client, root, name):
     package = install_package(root, f"configured_{name}", CONFIGURATION_SOURCE)

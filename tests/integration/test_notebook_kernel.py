@@ -92,6 +92,7 @@ def connect_kernel(running_kernel, shared_cluster):
     running_kernel.run_valid_cell("client.close()")
 
 
+@pytest.mark.long_except("precise")
 @pytest.mark.parametrize("mode", ["precise", "deferred"])
 def test_next_cell_sees_the_state_after_the_last_good_launch(connect_kernel, mode):
     kernel = connect_kernel(mode=mode)

@@ -33,6 +33,7 @@ def add_rolled(t):
     return t.roll(lat=1) + t.roll(lat=-1) + t.roll(lon=1) + t.roll(lon=-1) - 4 * t
 
 
+@pytest.mark.long_except("time-add_shifted", "dimensions1-add_rolled")
 @pytest.mark.parametrize("apply_stencil", [add_shifted, add_rolled])
 @pytest.mark.parametrize("dimensions", ["time", ["lat", "lon"]])
 def test_a_stencil_across_chunks_decodes_each_once(client, store_path, values, apply_stencil, dimensions):

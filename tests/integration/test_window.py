@@ -126,6 +126,7 @@ def test_interrupt_during_backpressure_keeps_the_launches_that_returned(shared_c
         np.testing.assert_array_equal(array, np.full(6, 1 + returned_count))
 
 
+@pytest.mark.long
 def test_interrupt_during_a_gather_leaves_the_array_readable():
     with ro.LocalCluster(nodes=2, executors_per_node=1) as cluster, ro.connect(cluster.address) as client:
         array = ro.arange(1 << 20, chunks=1 << 16)

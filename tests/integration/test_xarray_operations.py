@@ -99,6 +99,7 @@ def test_grouped_reduction(grouping, name, options):
     assert_same(getattr(group(distribute(local, time=37)), name)(**options), expected)
 
 
+@pytest.mark.long_except("mean")
 @pytest.mark.parametrize("name", ["mean", "std", "max"])
 def test_grouped_reduction_streams_a_file(shared_cluster, client, tmp_path, name):
     local = make_dataset().t

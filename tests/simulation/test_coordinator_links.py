@@ -55,6 +55,7 @@ def get_names(cluster, *indices):
     return [cluster.nodes[index].name for index in indices]
 
 
+@pytest.mark.long_except("0-*")
 @pytest.mark.parametrize("kind", ["inbound", "from members", "one pair"])
 def test_lasting_partition_costs_one_eviction_until_it_heals(cluster, kind):
     (name,) = get_names(cluster, 3)

@@ -68,6 +68,7 @@ def reads(request, seed, monkeypatch):
         front_end_adapter.abandon_session(session)
 
 
+@pytest.mark.long_except("*-[01]")
 def test_results_of_map_are_complete(reads):
     assert ro.map(make_result, ITEMS) == list(map(make_result, ITEMS))
     assert len(reads) > len(ITEMS)
@@ -75,6 +76,7 @@ def test_results_of_map_are_complete(reads):
         ro.map(make_result, [*ITEMS, -1, *ITEMS])
 
 
+@pytest.mark.long_except("*-[01]")
 def test_parts_of_a_shuffle_arrive_in_its_output(reads):
     values = np.arange(24 * 16).reshape(24, 16)
     np.testing.assert_array_equal(ro.asarray(values, chunks=(4, 16)).rechunk((24, 2)).persist(), values)

@@ -60,6 +60,7 @@ def run(request):
     front_end_adapter.abandon_session(run.session)
 
 
+@pytest.mark.long_except("kill_node")
 @pytest.mark.parametrize("inject_fault", [kill_node, add_node, start_epoch])
 def test_fault_repeats_the_reads_of_the_last_passes_only(run, inject_fault):
     run.check_result(run.map_columns({SIZE * 5 // 8 + 1: inject_fault}))

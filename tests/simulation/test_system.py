@@ -38,6 +38,7 @@ def test_scenario(scenario_name):
     assert scenario_name != "stolen_tasks" or totals["tasks_stolen"] >= 20
 
 
+@pytest.mark.long
 def test_fused_loops_under_faults():
     totals = sum((run_seed(seed, "fused_loops") for seed in range(30)), Counter())
     assert min(totals[name] for name in ("launches_fused", "chains_undone", "recoveries", "TileError")) > 0

@@ -12,6 +12,7 @@ from tests.integration.stores.s3_requests import VALUES
 pytestmark = pytest.mark.filterwarnings("ignore::zarr.errors.ZarrUserWarning")
 
 
+@pytest.mark.long_except("False")
 @pytest.mark.parametrize("is_in_memory", [False, True])
 def test_icechunk_session_gets_a_whole_write_or_nothing(client, tmp_path, is_in_memory):
     icechunk = pytest.importorskip("icechunk")

@@ -42,6 +42,7 @@ def abandon_write_before_its_mark(url, options, monkeypatch):
     return client
 
 
+@pytest.mark.long
 def test_plan_is_completed_without_its_staged_objects(url, options, monkeypatch):
     client = abandon_write_before_its_mark(url, options, monkeypatch)
     np.testing.assert_array_equal(ro.from_zarr(url, storage_options=options), -VALUES)
