@@ -226,6 +226,10 @@ class FaultInjector:
             del self._cluster.nodes[node.member.node_id]
             self._call_later(self._draw_duration(), self._cluster.add_node)
 
+    def _replace_node_during_slow_task(self):
+        """The fast tasks of later launches have mostly finished by then."""
+        self._call_later(self._random.uniform(0.05, 0.6), self._replace_node)
+
     def _drain_nodes(self):
         """Up to half of the nodes leave at once."""
         nodes = [

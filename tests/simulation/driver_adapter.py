@@ -19,6 +19,8 @@ FREQUENT_FUSION_CONSTANTS = (
     (fusion_policy, "BACKOFF_LAUNCHES", 1),
     (fusion_policy, "BACKOFF_FACTOR", 1),
 )
+ABANDONED_REPLAY_CONSTANTS = ((replay, "MIN_REPLAY_SECONDS", 0), (replay, "PLANNED_BLOCKS_PER_SECOND", 0))
+"""Every replay starts as a restricted one, and becomes a full one if a retired block is missing."""
 
 
 def draw_constants(random):

@@ -69,6 +69,8 @@ class Step(NamedTuple):
     noise_slot: int = 0
     is_iteration: bool = False
     """The result replaces the first variable, which is also the operand, as in the body of a loop."""
+    target: int | None = None
+    """If set, the variable that takes the result. Both operands are then the first variable."""
 
 
 class OperationFactory:
@@ -283,6 +285,10 @@ class OperationFactory:
     def make_slow_map(self):
         return self._transform_tiles(slow=self._draw_tiles())
 
+    def make_slow_tile(self):
+        """The other executors stay free for later launches."""
+        return self._transform_tiles(slow=self._draw_tiles()[:1])
+
     def make_failure(self):
         tiles = self._draw_tiles()
         slow_tiles = self._draw_tiles()[:2] if self._random.random() < 0.2 else ()
@@ -336,6 +342,7 @@ OPERATION_WEIGHTS = {
     "crash": 0.3,
     "noise": 1.5,
     "hidden_noise": 1,
+    "slow_tile": 0,
     "damage": 0,
     "repair": 0,
     "columns": 0,
@@ -364,6 +371,10 @@ RETRY_KINDS = ("damage", "check", "read", "repair", "check")
 """The steps for which the kind "retry" stands. They have one seed and one operand."""
 LOOP_WEIGHTS = {"map": 30, "failure": 1, "slow_map": 0.5, "crash": 0.2}
 """The kind "loop" stands for several such steps, which can be fused."""
+NOISE_READER_KINDS = ("stencil", "reduction", "reduction", "rechunk")
+"""The kind "read_noise" stands for an upload with hidden noise, a slow step, and several such readers.
+
+The readers therefore finish blocks, but do not retire. The noise retires if it precedes the slow step."""
 
 
 def generate_steps(random, kinds):
@@ -382,6 +393,13 @@ def generate_steps(random, kinds):
                 list(LOOP_WEIGHTS), list(LOOP_WEIGHTS.values()), k=random.randint(2, 9)
             ):
                 steps.append(Step(len(steps), kind, random.getrandbits(32), is_iteration=True))
+            continue
+        if kind == "read_noise" and noise_count < NOISE_SLOT_COUNT:
+            reader_kinds = random.choices(NOISE_READER_KINDS, k=random.randint(1, 3))
+            for kind in ("upload", *random.sample(["hidden_noise", "slow_tile"], 2), *reader_kinds):
+                target = 0 if kind in ("upload", "hidden_noise") else random.randrange(1, VARIABLE_COUNT)
+                steps.append(Step(len(steps), kind, random.getrandbits(32), noise_count, target=target))
+            noise_count += 1
             continue
         if kind.endswith("noise") and noise_count == NOISE_SLOT_COUNT:
             kind = "map"
@@ -407,6 +425,8 @@ class Statement:
             first_name, self.target = names[0], VARIABLE_COUNT - 1
         elif step.is_iteration and variables:
             first_name = self.target = names[0]
+        elif step.target is not None:
+            first_name, second_name, self.target = names[0], names[0], step.target
         self._variables = variables
         self.first, self.second = first, _ = variables.get(first_name), variables.get(second_name)
         self._view = random.choice(_VIEWS) if kind == "view" else None

@@ -80,7 +80,7 @@ PLANTED_BUGS = {
     omit_halo_from_slice: "lost_blocks",
     list_stale_blocks_of_returning_node: "evicted_nodes",
     skip_digest_check_of_restored_block: "hidden_noise",
-    keep_block_whose_unretired_input_runs_again: "resumed_launches",
-    keep_block_whose_retired_input_runs_again: "resumed_launches",
+    keep_block_whose_unretired_input_runs_again: "unretired_readers",
+    keep_block_whose_retired_input_runs_again: "abandoned_replay",
 }
 """The scenario in which each is searched for."""

@@ -3,7 +3,11 @@
 from typing import NamedTuple
 
 from tests.simulation.cluster_faults import Profile
-from tests.simulation.driver_adapter import FREQUENT_FUSION_CONSTANTS
+from tests.simulation.driver_adapter import (
+    ABANDONED_REPLAY_CONSTANTS,
+    FREQUENT_FUSION_CONSTANTS,
+    get_replay_constants,
+)
 
 
 class Scenario(NamedTuple):
@@ -27,6 +31,20 @@ MIXED_SCENARIOS = tuple(
 """Without a named scenario, seeds take these in turn."""
 
 _RARE_COMMITS = (("commit_interval", 1000),)
+_UNRETIRED_READERS = Scenario(
+    Profile.SINGLE,
+    ("read_noise", "read"),
+    ("replace_node_during_slow_task",),
+    (
+        *_RARE_COMMITS,
+        ("mode", "deferred"),
+        ("max_window_launches", 4096),
+        ("max_window_tasks", 1 << 20),
+        ("max_window_bytes", None),
+        ("min_block_elements", 1),
+    ),
+    mean_task_time=0.005,
+)
 
 SCENARIOS = {
     "observed_values": Scenario(
@@ -57,6 +75,8 @@ SCENARIOS = {
         (*_RARE_COMMITS, ("mode", "deferred"), ("max_window_launches", 4096), ("min_block_elements", 1)),
         mean_task_time=0.005,
     ),
+    "unretired_readers": _UNRETIRED_READERS._replace(constants=tuple(get_replay_constants("restricted"))),
+    "abandoned_replay": _UNRETIRED_READERS._replace(constants=ABANDONED_REPLAY_CONSTANTS),
     "passes": Scenario(
         Profile.SINGLE,
         (*["columns", "passes", "passes"] * 3, "chain", "stencil", "cancel", "read"),
