@@ -98,3 +98,26 @@ two executors per node:
 
 At af6188e the highest of 170 runs (both tile sizes stored, on one and two executors, and 66 MB chunks of a file) is 96.8%, for
 `isin-table` with tiles of 1 MB. `svd` of the 1 MB tiles is refused before it launches, because its stacked triangles exceed a task.
+
+## A task that needs memory from a full arena (T9)
+
+`operation_memory --layout large --input cached --operation nanstd` took a node of 512 MiB to 121% of its limit. Sampling each process
+showed three causes, of which only the first had been suspected.
+
+| Cause | Change | Peak, one run each on a loaded host |
+| --- | --- | --- |
+| The arena held only blocks without segments, so nothing could be evicted. Blocks that arrived during the task could also take back what had been freed | The task waits for their write, and the memory stays reserved until it ends | 121% to 115%. With stored input, `fft` 98% to 94%, `median` 98% to 90% |
+| A task read 6 MB of a recomputed result and was estimated at 36 MB. It computed tiles of 66 MB, and its executor held up to 236 MiB | The estimate is at least five tiles of a recomputed function. With four, `sort-flat` reached 103% | 115% to 91% with four. The operation then took 8 to 10 s instead of 6 s |
+| Between hosts, parts of 16 to 64 KiB travel in messages, and the reader could request a quarter of its arena. The owner's send buffers held up to 91 MiB | Such parts count four times in the reader's budget, like smaller ones | `unique` with `--hosts 2 --executors 2`: 100% to 87%, 90% and 91% |
+
+Options for the first cause:
+
+- **A smaller arena.** Every job would spill earlier, for the sake of tiles that are an eighth of a node.
+- **A lower threshold for write-behind.** It writes blocks that no task needs evicted, and still races with the task.
+- **A durable write of the oldest blocks.** It adds an `fsync` that eviction does not need, and its segments cannot be deleted when the disk limit is reached.
+- **Waiting for a batch of write-behind**, which was chosen.
+
+The wait cannot deadlock, because it depends only on the node's writer thread. The task is ready again and holds no pin, so a squash
+or a new epoch cancels it like any other ready task. Without a batch there is no wait, which covers pinned blocks, a full disk and the 5 s
+after a failed write. The timeout of 10 s belongs to the batch: with a timeout per task, one stalled write would have cost every task 10 s.
+In all these cases the task runs and may exceed the limit, as it did before. Failing the launch on an estimate would refuse jobs that fit.

@@ -67,5 +67,5 @@ count toward it: a node that holds little data is not slowed.
 Quiet, at 23d556f: 4.75, 4.75 and 4.76 times the data at 0.5 GB, against 5.11, 5.45 and 5.39 at 9420b86 on the same machine. Two jobs
 in one client (`--jobs 2`) peaked at 5.06 and 4.97, and at 2.56 with 10 GB, in one run.
 
-Not solved: if the arena holds blocks without segments, such as partial states, the same tiles still take a node to 110% to 120%.
-The task would have to wait for those blocks to be written.
+If the arena held blocks without segments, such as partial states, the same tiles still took a node to 110% to 120%.
+operation-memory.md has the causes and the changes.

@@ -93,4 +93,4 @@ and 138 kills gave no wrong value and no error.
 - The climatology and the regression read a rechunked file by its chunks, three times, and buffer nothing that could be kept.
 - With tiles of 66 MB on nodes of 512 MiB, a reduction of a recomputed result reaches 101% to 120% of `memory_limit`, with
   the cache or without (`benchmarks.operation_memory --input cached`). The task takes 225 to 260 MB, beside an arena that
-  holds partial states. With tiles of 1 MB the peak is 78% to 82%.
+  holds partial states. With tiles of 1 MB the peak is 78% to 82%. operation-memory.md has the later fix.

@@ -147,7 +147,7 @@ def test_cancelled_task_leaves_no_buffer_and_no_wait(harness, node, write_gate, 
     assert [request.sequence for request in node.requests.values()] == [2]
 
 
-@pytest.mark.parametrize(("is_recomputed", "expected_bytes"), [(True, 4 * 8000), (False, 3 * 80)])
+@pytest.mark.parametrize(("is_recomputed", "expected_bytes"), [(True, 5 * 8000), (False, 3 * 80)])
 def test_estimate_covers_the_whole_tile_of_a_recomputed_function(is_recomputed, expected_bytes):
     """The function has tiles of 1,000 elements, and the task reads 10 elements of its result."""
     shape, axes = (2000,), make_identity_axes(1)

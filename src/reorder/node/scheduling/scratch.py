@@ -19,7 +19,7 @@ from reorder.storage.interface import Store
 KERNEL_COPIES = 2
 FILE_COPIES = 3
 """Temporaries as a multiple of a task's largest operand or output. A file's chunk is also held encoded."""
-RECOMPUTED_COPIES = 4
+RECOMPUTED_COPIES = 5
 """The same for a tile of a function that runs again inside the task, however little of it the task uses."""
 ESTIMATE_THRESHOLD = 0.75
 """While this fraction of the arena takes no memory, a small launch does not pay for a reservation."""
