@@ -28,7 +28,7 @@ from reorder.executor.reruns import (
     capture_state,
     check_rerun,
     get_function_record,
-    has_generator,
+    has_pickled_generator,
     reject_kept_generator,
 )
 from reorder.primitives.execution import BlockRun, FailureHandler, get_user_manifest
@@ -44,7 +44,7 @@ from reorder.user_code.code_loading import isolate_modules
 from reorder.user_code.file_reads import FileAccesses, FileReadDetector
 from reorder.user_code.import_seeds import preserve_global_generators
 from reorder.user_code.installed_code import compute_existence_digest
-from reorder.user_code.library_settings import LibrarySettings, capture_settings, is_equal
+from reorder.user_code.library_settings import LibrarySettings, copy_process_settings, is_equal
 from reorder.user_code.package_versions import check_package_versions
 from reorder.user_code.process_state import ProcessState
 from reorder.user_code.random_streams import bind_generators, collect_generators
@@ -219,10 +219,10 @@ class UserTaskMonitor:
             checks_state = not is_suspect and (is_chain or record.is_stateful is None)
             if checks_state and len(data) < MAX_COMPARED_KERNEL_BYTES:
                 initial_state = self._capture_state(kernel, manifest)
-            settings = capture_settings() if is_chain else None
+            settings = copy_process_settings() if is_chain else None
             start = time.perf_counter()
             is_complete = run.run_kernel(kernel, on_failure)
-            is_suspect |= is_chain and not is_equal(settings, capture_settings())
+            is_suspect |= is_chain and not is_equal(settings, copy_process_settings())
             self._packages.check_large_values()
             tile_seconds = (time.perf_counter() - start) / run.tile_count
             is_cheap = tile_seconds < RERUN_SECONDS or RERUN_FRACTION * run.tile_count >= 1
@@ -280,7 +280,7 @@ class UserTaskMonitor:
             return manifest.can_keep_generator
         state = self._capture_state(kernel, manifest)
         has_changed = bool(manifest.sources) or state != initial_state
-        return state is not None and (has_generator(state) or (is_cheap and has_changed))
+        return state is not None and (has_pickled_generator(state) or (is_cheap and has_changed))
 
     def _check_streams(self, data: bytes, run: BlockRun, manifest: CodeManifest) -> None:
         def reset_packages() -> None:

@@ -27,6 +27,7 @@ from reorder.user_code.cached_values import (
     is_cached_getter,
     read_cached_result,
 )
+from reorder.user_code.change_detection import ChangeDetector
 from reorder.user_code.classification import CodeManifest
 from reorder.user_code.code_pickling import LOCK_CONSTRUCTORS, pickle_with_modules
 from reorder.user_code.fresh_import import find_fresh_state
@@ -34,12 +35,10 @@ from reorder.user_code.object_graph import (
     CACHED_RESULT_KEY,
     IMMUTABLE_TYPES,
     SCALAR_TYPES,
-    ChangeDetector,
     Marker,
     is_buffer,
     is_code,
     is_generator,
-    is_process_number,
     make_module_site,
     read_members,
 )
@@ -52,14 +51,12 @@ from reorder.user_code.package_code import (
     is_written_by_package,
     is_written_only_by_setters,
 )
-from reorder.user_code.package_scope import (
-    STATELESS_PACKAGES,
-    is_inspected_module,
-)
+from reorder.user_code.package_scope import STATELESS_PACKAGES, is_inspected_module
 from reorder.user_code.package_state import ContextValue, resolve_path
 from reorder.user_code.platform_patches import get_platform_watch
 from reorder.user_code.reachability import ReachableState
 from reorder.user_code.user_modules import ENVIRONMENT_NAMES, get_filename, get_package_name, is_user_code
+from reorder.user_code.value_identity import is_process_number
 
 MAX_SCOPES = 32
 MAX_CACHE_BYTES = 8 << 20

@@ -10,12 +10,10 @@ from reorder.user_code.object_graph import (
     CACHED_FUNCTION_TYPE,
     Marker,
     Site,
-    identify_keys,
-    identify_value,
-    is_process_number,
     iterate_objects,
     make_module_site,
 )
+from reorder.user_code.value_identity import identify_keys, identify_value, is_process_number
 
 
 class ExpectedValue(NamedTuple):

@@ -35,6 +35,7 @@ from reorder.user_code.captures import check_capturable
 from reorder.user_code.classification import Classifier, CodeManifest
 from reorder.user_code.code_facts import CodeFacts, analyze_code, get_function_state
 from reorder.user_code.module_state import MAX_MODULE_STATE_BYTES, capture_modules, restore_modules
+from reorder.user_code.object_graph import CACHED_FUNCTION_TYPE
 from reorder.user_code.random_streams import GENERATOR_TYPES, reduce_generator, reduce_seed_sequence
 from reorder.user_code.user_modules import (
     ModuleSource,
@@ -54,7 +55,6 @@ _GLOBAL_REFLECTION_NAMES = frozenset(
     ["globals", "eval", "exec", "modules", "import_module", "__import__", "__subclasses__"]
 )
 LOCK_CONSTRUCTORS = {type(threading.Lock()): threading.Lock, type(threading.RLock()): threading.RLock}
-_CACHED_FUNCTION_TYPE = type(lru_cache(print))
 _NAMED_CALLABLE_TYPES = (FunctionType, BuiltinFunctionType, np.ufunc, type(np.mean))
 _MODULE_ATTRIBUTES = ("__name__", "__package__", "__file__")
 _REGISTERING_DECORATOR = re.compile(r"^@[\w.]*register", re.MULTILINE)
@@ -174,7 +174,7 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         check_capturable(value)
         if value_type is _PendingAttributes:
             return self._reduce_pending_attributes()
-        if value_type is _CACHED_FUNCTION_TYPE and self._is_cache_captured(value):
+        if value_type is CACHED_FUNCTION_TYPE and self._is_cache_captured(value):
             self._classifier.record_cached_function(value.__wrapped__)
             return code_loading.create_cached_function, (value.__wrapped__, value.cache_parameters())
         if value_type in LOCK_CONSTRUCTORS and (
@@ -191,7 +191,7 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
             return value_type, (os.fspath(value),)
         if value_type is BuiltinFunctionType and isinstance(value.__self__, ModuleType):
             self._classifier.record_definition(value.__self__.__name__)
-        elif value_type in (_CACHED_FUNCTION_TYPE, type(np.mean)):
+        elif value_type in (CACHED_FUNCTION_TYPE, type(np.mean)):
             self._classifier.record_definition(value.__module__, value.__qualname__)
         elif issubclass(value_type, GENERATOR_TYPES):
             self._classifier.record_generator(value)

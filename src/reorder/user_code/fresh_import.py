@@ -16,22 +16,15 @@ from contextlib import suppress
 from importlib import import_module
 from typing import Any, NamedTuple
 
-from reorder.user_code.object_graph import (
-    Members,
-    identify_keys,
-    identify_value,
-    is_buffer,
-    is_generator,
-    read_members,
-    read_module_members,
-)
+from reorder.user_code.object_graph import Members, is_buffer, is_generator, read_members, read_module_members
 from reorder.user_code.package_scope import (
     find_dependencies,
+    get_module_spec,
     is_inspected_module,
     list_imported_modules,
-    read_namespace,
 )
 from reorder.user_code.user_modules import get_package_name
+from reorder.user_code.value_identity import identify_keys, identify_value
 
 MAX_KEPT_STATES = 8
 IMPORT_TIMEOUT_SECONDS = 600
@@ -72,24 +65,20 @@ class _KeptState(NamedTuple):
 _kept_states = deque[_KeptState](maxlen=MAX_KEPT_STATES)
 
 
-def _get_spec(module_name: str) -> object:
-    return read_namespace(sys.modules[module_name]).get("__spec__")
-
-
 def find_fresh_state(first_names: list[str], module_names: Collection[str]) -> FreshState:
     """Return a state that covers module_names. Each executor imports at least first_names."""
     for kept in _kept_states:
         if (
             kept.first_names == first_names
             and kept.variables == kept.state.read_variables()
-            and all(name in kept.specs and kept.specs[name] is _get_spec(name) for name in module_names)
+            and all(name in kept.specs and kept.specs[name] is get_module_spec(name) for name in module_names)
         ):
             return kept.state
     packages = set(filter(is_inspected_module, map(get_package_name, module_names)))
     imported_names = [name for name in list(sys.modules) if name in module_names]
     other_names = list_imported_modules(filter(is_inspected_module, find_dependencies(packages, False)))
     state = _import_in_new_process(first_names, imported_names, other_names)
-    specs = {name: _get_spec(name) for name in [*imported_names, *state.modules]}
+    specs = {name: get_module_spec(name) for name in [*imported_names, *state.modules]}
     _kept_states.appendleft(_KeptState(state, first_names, specs, state.read_variables()))
     return state
 

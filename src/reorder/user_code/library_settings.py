@@ -119,7 +119,7 @@ def read_library_options() -> dict[str, Options]:
     }
 
 
-def capture_settings() -> tuple[object, ...]:
+def copy_process_settings() -> tuple[object, ...]:
     """Return a copy of the settings of this process that last until a task ends, for is_equal."""
     error_state = np.geterr(), np.geterrcall(), list(warnings.filters)
     # Iterating over os.environ would decode each variable.

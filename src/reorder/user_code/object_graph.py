@@ -1,22 +1,16 @@
-"""Reads, identifies, watches and writes the objects that the globals of an installed module can reach.
+"""Reads and writes the objects that the globals of an installed module can reach.
 
-No function here calls a method that such an object defines, except to pickle it.
+No function here calls a method that such an object defines.
 """
 
 import gc
-import io
-import pickle
 import sys
-from collections import Counter, OrderedDict, defaultdict, deque
+from collections import OrderedDict, defaultdict, deque
 from collections.abc import Callable, Iterator
 from contextlib import suppress
-from contextvars import ContextVar
 from enum import Enum
 from functools import lru_cache, partial
-from itertools import chain, islice
-from operator import is_
 from types import (
-    BuiltinFunctionType,
     CellType,
     FunctionType,
     MappingProxyType,
@@ -28,7 +22,6 @@ from types import (
 from typing import Any, NamedTuple
 
 import numpy as np
-from xxhash import xxh3_128
 
 from reorder.user_code.package_scope import is_inspected_module, read_namespace
 from reorder.user_code.random_streams import GENERATOR_TYPES, is_global_generator
@@ -43,8 +36,6 @@ SEQUENCE_TYPES = (list, set, deque)
 """Their contents are written as a whole."""
 CACHED_FUNCTION_TYPE = type(lru_cache(print))
 MAX_SEARCHED_OBJECTS = 100_000
-_MIN_ADDRESS = 1 << 40
-_WATCH_GROUP_SIZE = 128
 _WRAPPED_ATTRIBUTES: dict[type, tuple[str, ...]] = {
     CellType: ("cell_contents",),
     MethodType: ("__func__", "__self__"),
@@ -56,7 +47,7 @@ _WRAPPED_ATTRIBUTES: dict[type, tuple[str, ...]] = {
 }
 IMMUTABLE_TYPES = (tuple, frozenset, MappingProxyType, *_WRAPPED_ATTRIBUTES.keys() - {CellType})
 _STANDARD_RECORD_MODULES = frozenset(["_thread", "argparse", "collections", "configparser", "types"])
-_HANDLE_MODULES = (
+HANDLE_MODULES = (
     "_weakrefset:",
     "weakref:",
     "dask.",
@@ -80,14 +71,8 @@ class Marker(Enum):
     ABSENT = 0
 
 
-STANDARD_STREAM_TEXT = "<standard stream>"
 CACHED_RESULT_KEY = "<result>"
 """The member of a cached function without parameters."""
-
-
-def is_process_number(value: object) -> bool:
-    """Return whether value is large enough to be an address or a hash, which differ between processes."""
-    return type(value) is int and abs(value) >= _MIN_ADDRESS
 
 
 def is_generator(value: object) -> bool:
@@ -110,12 +95,12 @@ def has_generator(value: object) -> bool:
             return True
         if type(item) is FunctionType:
             pending += item.__closure__ or ()
-        elif not (is_code(item) or is_global_generator(item) or _is_interpreter_container(item)):
+        elif not (is_code(item) or is_global_generator(item) or is_interpreter_container(item)):
             pending += gc.get_referents(item)
     return False
 
 
-def _is_interpreter_container(value: object) -> bool:
+def is_interpreter_container(value: object) -> bool:
     if type(value) is dict:
         return value is sys.modules or ("__spec__" in value and "__name__" in value)
     return value is sys.path or value is sys.argv or value is sys.meta_path
@@ -139,7 +124,7 @@ def _list_slots(value_type: Any) -> tuple[Any, ...] | None:
     return slots if slots or has_attributes else None
 
 
-_get_slots: Callable[[type], tuple[Any, ...] | None] = lru_cache(maxsize=16384)(_list_slots)
+get_slots: Callable[[type], tuple[Any, ...] | None] = lru_cache(maxsize=16384)(_list_slots)
 
 
 def get_attribute_dictionary(value: Any) -> Any:
@@ -179,10 +164,10 @@ def read_members(value: Any) -> Members | None:
     if issubclass(value_type, type):
         is_inspected = is_inspected_module(value.__module__) and not issubclass(value, Enum)
         return _read_attributes(value) if is_inspected else None
-    if _is_interpreter_container(value):
+    if is_interpreter_container(value):
         return None
     members = _read_items(value)
-    if (slots := _get_slots(value_type)) is not None:
+    if (slots := get_slots(value_type)) is not None:
         members = (members or {}) | _read_attributes(value)
         for slot in slots:
             with suppress(AttributeError):
@@ -236,7 +221,7 @@ def write_member(owner: Any, key: Key, value: Any) -> None:
     elif type(owner) is FunctionType:
         setattr(owner, key, value if value is not Marker.ABSENT else {} if key == "__dict__" else None)
     elif type(owner) in (CellType, defaultdict) or any(
-        slot.__name__ == key for slot in _get_slots(type(owner)) or ()
+        slot.__name__ == key for slot in get_slots(type(owner)) or ()
     ):
         object.__delattr__(owner, key) if value is Marker.ABSENT else object.__setattr__(owner, key, value)
     elif value is Marker.ABSENT:
@@ -262,152 +247,14 @@ def write_contents(owner: Any, contents: list[Any]) -> None:
     (base.update if base is set else base.extend)(owner, contents)
 
 
-class _DigestPickler(pickle.Pickler):
-    def persistent_id(self, value: Any) -> str | None:
-        if is_global_generator(value):
-            return "generator"
-        if type(value) in (set, frozenset):
-            return _identify_key(frozenset(value))
-        return identify_value(value) if is_code(value) else None
-
-
-def _compute_digest(value: object) -> str:
-    """Return an empty string for a value that cannot be pickled."""
-    hasher = xxh3_128()
-    if type(value) is np.ndarray and not value.dtype.hasobject:
-        hasher.update(f"{value.dtype.str}{value.dtype.names}{value.shape}".encode())
-        hasher.update(np.ascontiguousarray(value).reshape(-1).view(np.uint8).data if value.nbytes else b"")
-        return hasher.hexdigest()
-    try:
-        item = value.get(None) if type(value) is ContextVar else value
-        _DigestPickler(buffer := io.BytesIO(), protocol=5).dump(item)
-    except Exception:
-        return ""
-    hasher.update(buffer.getbuffer())
-    return hasher.hexdigest()
-
-
-def identify_value(value: Any, has_members: bool = False) -> str:
-    """Return a text that is equal for equal values in different processes, apart from their members."""
-    value_type = type(value)
-    if value_type in SCALAR_TYPES:
-        return hex(value) if value_type is int else repr(value)
-    if value_type is FunctionType:
-        code = value.__code__
-        is_lambda = code.co_name == "<lambda>"
-        constants = [item for item in code.co_consts if type(item) in SCALAR_TYPES] if is_lambda else ()
-        body = (
-            xxh3_128(ascii((code.co_code, code.co_names, constants)).encode()).hexdigest()
-            if is_lambda
-            else ""
-        )
-        return f"{value.__module__}:{value.__qualname__}:{code.co_qualname}{body}"
-    if issubclass(value_type, type):
-        return f"{value.__module__}:{value.__qualname__}"
-    if issubclass(value_type, ModuleType):
-        return f"{read_namespace(value).get('__name__')}:"
-    if value is sys.__stdout__ or value is sys.__stderr__:
-        return STANDARD_STREAM_TEXT
-    type_name = identify_value(value_type)
-    if has_members or _is_interpreter_container(value) or is_generator(value):
-        return type_name
-    if value_type is BuiltinFunctionType or type_name.startswith(_HANDLE_MODULES):
-        return f"{type_name}({getattr(value, '__name__', '')})"
-    return f"{type_name}({_compute_digest(value)})"
-
-
-def identify_keys(members: Members) -> Iterator[Any]:
-    """Yield an identifier for each key. Addresses, and objects with equal texts, are numbered."""
-    counts = Counter[str]()
-    for key in members:
-        if type(key) is str:
-            yield key
-        else:
-            counts[text := _identify_key(key[0])] += 1
-            yield text, counts[text]
-
-
-def _identify_key(key: Any) -> str:
-    if is_process_number(key):
-        return "address"
-    if type(key) in (tuple, frozenset):
-        return repr((sorted if type(key) is frozenset else list)(map(_identify_key, key)))
-    return identify_value(key, has_members=not is_code(key) and read_members(key) is not None)
-
-
 def is_buffer(value: object) -> bool:
     """Return whether value is data without members that can change in place, such as an array."""
     value_type = type(value)
     is_data = get_package_name(str(value_type.__module__)) in _DATA_PACKAGES and not callable(value)
     is_constant = issubclass(value_type, (np.generic, np.dtype, np.random.Generator, *GENERATOR_TYPES))
     is_file = issubclass(value_type, np.memmap)
-    is_constant |= str(value_type.__module__).startswith(_HANDLE_MODULES)
+    is_constant |= str(value_type.__module__).startswith(HANDLE_MODULES)
     return (is_data or issubclass(value_type, bytearray | np.ndarray)) and not (is_constant or is_file)
-
-
-class _Group(NamedTuple):
-    entries: list[tuple[Any, list[Any], list[Any], list[Any]]]
-    """Each has a label, the arguments of _list_references, and its result."""
-    holders: list[Any]
-    dictionaries: list[Any]
-    references: list[Any]
-
-
-def _list_references(holders: list[Any], dictionaries: list[Any]) -> list[Any]:
-    """The garbage collector leaves out the keys of a dictionary if they are strings."""
-    references = gc.get_referents(*holders)
-    references += chain.from_iterable(map(dict.keys, dictionaries))
-    return references
-
-
-def _is_identical(first: list[Any], second: list[Any]) -> bool:
-    return len(first) == len(second) and all(map(is_, first, second))
-
-
-class ChangeDetector:
-    """Finds the objects whose members were added, removed or replaced, without a Python call for each."""
-
-    def __init__(self) -> None:
-        self._groups: list[_Group] = []
-        self._pending: list[tuple[Any, list[Any], list[Any], list[Any]]] = []
-        self._digests: list[list[Any]] = []
-
-    def watch_object(self, owner: object, has_members: bool, label: object) -> None:
-        if not has_members:
-            self._digests.append([label, owner, _compute_digest(owner)])
-            return
-        if issubclass(owner_type := type(owner), ModuleType | type):
-            holders = [get_attribute_dictionary(owner)]
-        elif _get_slots(owner_type) is not None and owner_type is not FunctionType:
-            holders = [owner, get_attribute_dictionary(owner)]
-        elif issubclass(owner_type, IMMUTABLE_TYPES):
-            return
-        else:
-            holders = [owner]
-        dictionaries = [owner] if issubclass(owner_type, dict) else []
-        self._pending.append((label, holders, dictionaries, _list_references(holders, dictionaries)))
-
-    def take_changes(self) -> list[Any]:
-        """Return the labels of the objects that have changed since the last call."""
-        if self._pending:
-            entries, self._pending = iter(self._pending), []
-            while batch := list(islice(entries, _WATCH_GROUP_SIZE)):
-                holders, dictionaries = ([item for entry in batch for item in entry[i]] for i in (1, 2))
-                self._groups.append(_Group(batch, holders, dictionaries, [Marker.ABSENT]))
-        labels = []
-        for group in self._groups:
-            references = _list_references(group.holders, group.dictionaries)
-            if not _is_identical(references, group.references):
-                group.references[:] = references
-                for label, holders, dictionaries, old in group.entries:
-                    if not _is_identical(new := _list_references(holders, dictionaries), old):
-                        old[:] = new
-                        labels.append(label)
-        for entry in self._digests:
-            if (digest := _compute_digest(entry[1])) != entry[2]:
-                entry[2] = digest
-                labels.append(entry[0])
-        return labels
 
 
 class Site(NamedTuple):

@@ -10,13 +10,10 @@ from reorder.user_code.object_graph import (
     IMMUTABLE_TYPES,
     SCALAR_TYPES,
     SEQUENCE_TYPES,
-    STANDARD_STREAM_TEXT,
     Key,
     Marker,
     Members,
     Site,
-    identify_keys,
-    identify_value,
     is_generator,
     list_contents,
     make_module_site,
@@ -24,6 +21,7 @@ from reorder.user_code.object_graph import (
     read_module_members,
 )
 from reorder.user_code.reachability import ReachableState
+from reorder.user_code.value_identity import STANDARD_STREAM_TEXT, identify_keys, identify_value
 
 MAX_DEPTH = 100
 """A deeper object is sent as a whole."""

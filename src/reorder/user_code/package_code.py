@@ -10,7 +10,7 @@ from itertools import pairwise
 from types import CodeType
 from typing import Any, NamedTuple
 
-from reorder.user_code.package_scope import list_imported_modules, read_namespace
+from reorder.user_code.package_scope import get_module_spec, list_imported_modules
 from reorder.user_code.user_modules import iterate_code
 
 _MUTATING_METHODS = frozenset(["__setitem__", "add", "append", "extend", "insert", "setdefault", "update"])
@@ -39,7 +39,7 @@ class _FunctionFacts(NamedTuple):
 
 def load_module_code(module_name: str) -> CodeType | None:
     """Return None for a module without Python code."""
-    spec: Any = read_namespace(sys.modules[module_name]).get("__spec__")
+    spec: Any = get_module_spec(module_name)
     try:
         code: CodeType | None = spec.loader.get_code(module_name)
     except (AttributeError, ImportError, OSError, SyntaxError):
@@ -124,9 +124,7 @@ def _list_users(packages: frozenset[str], name: str, _module_count: int) -> list
     return [
         _analyze_function(code)
         for module_name in _list_modules(packages, _module_count)
-        for code in _index_functions(
-            module_name, id(read_namespace(sys.modules[module_name]).get("__spec__"))
-        ).get(name, ())
+        for code in _index_functions(module_name, id(get_module_spec(module_name))).get(name, ())
     ]
 
 

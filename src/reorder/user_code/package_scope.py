@@ -62,6 +62,11 @@ def read_namespace(module: ModuleType) -> dict[str, object]:
     return namespace
 
 
+def get_module_spec(module_name: str) -> object:
+    """A reload replaces the result."""
+    return read_namespace(sys.modules[module_name]).get("__spec__")
+
+
 def find_dependencies(package_names: Iterable[str], follows_platform: bool) -> set[str]:
     """Return package_names, and the installed packages that their imported modules import or may import."""
     pending, found = set(package_names) - STATELESS_PACKAGES, set[str]()
@@ -77,7 +82,7 @@ def find_dependencies(package_names: Iterable[str], follows_platform: bool) -> s
 def _find_imported_packages(package_name: str, _spec_id: int, _module_count: int) -> frozenset[str]:
     names = set[str]()
     for name in list_imported_modules([package_name]):
-        names |= _find_module_imports(name, id(read_namespace(sys.modules[name]).get("__spec__")))
+        names |= _find_module_imports(name, id(get_module_spec(name)))
     return frozenset(names) - STATELESS_PACKAGES - sys.stdlib_module_names
 
 

@@ -33,7 +33,6 @@ from reorder.user_code.object_graph import (
     Marker,
     Site,
     has_generator,
-    identify_keys,
     is_code,
     list_contents,
     read_any_members,
@@ -52,6 +51,7 @@ from reorder.user_code.package_scope import (
 )
 from reorder.user_code.scope_watch import ScopeWatch, WatchedObject, list_changed_keys
 from reorder.user_code.user_modules import INSTALLED_ATTRIBUTE, get_filename, get_package_name
+from reorder.user_code.value_identity import identify_keys
 
 MAX_WATCHES = 32
 _UNWATCHED_PACKAGES = STATELESS_PACKAGES | {

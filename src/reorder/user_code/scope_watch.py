@@ -9,15 +9,8 @@ from typing import Any
 
 import numpy as np
 
-from reorder.user_code.object_graph import (
-    CACHED_FUNCTION_TYPE,
-    ChangeDetector,
-    Key,
-    Marker,
-    Members,
-    Site,
-    read_any_members,
-)
+from reorder.user_code.change_detection import ChangeDetector
+from reorder.user_code.object_graph import CACHED_FUNCTION_TYPE, Key, Marker, Members, Site, read_any_members
 from reorder.user_code.package_scope import is_inspected_module
 from reorder.user_code.reachability import ReachableState
 
