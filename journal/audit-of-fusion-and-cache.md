@@ -67,8 +67,11 @@ No defect, by reading and the unit tests. Power loss was not injected.
 | `short_loops_stop_being_predicted`, the executor probe, the summary comparison, the inherited variable | As strict. They follow intended changes |
 | Tests of `send_bulk` | They went with that method |
 | The simulator's `check_input` and bulk reads | Stricter. Reads now finish in parts, so each seed is another run than before |
+| The simulator's wait for a repair, and its killed executors | As strict, since the wait only gets longer; stricter |
+| `drain_hands_over_the_blocks_that_exist` kills both holders at once | A change of timing, which establishes the loss that the test is about. Its assertions are unchanged |
+| Many cases are now marked `long` | Their bodies are unchanged, but the evidence for P9 and P10 is now mostly in `make test-all` |
 
-No fault test's limit, timing or seed was relaxed.
+No fault test's limit or seed was relaxed.
 
 ## Histories
 
@@ -82,3 +85,6 @@ sync rightly raised that error. The checker now accepts that error, and no other
 Commit 3315ea4, with only A1 fixed, all 62 schedules in both modes, with and without host labels, 4 s, seed 11: 248 histories, 42,271 statements,
 8,689 verified reads, 756 recoveries, 1,967 fused launches, 170 evictions, and no violation. So the histories found none of the six defects:
 their fused function is pure.
+
+Commit fcecaca, with all six fixed, the five new schedules, `predictions`, `changed_dependencies` and `transfer_processes`, 8 s, seed 12:
+32 histories, 13,889 statements, 3,288 fused launches, 81 recoveries, and no violation.
