@@ -21,7 +21,7 @@ class ScriptedClient:
         endpoint = Mock(**{"router.open_route": open_route})
         self.client = BulkClient(endpoint, self.workers, 1, Mock(), Mock())
 
-    async def start_read(self, name, chunk_count, priority, finished_offsets=()):
+    async def start_read(self, name, chunk_count, priority, finished_offsets=(), is_commit_copy=False):
         nbytes = chunk_count * CHUNK_BYTES
         location = Location(name, 0, nbytes, 0)
         source = LeasedRegion(1, location, (nbytes,), 1, ((0, nbytes),))
@@ -29,6 +29,7 @@ class ScriptedClient:
             "a:1", b"key", source, location, lambda error: self.results.update({name: error}), priority
         )
         read.finished_offsets.update(finished_offsets)
+        read.is_commit_copy = is_commit_copy
         self.client.start_read(read)
         await self.run_callbacks()
         return read
@@ -94,5 +95,17 @@ def test_cancelled_read_ends_only_when_its_chunks_can_no_longer_be_written():
         await script.deliver_event(ConnectionEnded(0, "closed"))
         assert isinstance(script.results["copy"], ConnectionAbortedError)
         assert script.get_requested_names() == ["copy"] * CREDIT_CHUNKS
+
+    asyncio.run(run_script())
+
+
+def test_input_does_not_wait_for_the_credit_of_a_commit():
+    async def run_script():
+        script = ScriptedClient()
+        await script.start_read("copy", CREDIT_CHUNKS + 1, (False, 1), is_commit_copy=True)
+        await script.start_read("input", 1, (False, 2))
+        assert script.get_requested_names() == ["copy"] * CREDIT_CHUNKS + ["input"]
+        await script.deliver_event(ChunkEnded(1, True, 0))
+        assert script.results == {"input": None}
 
     asyncio.run(run_script())

@@ -81,12 +81,17 @@ class _OpenRead:
         self.error: OSError | None = None
 
 
-class _Peer:
-    """One run of a node."""
+def _get_peer_key(read: BulkRead) -> tuple[bytes, bool]:
+    return read.access_key, read.is_commit_copy
 
-    def __init__(self, address: str, access_key: bytes) -> None:
-        self.address = address
-        self.access_key = access_key
+
+class _Peer:
+    """One run of a node, as the source of either the copies of commits or all other reads."""
+
+    def __init__(self, read: BulkRead) -> None:
+        self.key = _get_peer_key(read)
+        self.address = read.peer
+        self.access_key = read.access_key
         self.queue: list[tuple[tuple[int, ...], int, _OpenRead]] = []
         """A heap by (priority, arrival). A read that has no waiting bytes any more is skipped."""
         self.waiting_bytes = 0
@@ -129,8 +134,7 @@ class BulkClient:
         self._on_bytes_received = on_bytes_received
         self._on_activity = on_activity
         self._connection_ids, self._read_numbers = count(), count()
-        self._peers: dict[bytes, _Peer] = {}
-        """By access key."""
+        self._peers: dict[tuple[bytes, bool], _Peer] = {}
         self._connections: dict[int, _Connection] = {}
         self._reads: dict[BulkRead, _OpenRead] = {}
         self._ended_reads: list[_OpenRead] = []
@@ -140,8 +144,8 @@ class BulkClient:
         self._changed_peers: dict[_Peer, None] = {}
 
     def start_read(self, read: BulkRead) -> None:
-        if (peer := self._peers.get(read.access_key)) is None:
-            peer = self._peers[read.access_key] = _Peer(read.peer, read.access_key)
+        if (peer := self._peers.get(_get_peer_key(read))) is None:
+            peer = self._peers[_get_peer_key(read)] = _Peer(read)
         state = self._reads[read] = _OpenRead(read)
         heapq.heappush(peer.queue, (read.priority, next(self._read_numbers), state))
         peer.waiting_bytes += state.waiting_bytes
@@ -215,13 +219,13 @@ class BulkClient:
                 for state, _ in parts:
                     self._fail_read(state, error)
             self._workers.close_connection(connection.id)
-        del self._peers[peer.access_key]
+        del self._peers[peer.key]
         self._failed_addresses.add(peer.address)
 
     def _fail_read(self, state: _OpenRead, error: OSError) -> None:
         state.error = state.error or error
         if state.waiting_bytes:
-            self._remove_waiting_bytes(self._peers[state.read.access_key], state, state.waiting_bytes)
+            self._remove_waiting_bytes(self._peers[_get_peer_key(state.read)], state, state.waiting_bytes)
             self._finish_if_done(state)
 
     def _remove_waiting_bytes(self, peer: _Peer, state: _OpenRead, byte_count: int) -> None:

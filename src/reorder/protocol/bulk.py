@@ -103,6 +103,8 @@ class BulkRead:
     """
     target_offset: int = 0
     """Where source begins in target. finished_offsets are relative to it."""
+    is_commit_copy: bool = False
+    """These have connections of their own, so that no input of a task queues behind their credit."""
 
 
 class BulkNetwork(Protocol):

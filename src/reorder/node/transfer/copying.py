@@ -51,8 +51,9 @@ class BlockCopier:
             self._waiters.wait_for_block(copy, copy.key)
         else:
             region = version.get_block_region(block)
+            is_commit_copy = not (copy.is_repair or is_background)
             copy.transfer = self._fetcher.fetch_part(
-                copy, version, block, region, repair_source, is_background
+                copy, version, block, region, repair_source, is_background, is_commit_copy=is_commit_copy
             )
         return copy
 

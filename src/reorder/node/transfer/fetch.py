@@ -50,6 +50,7 @@ class Transfer:
         "consumers",
         "failure",
         "first_owner",
+        "is_commit_copy",
         "is_repair",
         "is_resumable",
         "key",
@@ -80,6 +81,7 @@ class Transfer:
         self.key = (version.id, block)
         self.region = region
         self.is_repair = is_repair
+        self.is_commit_copy = False
         self.is_resumable = False
         """When its read ends, the buffer becomes a PartialCopy."""
         self.priority = priority
@@ -137,6 +139,7 @@ class BlockFetcher:
         repair_source: int | None = None,
         is_background: bool = False,
         target: PartTarget | None = None,
+        is_commit_copy: bool = False,
     ) -> Transfer:
         """Return a transfer from the block's primary, or from the member with the index repair_source.
 
@@ -154,7 +157,7 @@ class BlockFetcher:
             self._transfer_count += 1
             priority = (is_background, self._transfer_count)
             transfer = Transfer(owner, version, block, region, repair_source is not None, priority)
-            transfer.target = target
+            transfer.target, transfer.is_commit_copy = target, is_commit_copy
             if repair_source is None and not is_background and target is None:
                 self._shared[transfer.key, region] = transfer
             self.reserved_bytes += transfer.reserved_bytes
@@ -282,6 +285,7 @@ class BlockFetcher:
             transfer.priority,
             copy.finished_offsets if copy else set(),
             offset,
+            transfer.is_commit_copy,
         )
         self._context.bulk.start_read(transfer.read)
 
