@@ -72,7 +72,7 @@ CHANGES = {
 
 @pytest.mark.parametrize("name", CHANGES)
 def test_a_change_of_the_client_applies_while_it_lasts(install_module, name):
-    module = sys.modules.get("indirect") or install_module("indirect", SOURCE + "    LENGTH = 1 << 18")
+    module = sys.modules.get("changed") or install_module("changed", SOURCE + "    LENGTH = 1 << 18")
     for value in (3, 0):
         CHANGES[name](module, value)
         assert get_values(module.add) == {module.add(0)} == {value}
