@@ -1,8 +1,11 @@
 """Gives a client less capacity than its cluster has, so that small arrays do not fit."""
 
+import time
 from contextlib import contextmanager
 from unittest.mock import patch
 
+import numpy as np
+import pytest
 import zarr
 
 import reorder as ro
@@ -40,3 +43,21 @@ def open_archive(directory, chunks=(2, 20, 24)):
 def count_recomputed_tiles(client):
     client.sync()
     return sum(client.get_stats()["tiles_recomputed"].values())
+
+
+def retry_slow_increment(client, series):
+    """Return series + 1, from the retry of a launch whose last tile has failed."""
+
+    def check_slowly(tile):
+        time.sleep(0.15)
+        if np.isnan(tile).any():
+            raise KeyError("missing value")
+        return tile + 1
+
+    series[0, -1, -1] = np.nan
+    with pytest.raises(KeyError):
+        series.map_blocks(check_slowly, dtype=float)
+    series[0, -1, -1] = VALUES[0, -1, -1]
+    result = series.map_blocks(check_slowly, dtype=float)
+    client.sync()
+    return result

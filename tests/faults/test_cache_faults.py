@@ -19,6 +19,7 @@ from tests.capacity_support import (
     connect_with_capacity,
     count_recomputed_tiles,
     open_archive,
+    retry_slow_increment,
 )
 from tests.support import wait_until
 
@@ -164,18 +165,7 @@ def test_wrong_prediction_of_a_forwarded_function_does_not_enter_the_cache(clien
 
 @pytest.mark.long
 def test_retry_fills_the_cache_with_the_tiles_that_it_adopts(client, series):
-    def check_slowly(tile):
-        time.sleep(0.15)
-        if np.isnan(tile).any():
-            raise KeyError("missing value")
-        return tile + 1
-
-    series[0, -1, -1] = np.nan
-    with pytest.raises(KeyError):
-        series.map_blocks(check_slowly, dtype=float)
-    series[0, -1, -1] = VALUES[0, -1, -1]
-    result = series.map_blocks(check_slowly, dtype=float)
-    client.sync()
+    result = retry_slow_increment(client, series)
     assert client.get_stats()["tasks_reused"] >= 15
     assert_same(result, VALUES + 1)
     assert count_recomputed_tiles(client) == 0

@@ -17,6 +17,7 @@ from tests.capacity_support import (
     connect_with_capacity,
     count_recomputed_tiles,
     open_archive,
+    retry_slow_increment,
 )
 from tests.support import get_next_lineno, wait_until
 
@@ -163,18 +164,7 @@ def test_loss_of_a_node_during_a_forwarded_pass(cluster, client, series, capsys)
 
 @pytest.mark.long
 def test_retry_adopts_the_finished_tiles_of_every_pass(client, series):
-    def check_slowly(tile):
-        time.sleep(0.15)
-        if np.isnan(tile).any():
-            raise KeyError("missing value")
-        return tile + 1
-
-    series[0, -1, -1] = np.nan
-    with pytest.raises(KeyError):
-        series.map_blocks(check_slowly, dtype=float)
-    series[0, -1, -1] = VALUES[0, -1, -1]
-    result = series.map_blocks(check_slowly, dtype=float)
-    client.sync()
+    result = retry_slow_increment(client, series)
     assert client.get_stats()["tasks_reused"] >= 15
     assert_same(result[:, ::10, 0], VALUES[:, ::10, 0] + 1)
 
