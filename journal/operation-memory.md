@@ -48,7 +48,8 @@ cast mask and the result of `where` in the cache. CPU-seconds for the 1 GB array
 | Moments, with `where` | 0.68 | 0.97, 0.92 | 0.62 |
 
 The best case saves 0.2 of the job's 17 CPU-s, and was not built. Replacing `np.where` by arithmetic on the bit patterns
-takes 0.40 CPU-s against 0.37 for a land mask. It wins only for a random mask, with 0.49 against 1.47.
+takes 0.40 CPU-s against 0.37 for a land mask. It wins only for a random mask, with 0.49 against 1.47. Formulas have since adopted it
+([lazy-results.md](lazy-results.md)).
 
 Before the digest was computed during the copy, the job took 1.51 s on 16 quiet cores (1.43 to 1.72 in six runs), against 2.64 s for precise and 2.03 s for pipelined
 Dask, and 0.44 s for its roofline. The executors' CPU time, with a commit after each step:
