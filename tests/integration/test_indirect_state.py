@@ -205,7 +205,8 @@ def test_a_package_finds_the_programs_subclasses(install_module):
     class Plugin(module.Base):
         level = 3
 
-    assert get_values(module.add) == get_values(module.add) == {Plugin.level}
+    # Repeated, because each task loads the class again.
+    assert [get_values(module.add) for _ in range(25)] == [{Plugin.level}] * 25
 
 
 @pytest.mark.long

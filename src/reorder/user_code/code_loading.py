@@ -18,7 +18,7 @@ from types import CellType, FunctionType, ModuleType
 from typing import Any
 from weakref import WeakKeyDictionary, WeakSet
 
-from cloudpickle.cloudpickle import _class_setstate
+from cloudpickle.cloudpickle import _DYNAMIC_CLASS_TRACKER_BY_ID, _class_setstate, _make_skeleton_class
 
 from reorder.user_code.import_seeds import preserve_global_generators
 from reorder.user_code.user_modules import (
@@ -166,6 +166,17 @@ def load_compiled_function(data: bytes) -> Any:
 
 def create_cached_function(function: Callable[..., Any], parameters: dict[str, Any]) -> Any:
     return lru_cache(**parameters)(function)
+
+
+def create_class(*arguments: Any) -> Any:
+    """Return the class with the same tracking id if it is alive, and otherwise a class without attributes.
+
+    cloudpickle would create a new class in both cases. The unused one would stay in the __subclasses__ of its
+    bases until the next garbage collection.
+    """
+    _, _, _, _, tracking_id, _ = arguments
+    class_object = _DYNAMIC_CLASS_TRACKER_BY_ID.get(tracking_id)
+    return _make_skeleton_class(*arguments) if class_object is None else class_object
 
 
 def protect_class(class_object: type) -> None:

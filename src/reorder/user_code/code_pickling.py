@@ -26,6 +26,7 @@ from cloudpickle.cloudpickle import (
     _class_setstate,
     _decompose_typevar,
     _dynamic_class_reduce,
+    _make_skeleton_class,
     _make_typevar,
     _should_pickle_by_reference,
 )
@@ -293,7 +294,8 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
             return reduction
         code_loading.protect_class(class_object)
         self._classifier.has_copied_class = True
-        return *reduction[:-1], code_loading.set_class_state
+        constructor = code_loading.create_class if reduction[0] is _make_skeleton_class else reduction[0]
+        return constructor, *reduction[1:-1], code_loading.set_class_state
 
     def _reduce_module(self, module: ModuleType) -> Any:
         if sys.modules.get(module.__name__) is not module or not is_user_module(module.__name__):
