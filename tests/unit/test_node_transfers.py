@@ -3,7 +3,7 @@
 import pytest
 
 from reorder.node.transfer import replication
-from reorder.node.transfer.fetch import TRANSFER_OBJECT_BYTES
+from reorder.node.transfer.fetch import HEAP_BYTE_WEIGHT, TRANSFER_OBJECT_BYTES
 from reorder.node.transfer.resolver import InputSet
 from reorder.protocol.messages import (
     CancelReplication,
@@ -142,3 +142,10 @@ def test_tiny_parts_count_with_their_objects_until_they_are_released(backup):
     assert resolver.fetched_bytes > 3 * TRANSFER_OBJECT_BYTES
     resolver.release_inputs(inputs)
     assert resolver.fetched_bytes == 0
+
+
+@pytest.mark.parametrize(("nbytes", "weight"), [(1 << 16, HEAP_BYTE_WEIGHT), (1 << 17, 1)])
+def test_part_that_travels_in_a_message_counts_as_heap_memory(backup, nbytes, weight):
+    resolver = backup.transfers.resolver
+    resolver.request_part(InputSet(), LARGE_VERSION, 0, ((0, nbytes // 8),))
+    assert resolver.fetched_bytes // nbytes == weight

@@ -105,8 +105,8 @@ class Transfer:
 
     @property
     def reserved_bytes(self) -> int:
-        """What the part counts for in the budget. A small one is kept on the heap."""
-        if self.nbytes <= MAX_INLINE_BYTES:
+        """What the part counts for in the budget. One that may travel in a message takes heap memory."""
+        if not needs_lease(self.nbytes, shares_memory=False):
             return HEAP_BYTE_WEIGHT * (self.nbytes + TRANSFER_OBJECT_BYTES)
         return self.nbytes
 
