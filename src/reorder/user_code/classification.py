@@ -7,7 +7,7 @@ import os
 import re
 import sys
 from collections.abc import Callable, Iterable
-from functools import cache, lru_cache, wraps
+from functools import cache, wraps
 from importlib import metadata
 from types import CodeType, FunctionType, ModuleType
 from typing import ParamSpec, TypeVar
@@ -115,9 +115,9 @@ def declare_irreproducible(function: Callable[_Parameters, _Result]) -> Callable
     return call_function
 
 
-@lru_cache(maxsize=16)
-def _list_attributes(class_object: type, _attribute_count: int) -> frozenset[str]:
-    return frozenset(name for name in dir(class_object) if not name.startswith("__"))
+def _find_attributes(class_object: type, names: set[str]) -> set[str]:
+    found = (name for base in class_object.__mro__ for name in vars(base).keys() & names)
+    return {name for name in found if not name.startswith("__")}
 
 
 @cache
@@ -246,7 +246,7 @@ class Classifier:
         for package_name, class_names in _EXTENSIBLE_CLASSES.items():
             namespace = getattr(sys.modules.get(package_name), "__dict__", {})
             for class_object in filter(None, map(namespace.get, class_names)):
-                for name in self.names & _list_attributes(class_object, len(vars(class_object))):
+                for name in _find_attributes(class_object, self.names):
                     attributes.append((package_name, f"{class_object.__name__}.{name}"))
                     accessor = getattr(vars(class_object).get(name), "_accessor", None)
                     if isinstance(accessor, type) and is_inspected_module(accessor.__module__):
