@@ -13,13 +13,13 @@ CREDIT_CHUNKS = CREDIT_BYTES // CHUNK_BYTES
 
 
 class ScriptedClient:
-    def __init__(self):
+    def __init__(self, stream_count=1):
         async def open_route(peer, service):
             return Mock(socket=Mock(spec=socket.socket))
 
         self.workers, self.results = Mock(), {}
         endpoint = Mock(**{"router.open_route": open_route})
-        self.client = BulkClient(endpoint, self.workers, 1, Mock(), Mock())
+        self.client = BulkClient(endpoint, self.workers, stream_count, Mock(), Mock())
 
     async def start_read(self, name, chunk_count, priority, finished_offsets=(), is_commit_copy=False):
         nbytes = chunk_count * CHUNK_BYTES
@@ -107,5 +107,15 @@ def test_input_does_not_wait_for_the_credit_of_a_commit():
         assert script.get_requested_names() == ["copy"] * CREDIT_CHUNKS + ["input"]
         await script.deliver_event(ChunkEnded(1, True, 0))
         assert script.results == {"input": None}
+
+    asyncio.run(run_script())
+
+
+def test_peer_with_outstanding_chunks_counts_in_the_division_of_the_streams():
+    async def run_script():
+        script = ScriptedClient(stream_count=2)
+        await script.start_read("first", 1, (), is_commit_copy=True)
+        await script.start_read("second", 4 * CREDIT_CHUNKS, ())
+        assert script.get_requested_names() == ["first"] + ["second"] * CREDIT_CHUNKS
 
     asyncio.run(run_script())

@@ -11,7 +11,7 @@ from hypothesis import strategies as st
 from reorder.bulk import compression, requests
 from reorder.bulk.process import ArenaSources
 from reorder.bulk.reading import ChunkReader
-from reorder.bulk.requests import divide_region
+from reorder.bulk.requests import MAX_RECORD_BYTES, divide_region
 from reorder.bulk.serving import ChunkServer
 from reorder.protocol.bulk import LeasedRegion
 from reorder.protocol.grid import select_region
@@ -72,7 +72,9 @@ def test_regions_arrive_and_are_compressed_only_on_a_slow_link(block, monkeypatc
 
 def test_read_is_void_once_the_owner_has_left_the_epoch_of_the_lease(block):
     block.store.set_epoch(2)
-    assert not block.read_regions([WHOLE_REGION])[0].is_complete
+    event = block.read_regions([WHOLE_REGION])[0]
+    assert not event.is_complete
+    assert event.wire_bytes < MAX_RECORD_BYTES + 1000 < VALUES.nbytes
 
 
 def test_silent_owner_is_reported_as_a_stall(block):

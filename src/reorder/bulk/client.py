@@ -112,7 +112,7 @@ class _Connection:
 
 
 class BulkClient:
-    """stream_count is the number of connections that the peers with waiting reads divide among them.
+    """stream_count is the number of connections that the peers with open reads divide among them.
 
     on_bytes_received(peer, byte_count) is told of each chunk, as compressed and encrypted. on_activity runs
     after each batch of on_end callbacks.
@@ -267,13 +267,18 @@ class BulkClient:
 
     def _assign_all_chunks(self) -> None:
         peers, self._changed_peers = self._changed_peers, {}
+        if not self._waiting_peers:
+            return
+        busy_peers = self._waiting_peers.union(
+            [each.peer for each in self._connections.values() if each.chunks]
+        )
+        share = -(-self._stream_count // len(busy_peers))
         for peer in peers:
             if peer.waiting_bytes:
-                self._dial_connections(peer)
-                self._assign_chunks(peer)
+                self._dial_connections(peer, share)
+                self._assign_chunks(peer, peer.connections[:share])
 
-    def _dial_connections(self, peer: _Peer) -> None:
-        share = -(-self._stream_count // len(self._waiting_peers))
+    def _dial_connections(self, peer: _Peer, share: int) -> None:
         load_bytes = peer.waiting_bytes + sum(each.outstanding_bytes for each in peer.connections)
         for _ in range(min(share, 1 + load_bytes // CHUNK_BYTES) - len(peer.connections) - len(peer.dials)):
             has_failed = peer.address in self._failed_addresses
@@ -303,12 +308,12 @@ class BulkClient:
         self._workers.open_connection(connection.id, route.socket, peer.access_key, timeout)
         self._schedule_chunks(peer)
 
-    def _assign_chunks(self, peer: _Peer) -> None:
-        while peer.waiting_bytes and peer.connections:
-            connection = min(peer.connections, key=lambda each: each.outstanding_bytes)
+    def _assign_chunks(self, peer: _Peer, connections: list[_Connection]) -> None:
+        while peer.waiting_bytes and connections:
+            connection = min(connections, key=lambda each: each.outstanding_bytes)
             if connection.outstanding_bytes >= CREDIT_BYTES or len(connection.chunks) >= CREDIT_CHUNK_COUNT:
                 return
-            share_bytes = peer.waiting_bytes // len(peer.connections)
+            share_bytes = peer.waiting_bytes // len(connections)
             self._assign_chunk(connection, max(MIN_CHUNK_BYTES, min(share_bytes, CHUNK_BYTES // 2)))
 
     def _assign_chunk(self, connection: _Connection, min_bytes: int) -> None:

@@ -88,8 +88,9 @@ class ChunkServer:
                 stream.queue_record(
                     RecordKind.COMPRESSED_DATA if compressed else RecordKind.DATA, compressed or data
                 )
-            if not self._mapper.is_source_valid(source):
-                return False
+                # After each record, so that a new epoch does not wait for bytes that it must discard.
+                if not self._mapper.is_source_valid(source):
+                    return False
         return True
 
     def _gather_values(self, values: NDArray[np.void]) -> memoryview:
