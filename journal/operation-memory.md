@@ -103,13 +103,14 @@ At af6188e the highest of 170 runs (both tile sizes stored, on one and two execu
 ## A task that needs memory from a full arena (T9)
 
 `operation_memory --layout large --input cached --operation nanstd` took a node of 512 MiB to 121% of its limit. Sampling each process
-showed three causes, of which only the first had been suspected.
+there, and in runs on two hosts, showed four causes, of which only the first had been suspected.
 
 | Cause | Change | Peak, one run each on a loaded host |
 | --- | --- | --- |
 | The arena held only blocks without segments, so nothing could be evicted. Blocks that arrived during the task could also take back what had been freed | The task waits for their write, and the memory stays reserved until it ends | 121% to 115%. With stored input, `fft` 98% to 94%, `median` 98% to 90% |
 | A task read 6 MB of a recomputed result and was estimated at 36 MB. It computed tiles of 66 MB, and its executor held up to 236 MiB | The estimate is at least five tiles of a recomputed function. With four, `sort-flat` reached 103% | 115% to 91% with four. The operation then took 8 to 10 s instead of 6 s |
 | Between hosts, parts of 16 to 64 KiB travel in messages, and the reader could request a quarter of its arena. The owner's send buffers held up to 91 MiB | Such parts count four times in the reader's budget, like smaller ones | `unique` with `--hosts 2 --executors 2`: 100% to 87%, 90% and 91% |
+| `nonzero(x > 0.9)` of a file was estimated by its mask, a quarter of what it reads, so two tasks ran at once | An operand counts in the widest dtype of its files | With `--input file --hosts 2 --executors 2`: 102% to 70%, 73% and 72% |
 
 Options for the first cause:
 

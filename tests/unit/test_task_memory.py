@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 
 from reorder.node.scheduling import scratch
-from reorder.primitives.expressions import Blockwise, KernelCall, KernelOutput, Stored
+from reorder.primitives.expressions import Blockwise, Elementwise, KernelCall, KernelOutput, Source, Stored
 from reorder.primitives.payload import Payload
 from reorder.primitives.planning import plan_tile_loop
 from reorder.primitives.stage import Operand, Stage, make_identity_axes
@@ -158,3 +158,10 @@ def test_estimate_covers_the_whole_tile_of_a_recomputed_function(is_recomputed, 
     loop = plan_tile_loop((((10, 200),),), 200)
     stage = Stage(loop, (Operand(expression, axes),), (), Payload(b""), lazy_operands=True)
     assert scratch._estimate_scratch_bytes(stage, 0, False) == expected_bytes
+
+
+def test_estimate_covers_a_source_that_is_wider_than_its_expression():
+    mask = Elementwise((2000,), "|b1", (Source((2000,), "<f8", Payload(b"")),), ())
+    loop = plan_tile_loop((((10, 200),),), 200)
+    stage = Stage(loop, (Operand(mask, make_identity_axes(1)),), (), Payload(b""), lazy_operands=True)
+    assert scratch._estimate_scratch_bytes(stage, 0, False) == 3 * 80

@@ -10,7 +10,7 @@ from reorder.node.scheduling.task import (
     Task,
 )
 from reorder.primitives.decoded_cache import get_cache_capacity
-from reorder.primitives.expressions import Expression, Reads, collect_reads, has_source, iterate_nodes
+from reorder.primitives.expressions import Expression, Reads, Source, collect_reads, has_source, iterate_nodes
 from reorder.primitives.recomputation import is_recomputed
 from reorder.primitives.stage import Stage
 from reorder.protocol.grid import get_region_shape
@@ -96,6 +96,9 @@ def _estimate_scratch_bytes(stage: Stage, block: int, side_effects: bool) -> int
         nbytes = prod(get_region_shape(region)) * expression.dtype.itemsize
         if has_source(expression):
             copy_count = FILE_COPIES
+            # A comparison or a cast can be narrower than the values that it reads from a file.
+            sources = [node for node in iterate_nodes(expression) if type(node) is Source]
+            sizes += [prod(get_region_shape(region)) * source.dtype.itemsize for source in sources]
             recomputed_bytes = max(recomputed_bytes, _get_recomputed_tile_bytes(expression))
         else:
             # A broadcast or a sliding window is a view of fewer bytes.
