@@ -4,7 +4,7 @@ import asyncio
 import socket
 from unittest.mock import Mock
 
-from reorder.bulk.client import CHUNK_BYTES, CREDIT_BYTES, BulkClient
+from reorder.bulk.client import CHUNK_BYTES, CREDIT_BYTES, MIN_COMMIT_CONNECTIONS, BulkClient
 from reorder.bulk.reading import ChunkEnded, ConnectionEnded
 from reorder.protocol.bulk import BulkRead, LeasedRegion
 from reorder.protocol.messages import Location
@@ -102,10 +102,11 @@ def test_cancelled_read_ends_only_when_its_chunks_can_no_longer_be_written():
 def test_input_does_not_wait_for_the_credit_of_a_commit():
     async def run_script():
         script = ScriptedClient()
-        await script.start_read("copy", CREDIT_CHUNKS + 1, (False, 1), is_commit_copy=True)
+        chunk_count = MIN_COMMIT_CONNECTIONS * CREDIT_CHUNKS
+        await script.start_read("copy", chunk_count + 1, (False, 1), is_commit_copy=True)
         await script.start_read("input", 1, (False, 2))
-        assert script.get_requested_names() == ["copy"] * CREDIT_CHUNKS + ["input"]
-        await script.deliver_event(ChunkEnded(1, True, 0))
+        assert script.get_requested_names() == ["copy"] * chunk_count + ["input"]
+        await script.deliver_event(ChunkEnded(MIN_COMMIT_CONNECTIONS, True, 0))
         assert script.results == {"input": None}
 
     asyncio.run(run_script())

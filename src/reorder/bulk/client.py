@@ -35,6 +35,8 @@ CHUNK_BYTES = 4 << 20
 CREDIT_BYTES = 8 << 20
 CREDIT_CHUNK_COUNT = 16
 """A connection gets no further chunk while it has CREDIT_BYTES or this many chunks outstanding."""
+MIN_COMMIT_CONNECTIONS = 2
+"""Per peer. A commit has few peers, and ends with its slowest connection. See journal/packet-loss.md."""
 IDLE_SECONDS = 60.0
 CANCELLED_SECONDS = 1.0
 """A connection that has only cancelled reads is closed after this long without a finished chunk."""
@@ -91,6 +93,7 @@ class _Peer:
     def __init__(self, read: BulkRead) -> None:
         self.key = _get_peer_key(read)
         self.address = read.peer
+        self.is_commit_copy = read.is_commit_copy
         self.access_key = read.access_key
         self.queue: list[tuple[tuple[int, ...], int, _OpenRead]] = []
         """A heap by (priority, arrival). A read that has no waiting bytes any more is skipped."""
@@ -275,8 +278,9 @@ class BulkClient:
         share = -(-self._stream_count // len(busy_peers))
         for peer in peers:
             if peer.waiting_bytes:
-                self._dial_connections(peer, share)
-                self._assign_chunks(peer, peer.connections[:share])
+                connection_count = max(share, MIN_COMMIT_CONNECTIONS) if peer.is_commit_copy else share
+                self._dial_connections(peer, connection_count)
+                self._assign_chunks(peer, peer.connections[:connection_count])
 
     def _dial_connections(self, peer: _Peer, share: int) -> None:
         load_bytes = peer.waiting_bytes + sum(each.outstanding_bytes for each in peer.connections)
