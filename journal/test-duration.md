@@ -59,3 +59,40 @@ A third failure looked like a hang of `connect`. The checkout had changed betwee
 Nodes and the driver gained 3 to 4 MB in 30 minutes. `tracemalloc` over two periods of 30 cycles shows that both are bounded buffers that
 fill slowly. The driver gains 2.3 MB per period for its timeline, which keeps 10,000 launches and gets about 3,850 per period. A node
 gains 0.9 MB in the first period and 0.18 MB in the second, for the `lru_cache`s of grids and the decoded stages that they hold.
+
+## 0.3: after fusion, the cache and object stores
+
+`make test` took 586 s at 9420b86, and then grew by about 380 tests. The aim was 480 s. The CPU time of each test's process tree summed to
+1,350 s over 2,879 tests (6 workers on a loaded 32-core host). The median set-up of a test with a client was 90 ms.
+
+| Change | Evidence | Gain |
+| --- | --- | --- |
+| `connect` caches the signatures of its 230 Dask replacements, and calls `id`, which runs audit hooks, only on functions | Patching xarray was 19% of the samples in the workers' main threads | Not measured separately |
+| Collected tests and imported modules are frozen for the garbage collector | A full collection took 0.47 s | Not measured separately |
+| The map from packages to distributions is read from `RECORD` as text | It is rebuilt after each change of `site-packages` | 0.19 to 0.07 s each |
+| About 330 repeated or slow cases are `long` | Their durations | Most of the total |
+
+`@pytest.mark.long_except(pattern, ...)` keeps the cases with those ids in `make test`, and fails the collection if a pattern matches none.
+Not tried: more workers than cores, which would overlap waits but add load to the fault tests, and patching xarray once for all tests,
+which would make their reference results depend on the patches.
+
+A fresh clone of 8c053b8 ran `taskset -c 20,21 make test` once, with 2,613 tests. **It took 640 s, so neither 480 s nor 10 minutes is confirmed.**
+
+| Part | Figure |
+| --- | --- |
+| Load average of the 32-core host | 27 to 61, mean 44 |
+| Set-up | About 80 s |
+| pytest | 555 s, in which one worker waited 60 s for a test that failed |
+| CPU time of the run | 1,020 s, or 510 s for each core |
+| CPU time of other programs on the two cores | 190 s |
+
+Twelve more cases were moved afterwards. The next steps are a run on an idle host, and the start of a cluster, which costs about 1.5 CPU
+seconds, mostly for imports.
+
+The runs found three defects:
+
+| Symptom | Cause |
+| --- | --- |
+| `MetadataNotFound` from launches, only after Dask was imported | `importlib_metadata` raises for a `dist-info` directory without `METADATA`. Such a directory is now ignored |
+| A package found a subclass without attributes, in some runs | cloudpickle creates an empty class on each load, which stays in `__subclasses__()` until a collection. A class that is alive is now looked up first |
+| The drain test lost no array | The repair finished between its two kills. It now kills both nodes at once |

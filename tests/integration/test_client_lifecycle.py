@@ -271,6 +271,7 @@ def test_each_retry_offers_the_array_that_it_rebound(client):
     assert offered_count == 1
 
 
+@pytest.mark.long_except("True")
 @pytest.mark.parametrize("is_durable", [False, True])
 def test_closing_after_the_cluster_raises_only_if_a_saved_array_misses_a_write(is_durable):
     with ro.LocalCluster(nodes=1, executors_per_node=1) as cluster:

@@ -230,6 +230,7 @@ def test_large_result_that_cannot_be_made_again_is_refused(series, function, opt
         series.map_blocks(function, dtype=float, **options)
 
 
+@pytest.mark.long_except("True")
 @pytest.mark.parametrize("has_passes", [False, True])
 def test_large_result_of_a_function_with_effects_is_refused_before_any_effect(series, tmp_path, has_passes):
     def write_file(tile):

@@ -163,6 +163,7 @@ def test_predicted_task_has_no_effect_until_its_launch_is_real(
     assert not log_path.exists() if should_fail else log_path.read_text() == "line\n" * TILE_COUNT
 
 
+@pytest.mark.long_except("open", "memmap")
 @pytest.mark.parametrize("method", ["open", "handle", "memmap", "join", "poll"])
 def test_task_sees_a_file_that_the_driver_wrote_between_launches(client, array, tmp_path, method):
     path = tmp_path / "parameter"
@@ -314,6 +315,7 @@ def test_interrupt_discards_the_waiting_launch_and_its_predictions(client, array
     wait_until(lambda: not list_forks())
 
 
+@pytest.mark.long
 def test_node_crash_with_predictions_in_flight(release_path):
     with ro.LocalCluster(nodes=3, executors_per_node=1) as cluster, ro.connect(cluster.address) as client:
         array = ro.arange(TILE_COUNT, chunks=1) * 1.0

@@ -151,6 +151,7 @@ INDIRECT_LOOKUPS = {
 }
 
 
+@pytest.mark.long_except("globals", "query", "subclasses")
 @pytest.mark.parametrize(
     ("definitions", "expression", "change"), INDIRECT_LOOKUPS.values(), ids=INDIRECT_LOOKUPS
 )

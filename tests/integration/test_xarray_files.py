@@ -52,6 +52,7 @@ def load_store(path, **options):
     return xr.open_zarr(path, chunks=None, **options).load()
 
 
+@pytest.mark.long_except("NETCDF4", "zarr3")
 @pytest.mark.parametrize("file_format", FORMATS)
 def test_open_is_lazy_and_decodes(client, tmp_path, file_format):
     paths = [tmp_path / f"part{index}" for index in range(3)]

@@ -90,6 +90,7 @@ def target(tmp_path):
     return str(tmp_path / "store[1]")
 
 
+@pytest.mark.long_except("True-True", "False-False")
 @pytest.mark.parametrize("has_exchange", [True, False])
 @pytest.mark.parametrize("is_update", [True, False])
 def test_crash_before_any_rename_leaves_one_whole_version(tmp_path, is_update, has_exchange):
