@@ -86,7 +86,7 @@ A fresh clone of 8c053b8 ran `taskset -c 20,21 make test` once, with 2,613 tests
 | CPU time of the run | 1,020 s, or 510 s for each core |
 | CPU time of other programs on the two cores | 190 s |
 
-Twelve more cases were moved afterwards. The next steps are a run on an idle host, and the start of a cluster, which costs about 1.5 CPU
+Thirteen more cases were moved afterwards. The next steps are a run on an idle host, and the start of a cluster, which costs about 1.5 CPU
 seconds, mostly for imports.
 
 The runs found three defects:
