@@ -53,6 +53,7 @@ from reorder.primitives.expressions import Reader
 from reorder.primitives.input_keys import compute_input_keys
 from reorder.primitives.kernel_results import DtypeMismatchError
 from reorder.primitives.network_access import NetworkRequired, network_access
+from reorder.primitives.payload import PayloadExpiry
 from reorder.primitives.recomputation import RestartRequired, call_runner, make_refusal
 from reorder.primitives.source_io import open_file_cache, read_counter
 from reorder.primitives.stage import Stage, make_decoder
@@ -298,6 +299,7 @@ def run_executor(config: ExecutorConfig) -> None:
     if is_confined:
         confine_executor()
     open_file_cache.is_enabled = True
+    payload_expiry = PayloadExpiry(time.perf_counter())
     for frame in receive_frames(connection):
         if not frame:
             mapper.forget_peers()
@@ -307,3 +309,4 @@ def run_executor(config: ExecutorConfig) -> None:
             start = time.perf_counter()
             send_result_frame(connection, _record_seconds(runner.run_task(decode_request(frame)), start))
             heap.release_excess(time.perf_counter() - start)
+            payload_expiry.clear_cache_if_due(start)

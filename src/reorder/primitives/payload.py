@@ -19,6 +19,7 @@ from reorder.user_code.platform_patches import get_platform_watch
 
 MAX_INLINE_BYTES = 4096
 MAX_PACKED_FUNCTIONS = 256
+LOADED_PAYLOAD_SECONDS = 60.0
 REFERENCE_PREFIX = b"#"
 
 _TRAILER = struct.Struct("<Ic")
@@ -56,6 +57,19 @@ register_stored_names()
 _packed_functions: dict[Hashable, Payload] = {}
 _load_small = lru_cache(maxsize=4096)(pickle.loads)
 _load_large = lru_cache(maxsize=8)(pickle.loads)
+
+
+class PayloadExpiry:
+    """Each launch that reads or writes a new store adds a source or sink, which no later launch loads."""
+
+    def __init__(self, now: float) -> None:
+        self._clear_time = now
+
+    def clear_cache_if_due(self, now: float) -> None:
+        """Forget the objects of inline payloads every LOADED_PAYLOAD_SECONDS. Call this between tasks."""
+        if now - self._clear_time >= LOADED_PAYLOAD_SECONDS:
+            self._clear_time = now
+            _load_small.cache_clear()
 
 
 def pack_object(value: object) -> Payload:
