@@ -107,6 +107,16 @@ def measure_files(directories: list[Path], is_process_log: bool) -> int:
     return total_bytes
 
 
+def sample_node_processes(server: psutil.Process, *children: psutil.Process) -> dict[str, float]:
+    """Distinguish a process that grows from a further child, which counts all pages that it has inherited."""
+    child_bytes = [measure_memory([child], ("Anonymous",)) for child in children]
+    return {
+        "node 0 server anonymous bytes": measure_memory([server], ("Anonymous",)),
+        "node 0 largest child bytes": max(child_bytes, default=0),
+        "node 0 child count": len(children),
+    }
+
+
 def sample_resources(address: str, local_cluster: ro.LocalCluster | None) -> dict[str, float]:
     status = cluster.get_settled_status(address)
     sample: dict[str, float] = {"catalog version count": status.version_count}
@@ -118,6 +128,7 @@ def sample_resources(address: str, local_cluster: ro.LocalCluster | None) -> dic
     if local_cluster:
         groups["coordinators"] = [psutil.Process(pid) for pid in local_cluster.coordinator_pids]
         groups["node 0"] = get_process_tree(local_cluster.node_pids[0])
+        sample |= sample_node_processes(*groups["node 0"])
         coordinator_directories, node_directory = (
             local_cluster.coordinator_directories,
             local_cluster.node_directories[0],
