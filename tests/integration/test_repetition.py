@@ -1,6 +1,7 @@
 """Tight loops are predicted without a fork, and a wrong prediction leaves no trace."""
 
 import time
+from unittest.mock import patch
 
 import numpy as np
 import pytest
@@ -60,7 +61,10 @@ def test_failure_is_raised_only_if_the_loop_reaches_it(client, array, iteration_
     assert get_counts(client)[0] >= 8
 
 
-def test_iteration_after_the_last_has_no_effect_and_may_be_endless(client, array, tmp_path):
+@pytest.mark.parametrize("wait_index", [9, 7])
+def test_iteration_after_the_last_has_no_effect_and_may_be_endless(client, array, tmp_path, wait_index):
+    """If the predicted effect is stopped before the loop ends, window.fault is reset by a later iteration."""
+
     def advance_tile(tile, block_id=None):
         if tile[0] - block_id[0] == 10:
             if block_id[0]:
@@ -68,9 +72,12 @@ def test_iteration_after_the_last_has_no_effect_and_may_be_endless(client, array
             (tmp_path / "effect").touch()
         return tile + 1
 
-    for _ in range(10):
-        array = ro.map_blocks(advance_tile, array, dtype=float)
-    wait_until(lambda: client.session.core.window.fault is not None)
+    window = client.session.core.window
+    with patch.object(window, "_halt_after", wraps=window._halt_after) as halt_after:
+        for index in range(10):
+            array = ro.map_blocks(advance_tile, array, dtype=float)
+            if index == wait_index:
+                wait_until(lambda: halt_after.called)
     np.testing.assert_array_equal(ro.map_blocks(np.negative, array, dtype=float), -VALUES - 10)
     assert not (tmp_path / "effect").exists()
 
