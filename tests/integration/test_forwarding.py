@@ -185,6 +185,8 @@ def test_deferred_dataset_writer_runs_each_function_once(client, series, tmp_pat
 @pytest.mark.long_except("deferred-compressed", "precise-contiguous")
 @pytest.mark.parametrize("encoding", [{}, {"zlib": True}], ids=["contiguous", "compressed"])
 def test_deferred_netcdf_writer_runs_the_function_once(client, series, tmp_path, monkeypatch, encoding):
+    pytest.importorskip("h5py")  # Without it, the values pass through the client.
+
     def write_result(function, argument, path):
         with ro.deferred():
             values = series.map_blocks(function, argument, dtype=float)

@@ -287,6 +287,10 @@ def subtract_mean(tile):
     return tile - tile.mean(axis=-1, keepdims=True) / 3
 
 
+def add_second(tile):
+    return tile + np.timedelta64(1, "s")
+
+
 def map_twice(array):
     return ro.map_blocks(np.sqrt, ro.map_blocks(increment_tile, array, dtype=float), dtype=float)
 
@@ -296,7 +300,7 @@ STEPS = {
     "block_info": (VALUES, (4, 3), lambda x: ro.map_blocks(add_location, x, dtype=float)),
     "inferred dtype": (VALUES, CHUNKS, lambda x: ro.map_blocks(increment_tile, x)),
     "gufunc": (VALUES, (2, 8), lambda x: ro.apply_gufunc(subtract_mean, "(i)->(i)", x, output_dtypes=float)),
-    "times": (VALUES.astype("M8[s]"), CHUNKS, lambda x: ro.map_blocks(increment_tile, x, dtype="M8[s]")),
+    "times": (VALUES.astype("M8[s]"), CHUNKS, lambda x: ro.map_blocks(add_second, x, dtype="M8[s]")),
     "empty tiles": (VALUES, ((3, 0, 3), 8), lambda x: ro.map_blocks(increment_tile, x, dtype=float)),
     "no axes": (np.array(1.0), (), lambda x: ro.map_blocks(increment_tile, x, dtype=float)),
     "view of the tile": (VALUES, CHUNKS, lambda x: ro.map_blocks(lambda tile: tile.T[::-1], x, dtype=float)),

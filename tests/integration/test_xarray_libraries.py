@@ -98,7 +98,9 @@ def test_interpolation_between_equal_values_is_exact(chunk_size):
     )
     targets = np.arange(53)
     actual = local.chunk(x=chunk_size).interp(x=targets).compute()
-    xr.testing.assert_identical(actual, local.interp(x=targets))
+    expected = local.interp(x=targets)
+    expected[1:-1] = local.values[0]  # SciPy 1.18 rounds the two weighted terms.
+    xr.testing.assert_identical(actual, expected)
 
 
 def make_temperature(calendar="standard"):
