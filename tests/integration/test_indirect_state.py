@@ -2,8 +2,10 @@
 
 import contextlib
 import functools
+import gc
 import importlib
 import io
+import pickle
 import sys
 import time
 from unittest import mock
@@ -207,6 +209,33 @@ def test_a_package_finds_the_programs_subclasses(install_module):
 
     # Repeated, because each task loads the class again.
     assert [get_values(module.add) for _ in range(25)] == [{Plugin.level}] * 25
+
+
+def test_a_package_does_not_find_a_subclass_that_the_program_has_replaced(install_module):
+    source = (
+        "class Base: pass\ndef add(tile): return tile + sum(item.level for item in Base.__subclasses__())"
+    )
+    module = install_module("replaced_plugins", source)
+    for index in range(12):
+
+        class Plugin(module.Base):
+            level = index
+
+        gc.collect()
+        assert get_values(module.add) == {Plugin.level}
+
+
+def test_subclasses_of_a_copied_class_are_required_to_be_captured(client):
+    script = """
+class Model: pass
+class Linear(Model): level = 3
+def add_levels(tile): return tile + sum(item.level for item in Model.__subclasses__())
+def count_linear(tile): return tile + Model.__subclasses__().count(Linear)
+"""
+    exec(script, namespace := {"__name__": "__main__"})
+    with pytest.raises(pickle.PicklingError, match="would not find Linear below Model"):
+        get_values(namespace["add_levels"])
+    assert get_values(namespace["count_linear"]) == {1}
 
 
 @pytest.mark.long

@@ -52,7 +52,7 @@ from reorder.user_code.package_code import (
     is_written_only_by_setters,
 )
 from reorder.user_code.package_scope import STATELESS_PACKAGES, is_inspected_module
-from reorder.user_code.package_state import ContextValue, resolve_path
+from reorder.user_code.package_state import SUBCLASSES_ATTRIBUTE, ContextValue, resolve_path
 from reorder.user_code.platform_patches import get_platform_watch
 from reorder.user_code.reachability import ReachableState
 from reorder.user_code.user_modules import ENVIRONMENT_NAMES, get_filename, get_package_name, is_user_code
@@ -206,7 +206,7 @@ class _Scope:
         if not (classes := list(filter(is_user_code, found))):
             return []
         name = self._base_classes[0].__module__
-        change = Change((name,), "__reorder_subclasses__", classes, make_module_site(name))
+        change = Change((name,), SUBCLASSES_ATTRIBUTE, classes, make_module_site(name))
         return [_make_assignment(change, classes)]
 
     def _select_assignments(self, changes: list[Change]) -> dict[_Kind, list[Any]]:

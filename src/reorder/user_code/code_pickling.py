@@ -133,15 +133,27 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         self._module_references: dict[ModuleType, _Call] = {}
         self._namespaces: dict[int, dict[str, Any]] = {}
         self._classifier = Classifier()
+        self._copied_classes: set[type] = set()
         self._variables: list[tuple[str, str, Any]] = []
         """The qualified name of each function, with the name and value of each variable that it captures."""
 
     def pickle_value(self, value: object) -> tuple[bytes, CodeManifest]:
         self.dump(_Call(code_loading.select_value, value, _PendingAttributes()))
+        if "__subclasses__" in self._classifier.names:
+            self._check_subclasses()
         sources = {} if self._captures_modules else collect_sources(self.user_module_names)
         return self._buffer.getvalue(), self._classifier.make_manifest(
             value, bool(self.user_module_names), sources
         )
+
+    def _check_subclasses(self) -> None:
+        for base in self._copied_classes:
+            if missing := set[type](type.__subclasses__(base)) - self._copied_classes:
+                raise pickle.PicklingError(
+                    f"the function uses __subclasses__, but a task would not find "
+                    f"{missing.pop().__qualname__} below {base.__qualname__}. "
+                    "Capture the list of the classes instead"
+                )
 
     def name_unpicklable_variable(self, error: Exception) -> None:
         """Add a note to the error of pickle_value that names a captured variable which cannot be pickled."""
@@ -294,6 +306,7 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
             return reduction
         code_loading.protect_class(class_object)
         self._classifier.has_copied_class = True
+        self._copied_classes.add(class_object)
         constructor = code_loading.create_class if reduction[0] is _make_skeleton_class else reduction[0]
         return constructor, *reduction[1:-1], code_loading.set_class_state
 

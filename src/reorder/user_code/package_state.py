@@ -3,6 +3,7 @@
 See journal/package-state.md.
 """
 
+import gc
 import pickle
 import sys
 from collections import defaultdict
@@ -53,6 +54,8 @@ from reorder.user_code.scope_watch import ScopeWatch, WatchedObject, list_change
 from reorder.user_code.user_modules import INSTALLED_ATTRIBUTE, get_filename, get_package_name
 from reorder.user_code.value_identity import identify_keys
 
+SUBCLASSES_ATTRIBUTE = "__reorder_subclasses__"
+"""The global of a package that keeps the program's subclasses alive during a task."""
 MAX_WATCHES = 32
 _UNWATCHED_PACKAGES = STATELESS_PACKAGES | {
     "concurrent",
@@ -211,12 +214,12 @@ class PackageState:
         if not (module_names or data):
             return
         is_other_function = kernel != self._kernel
-        has_other_settings, self._assigned_code = (
-            (data, code) != (self._assignments, self._assigned_code),
-            code,
-        )
+        has_other_settings = (data, code) != (self._assignments, self._assigned_code)
+        previous_code, self._assigned_code = self._assigned_code, code
         if has_written := has_other_settings or (self._has_changed_setting and is_other_function):
             self.reset_packages(data)
+            if code != previous_code and SUBCLASSES_ATTRIBUTE.encode() in previous_code:
+                gc.collect()  # A class stays in the __subclasses__ of its bases until it is collected.
         elif is_other_function:
             is_same_code = manifest.code_digest == self._code_digest
             has_written = self._undo_kept(_Lifetime.FUNCTION if is_same_code else _Lifetime.CODE)
