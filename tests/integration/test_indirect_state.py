@@ -296,3 +296,7 @@ def test_a_process_that_an_import_starts_neither_blocks_nor_outlives_the_compari
         process = psutil.Process(int((tmp_path / "pid").read_text()))
         while process.status() != psutil.STATUS_ZOMBIE:
             time.sleep(0.01)
+
+
+def test_the_constants_of_unittest_mock_are_no_patches(client):
+    assert get_values(lambda tile: tile + (mock.call(1) == mock.ANY)) == {1}

@@ -41,7 +41,7 @@ def _is_replacement(value: Any) -> bool:
         return _is_replacement(value.__func__)
     if type(value) in (partial, property):
         return _is_replacement(value.func if type(value) is partial else value.fget)
-    is_mock = type(value).__module__ == "unittest.mock"
+    is_mock = type(value).__module__ == "unittest.mock" and type(value).__name__.endswith("Mock")
     return is_mock or is_user_code(value) or (callable(value) and is_user_code(type(value)))
 
 
