@@ -80,7 +80,7 @@ and a power loss of all servers, twice. Files were on MooseFS with its caches of
 
 In the soak, blocks, descriptors and processes stayed level, and the consensus logs were compacted at 1 MiB each. From the
 second quarter to the last, the memory of a node with its executors still rose from 165 to 168 MB, and the driver's from 132
-to 136 MB. Caches that are bounded by their entry count are the likely cause, but no run was long enough to show a plateau.
+to 136 MB. The causes are in memory-growth-in-the-soak.md.
 
 ## Wrong guesses and harness bugs
 
