@@ -88,3 +88,50 @@ their fused function is pure.
 
 Commit fcecaca, with all six fixed, the five new schedules, `predictions`, `changed_dependencies` and `transfer_processes`, 8 s, seed 12:
 32 histories, 13,889 statements, 3,288 fused launches, 81 recoveries, and no violation.
+
+## Final audit of 0.3.0
+
+Another reviewer, who wrote none of the code, read the last changes: a task's wait for memory, the connections of a commit's copies,
+the second fetch after an executor's death, plans with digests, the servers' clocks and the patches of platform packages.
+
+| | Defect | Example | Fix (122814c) |
+| --- | --- | --- | --- |
+| B1 | A class that the program had replaced stayed in an executor's `__subclasses__()` until a garbage collection | 3 of 12 launches were wrong, and the tiles of one differed: 4 and 7 | A collection when the subclasses change. Then 0 of 120 in four variants |
+| B2 | The subclasses of a class of the script were not sent, as in release 0.2 | 0, not 3 | `PicklingError` |
+
+Both were silent. Three known cases still are, and the manual now lists all of them: a platform function that is replaced by another
+installed one (`np.cbrt = np.exp2` gave 80, not 90), a deleted global that its package looks up in `globals()`, and a change that a later launch of a chain reverts.
+
+| Suspicion | Result |
+| --- | --- |
+| A task that waits for memory releases its output, which already holds fetched parts | By reading: each transfer retains that buffer. 12 shuffles of 201 MB on three nodes of 256 MiB, with 11 killed executors or transfer processes, were right |
+| That wait hides an error, or outlasts a pause or a kill | Right values and the least tile's error with tiles of 34 MB, also with a disk limit. A stalled disk was not tried |
+| A patch of NumPy or SciPy that begins and ends inside a loop misses fused or predicted launches, or a retry | Right in both modes for a public function, an internal function and a constant |
+| A record is sent from memory that was recycled after the check of its lease | By reading: it is encrypted before the check |
+| A repeated plan accepts a copy that was not made, or publishes a parent's consolidated metadata early | By reading: staged objects are removed after the last copy, and only `to_zarr` of an array has parents, which are new |
+| A server whose clock is two hours early or late hides a change | Detected. Without a `Date` header an unchanged store is refused too, as the manual says |
+
+| Test | Verdict |
+| --- | --- |
+| The simulator's `_wait_for_repair` | As strict: `PROGRESS_TIMEOUT` bounds the added wait for a leader |
+| The simulator's delayed tasks, its check of reservations, its fused kernels, and new scenarios for two planted bugs | Stricter. All 34 tests of planted bugs pass |
+| The audit checker's interrupted loop | Accepts only that loop's line, type and tile. **Slightly weak:** a snapshot does not end the allowance, so the sync after a later error may use it |
+| `iteration_after_the_last_has_no_effect_and_may_be_endless` | As strict, with one more case |
+| `thread_pool_of_numba_is_not_an_effect`, which replaces a count of seccomp filters | As strict: it fails without the import hook |
+| `retry_slow_increment`, the stub budget, the fake clock, the two tests adapted to NumPy and to a missing h5py | The same assertions |
+| Interpolation between equal values, the 25 launches with subclasses, the void read | Stricter |
+| The estimate of five tiles | Follows an intended change |
+| `drain_hands_over_the_blocks_that_exist` | As judged above. It is now `long`, like more cases whose bodies are unchanged |
+
+No fault test's limit, workload or seed was relaxed. The one unexplained failure of `the_packages_of_a_hook_and_of_an_item_have_the_clients_state` was very
+probably the collision of two package names that a6ef19b removed: with that commit undone, the test fails at once, with an `AttributeError`.
+
+Commit 72278a0:
+
+- All 177 scripts of known defects pass, five of them in environments with the packages that they need.
+- All 62 schedules in both modes, with and without host labels, 4 s, seed 1644: 248 histories, 47,865 statements, 9,525 verified reads, 776 recoveries,
+  a longest stall of 12.1 s, and no violation.
+- Twelve machines, profile `large`, both modes, 60 s, seed 31: 2 histories, 1,909 statements, 264 verified reads, a longest stall of 6.3 s, and no violation, even at
+  tolerance `none`. Packet loss, power loss, partitions and slow disks were scheduled. The coordinators' log confirms 11 recoveries: one node was evicted for a
+  closed connection and restarted, and one other node was evicted five times for silence, and returned each time, the last time after the history.
+  No coordinator failed over, and no two nodes were absent together. No collected record shows the packet loss, the slow disks, or a loss of unsynced writes.
