@@ -54,6 +54,18 @@ only after a connection has retransmitted 0.5% of its packets, and only below a 
 older kernels grant by default. With that rule alone, M1's shuffle took 0.71 to 1.58 s, against 0.68 to 0.81 s with a fixed buffer:
 each new connection had to lose packets first. A process therefore applies what one connection has found to all, for ten minutes.
 
+## Commits with several connections
+
+Three more findings came from timing the loss of a node on the same machines.
+
+| Finding | Change | Effect |
+| --- | --- | --- |
+| A replay's shuffle waited behind the copies of a commit, on the same connections | A commit's copies have connections of their own | That shuffle takes 0.2 s instead of 0.6 to 1.2 s |
+| A peer whose chunks were all requested did not count as busy, so each peer got the credit of four streams. An early kill then sent a whole void commit, and the next one too: 5.3 to 5.8 GB instead of 3.7. I first guessed that compression was off, which was wrong | Such a peer counts, and a void read ends at its next record | At most 1.25 times the bytes in 12 kills |
+| With one connection per peer a commit took 1.09 to 1.12 s, and with several 0.89 to 0.95 s. A shuffle took 0.66 to 0.70 s with one, and 0.68 to 0.98 s with several | `MIN_COMMIT_CONNECTIONS` is 2, and a shuffle keeps one | |
+
+Two machines lost 40% to 50% of their CPU time to their physical hosts, and were replaced before the series of kills.
+
 ## Not built
 
 | Idea | Estimate |

@@ -8,7 +8,10 @@ Each of these had passed the tests of the change that brought it.
 | Its `executors` schedule, in CI | A task with effects that stopped before its first tile raised a false `SourceChangedError`: a file that a function names counts as read unless the task writes it | Fixed |
 | 102,000 simulator seeds; 16,000 had been clean | A `Free` missed a shard's former holder, which kept the block. Arithmetic that can fail ran on the chunks of a file, so its fault named no tile | Both fixed. The second only where three copies of the operand fit |
 | The same seeds again | The simulated runahead lacked a method | Added to the test double |
-| Python 3.15 | `None` is loaded by `LOAD_COMMON_CONSTANT`, so a package's global that starts as `None` was no constant, and **a task missed the client's assignment** | Fixed. Every use of `dis` needs a run on the newest Python, which CI does not have |
+| Python 3.15 | `None` is loaded by `LOAD_COMMON_CONSTANT`, so a package's global that starts as `None` was no constant, and **a task missed the client's assignment** | Fixed. Every use of `dis` needs a run on the newest Python, which CI now has |
 | The same, from conda | Its time zone files counted as the user's, and a stored description could require h5py | Both fixed |
-| The same, with xarray 2026.12 | A description that release 0.2 stored for `engine="scipy"` under xarray 2026.9 holds a pickle of xarray's file manager, whose state has changed. Reading that array raises `ValueError`, and two cases of `test_descriptions.py` fail there | **Open.** Next: migrate that state when the description is decoded |
+| The same, with xarray 2026.12 | A description that release 0.2 stored for `engine="scipy"` under xarray 2026.9 holds a pickle of xarray's file manager, whose state has changed. Reading that array raises `ValueError`, and two cases of `test_descriptions.py` fail there | Fixed: a description names no private class of xarray, and old ones are converted ([description-format-2.md](description-format-2.md)) |
 | A test that counts stored bytes, once | It saw 160 bytes too many. I assume that an earlier test had left an array on the shared cluster, but did not find which | The fixtures now clear the cluster, and warn of what they found |
+| 70,000 simulator seeds at cc7e647 | A shuffle's parts were used again after their executor had died. Another seed failed on a fault of the checker | Both fixed, and the checker's change was reviewed |
+| `test_package_state.py`, once | A failure without a traceback. Very probably two test modules of the same name | The collision is gone. The cause is inferred, not proven |
+| `test_reduction_plans.py`, once in ten runs | "internal error in the driver" at teardown, without a traceback | **Open.** Not reproduced |
