@@ -382,8 +382,8 @@ class CheckedProgram:
     # Checks
 
     def _record_task(self, state):
-        if state.noise_slot is not None:
-            self._model.nonces[state.noise_slot][state.nonce] = None
+        for slot in state.noise_slots:
+            self._model.nonces[slot][state.nonce] = None
         for step in state.effect_steps:
             if step not in self._effect_launch_counts:
                 raise Violation(f"P2: step {step} had an external effect while it was speculative")

@@ -30,7 +30,8 @@ class TaskState:
     stall_tile: tuple[int, ...] | None = None
     outputs: list = field(default_factory=list)
     effect_steps: list = field(default_factory=list)
-    noise_slot: int | None = None
+    noise_slots: list = field(default_factory=list)
+    """The slots that the nonce was added for. The task of a fused chain can have several."""
     properties: TaskProperties = TaskProperties.NONE
     """What a real executor would have detected."""
     tile_runs: list = field(default_factory=list)
@@ -92,7 +93,7 @@ def add_noise(tile, slot, noisy_tile, is_detectable, block_id=None):
         state.properties |= TaskProperties.IRREPRODUCIBLE
     if block_id != noisy_tile:
         return tile
-    state.noise_slot = slot
+    state.noise_slots.append(slot)
     return tile + state.nonce
 
 
