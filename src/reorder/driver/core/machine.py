@@ -199,13 +199,16 @@ class DriverCore:
 
     def _install_view(self, view: View) -> None:
         is_growth = self.view is not None and set(self.view.members) < set(view.members)
+        has_same_members = self.view is not None and set(self.view.members) == set(view.members)
         self.view = view
         if self.is_attached:
             has_progress = self.window.has_new_results
             if has_progress:
                 self.recovery.handle_progress()
             self._end_epoch(view)
-            self.recovery.handle_epoch(self._has_work() and not is_growth and not has_progress)
+            self.recovery.handle_epoch(
+                self._has_work() and not is_growth and not has_progress, has_same_members
+            )
         elif view.members:
             self.tables = RenameTables(view.catalog, self.versions, self.cached_versions)
             self.committer = Committer(self.tables, self.link, self._cut_policy, self.statistics)

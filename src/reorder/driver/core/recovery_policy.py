@@ -6,6 +6,11 @@ FORCED_CUT_EPOCHS = 4
 """After more failures than this without a commit, whatever retires is committed at once."""
 MAX_EPOCHS_WITHOUT_PROGRESS = 8
 """Work is abandoned once more failures than this have restarted it, over more than recovery_timeout."""
+MAX_FUTILE_EPOCHS = 4
+"""The same limit for consecutive failures that changed no member, as when neither end of a broken link
+can be evicted. Each of these takes a link timeout, and leaves the cause as it was."""
+MIN_FUTILE_SECONDS = 30.0
+"""A shorter series of such failures may be transient, whatever recovery_timeout is."""
 PREDICTION_LIFETIME = 2.0
 """Seconds that predictions are kept while the real driver launches nothing."""
 MAX_TICK_SECONDS = 0.5
@@ -17,24 +22,27 @@ class RecoveryPolicy:
 
     def __init__(self, settings: Settings) -> None:
         self._settings = settings
-        self._epochs_without_progress = 0
+        self._epochs_without_progress = self._futile_epochs = 0
+        self._futile_seconds = 0.0
         self._last_tick = self._last_contact_time = 0.0
         self.seconds_without_quorum = 0.0
         self._recovery_seconds = self._stall_seconds = self._data_loss_seconds = self._prediction_seconds = (
             0.0
         )
 
-    def handle_epoch(self, has_restarted_work: bool) -> None:
+    def handle_epoch(self, has_restarted_work: bool, has_same_members: bool) -> None:
         self._epochs_without_progress += has_restarted_work
+        self._futile_epochs = self._futile_epochs + has_restarted_work if has_same_members else 0
         self._data_loss_seconds = 0.0
 
     def handle_progress(self) -> None:
         """A cut has committed, or a running launch has kept more finished tasks than ever before."""
         # A forced cut may only have saved work that preceded the failures, so it does not restart the count.
         self._epochs_without_progress = FORCED_CUT_EPOCHS if self.forces_cuts else 0
+        self._futile_epochs = 0
 
     def handle_rollback(self) -> None:
-        self._epochs_without_progress, self._stall_seconds = 0, 0.0
+        self._epochs_without_progress, self._futile_epochs, self._stall_seconds = 0, 0, 0.0
 
     def handle_tick(
         self,
@@ -50,9 +58,10 @@ class RecoveryPolicy:
         elapsed, self._last_tick = min(now - self._last_tick, MAX_TICK_SECONDS), now
         has_contact, self._last_contact_time = contact_time != self._last_contact_time, contact_time
         if not has_work:
-            self._epochs_without_progress = 0
+            self._epochs_without_progress = self._futile_epochs = 0
         self.seconds_without_quorum = 0.0 if has_contact else self.seconds_without_quorum + elapsed
         self._recovery_seconds = self._recovery_seconds + elapsed if self._epochs_without_progress else 0.0
+        self._futile_seconds = self._futile_seconds + elapsed if self._futile_epochs else 0.0
         self._stall_seconds = self._stall_seconds + elapsed if is_stalled else 0.0
         self._data_loss_seconds = self._data_loss_seconds + elapsed if is_data_lost else 0.0
         self._prediction_seconds = self._prediction_seconds + elapsed if has_only_predictions else 0.0
@@ -64,9 +73,12 @@ class RecoveryPolicy:
 
     @property
     def has_too_many_restarts(self) -> bool:
+        timeout = self._settings.recovery_timeout
         return (
-            self._epochs_without_progress > MAX_EPOCHS_WITHOUT_PROGRESS
-            and self._recovery_seconds > self._settings.recovery_timeout
+            self._epochs_without_progress > MAX_EPOCHS_WITHOUT_PROGRESS and self._recovery_seconds > timeout
+        ) or (
+            self._futile_epochs > MAX_FUTILE_EPOCHS
+            and self._futile_seconds > max(timeout, MIN_FUTILE_SECONDS)
         )
 
     @property
