@@ -123,7 +123,10 @@ class RegionMatcher:
             return matches
         # Every region of a constant reads the same element. Its innermost occurrence has its own axes.
         is_constant = not any(leaf.shape for leaf in iterate_leaves(expression))
-        for node, region in reversed(nodes) if is_constant else nodes:
+        # A formula such as x + x[::-1] reads the same elements for a region and for its mirror image. The
+        # view that maps a write back to its base then matches too, so nodes of the argument's type go first.
+        by_type = sorted(nodes, key=lambda item: type(item[0]) is not type(expression))
+        for node, region in reversed(nodes) if is_constant else by_type:
             if candidates := list(_permute_region(node.shape, region, argument.shape)):
                 leaves = self._get_leaf_regions(node, region)
                 if matches := [

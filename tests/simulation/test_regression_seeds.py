@@ -1,0 +1,17 @@
+"""Seeds of the whole-system simulation that once failed. A change of the simulator can alter their runs."""
+
+import pytest
+
+from tests.simulation.system import run_seed
+
+
+@pytest.mark.parametrize(
+    ("seed", "scenario_name", "counter_name"),
+    [
+        pytest.param(1208, "lasting_partition", "NodeLostError", id="broken-link-without-eviction"),
+        pytest.param(1267, "resumed_launches", "launches_fused", id="two-nonces-in-one-chain"),
+        pytest.param(501070, None, "ValueError", id="region-of-a-mirrored-formula"),
+    ],
+)
+def test_seed_agrees_with_the_model(seed, scenario_name, counter_name):
+    assert run_seed(seed, scenario_name)[counter_name] > 0
