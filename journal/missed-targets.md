@@ -7,7 +7,9 @@ the entry that lists what was tried.
 | --- | --- | --- | --- |
 | M1's first job: 1.6x the later ones, not 1.3x | The later ones take 1.10x the roofline | The first touch of each page, about 5 CPU-s per machine | Pre-faulting was rejected (`bulk-transfer.md`). Lower the peak, so that fewer pages are touched (`packet-loss.md`) |
 | M2: 10x pipelined Dask in one run, not 15x | 3.6 s, against M1's 3.0 s | The same bytes as in M1. 15x would be 2.4 s, which is below that roofline | Send fewer bytes: spread neighboring blocks over the nodes (`packet-loss.md`) |
-| M3: not 1.5x release 0.2 | Not measured | One core runs the tasks, the transfers and the tunnel, and every step waits for the slowest of 600 machines | Measure plain TCP on 600 machines, to learn whether any headroom is left (`separate-machines.md`) |
+| M3: level with release 0.2, not 1.5x | Not measured | One core runs the tasks, the transfers and the tunnel, and every step waits for the slowest of 600 machines | Measure plain TCP on 600 machines, to learn whether any headroom is left (`separate-machines.md`) |
+| R5: time is met at 1.39x, but the job sends 1.5x the bytes | - | Three losses in the shuffle, as in R4 | The same as R4 (`restricted-replay.md`) |
+| T7 on 600 machines: 283 ms at worst, against 184 ms | - | Not known. Release 0.2 ran on other machines | Alternate both releases on the same machines |
 | M4 at 0.5 GB over two jobs: 4.97x and 5.06x, against 5x | One job takes 4.75x | The executors' heaps | Smaller blocks lower it, at a cost in time (`peak-memory.md`) |
 | M6: 1.27x pipelined Dask, not 2x | 4.5 s, against 4.1 s with no transfer and 2.0 s for the functions and codecs | Memory bandwidth | One stage for the climatology's 12 reductions, and the last copy during the write: 0.2 s each (`main-job-on-32-cores.md`) |
 | Replication: 1.5 to 2.2 CPU-s/GB, not 1.3 | Plain TCP takes 0.7 to 1.2 | The kernel's copies and the cipher | None known on these processors (`bulk-transfer.md`) |

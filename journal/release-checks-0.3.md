@@ -15,3 +15,6 @@ Each of these had passed the tests of the change that brought it.
 | 70,000 simulator seeds at cc7e647 | A shuffle's parts were used again after their executor had died. Another seed failed on a fault of the checker | Both fixed, and the checker's change was reviewed |
 | `test_package_state.py`, once | A failure without a traceback. Very probably two test modules of the same name | The collision is gone. The cause is inferred, not proven |
 | `test_reduction_plans.py`, once in ten runs | "internal error in the driver" at teardown, without a traceback | **Open.** Not reproduced |
+| 40,000 seeds of the scenarios, at 72278a0 | `lasting_partition` 1208: neither end of the driver's broken link could be evicted. Each epoch took 12 s, and an eviction restarted the count of 8, so `NodeLostError` was more than 150 s away | Fixed: 5 epochs without a change of members suffice. Several links that break in turn can still add up |
+| The same | `resumed_launches` 1267 reported a wrong value. The checker recorded only the last nonce of a fused task, and the value was right | The checker is fixed, and the change was reviewed. The launches of a chain share a nonce; one per slot would be stricter |
+| 102,000 seeds at 72278a0 | 501070: a failing write through `x[::-1]`, where `x` is the formula `s + s[::-1]` on a file, named the mirrored region | Fixed for that kind of node. Matching by the regions of leaves remains ambiguous for symmetric formulas |

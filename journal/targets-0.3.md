@@ -3,7 +3,35 @@
 [Performance](../docs/performance.md) has the commands and methods, and [missed-targets.md](missed-targets.md) the next steps.
 The figures are of several late commits, which the sections below name. Release 0.2 is 9fe0683, and release 0.1 is 7cd7d75.
 
-## Results
+## Final results
+
+These replace the rows of the same name in the next section, which is the state at 9420b86.
+
+| | Result | Figures | Commit |
+| --- | --- | --- | --- |
+| M1 | Met by the roofline, in one series; the ratios to Dask and the first run are **missed** | 3.14 s (3.01 to 3.17); precise Dask 10.5 s, pipelined 6.26 s. First job 4.98 s. In turn with release 0.2: 3.06, 3.17, 3.12 against 4.34, 3.73, 3.95 s. On other machines 3.27 s, against a roofline of 2.96 s (2.53 s from its best runs) | 7d29ca1 |
+| M2 | **Missed** | 3.58 s; Dask 44.1 and 35.7 s. One run | 7d29ca1 |
+| M3 | **Missed** | 29.5, 25.8, 23.0 s after release 0.2's 26.3, 26.8 s on the same machines, not alternated. An earlier set of machines gave 18.5 against 23.0 s at 1daaa5a. Whether the lead was lost to the code or to the machines is not known | 72278a0 |
+| M4 | Met for one job | 4.75x at 0.5 GB, and 4.97x and 5.06x over two jobs; 2.56x at 10 GB, one run | 23d556f |
+| M5 | Met | [lazy-results.md](lazy-results.md), [result-cache.md](result-cache.md) | af6188e, c0cd854 |
+| M6 | **Missed** against Dask | 4.50, 4.37, 4.51 s; pipelined Dask 6.03, 5.55, 5.70 s; shared memory 4.07, 4.02, 4.17 s | 23d556f |
+| M7 | Met | 16.9, 13.0, 20.7, 45.5 and 64.1 s at capacities 9, 6, 3, 1 and 0.25 | 2dae3ad |
+| B1 | **Missed** | 2.06x for all 23, and five below 1.2x. Ten further analyses: 1.50x, and 0.59x at worst | b2fb8bb |
+| R1 | Met | 600 machines: 33.2 s, and 32.4 s with three failures. One host: a kill 1.11x to 1.12x, three pauses 1.24x to 1.28x | 72278a0 on 600 machines |
+| R2 | Met on all five routes | At most 1.08x and 1.47x ([retry-checks.md](retry-checks.md)) | |
+| R4 | Bytes met; time **missed** at worst | 16 machines, 12 kills: 1.19x in the median and 1.40x at worst; bytes 1.04x and 1.25x. M1's tiles were not timed again | |
+| R5 | Met | 35.8 s against 25.8 s, with power losses after 2, 8 and 15 s. One run | 72278a0 |
+| T3 | **Missed** | 69 ms in one run, which is 27x an earlier series of frisky | 80beb2d |
+| T4 | p50 met; **p99 regressed** | 0.26 to 0.30 and 3.6 to 4.8 ms, against 0.45 to 0.53 and 1.4 to 2.3 ms | |
+| T5, T6 | Met only where launches fuse | 2,665,851 tasks/s on 594 machines, fused. Unfused: 0.6x release 0.1 on one host. 1,000 machines were not tried | 72278a0, f7f4edb |
+| T7 on 600 machines | **Missed** | p50 129 ms, worst 283 ms | 72278a0 |
+| T9 | Met where measured | At most 99.2% in 34 operations, on one and two hosts | |
+
+My first runs on 600 machines took 82, 41 and 34 s. Both releases were up, and three one-core machines each ran two coordinators beside
+two nodes. Two of those were busy for about twice as long as the others, and lost much time to their physical hosts. I stopped
+the six nodes there. That happened during release 0.2's first job, which took 96 s with 7 recoveries and is not counted.
+
+## Results at 9420b86
 
 An asterisk marks a figure of release 0.2 from an earlier series, not from the same machines in the same session. A dash means not
 measured, or not applicable.
