@@ -17,4 +17,5 @@ Each of these had passed the tests of the change that brought it.
 | `test_reduction_plans.py`, once in ten runs | "internal error in the driver" at teardown, without a traceback | **Open.** Not reproduced |
 | 40,000 seeds of the scenarios, at 72278a0 | `lasting_partition` 1208: neither end of the driver's broken link could be evicted. Each epoch took 12 s, and an eviction restarted the count of 8, so `NodeLostError` was more than 150 s away | Fixed: 5 epochs without a change of members suffice. Several links that break in turn can still add up |
 | The same | `resumed_launches` 1267 reported a wrong value. The checker recorded only the last nonce of a fused task, and the value was right | The checker is fixed, and the change was reviewed. The launches of a chain share a nonce; one per slot would be stricter |
-| 102,000 seeds at 72278a0 | 501070: a failing write through `x[::-1]`, where `x` is the formula `s + s[::-1]` on a file, named the mirrored region | Fixed for that kind of node. Matching by the regions of leaves remains ambiguous for symmetric formulas |
+| 102,000 seeds at 72278a0 | 501070: a failing write through `x[::-1]`, where `x` is the formula `s + s[::-1]` on a file, named the mirrored region | Fixed for that kind of node. **Open** for a `concatenate` or `stack` that repeats elements of a file: 8 of 3,060 generated faults, and 40 before. Next: let a write report its view, instead of matching leaves |
+| The review of the fix for 1208 | The lower limit also counted a suspended driver that attached again, so five suspensions during one task raised `NodeLostError` | Fixed: only consecutive epochs count |

@@ -199,7 +199,12 @@ class DriverCore:
 
     def _install_view(self, view: View) -> None:
         is_growth = self.view is not None and set(self.view.members) < set(view.members)
-        has_same_members = self.view is not None and set(self.view.members) == set(view.members)
+        # A driver that attaches again has missed the epoch that detached it. Its pause is no failed link.
+        has_same_members = (
+            self.view is not None
+            and view.epoch == self.view.epoch + 1
+            and set(self.view.members) == set(view.members)
+        )
         self.view = view
         if self.is_attached:
             has_progress = self.window.has_new_results
