@@ -19,3 +19,4 @@ Each of these had passed the tests of the change that brought it.
 | The same | `resumed_launches` 1267 reported a wrong value. The checker recorded only the last nonce of a fused task, and the value was right | The checker is fixed, and the change was reviewed. The launches of a chain share a nonce; one per slot would be stricter |
 | 102,000 seeds at 72278a0 | 501070: a failing write through `x[::-1]`, where `x` is the formula `s + s[::-1]` on a file, named the mirrored region | Fixed for that kind of node. **Open** for a `concatenate` or `stack` that repeats elements of a file: 8 of 3,060 generated faults, and 40 before. Next: let a write report its view, instead of matching leaves |
 | The review of the fix for 1208 | The lower limit also counted a suspended driver that attached again, so five suspensions during one task raised `NodeLostError` | Fixed: only consecutive epochs count |
+| `test_output_and_warnings_appear_once_and_in_order[deferred]`, once at a load of 60 on 32 cores | Values and output were right, but no chain had been undone. Probably none formed, because the nodes kept up with the client | That test now queues its launches first. **Open:** six other tests in its file assert the same counters, so `force_fusion` should do it |

@@ -6,6 +6,7 @@ import threading
 import time
 import warnings
 import weakref
+from contextlib import nullcontext
 
 import numpy as np
 import pytest
@@ -213,8 +214,10 @@ def test_output_and_warnings_appear_once_and_in_order(fusing_client, capsys):
     array = create_array()
     with warnings.catch_warnings(record=True) as records:
         warnings.simplefilter("always")
-        for _ in iterate_steps(20):
-            array = ro.map_blocks(advance_tile, array, dtype=float)
+        # On a loaded host the nodes can keep up with deferred launches, and then no chain would form.
+        with pause_dispatch(fusing_client) if fusing_client.mode == "deferred" else nullcontext():
+            for _ in iterate_steps(20):
+                array = ro.map_blocks(advance_tile, array, dtype=float)
         np.testing.assert_array_equal(array, VALUES + 20)
     assert capsys.readouterr().out.split() == ["20010", "14", "20016"]
     assert [str(record.message) for record in records] == ["step 12"]
