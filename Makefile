@@ -1,8 +1,9 @@
 PYTHON ?= python3
-BIN := .venv/bin
-INSTALLED := .venv/.installed
+VENV ?= .venv
+BIN := $(VENV)/bin
+INSTALLED := $(VENV)/.installed
 DEMO_INSTALLED := .venv/demo/.installed
-PYTEST := HYPOTHESIS_STORAGE_DIRECTORY=.venv/hypothesis $(BIN)/pytest --quiet -o cache_dir=.venv/pytest-cache \
+PYTEST := HYPOTHESIS_STORAGE_DIRECTORY=$(VENV)/hypothesis $(BIN)/pytest --quiet -o cache_dir=$(VENV)/pytest-cache \
 	--numprocesses auto --maxprocesses 12 --dist worksteal
 
 # Without cached byte code, each of the many processes that the tests start compiles the package again.
@@ -11,7 +12,7 @@ unexport PYTHONDONTWRITEBYTECODE
 .PHONY: demo test test-all lint
 
 $(INSTALLED): pyproject.toml
-	$(PYTHON) -m venv .venv
+	$(PYTHON) -m venv $(VENV)
 	$(BIN)/pip install --quiet --no-compile --editable '.[dev]'
 	touch $@
 
