@@ -10,12 +10,13 @@ import logging
 import secrets
 import socket
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Coroutine
 from itertools import count
-from typing import Protocol
+from typing import Any, NamedTuple, Protocol
 
 from msgspec.structs import replace
 
+from reorder.bulk.detours import Burst, RateEstimate
 from reorder.bulk.reading import ChunkEnded, ReadEvent
 from reorder.bulk.records import KEY_BYTES
 from reorder.bulk.requests import MAX_CHUNK_REGIONS, divide_region
@@ -34,6 +35,9 @@ CHUNK_BYTES = 4 << 20
 CREDIT_BYTES = 8 << 20
 CREDIT_CHUNK_COUNT = 16
 """A connection gets no further chunk while it has CREDIT_BYTES or this many chunks outstanding."""
+REGION_BYTES = 1 << 20
+DETOUR_CREDIT_SECONDS = 0.06
+"""While a peer has detours, a connection's credit is what it delivers in this time, so that all end together."""
 IDLE_SECONDS = 60.0
 CANCELLED_SECONDS = 1.0
 """A connection that has only cancelled reads is closed after this long without a finished chunk."""
@@ -59,7 +63,7 @@ class _OpenRead:
 
     def __init__(self, read: BulkRead) -> None:
         self.read = read
-        self.regions = divide_region(read.source.region, read.source.itemsize, CHUNK_BYTES)
+        self.regions = divide_region(read.source.region, read.source.itemsize, REGION_BYTES)
         self.next_offset = self.outstanding_count = 0
         self.waiting_bytes = read.source.nbytes
         """In chunks that no connection has yet."""
@@ -76,16 +80,26 @@ class _Peer:
         """A heap by (priority, arrival). A read that has no waiting bytes any more is skipped."""
         self.waiting_bytes = 0
         self.connections: list[_Connection] = []
-        self.dials: set[asyncio.Task[Route]] = set()
+        self.dials: dict[asyncio.Task[Route], bool] = {}
+        """Whether each is for a detour."""
+
+
+class _Chunk(NamedTuple):
+    reads: list[_OpenRead]
+    sources: list[LeasedRegion]
+    targets: list[Target]
+    nbytes: int
 
 
 class _Connection:
-    def __init__(self, connection_id: int, peer: _Peer, route: RouteWatch) -> None:
+    def __init__(self, connection_id: int, peer: _Peer, route: RouteWatch, is_detour: bool) -> None:
         self.id = connection_id
         self.route = route
         self.peer = peer
-        self.chunks: deque[tuple[list[_OpenRead], int]] = deque()
-        """(reads, size in bytes), in the order of their requests."""
+        self.is_detour = is_detour
+        self.rate = RateEstimate()
+        self.chunks: deque[_Chunk] = deque()
+        """In the order of their requests."""
         self.outstanding_bytes = 0
         self.last_use_time = 0.0
         """When a chunk last ended, or was requested on the idle connection."""
@@ -121,10 +135,14 @@ class BulkClient:
         self._ended_reads: list[_OpenRead] = []
         self._waiting_peers: set[_Peer] = set()
         self._changed_peers: dict[_Peer, None] = {}
+        self._burst = Burst()
 
     def start_read(self, read: BulkRead) -> None:
         if (peer := self._peers.get(read.access_key)) is None:
             peer = self._peers[read.access_key] = _Peer(read.peer, read.access_key)
+        if not self._reads:
+            self._burst = Burst()
+        self._burst.set_finished(peer.address, False)
         state = self._reads[read] = _OpenRead(read)
         heapq.heappush(peer.queue, (read.priority, next(self._read_numbers), state))
         peer.waiting_bytes += state.waiting_bytes
@@ -154,13 +172,15 @@ class BulkClient:
             if connection not in peer.connections:
                 continue
             timeout = CANCELLED_SECONDS if connection.chunks else IDLE_SECONDS
-            if any(state.error is None for states, _ in connection.chunks for state in states):
-                if connection.route.is_broken(waited_seconds):
+            if any(state.error is None for chunk in connection.chunks for state in chunk.reads):
+                if not connection.route.is_broken(waited_seconds):
+                    continue
+                if connection.is_detour:
+                    self._close_connection(connection)
+                else:
                     self._reset_peer(peer, ConnectionResetError(f"the route to {peer.address} has changed"))
             elif waited_seconds > timeout or connection.route.is_outdated:
-                peer.connections.remove(connection)
-                self._workers.close_connection(connection.id)
-                self._schedule_chunks(peer)
+                self._close_connection(connection)
             else:
                 connection.route.cancel_probe()
 
@@ -169,18 +189,39 @@ class BulkClient:
         peer = connection.peer
         if isinstance(event, ChunkEnded):
             self._on_bytes_received(peer.address, event.wire_bytes)
+            seconds = self._loop.time() - connection.last_use_time
+            connection.rate.record_chunk(connection.chunks[0].nbytes, event.wire_bytes, seconds)
             self._end_chunk(connection, None if event.is_complete else OSError("the lease has ended"))
+            self._burst.set_rate(
+                connection, connection.rate.wire_bytes_per_second if connection.chunks else 0
+            )
+            if not peer.waiting_bytes and not any(each.chunks for each in peer.connections):
+                self._burst.set_finished(peer.address, True)
             self._schedule_chunks(peer)
             return
         del self._connections[connection.id]
         connection.route.close()
         error = (TimeoutError if event.is_stalled else ConnectionError)(event.reason)
+        self._burst.set_rate(connection, 0)
         if connection in peer.connections:
             peer.connections.remove(connection)
-            logger.info("A data connection to %s failed: %s", peer.address, event.reason)
-            self._reset_peer(peer, error)
+            if not connection.is_detour:
+                logger.info("A data connection to %s failed: %s", peer.address, event.reason)
+                self._reset_peer(peer, error)
+        # The failure of a detour says nothing about the peer.
+        direct = next(
+            (each for each in peer.connections if connection.is_detour and not each.is_detour), None
+        )
         while connection.chunks:
-            self._end_chunk(connection, error)
+            if direct is None:
+                self._end_chunk(connection, error)
+            else:
+                self._request_chunk(direct, connection.chunks.popleft())
+
+    def _close_connection(self, connection: _Connection) -> None:
+        connection.peer.connections.remove(connection)
+        self._workers.close_connection(connection.id)
+        self._schedule_chunks(connection.peer)
 
     def _reset_peer(self, peer: _Peer, error: OSError) -> None:
         """The other connections probably share the cause, and each would fail another attempt of a read."""
@@ -191,11 +232,12 @@ class BulkClient:
             self._fail_read(state, error)
         while peer.connections:
             connection = peer.connections.pop()
-            for states, _ in connection.chunks:
-                for state in states:
+            for chunk in connection.chunks:
+                for state in chunk.reads:
                     self._fail_read(state, error)
             self._workers.close_connection(connection.id)
         del self._peers[peer.access_key]
+        self._burst.set_finished(peer.address, False)
 
     def _fail_read(self, state: _OpenRead, error: OSError) -> None:
         state.error = state.error or error
@@ -211,10 +253,10 @@ class BulkClient:
             self._waiting_peers.discard(peer)
 
     def _end_chunk(self, connection: _Connection, error: OSError | None) -> None:
-        states, byte_count = connection.chunks.popleft()
-        connection.outstanding_bytes -= byte_count
+        chunk = connection.chunks.popleft()
+        connection.outstanding_bytes -= chunk.nbytes
         connection.last_use_time = self._loop.time()
-        for state in states:
+        for state in chunk.reads:
             if error is not None:
                 self._fail_read(state, error)
             state.outstanding_count -= 1
@@ -244,30 +286,40 @@ class BulkClient:
             if peer.waiting_bytes:
                 self._dial_connections(peer)
                 self._assign_chunks(peer)
+                self._dial_detours(peer)
 
     def _dial_connections(self, peer: _Peer) -> None:
         share = -(-self._stream_count // len(self._waiting_peers))
         load_bytes = peer.waiting_bytes + sum(each.outstanding_bytes for each in peer.connections)
-        for _ in range(min(share, 1 + load_bytes // CHUNK_BYTES) - len(peer.connections) - len(peer.dials)):
-            dial = self._loop.create_task(self._endpoint.router.open_route(peer.address, SERVICE_NAME))
-            dial.add_done_callback(lambda task: self._finish_dial(peer, task))
-            peer.dials.add(dial)
+        direct_count = [*peer.dials.values(), *(each.is_detour for each in peer.connections)].count(False)
+        for _ in range(min(share, 1 + load_bytes // CHUNK_BYTES) - direct_count):
+            self._start_dial(peer, self._endpoint.router.open_route(peer.address, SERVICE_NAME), False)
+
+    def _dial_detours(self, peer: _Peer) -> None:
+        rate = sum(each.rate.array_bytes_per_second for each in peer.connections)
+        for relay in self._burst.take_relays(peer.address, peer.waiting_bytes, rate):
+            self._start_dial(peer, self._endpoint.router.open_detour(peer.address, SERVICE_NAME, relay), True)
+
+    def _start_dial(self, peer: _Peer, coroutine: Coroutine[Any, Any, Route], is_detour: bool) -> None:
+        dial = self._loop.create_task(coroutine)
+        dial.add_done_callback(lambda task: self._finish_dial(peer, task))
+        peer.dials[dial] = is_detour
 
     def _finish_dial(self, peer: _Peer, dial: asyncio.Task[Route]) -> None:
         if dial not in peer.dials:
             if not dial.cancelled() and dial.exception() is None:
                 dial.result().socket.close()
             return
-        peer.dials.remove(dial)
+        is_detour = peer.dials.pop(dial)
         try:
             route = dial.result()
         except OSError as error:
-            logger.info("A data connection to %s could not be opened: %r", peer.address, error)
-            self._reset_peer(peer, error)
+            if not is_detour:
+                logger.info("A data connection to %s could not be opened: %r", peer.address, error)
+                self._reset_peer(peer, error)
             return
-        connection = _Connection(
-            next(self._connection_ids), peer, RouteWatch(self._endpoint.router, peer.address, route)
-        )
+        route_watch = RouteWatch(self._endpoint.router, peer.address, route)
+        connection = _Connection(next(self._connection_ids), peer, route_watch, is_detour)
         connection.last_use_time = self._loop.time()
         self._connections[connection.id] = connection
         peer.connections.append(connection)
@@ -276,15 +328,22 @@ class BulkClient:
         self._schedule_chunks(peer)
 
     def _assign_chunks(self, peer: _Peer) -> None:
-        while peer.waiting_bytes and peer.connections:
-            connection = min(peer.connections, key=lambda each: each.outstanding_bytes)
-            if connection.outstanding_bytes >= CREDIT_BYTES or len(connection.chunks) >= CREDIT_CHUNK_COUNT:
-                return
-            share_bytes = peer.waiting_bytes // len(peer.connections)
-            self._assign_chunk(connection, max(MIN_CHUNK_BYTES, min(share_bytes, CHUNK_BYTES // 2)))
+        credits: dict[_Connection, float] = dict.fromkeys(peer.connections, CREDIT_BYTES)
+        if any(each.is_detour for each in peer.connections):
+            for each in credits:
+                timed_bytes = DETOUR_CREDIT_SECONDS * each.rate.array_bytes_per_second
+                credits[each] = min(CREDIT_BYTES, max(1.5 * REGION_BYTES, timed_bytes))
+        while peer.waiting_bytes and credits:
+            connection = min(credits, key=lambda each: each.outstanding_bytes / credits[each])
+            credit = credits[connection]
+            if connection.outstanding_bytes >= credit or len(connection.chunks) >= CREDIT_CHUNK_COUNT:
+                del credits[connection]
+                continue
+            share_bytes = min(peer.waiting_bytes // len(peer.connections), int(credit) // 4)
+            self._request_chunk(connection, self._take_chunk(peer, max(MIN_CHUNK_BYTES, share_bytes)))
 
-    def _assign_chunk(self, connection: _Connection, min_bytes: int) -> None:
-        peer, chunk_bytes = connection.peer, 0
+    def _take_chunk(self, peer: _Peer, min_bytes: int) -> _Chunk:
+        chunk_bytes = 0
         states: list[_OpenRead] = []
         sources: list[LeasedRegion] = []
         targets: list[Target] = []
@@ -301,8 +360,11 @@ class BulkClient:
             state.next_offset += byte_count
             state.outstanding_count += 1
             self._remove_waiting_bytes(peer, state, byte_count)
+        return _Chunk(states, sources, targets, chunk_bytes)
+
+    def _request_chunk(self, connection: _Connection, chunk: _Chunk) -> None:
         if not connection.chunks:
             connection.last_use_time = self._loop.time()
-        connection.chunks.append((states, chunk_bytes))
-        connection.outstanding_bytes += chunk_bytes
-        self._workers.read_chunk(connection.id, sources, targets)
+        connection.chunks.append(chunk)
+        connection.outstanding_bytes += chunk.nbytes
+        self._workers.read_chunk(connection.id, chunk.sources, chunk.targets)

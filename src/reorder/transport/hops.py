@@ -50,6 +50,8 @@ class HopRequest(Struct, frozen=True, array_like=True):
     path: tuple[str, ...] = ()
     """The addresses that the request has passed, and must not visit again."""
     padding: bytes = b""
+    is_detour: bool = False
+    """The acceptor dials target directly, and searches no further."""
 
 
 @contextmanager

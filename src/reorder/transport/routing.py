@@ -149,6 +149,12 @@ class Router:
             self._set_next_hop(peer, route.relay)
         return route
 
+    async def open_detour(self, peer: str, service: str, relay: str) -> Route:
+        """Return a route through relay, or raise OSError. No process learns or changes a next hop by it."""
+        request = HopRequest(peer, service, is_detour=True)
+        async with asyncio.timeout(self.stall_seconds):
+            return Route(await open_hop(relay, request, self._secret, None), relay)
+
     async def _announce_route(self, peer: str) -> None:
         with suppress(OSError):
             (await self.open_route(peer, ANNOUNCEMENT_SERVICE)).socket.close()
@@ -267,6 +273,10 @@ class Router:
 
             loop.add_reader(upstream, abandon_search)
             try:
+                if request.is_detour:
+                    return Route(
+                        await open_hop(target, HopRequest(None, request.service), self._secret, None), None
+                    )
                 return await self.open_route(target, request.service, True, request.path)
             finally:
                 loop.remove_reader(upstream)
