@@ -6,7 +6,8 @@ shuffle or a commit. journal/detours.md has the measurements.
 
 from collections.abc import Hashable
 
-MAX_DETOUR_COUNT = 3
+import os
+MAX_DETOUR_COUNT = int(os.environ.get("X_DET", 3))
 """Per peer."""
 MIN_REMAINING_SECONDS = 0.1
 """A peer whose waiting bytes take less than this gains nothing from a new connection."""

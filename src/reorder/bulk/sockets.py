@@ -28,6 +28,8 @@ class DataSocket:
         self._loop = asyncio.get_running_loop()
         self._wakeup_bytes = 1
         connection.setblocking(False)
+        import os
+        if "X_SND" in os.environ: connection.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, int(os.environ["X_SND"]) << 9)
         connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 0)
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, 0)
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
