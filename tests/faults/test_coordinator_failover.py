@@ -148,6 +148,34 @@ async def test_trust_disk_recovers_two_unverified_replicas(cluster):
     assert await cluster.read_value() == b"kept"
 
 
+@pytest.mark.long
+@run_with_clients
+async def test_trust_disk_accepts_a_torn_last_write(cluster):
+    await cluster.driver.commit_value(b"kept")
+    addresses = await cluster.get_roles()
+    for address in addresses:
+        cluster.kill_replica(address)
+    for address in addresses[1:]:
+        with (cluster.get_directory(address) / "record.log").open("ab") as file:
+            file.write(bytes(100))
+        cluster.start_replica(address, trust_disk=True)
+    assert await cluster.read_value() == b"kept"
+
+
+@pytest.mark.long
+@run_with_clients
+async def test_replacement_that_would_end_the_quorum_is_refused(cluster):
+    await cluster.wait_for_voters()
+    _, live_address, dead_address = await cluster.get_roles()
+    cluster.kill_replica(dead_address)
+    while all(replica.is_reachable for replica in (await cluster.get_status()).replicas):
+        pass
+    cluster.start_replica(new_address := cluster.reserve_address())
+    with pytest.raises(ClusterError, match=f"{dead_address} is unreachable"):
+        await asyncio.to_thread(admin.replace_coordinator, cluster.connection, live_address, new_address, 15)
+    await cluster.driver.commit_value(b"new")
+
+
 @run_with_clients
 async def test_links_follow_the_replacement_of_every_replica(cluster):
     epoch = cluster.driver.view.epoch

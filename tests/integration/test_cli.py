@@ -198,6 +198,29 @@ def test_slurm_tasks_meet_in_a_shared_directory(connection_file, start_command):
 
 
 @pytest.mark.long
+def test_slurm_job_keeps_its_connection_file_when_the_first_host_stops(connection_file, start_command):
+    step = {
+        "SLURM_JOB_ID": "7",
+        "SLURM_STEP_ID": "0",
+        "SLURM_STEP_NUM_TASKS": "3",
+        "SLURM_STEP_NUM_NODES": "3",
+    }
+    first, *others = (
+        start_command("slurm", "--interface", "lo", *SMALL, SLURM_NODEID=index, **step) for index in "012"
+    )
+    assert "Connect with" in first.stdout.readline()
+    wait_for_members(connection := read_connection_file(connection_file), 3)
+    wait_until(lambda: all(replica.is_voting for replica in get_status(connection).replicas))
+    first.terminate()
+    assert first.wait() == 0
+    check_computation(connection_file)
+    for task in others:
+        task.terminate()
+    assert [task.wait() for task in others] == [0, 0]
+    assert list(connection_file.parent.iterdir()) == []
+
+
+@pytest.mark.long
 def test_cluster_across_network_namespaces(namespace_pair, connection_file):  # noqa: F811
     first, second = namespace_pair
     up = first.start_process(

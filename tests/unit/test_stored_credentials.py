@@ -130,3 +130,37 @@ def test_opening_a_log_removes_the_credentials_that_release_0_2_stored():
     assert actual["file"].source.load().reader.path == "http://127.0.0.1:1/a.nc"
     assert actual["url"].source.data == MISSING_SOURCE_PICKLE
     assert actual["local"].source.data == payloads["local"].data
+
+
+def migrate_expression(expression):
+    values = {"key": Value(expression, (((1, 1),),), Origin(1, "open", "a.py", 1))}
+    (record := Record()).catalog.apply_cut(Cut(1, bindings=DescriptionTable().encode_cut(values, ())))
+    migrated = msgspec.msgpack.decode(clean_log_value(msgspec.msgpack.encode(record), True), type=Record)
+    return DescriptionTable().decode_catalog(migrated.catalog)["key"].expression
+
+
+def migrate_literal(values):
+    return evaluate_region(migrate_expression(make_literal(values)), ((0, len(values)),), None)
+
+
+def test_migration_changes_no_value_of_the_user():
+    url, offset = "https://example.org/era5?tab=overview", 273
+    attributes = {"source": url, "_close": 1, "convert": lambda value, scale=2: value * scale + offset}
+    dataset = xr.Dataset({"t": ("time", np.arange(300.0), {"source": url})}, attrs=attributes)
+    dataset.encoding["source"] = dataset.t.encoding["source"] = f"https://127.0.0.1/a.nc?key={SECRET}"
+    data = migrate_literal(np.frombuffer(cloudpickle.dumps(dataset), np.uint8)).tobytes()
+    assert SECRET.encode() not in data
+    actual = pickle.loads(data)
+    assert actual.attrs.pop("convert")(1) == 275
+    assert (actual.attrs, actual.t.attrs) == ({"source": url, "_close": 1}, {"source": url})
+    strings = np.array([cloudpickle.dumps(dataset)])
+    assert migrate_literal(strings).tobytes() == strings.tobytes()
+
+
+@pytest.mark.parametrize("query", ["", f"?key={SECRET}"])
+def test_migration_removes_a_custom_reader_only_for_a_credential(query):
+    reader = CustomReader()
+    reader.key = f"https://example.org/format.html{query}"
+    data = pickle.dumps(ReaderSource(reader))
+    actual = migrate_expression(Source((300,), "<f8", Payload(data))).source.data
+    assert actual == (MISSING_SOURCE_PICKLE if query else data)

@@ -37,11 +37,10 @@ class FileDisk:
     successful sync is then unknown, so each retry writes a new file.
     """
 
-    def __init__(self, directory: Path, trust_disk: bool = False) -> None:
+    def __init__(self, directory: Path) -> None:
         directory.mkdir(mode=0o700, parents=True, exist_ok=True)
         self._log_path = directory / "record.log"
         self.error: str | None = None
-        self._trust_disk = trust_disk
         self._boot_id = read_boot_id()
         self._stamp_descriptor = os.open(directory / "record.stamp", os.O_RDWR | os.O_CREAT, 0o600)
         try:
@@ -60,7 +59,7 @@ class FileDisk:
 
     def read(self) -> tuple[bytes, bool]:
         has_valid_stamp = os.pread(self._stamp_descriptor, _STAMP_BYTES, 0) == self._make_stamp()
-        return self._log_path.read_bytes(), has_valid_stamp or self._trust_disk
+        return self._log_path.read_bytes(), has_valid_stamp
 
     def write(self, data: bytes, replace: bool, is_voting: bool, on_durable: Callable[[], None]) -> None:
         self._queue.put(_Write(data, replace, is_voting, on_durable))

@@ -60,9 +60,13 @@ def _make_header(secret: bytes, salt: bytes) -> tuple[bytes, AESGCM]:
     return _HEADER.pack(_PREFIX, salt, key_id, zlib.crc32(salt + key_id)), AESGCM(key)
 
 
+def is_log_encrypted(data: bytes) -> bool:
+    return data.startswith(_PREFIX)
+
+
 def decrypt_log(data: bytes, secret: bytes) -> bytes:
     """Return the plaintext up to the first damaged frame. A file of another version is returned unchanged."""
-    if not data.startswith(_PREFIX):
+    if not is_log_encrypted(data):
         return data
     if len(data) < _HEADER.size:
         return _DAMAGE_MARKER

@@ -6,11 +6,10 @@ from random import Random
 
 from msgspec import msgpack
 
-from reorder.consensus.log import Disk
+from reorder.consensus.log import Disk, Migration
 from reorder.consensus.messages import ConsensusMessage
 from reorder.consensus.replica import ELECTION_TIMEOUT, Replica
 from reorder.coordinator.config import ClusterSettings
-from reorder.coordinator.credential_removal import clean_log_value
 from reorder.coordinator.leader import Leader
 from reorder.coordinator.record import Record, RecordCommand
 from reorder.protocol.cluster import Shutdown
@@ -56,6 +55,7 @@ class Coordinator:
         random: Random,
         get_cpu_time: Callable[[], float],
         bootstrap_addresses: tuple[str, ...] = (),
+        migrate: Migration | None = None,
     ) -> None:
         self._settings = settings
         self._network = network
@@ -68,7 +68,7 @@ class Coordinator:
         self._peers_key: tuple[int, tuple[str, ...]] | None = None
         self.record = Record()
         self.leader: Leader | None = None
-        self.replica = Replica(address, self, network, disk, random, clean_log_value)
+        self.replica = Replica(address, self, network, disk, random, migrate)
         if bootstrap_addresses:
             self.replica.bootstrap(bootstrap_addresses)
 
@@ -165,6 +165,13 @@ class Coordinator:
                     f"coordinators={list(addresses)} must include old_address={old_address} "
                     f"and not new_address={new_address}"
                 )
+            # The new replica votes only after a commit, which therefore needs all that remain.
+            for status in self.replica.get_statuses():
+                if status.address != old_address and not status.is_reachable:
+                    return RequestDone(
+                        f"replacing old_address={old_address} would end the quorum, because the coordinator "
+                        f"at {status.address} is unreachable; restart or replace that one first"
+                    )
             self.replica.propose_addresses(
                 tuple(new_address if address == old_address else address for address in addresses)
             )

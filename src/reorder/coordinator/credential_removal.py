@@ -6,6 +6,7 @@ a description without credentials stays as it is.
 
 import pickle
 import pickletools
+import re
 import zlib
 from typing import Any
 
@@ -13,12 +14,16 @@ from msgspec import DecodeError, msgpack
 from msgspec.structs import replace
 
 from reorder.coordinator.record import CommitCut, Record, RecordCommand
-from reorder.primitives.pickle_graph import Call, dump_graph, iterate_graph, load_graph
+from reorder.primitives.pickle_graph import Call, Global, dump_graph, iterate_graph, load_graph
 from reorder.primitives.public_pickles import MISSING_SOURCE_PICKLE, make_public_pickle, remove_credentials
 from reorder.protocol.cluster import Binding
 
 _DESCRIPTION_FORMAT = 2
 _REMOTE_PREFIX = b"@"
+_STORAGE_CLIENT_PATTERN = re.compile(
+    r"(adlfs|aiohttp|azure|boto3|botocore|fsspec|gcsfs|google|icechunk|obstore|pydap|requests|s3fs)[.:]"
+)
+_ANY_NAME_PATTERN = re.compile("")
 
 
 def clean_log_value(data: bytes, is_snapshot: bool) -> bytes:
@@ -74,12 +79,20 @@ def _clean_payload(data: bytes) -> bytes:
     if not data.startswith(pickle.PROTO):
         return data
     if b"xarray.core.data" in data and b"_close" in data:
-        headers = [node for node in iterate_graph(load_graph(data)) if isinstance(node, bytes | bytearray)]
+        nodes = list(iterate_graph(load_graph(data)))
+        dtypes = [node.args[0] for node in nodes if isinstance(node, Call) and node.name == "numpy:dtype"]
+        if dtypes != ["u1"]:
+            return data
+        headers = [node for node in nodes if isinstance(node, bytes | bytearray)]
         header = bytes(max(headers, key=len, default=b""))
         return data.replace(header, _clean_header(header))
     has_url = b"://" in data or b"/vsi" in data
-    if has_url and b"reorder.xarray.compat.readers" in data and isinstance(load_graph(data), Call):
-        return make_public_pickle(data) or MISSING_SOURCE_PICKLE
+    if has_url and b"reorder.xarray.compat.readers" in data and isinstance(root := load_graph(data), Call):
+        names = [node.name for node in iterate_graph(root) if isinstance(node, Global)]
+        if any(map(_STORAGE_CLIENT_PATTERN.match, names)):
+            return make_public_pickle(data) or MISSING_SOURCE_PICKLE
+        # This is the only description of the array, so an unknown class alone does not remove it.
+        return make_public_pickle(data, _ANY_NAME_PATTERN) or MISSING_SOURCE_PICKLE
     return data
 
 
@@ -87,11 +100,16 @@ def _clean_header(header: bytes) -> bytes:
     """Clean the pickle of a published xarray object. Its length is the shape of an array, so it is kept."""
     root, is_changed = load_graph(header), False
     for node in iterate_graph(root):
-        if isinstance(node, dict) and node.get("_close") is not None:
-            node["_close"], is_changed = None, True
-        source = node.get("source") if isinstance(node, dict) else None
-        if isinstance(source, str) and (public_source := remove_credentials(source)) != source:
-            node["source"], is_changed = public_source, True
+        if not isinstance(node, Call) or not isinstance(node.state, tuple):
+            continue
+        # The state of an object with __slots__ is (__dict__, slots).
+        for attributes in (part for part in node.state if isinstance(part, dict)):
+            if attributes.get("_close") is not None:
+                attributes["_close"], is_changed = None, True
+            encoding = attributes.get("_encoding")
+            if isinstance(encoding, dict) and isinstance(source := encoding.get("source"), str):
+                encoding["source"] = remove_credentials(source)
+                is_changed |= encoding["source"] != source
     if not is_changed:
         return header
     cleaned = pickletools.optimize(dump_graph(root))

@@ -59,7 +59,9 @@ class DriverSlot:
             return None  # This leader has been deposed.
         if self._is_displaced(peer):
             return f"driver {peer} was detached, and driver {record.last_driver} has attached since"
-        software_owners = {member.software: f"node {member.node_id}" for member in record.members.values()}
+        # After an upgrade, the record lists the members of the previous run, which have no session.
+        members = [member for member in record.members.values() if member.address in self._sessions]
+        software_owners = {member.software: f"node {member.node_id}" for member in members}
         for software, owner in (software_owners or {self._settings.software: "the cluster"}).items():
             if mismatch := find_software_mismatch(heartbeat.identity.software, software):
                 return f"this client runs {mismatch[0]}, but {owner} runs {mismatch[1]}"

@@ -8,9 +8,10 @@ import time
 from contextlib import closing
 
 from reorder.consensus.disk import FileDisk
-from reorder.consensus.encrypted_disk import EncryptedDisk
+from reorder.consensus.encrypted_disk import EncryptedDisk, is_log_encrypted
 from reorder.coordinator.config import CoordinatorConfig
 from reorder.coordinator.coordinator import TICK_INTERVAL, Coordinator, CoordinatorMessage
+from reorder.coordinator.credential_removal import clean_log_value
 from reorder.transport.address import parse_address
 from reorder.transport.endpoint import Endpoint
 from reorder.transport.process_log import LogRequest, read_log_tail
@@ -43,7 +44,7 @@ async def _serve(config: CoordinatorConfig) -> None:
         handle_message,
         lambda peer: coordinator.handle_link_failure(peer, time.monotonic()),
     )
-    with closing(FileDisk(config.data_directory, config.trust_disk)) as disk, closing(endpoint):
+    with closing(FileDisk(config.data_directory)) as disk, closing(endpoint):
         coordinator: Coordinator = Coordinator(
             config.address,
             config,
@@ -52,7 +53,11 @@ async def _serve(config: CoordinatorConfig) -> None:
             random.SystemRandom(),
             time.process_time,
             tuple(config.connection.coordinators) if config.bootstrap else (),
+            # Only the releases that did not encrypt the log stored credentials in it.
+            None if is_log_encrypted(disk.read()[0]) else clean_log_value,
         )
+        if config.trust_disk and coordinator.replica.log.last_index > 1:  # A bootstrap creates index 1.
+            coordinator.replica.log.mark_current()
         host, port = parse_address(config.address)
         await endpoint.listen(config.bind_host or host, port, host)
         while not (stop_signal.is_set() or coordinator.is_stopped):

@@ -7,7 +7,7 @@ import os
 import secrets
 import socket
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from reorder.durability import sync_ancestors
@@ -21,7 +21,10 @@ CLUSTER_ID_FILE_NAME = "cluster-id"
 
 
 def create_private_directory(directory: Path) -> None:
-    directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    """Path.mkdir would give the missing parents the mode of the umask."""
+    if not directory.parent.exists():
+        create_private_directory(directory.parent)
+    directory.mkdir(mode=0o700, exist_ok=True)
 
 
 def lock_directory(directory: Path) -> int:
@@ -89,12 +92,7 @@ def check_link_available(link: Path) -> None:
         raise ClusterError(f"{link} already exists; remove it, or pass another --connection-file")
 
 
-@contextmanager
-def link_connection_file(link: Path, target: Path) -> Iterator[None]:
-    """Make link a symbolic link to target for the duration of the block."""
-    if link.absolute() == target:
-        yield
-        return
+def create_connection_link(link: Path, target: Path) -> None:
     if not (link.is_symlink() and link.readlink() == target):
         check_link_available(link)
     create_private_directory(link.parent)
@@ -104,8 +102,20 @@ def link_connection_file(link: Path, target: Path) -> Iterator[None]:
         link.symlink_to(target)
     except FileExistsError:
         raise ClusterError(f"another cluster has just created {link}") from None
+
+
+def remove_connection_link(link: Path, target: Path) -> None:
+    with suppress(FileNotFoundError):  # Several hosts of a Slurm job remove it concurrently.
+        if link.is_symlink() and link.readlink() == target:
+            link.unlink()
+
+
+@contextmanager
+def link_connection_file(link: Path, target: Path) -> Iterator[None]:
+    """Make link a symbolic link to target for the duration of the block."""
+    if link.absolute() != target:
+        create_connection_link(link, target)
     try:
         yield
     finally:
-        if link.is_symlink() and link.readlink() == target:
-            link.unlink()
+        remove_connection_link(link, target)

@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import socket
 import time
 from collections.abc import Iterator, Mapping
 from contextlib import ExitStack, contextmanager, suppress
@@ -13,13 +14,14 @@ from reorder.coordinator.config import MAX_COORDINATOR_COUNT
 from reorder.deploy.addresses import get_bind_host
 from reorder.deploy.directories import (
     CONNECTION_FILE_NAME,
+    create_connection_link,
     create_private_directory,
-    link_connection_file,
     lock_directory,
+    remove_connection_link,
 )
 from reorder.deploy.launcher import Launcher
 from reorder.errors import ClusterError
-from reorder.transport.address import format_address
+from reorder.transport.address import format_address, parse_address
 from reorder.transport.credentials import (
     ConnectionInfo,
     Credentials,
@@ -29,6 +31,8 @@ from reorder.transport.credentials import (
 
 RENDEZVOUS_TIMEOUT_SECONDS = 300.0
 PROBE_TIMEOUT_SECONDS = 3.0
+STOP_TIMEOUT_SECONDS = 5.0
+"""The signals of scancel reach the hosts at different times."""
 
 
 @dataclass(frozen=True)
@@ -76,26 +80,54 @@ def join_rendezvous(
         temporary_path.write_text(format_address(advertised_host, port))
         temporary_path.replace(temporary_path.with_suffix(""))
     step_file = directory / CONNECTION_FILE_NAME
-    if task.host_index != 0:
-        yield read_connection_file(_wait_for_file(step_file)), step_file
-        return
-    try:
-        paths = [directory / f"coordinator-{index}" for index in range(MAX_COORDINATOR_COUNT)]
-        connection = ConnectionInfo(
-            [_wait_for_file(path).read_text() for path in paths], Credentials.generate()
-        )
-        write_connection_file(step_file, connection)
-        with ExitStack() as stack:
-            path = step_file
+    with ExitStack() as stack:
+        path = step_file
+        if task.host_index == 0:
+            connection = _create_step_file(step_file)
             with suppress(OSError):  # Lustre has no locks unless it is mounted with them.
                 stack.callback(os.close, lock_directory(directory))
             with suppress(ClusterError):
                 if not _is_cluster_running(connection_file):
-                    stack.enter_context(link_connection_file(connection_file, step_file))
+                    create_connection_link(connection_file, step_file)
                     path = connection_file.absolute()
-            yield connection, path
-    finally:
-        shutil.rmtree(directory, ignore_errors=True)
+        else:
+            connection = read_connection_file(_wait_for_file(step_file))
+        if task.get_coordinator_indices():
+            stack.callback(_remove_files_if_stopped, connection, connection_file, step_file)
+        stack.callback(launcher.close)
+        yield connection, path
+
+
+def _create_step_file(step_file: Path) -> ConnectionInfo:
+    try:
+        paths = [step_file.with_name(f"coordinator-{index}") for index in range(MAX_COORDINATOR_COUNT)]
+        connection = ConnectionInfo(
+            [_wait_for_file(path).read_text() for path in paths], Credentials.generate()
+        )
+        write_connection_file(step_file, connection)
+    except BaseException:
+        shutil.rmtree(step_file.parent, ignore_errors=True)
+        raise
+    return connection
+
+
+def _remove_files_if_stopped(connection: ConnectionInfo, link: Path, step_file: Path) -> None:
+    """step_file is the only copy of the credentials, so it stays unless most coordinators have exited."""
+    deadline = time.monotonic() + STOP_TIMEOUT_SECONDS
+    while sum(map(_is_connection_refused, connection.coordinators)) <= MAX_COORDINATOR_COUNT // 2:
+        if time.monotonic() > deadline:
+            return
+        time.sleep(0.25)
+    remove_connection_link(link, step_file)
+    shutil.rmtree(step_file.parent, ignore_errors=True)
+
+
+def _is_connection_refused(address: str) -> bool:
+    try:
+        socket.create_connection(parse_address(address), PROBE_TIMEOUT_SECONDS).close()
+    except OSError as error:
+        return isinstance(error, ConnectionRefusedError)
+    return False
 
 
 def _is_cluster_running(connection_file: Path) -> bool:

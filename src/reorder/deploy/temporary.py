@@ -36,15 +36,19 @@ def create_temporary_directory() -> Path:
 def set_temporary_marker(directory: Path, is_temporary: bool) -> None:
     """Record whether directory may be removed once it is unlocked. Call this only while it is locked."""
     if is_temporary:
-        (directory / _MARKER_NAME).write_text(os.uname().nodename)
+        (directory / _MARKER_NAME).write_bytes(_make_marker_content(directory))
     else:
         (directory / _MARKER_NAME).unlink(missing_ok=True)
 
 
+def _make_marker_content(directory: Path) -> bytes:
+    """It matches no copy, no renamed directory, and no other host, whose lock may be invisible."""
+    return os.fsencode(f"{os.uname().nodename} {directory.name} {directory.lstat().st_ino}")
+
+
 def _is_abandoned(marker: Path) -> bool:
-    # On a shared file system, the lock of another host may be invisible.
     return (
         marker.parent.lstat().st_uid == os.geteuid()
-        and marker.read_bytes() == os.fsencode(os.uname().nodename)
+        and marker.read_bytes() == _make_marker_content(marker.parent)
         and not is_directory_locked(marker.parent)
     )

@@ -18,6 +18,8 @@ class Call:
         self.args = args
         self.opcode = opcode
         self.state: Any = None
+        self.state_setter: Global | None = None
+        """The function that applies state, in place of the opcode BUILD."""
         self.elements: list[Any] = []
         self.items: dict[Any, Any] = {}
 
@@ -45,6 +47,9 @@ class Global(type):
     """As "module:qualified_name"."""
 
     def __call__(cls, *args: Any) -> Call:
+        if cls.name.endswith((":_function_setstate", ":_class_setstate")):
+            # cloudpickle discards the result of this call, so only its first argument can refer to it.
+            args[0].state_setter, args[0].state = cls, args[1]
         return Call(cls, args)
 
 
@@ -78,7 +83,7 @@ def iterate_graph(root: Any) -> Iterator[Any]:
         visited[id(node)] = node
         yield node
         if isinstance(node, Call):
-            stack += node.function, node.args, node.state, node.elements, node.items
+            stack += node.function, node.args, node.state, node.state_setter, node.elements, node.items
         elif isinstance(node, dict):
             stack += *node, *node.values()
         elif isinstance(node, list | tuple | set | frozenset):
@@ -113,7 +118,10 @@ class _GraphPickler(pickle._Pickler):
     def _save_contents(self, call: Call) -> None:
         groups = [((element,), pickle.APPEND) for element in call.elements]
         items = [(item, pickle.SETITEM) for item in call.items.items()]
+        state: list[tuple[tuple[Any, ...], bytes]]
         state = [] if call.state is None else [((call.state,), pickle.BUILD)]
+        if call.state_setter is not None:
+            state = [((call.state_setter, call, call.state), pickle.TUPLE2 + pickle.REDUCE + pickle.POP)]
         for operands, opcode in (*groups, *items, *state):
             for operand in operands:
                 self.save(operand)

@@ -48,7 +48,7 @@ def remove_credentials(url: str) -> str:
     return _CREDENTIAL_PATTERN.sub("", url) if "://" in url or url.startswith("/vsi") else url
 
 
-def make_public_pickle(data: bytes) -> bytes | None:
+def make_public_pickle(data: bytes, allowed_names: re.Pattern[str] = _PUBLIC_NAME_PATTERN) -> bytes | None:
     """Return the pickle of a source without its credentials, or None if no form of it may be stored."""
     try:
         root = load_graph(data)
@@ -58,7 +58,7 @@ def make_public_pickle(data: bytes) -> bytes | None:
     for node in iterate_graph(root):
         if isinstance(node, Call) and (args := _get_public_arguments(node)) != node.args:
             node.args, is_changed = args, True
-        if not _is_public(node):
+        if not _is_public(node, allowed_names):
             return None
     return dump_graph(root) if is_changed else data
 
@@ -84,9 +84,9 @@ def _get_public_options(options: Mapping[str, Any]) -> dict[str, Any]:
     }
 
 
-def _is_public(node: Any) -> bool:
+def _is_public(node: Any, allowed_names: re.Pattern[str]) -> bool:
     if isinstance(node, Global):
-        return _PUBLIC_NAME_PATTERN.match(node.name) is not None
+        return allowed_names.match(node.name) is not None
     if isinstance(node, str):
         return remove_credentials(node) == node
     if not isinstance(node, Call):
