@@ -139,5 +139,11 @@ class Channel:
         """Return the arrays that earlier drivers left, by key. Call this before the first submission."""
         return dict(self._core.tables.committed)
 
-    def get_durable_keys(self) -> set[str]:
-        return set(self._core.tables.durable_keys)
+    @property
+    def saved_keys(self) -> set[str]:
+        """The committed arrays that outlast their client."""
+        return self._core.tables.saved_keys
+
+    @property
+    def has_withheld_drops(self) -> bool:
+        return bool(self._core.tables.withheld)

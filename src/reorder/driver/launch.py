@@ -27,6 +27,7 @@ from reorder.protocol.grid import Grid, Region, get_grid_shape
 from reorder.protocol.identifiers import VersionSerial
 from reorder.protocol.version import Version, encode_dtype
 
+PUBLISHED_PREFIX = "published/"
 MAX_MEASURED_KERNEL_BYTES = 1 << 15
 """The latest launch of each measured function stays in memory, with its pickle."""
 

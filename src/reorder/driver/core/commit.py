@@ -4,13 +4,14 @@ from collections import Counter
 
 from reorder.driver.core.cut_policy import MIN_LARGE_CUT_BYTES, Backlog, CutPolicy, CutUrgency
 from reorder.driver.core.dispatch import ENCODING_ERRORS, Dispatcher
+from reorder.driver.core.durability import DurablePart
 from reorder.driver.core.requests import SyncRequest
-from reorder.driver.core.tables import DurablePart, PendingCut, RenameTables, make_cut_message
+from reorder.driver.core.tables import PendingCut, RenameTables, make_cut_message
 from reorder.driver.entry import Entry
 from reorder.errors import ClusterError, ClusterMemoryError, DataLostError
 from reorder.protocol.cluster import CatalogFullError
 from reorder.protocol.link import CoordinatorLink
-from reorder.protocol.messages import FaultKind
+from reorder.protocol.messages import FaultKind, TaskFault
 from reorder.protocol.version import Version
 
 
@@ -21,8 +22,12 @@ class _Attempt:
         self.urgency = urgency
         self.start_time = start_time
         self.durability_request: SyncRequest | None = None
+        self.live_keys: set[str] = set()
+        """The arrays that durability_request saves."""
+        self.durability_error: ClusterError | None = None
+        """Why the first plan has failed."""
         self.plans: list[DurablePart] = []
-        """The plan being tried, then the ones that save less, in case an array is lost or a disk is full."""
+        """The plan being tried, then the ones that save less, in case a disk is full."""
         self.sequence = 0
         self.is_proposed = False
         """The coordinators have been asked. Only their answer or a new View tells the outcome."""
@@ -73,7 +78,12 @@ class Committer:
             return False
         if is_durable or self._tables.get_unreplicated_versions():
             return True
-        return not dispatcher.can_dispatch and bool(self._tables.durable_keys and self.backlog.entries)
+        durability = self._tables.durability
+        if not all(
+            durability.versions.issuperset(v.versions) for v in self._tables.find_required_values().values()
+        ):
+            return True
+        return not dispatcher.can_dispatch and bool(durability.keys and self.backlog.entries)
 
     def begin_cut(
         self, dispatcher: Dispatcher, urgency: CutUrgency, durability_request: SyncRequest | None, now: float
@@ -84,16 +94,30 @@ class Committer:
             # A late fault of an earlier command would hide one of the cut. The copies in flight continue.
             dispatcher.cancel_replication()
         tables = self._tables
+        if durability_request is not None:
+            tables.durability.lost_versions.clear()
         cut = tables.begin_cut()
         attempt = self._attempt = _Attempt(cut, self.backlog, urgency, now)
         attempt.durability_request, self.backlog = durability_request, Backlog(now)
-        written = {key: value for key, value in cut.values.items() if value is not None}
-        # Dropping a saved array counts too: after x = x + 1, its successor is another array.
-        if durability_request is not None or not tables.durable_keys.isdisjoint(cut.values):
-            attempt.plans = [tables.plan_durable_part(cut, values) for values in (tables.retired, written)]
-        if tables.durable_keys.isdisjoint(written):
-            attempt.plans.append(DurablePart([], {}))
+        attempt.live_keys = set(tables.retired) if durability_request is not None else set()
+        attempt.plans = self._plan_durable_parts(cut, durability_request is not None)
+        tables.durability.pending_versions = set(attempt.plans[0].versions)
         self._replicate(attempt, dispatcher)
+
+    def _plan_durable_parts(self, cut: PendingCut, is_requested: bool) -> list[DurablePart]:
+        """Return plans for all live arrays, for those that cut writes, and for the required ones alone."""
+        tables, durability = self._tables, self._tables.durability
+        required = cut.required_values
+        if not (is_requested or required) and durability.keys.isdisjoint(cut.values):
+            return [DurablePart([], {})]
+        written = {key: value for key, value in cut.values.items() if value is not None}
+        plans: list[DurablePart] = []
+        for optional in (tables.retired, written, {}):
+            values = {key: value for key, value in optional.items() if not durability.is_lost(value)}
+            plan = durability.plan_part(required | values, written)
+            if not plans or len(plan.versions) < len(plans[-1].versions):
+                plans.append(plan)
+        return plans
 
     def _replicate(self, attempt: _Attempt, dispatcher: Dispatcher) -> None:
         durable_versions = attempt.plans[0].versions
@@ -140,18 +164,7 @@ class Committer:
         if attempt is None or attempt.is_proposed or replicas.value < attempt.sequence:
             return None
         if replicas.fault is not None and replicas.fault.key[0] == attempt.sequence:
-            error_type = DataLostError if replicas.fault.kind == FaultKind.DATA_LOST else ClusterMemoryError
-            error: ClusterError = error_type(
-                f"a copy of the data could not be stored ({replicas.fault.detail.decode()})"
-            )
-            del attempt.plans[0]
-            if attempt.plans:
-                if attempt.durability_request is not None:
-                    attempt.durability_request.finish(error)
-                    attempt.durability_request = None
-                self._replicate(attempt, dispatcher)
-                return self.advance(dispatcher, now)
-            return self._fail_cut(attempt, dispatcher, error, now)
+            return self._handle_fault(attempt, dispatcher, replicas.fault, now)
         durable = attempt.plans[0]
         if attempt.cut.values or durable.values:
             try:
@@ -169,6 +182,36 @@ class Committer:
             self._finish_attempt(attempt)
         return None
 
+    def _handle_fault(
+        self, attempt: _Attempt, dispatcher: Dispatcher, fault: TaskFault, now: float
+    ) -> ClusterError | None:
+        error_type = DataLostError if fault.kind == FaultKind.DATA_LOST else ClusterMemoryError
+        error = error_type(f"a copy of the data could not be stored ({fault.detail.decode()})")
+        if fault.kind == FaultKind.DATA_LOST:
+            cut, lost_versions = attempt.cut, self._tables.durability.lost_versions
+            versions = {
+                item for item in (*attempt.plans[0].versions, *cut.unreplicated) if item.id == fault.key[2]
+            }
+            if versions := versions.difference(cut.added, lost_versions):
+                # The next cut is planned without them.
+                lost_versions.update(versions)
+                if attempt.durability_request is not None:
+                    attempt.durability_request.finish(error)
+                self._abandon_cut(attempt, dispatcher)
+                return None
+        if len(attempt.plans) == 1:
+            return self._fail_cut(attempt, dispatcher, error, now)
+        del attempt.plans[0]
+        attempt.durability_error = attempt.durability_error or error
+        self._replicate(attempt, dispatcher)
+        return self.advance(dispatcher, now)
+
+    def record_unsaveable_values(self) -> None:
+        """The disks are full. The committed arrays of the cut stay, and must not fail the next cut too."""
+        assert self._attempt is not None
+        keys = self._attempt.plans[-1].values.keys() - self._attempt.cut.values.keys()
+        self._tables.durability.unsaveable_keys.update(keys)
+
     def _fail_cut(
         self, attempt: _Attempt, dispatcher: Dispatcher, error: ClusterError, now: float
     ) -> ClusterError | None:
@@ -182,14 +225,16 @@ class Committer:
         """The coordinators have recorded every cut up to cut_number."""
         attempt = self._attempt
         if attempt is not None and attempt.is_proposed and attempt.cut.number == cut_number:
-            self._tables.commit_cut(attempt.cut, attempt.plans[0])
             self._statistics["cuts_committed"] += 1
             self._finish_attempt(attempt)
 
     def _finish_attempt(self, attempt: _Attempt) -> None:
         self._attempt, self._has_partial_copies = None, False
+        self._tables.commit_cut(attempt.cut, attempt.plans[0])
         if attempt.durability_request is not None:
-            attempt.durability_request.finish()
+            if attempt.durability_error is None:
+                self._tables.saved_keys = attempt.cut.saved_keys | attempt.live_keys
+            attempt.durability_request.finish(attempt.durability_error)
         self._tables.reduced_versions.forget_entries(attempt.backlog.entries)
         self._committed_entries += attempt.backlog.entries
 

@@ -336,8 +336,10 @@ class DriverCore:
                 if isinstance(error, ClusterMemoryError) and self.cached_versions.count_bytes():
                     committer.abandon_failed_cut(dispatcher)
                     self.cached_versions.handle_full_storage(self.window)
-                else:
-                    self._roll_back_to_commit(error)
+                    continue
+                if isinstance(error, ClusterMemoryError):
+                    committer.record_unsaveable_values()
+                self._roll_back_to_commit(error)
                 continue
             self._record_commits()
             if not committer.is_idle:
@@ -513,7 +515,7 @@ class DriverCore:
         entries = self._replay.discard_uncommitted()
         oldest = next((entry for entry in (*entries, *self.window.get_entries()) if entry.origin), None)
         previous = self.failure.entry if self.failure else None
-        self._fail(Failure(oldest or previous, error, dict(self.tables.committed)), entries)
+        self._fail(Failure(oldest or previous, error, dict(self.tables.retired)), entries)
 
     def _fail(self, failure: Failure, retired_entries: list[Entry]) -> None:
         self._requests.discard_requests()

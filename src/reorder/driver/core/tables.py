@@ -1,15 +1,16 @@
 """The retired and committed rename tables, and from them the lifetime of every version."""
 
 from collections import Counter
-from collections.abc import Container
+from collections.abc import Container, Iterable
 from typing import NamedTuple
 
 from reorder.driver.core.cached_versions import CachedVersions
 from reorder.driver.core.descriptions import DescriptionTable
+from reorder.driver.core.durability import DurabilityTable, DurablePart
 from reorder.driver.core.reduced_versions import ReducedVersions
 from reorder.driver.core.versions import VersionTable
 from reorder.driver.entry import Entry
-from reorder.driver.launch import Value
+from reorder.driver.launch import PUBLISHED_PREFIX, Value
 from reorder.protocol.cluster import Catalog, Cut
 from reorder.protocol.version import Version
 
@@ -25,14 +26,11 @@ class PendingCut(NamedTuple):
     """The versions of values that some holder may lack: those of added, and older ones under repair."""
     descriptions: DescriptionTable
     """Those of the committed table, against which values are encoded."""
-
-
-class DurablePart(NamedTuple):
-    """What a cut puts on disk."""
-
-    versions: list[Version]
-    values: dict[str, Value]
-    """The arrays that are then wholly on disk, and were not durable with this value before."""
+    saved_keys: set[str]
+    """The value of RenameTables.saved_keys after the commit."""
+    withheld_keys: set[str]
+    required_values: dict[str, Value]
+    """The arrays that must be on disk before the cut commits."""
 
 
 def make_cut_message(cut: PendingCut, durable: DurablePart) -> Cut:
@@ -55,18 +53,25 @@ class RenameTables:
         self.cut_number = catalog.cut_number
         self.descriptions = DescriptionTable()
         self.committed = self.descriptions.decode_catalog(catalog)
-        self.durable_versions = {catalog.versions[version_id] for version_id in catalog.durable_versions}
-        self.durable_keys = {key for key, binding in catalog.bindings.items() if binding.is_durable}
+        self.durability = DurabilityTable(catalog)
+        self.saved_keys = set(self.durability.keys)
+        """The committed arrays that outlast their client."""
+        self._committed_withheld_keys: set[str] = set()
+        self._restored_keys: set[str] = set()
+        """Since the last cut began."""
         self.discard_uncommitted()
 
     def discard_uncommitted(self) -> None:
         """Reset the retired table. The caller frees the outputs of the entries that had retired."""
         self.retired = dict(self.committed)
+        self.withheld = {key: self.retired.pop(key) for key in sorted(self._committed_withheld_keys)}
+        """Dropped durable arrays that stay in the catalog, because a successor cannot be saved."""
         self._reference_counts = Counter(
-            version for value in self.retired.values() for version in value.versions
+            version for value in self.committed.values() for version in value.versions
         )
         self._protected = set(self._reference_counts)
         """Versions in the committed table or in the cut in progress."""
+        self.durability.discard_uncommitted(self._protected)
         self._changed_keys: dict[str, None] = {}
         self._added: dict[Version, None] = {}
         self._removed: dict[Version, None] = {}
@@ -82,9 +87,11 @@ class RenameTables:
     def forget_replication(self) -> None:
         """A new epoch can have new holders, which copy their blocks in the background."""
         self._replicated.clear()
+        self.durability.forget_holders()
 
     def retire_entry(self, entry: Entry) -> None:
         self.reduced_versions.retire_entry(entry)
+        self.durability.record_ancestors(entry)
         counts = self._reference_counts
         unreferenced = entry.get_output_versions()
         if entry.cache_plan is not None:
@@ -106,7 +113,11 @@ class RenameTables:
                 unreferenced += old_value.versions
             if value is not None or old_value is not None:
                 self._changed_keys[key] = None
-        for version in dict.fromkeys(unreferenced):
+        self._remove_unreferenced(unreferenced)
+
+    def _remove_unreferenced(self, versions: Iterable[Version]) -> None:
+        counts = self._reference_counts
+        for version in dict.fromkeys(versions):
             if counts[version]:
                 continue
             del counts[version]
@@ -122,6 +133,7 @@ class RenameTables:
 
     def _release_version(self, version: Version) -> None:
         self.stored_bytes -= version.nbytes
+        self.durability.forget_version(version)
         self._cached_versions.release_owner(version)
         self.reduced_versions.release_version(version)
 
@@ -136,18 +148,68 @@ class RenameTables:
                 continue
             value, old_value = self.retired.get(key), self.committed.get(key)
             if value is not None and (old_value is None or old_value.expression is not value.expression):
-                versions.update(dict.fromkeys(value.versions))
+                # A copy of a lost array is lost too, and must not block the commits of other arrays.
+                is_required = key.startswith(PUBLISHED_PREFIX) or key in self.durability.keys
+                ignored = () if is_required else self.durability.lost_versions
+                versions.update((version, None) for version in value.versions if version not in ignored)
         return [version for version in versions if version not in self._replicated]
 
-    def plan_durable_part(self, cut: PendingCut, values: dict[str, Value]) -> DurablePart:
-        """Return what makes values durable. They must include every value that cut writes."""
-        values = {
-            key: value for key, value in values.items() if key in cut.values or key not in self.durable_keys
+    def _get_dropped_durable_keys(self) -> list[str]:
+        return [key for key in self._changed_keys if key in self.durability.keys and key not in self.retired]
+
+    def _find_successors(self, dropped_keys: Iterable[str]) -> dict[str, Value]:
+        return self.durability.find_successors([self.committed[key] for key in dropped_keys], self.retired)
+
+    def find_required_values(self) -> dict[str, Value]:
+        """Return the arrays that the next cut must have on disk: updated durable ones, and successors."""
+        durability = self.durability
+        successors = self._find_successors([*self._get_dropped_durable_keys(), *self.withheld])
+        return {key: value for key, value in successors.items() if self._can_save(key)} | {
+            key: self.retired[key]
+            for key in self._changed_keys
+            if key in durability.keys and key in self.retired
         }
-        versions = dict.fromkeys(version for value in values.values() for version in value.versions)
-        return DurablePart([version for version in versions if version not in self.durable_versions], values)
+
+    def _can_save(self, key: str) -> bool:
+        return key not in self.durability.unsaveable_keys and not self.durability.is_lost(self.retired[key])
+
+    def _find_saved_keys(self) -> set[str]:
+        """Return the live arrays of the last durable sync, and the successors of the dropped ones."""
+        dropped_keys = self.saved_keys - self.retired.keys()
+        return (self.saved_keys - dropped_keys).union(
+            self._find_successors(dropped_keys), dropped_keys & self.withheld.keys()
+        )
+
+    def _update_withheld_drops(self) -> None:
+        """Withhold each drop with a successor that cannot be saved, until all live successors are on disk."""
+        for key, value in list(self.withheld.items()):
+            if all(map(self.durability.is_confirmed, self._find_successors([key]).values())):
+                del self.withheld[key]
+                self._changed_keys[key] = None
+                self._reference_counts.subtract(value.versions)
+                self._remove_unreferenced(value.versions)
+        if not (self.durability.lost_versions or self.durability.unsaveable_keys):
+            return
+        for key in self._get_dropped_durable_keys():
+            if not all(map(self._can_save, self._find_successors([key]))):
+                value = self.withheld[key] = self.committed[key]
+                del self._changed_keys[key]
+                self._reference_counts.update(value.versions)
+                for version in self._removed.keys() & value.versions:
+                    del self._removed[version]
+                    self.reclaimable_bytes -= version.nbytes
+
+    def restore_withheld_values(self) -> dict[str, Value]:
+        """Undo the withheld drops. The caller creates the registers."""
+        values, self.withheld = self.withheld, {}
+        self.retired.update(values)
+        self._committed_withheld_keys.difference_update(values)
+        self._restored_keys.update(values)
+        return values
 
     def begin_cut(self) -> PendingCut:
+        self._update_withheld_drops()
+        self._restored_keys.clear()
         values = {
             key: self.retired.get(key)
             for key in self._changed_keys
@@ -155,7 +217,15 @@ class RenameTables:
         }
         added, removed = list(self._added), list(self._removed)
         cut = PendingCut(
-            self.cut_number + 1, values, added, removed, self.get_unreplicated_versions(), self.descriptions
+            self.cut_number + 1,
+            values,
+            added,
+            removed,
+            self.get_unreplicated_versions(),
+            self.descriptions,
+            self._find_saved_keys(),
+            set(self.withheld),
+            self.find_required_values(),
         )
         self._cut_versions = set(added)
         self._protected.update(self._added)
@@ -179,20 +249,21 @@ class RenameTables:
                 self._release_version(version)
 
     def commit_cut(self, cut: PendingCut, durable: DurablePart) -> None:
-        self.descriptions.commit_cut(cut.values | durable.values)
-        self.cut_number = cut.number
+        """A cut that changes no binding is not proposed, and takes no number."""
+        if cut.values or durable.values:
+            self.descriptions.commit_cut(cut.values | durable.values)
+            self.cut_number = cut.number
         self._cut_versions, self.dead_cut_bytes = set(), 0
         self._replicated.update(cut.unreplicated)
         for key, value in cut.values.items():
             if value is None:
                 del self.committed[key]
-                self.durable_keys.discard(key)
             else:
                 self.committed[key] = value
-        self.durable_versions.update(durable.versions)
-        self.durable_keys.update(durable.values)
+        self.durability.commit_part(durable, cut.values)
+        self.saved_keys = cut.saved_keys
+        self._committed_withheld_keys = cut.withheld_keys - self._restored_keys
         for version in cut.removed:
             self._protected.remove(version)
-            self.durable_versions.discard(version)
             self._replicated.discard(version)
             self._release_version(version)

@@ -5,9 +5,9 @@ from operator import setitem
 from weakref import ref
 
 from reorder.driver.frontend.atomic import Step
+from reorder.driver.launch import PUBLISHED_PREFIX as PUBLISHED_PREFIX
 from reorder.driver.launch import LaunchSink, Register, Value
 
-PUBLISHED_PREFIX = "published/"
 PART_SEPARATOR = "\0"
 """Precedes the index of an array of a published object in its key."""
 

@@ -82,7 +82,6 @@ class Session(FrontEnd):
         super().__init__(backend, FaultHistory(self), lock or RLock())
         self._create_arrays = create_arrays
         self.max_gather_bytes = self.settings.max_gather_bytes
-        self._durable_keys = self.channel.get_durable_keys()
         self._bytes_gathered = 0
 
     def enter_sync_point(self, operation: str = "sync") -> None:
@@ -100,8 +99,6 @@ class Session(FrontEnd):
             if durable:
                 self._store_derived_arrays()
             self.waiter.wait_for_level(SyncLevel.DURABLE if durable else SyncLevel.COMMITTED)
-            if durable:
-                self._durable_keys = {register.key for register in self.get_registers()}
 
     def _store_derived_arrays(self) -> None:
         """Evaluate the expressions over files, so that their arrays no longer depend on those files."""
@@ -253,9 +250,18 @@ class Session(FrontEnd):
     def recover_arrays(self) -> dict[str, Any]:
         with self.lock:
             self.check_open()
+            if self.channel.has_withheld_drops:
+                self._restore_withheld_arrays()
             arrays = label_registers(list(self.registers.orphans.values()), self.create_arrays)
             self.registers.orphans.clear()
             return arrays
+
+    def _restore_withheld_arrays(self) -> None:
+        """Make orphans of the dropped durable arrays whose successors are lost or do not fit on disk."""
+        self.enter_sync_point("recover_arrays")
+        for key, value in self.inspect_core(lambda core: core.tables.restore_withheld_values()).items():
+            register = self.registers.orphans[key] = Register(self, key, None)
+            apply_steps(self.registers.plan_write(register, value))
 
     def inspect_core(self, function: Callable[[DriverCore], Result]) -> Result:
         """Return function(core), called on the I/O thread so that the state cannot change meanwhile."""
@@ -291,8 +297,9 @@ class Session(FrontEnd):
             with self.lock:
                 if not self.is_closed and (is_reachable or (wait and self._has_pending_results())):
                     self.queue.prepare_operation()
+                    includes_drops = keep_arrays or self.channel.saved_keys
                     self.waiter.wait_for_level(
-                        SyncLevel.COMMITTED if keep_arrays else SyncLevel.LAUNCHES_COMMITTED
+                        SyncLevel.COMMITTED if includes_drops else SyncLevel.LAUNCHES_COMMITTED
                     )
         except (ClusterError, KeyboardInterrupt):
             is_reachable = False
@@ -306,14 +313,15 @@ class Session(FrontEnd):
         """Return whether closing without a commit could hide an error, or lose a write to a durable array."""
         if self.channel.failure is not None or self.queue.get_unretired_load().launches:
             return True
-        return bool(self._durable_keys) and self.queue.has_uncommitted_launches()
+        return bool(self.channel.saved_keys) and self.queue.has_uncommitted_launches()
 
     def _disconnect(self, frees_arrays: bool) -> None:
-        kept_keys = {*self._durable_keys, *self.registers.published, *self.registers.orphans}
+        kept_keys = {*self.registers.published, *self.registers.orphans}
         registers = self.get_registers()
         try:
             self.queue.stop_runahead("client closed")
             if frees_arrays:
+                kept_keys |= self.channel.saved_keys
                 keys = [item.key for item in registers if item.key not in kept_keys]
                 apply_steps([step for key in keys for step in self.queue.plan_drop(key)])
                 self.waiter.wait_for_level(SyncLevel.COMMITTED)

@@ -98,7 +98,7 @@ class Replicator:
     def _end_block(self, key: BlockKey, failure: BlockFailure | None) -> None:
         for state in list(self._commands.values()):
             if failure is not None and key in state.missing_keys:
-                self._record_failure(state, failure)
+                self._record_failure(state, failure, key[0])
             self._remove_missing_keys(state, {key})
 
     def _remove_missing_keys(self, state: _OpenCommand, keys: set[BlockKey]) -> None:
@@ -107,11 +107,11 @@ class Replicator:
             if not state.missing_keys:
                 self._finish_copies(state)
 
-    def _record_failure(self, state: _OpenCommand, failure: BlockFailure) -> None:
+    def _record_failure(self, state: _OpenCommand, failure: BlockFailure, version_id: int = 0) -> None:
         state.has_failed = True
         detail = f"node {self._context.member.node_id}: {failure.text}".encode()
         self._context.tree.replicas.record_fault(
-            TaskFault((state.command.sequence, 0, 0), failure.kind, detail)
+            TaskFault((state.command.sequence, 0, version_id), failure.kind, detail)
         )
 
     def _finish_copies(self, state: _OpenCommand) -> None:

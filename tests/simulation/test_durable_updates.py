@@ -1,0 +1,191 @@
+"""A durable version is removed only once its live successors are on disk, in any form of update."""
+
+from contextlib import contextmanager
+
+import numpy as np
+import pytest
+
+import reorder as ro
+from reorder.driver.settings import Settings
+from tests.simulation import front_end_adapter, kernels, membership_adapter
+from tests.simulation.block_stores import NodeDisk
+from tests.simulation.cluster import SimulatedCluster
+from tests.support import mark_long_seeds
+
+VALUES = np.arange(24).reshape(6, 4)
+
+
+class DurableRun:
+    def __init__(self, seed):
+        self.cluster = SimulatedCluster(seed, node_count=3, memory_bytes=1 << 20)
+        self.cluster.on_task = lambda state: None
+        self.random = self.cluster.scheduler.random
+
+    @contextmanager
+    def connect(self, commit_interval=0.5):
+        settings = Settings(
+            runahead=False, min_block_elements=1, commit_interval=commit_interval, data_loss_timeout=0.5
+        )
+        self.session = front_end_adapter.open_session(self.cluster.start_driver(settings))
+        try:
+            yield self.session
+        finally:
+            if not self.session.is_closed:
+                front_end_adapter.abandon_session(self.session)
+
+    def restart_nodes(self, node_ids=None, keeps_disks=True):
+        """Only the blocks that a durable commit has synced survive."""
+        for node_id in node_ids or list(self.cluster.nodes):
+            node = self.cluster.nodes[node_id]
+            node.process.kill()
+            disk = NodeDisk((key, node.disk.links[key]) for key in node.disk.synced_keys if keeps_disks)
+            self.cluster.start_node(node_id, None, node.member.host, node.member.executor_count, disk)
+        while not self.cluster.is_stable():
+            self.session.backend.sleep(0.001)
+
+    def fill_disks(self):
+        for node in self.cluster.nodes.values():
+            synced_keys = node.disk.synced_keys
+
+            def persist(keys, callback, node=node, synced_keys=synced_keys):
+                node._post_callback(callback, None if synced_keys.issuperset(keys) else "the disk is full")
+
+            node.store.persist = persist
+
+    def save_array(self):
+        array = ro.asarray(VALUES, chunks=(1, 4))
+        self.session.sync(durable=True)
+        return array
+
+    def count_bindings(self):
+        return len(membership_adapter.get_catalog(self.cluster.coordinators).bindings)
+
+
+def read_available_values(arrays):
+    results = []
+    for array in arrays:
+        try:
+            results.append(array.compute().tolist())
+        except (ro.DataLostError, ro.DiscardedArrayError):
+            continue
+    return results
+
+
+def update_in_place(array):
+    array *= 3
+    return array
+
+
+UPDATES = [
+    update_in_place,
+    lambda array: array * 3,
+    lambda array: (array * 3).persist(),
+    lambda array: (array + array).persist() + array,
+    lambda array: ro.map_blocks(kernels.transform_tile, array, step=0, dtype=np.int64),
+]
+
+
+@pytest.mark.parametrize("seed", mark_long_seeds(range(40), 5))
+def test_old_or_new_value_survives_a_restart(seed):
+    run = DurableRun(seed)
+    with run.connect(run.random.choice([0, 0.003, 0.5, 1000])) as session:
+        array, candidates = run.save_array(), []
+        unsaved = run.random.choice([lambda: None, lambda: array + 1, lambda: ro.asarray(VALUES + 1)])()
+        session.sync()
+        if run.random.random() < 0.5:
+            run.restart_nodes()
+        if run.random.random() < 0.3:
+            run.fill_disks()
+        is_confirmed = False
+        try:
+            array = UPDATES[seed % len(UPDATES)](array)
+            session.backend.sleep(run.random.choice([0, 0.06, 2]))
+            if run.random.random() < 0.5:
+                session.sync()
+                is_confirmed = True
+        except ro.ClusterMemoryError as error:
+            candidates += ro.get_fault(error).arrays.values()
+        run.restart_nodes()
+        try:
+            session.sync()
+        except ro.DataLostError as error:
+            candidates += ro.get_fault(error).arrays.values()
+        if is_confirmed:
+            np.testing.assert_array_equal(array, VALUES * 3)
+        results = read_available_values([array, *candidates, *session.recover_arrays().values()])
+        assert VALUES.tolist() in results or (VALUES * 3).tolist() in results
+        del unsaved
+
+
+@pytest.mark.parametrize("is_durable", [False, True])
+def test_rebinding_that_does_not_fit_on_disk_is_rolled_back(is_durable):
+    run = DurableRun(0)
+    with run.connect() as session:
+        array = run.save_array()
+        run.fill_disks()
+        array = array + 1
+        with pytest.raises(ro.ClusterMemoryError) as caught:
+            session.sync(durable=is_durable)
+        run.restart_nodes()
+        assert read_available_values(ro.get_fault(caught.value).arrays.values()) == [VALUES.tolist()]
+
+
+def test_full_disk_refuses_a_drop_only_for_a_successor_and_only_once():
+    run = DurableRun(0)
+    with run.connect() as session:
+        source, unrelated = run.save_array(), run.save_array()
+        run.fill_disks()
+        successor = source + 1
+        del unrelated
+        session.sync()
+        del source
+        with pytest.raises(ro.ClusterMemoryError):
+            session.sync()
+        session.faults[-1].release()
+        session.sync()
+        assert run.count_bindings() == 2
+        del successor
+        session.sync()
+        assert run.count_bindings() == 0
+
+
+@pytest.mark.parametrize("is_constant", [False, True])
+def test_close_keeps_only_the_successors_of_dropped_saved_arrays(is_constant):
+    run = DurableRun(0)
+    with run.connect() as session:
+        rebound = ro.zeros(3, dtype=int) if is_constant else ro.asarray(np.arange(3)) * 0
+        unchanged = run.save_array()
+        derived = unchanged + 1
+        for _ in range(2):
+            rebound = rebound + ro.asarray(np.arange(3))
+        session.close()
+        del derived
+    with run.connect() as session:
+        assert read_available_values(session.recover_arrays().values()) == [VALUES.tolist(), [0, 2, 4]]
+
+
+def test_durable_sync_waits_for_a_replaced_disk():
+    run = DurableRun(0)
+    with run.connect() as session:
+        array = run.save_array()
+        run.cluster.mean_disk_time = 2.0
+        run.restart_nodes(["node-1"], keeps_disks=False)
+        assert not run.cluster.is_saved()
+        session.sync(durable=True)
+        assert run.cluster.is_saved()
+        run.restart_nodes(keeps_disks=False)
+        with pytest.raises(ro.DataLostError):
+            session.sync(durable=True)
+        del array
+
+
+def test_copy_of_lost_array_does_not_block_commits():
+    run = DurableRun(0)
+    with run.connect() as session:
+        lost = ro.asarray(VALUES, chunks=(1, 4)).persist()
+        run.restart_nodes()
+        copy, unrelated = lost.copy(), ro.asarray(VALUES) + 1
+        session.sync()
+        with pytest.raises(ro.DataLostError):
+            front_end_adapter.publish_array(session, "copy", copy)
+        np.testing.assert_array_equal(unrelated, VALUES + 1)
