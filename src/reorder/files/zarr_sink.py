@@ -9,6 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from reorder.files.chunk_files import FileWrite, FileWriter
+from reorder.files.value_checks import Tolerance, check_round_trip
 from reorder.files.zarr_layout import (
     ABSENT_CHUNK,
     SHARD_INDEX_CHECKSUM,
@@ -31,6 +32,9 @@ class ZarrSink:
     """Whether an omitted file needs an empty file in its place, which removes the old one."""
     receipt_prefix: str = ""
     """If not empty, a task sends it with its region, which proves that its writer's result has arrived."""
+    codec_tolerance: Tolerance | None = None
+    """If not None, each encoded chunk is decoded and compared with its values."""
+    array_path: str = ""
 
     def __call__(self, context: TaskContext, values: NDArray[Any]) -> None:
         self.writer.write_files(self._encode_files(context, values.astype(self.layout.dtype, copy=False)))
@@ -72,11 +76,16 @@ class ZarrSink:
         yield SHARD_INDEX_CHECKSUM.encode(index)
 
     def _encode_chunk(self, values: NDArray[Any], shape: tuple[int, ...]) -> Any:
+        padded = values
         if values.shape != shape:
             padded = np.full(shape, self.layout.fill_value, self.layout.dtype)
             padded[tuple(map(slice, values.shape))] = values
-            values = padded
-        return self.layout.codec.encode(values)
+        data = self.layout.codec.encode(padded)
+        if self.codec_tolerance is not None:
+            actual = np.empty(values.shape, values.dtype)
+            self.layout.codec.decode_into(data, shape, tuple(map(range, values.shape)), actual)
+            check_round_trip(self.array_path, values, actual, "its Zarr filters", self.codec_tolerance)
+        return data
 
 
 def _equals_fill_value(values: NDArray[Any], fill_value: NDArray[Any]) -> bool:

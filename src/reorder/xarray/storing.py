@@ -6,10 +6,17 @@ from contextlib import contextmanager
 from contextvars import ContextVar
 from typing import Any, NamedTuple
 
+import numpy as np
+from numpy.typing import NDArray
 from xarray.namedarray.parallelcompat import get_chunked_array_type
 
 from reorder.array.core.array import Array
+from reorder.array.core.lowering import create_array, evaluate_array
 from reorder.files.streaming import stream_array
+from reorder.files.zarr_filters import verify_assignments
+from reorder.primitives.expressions import has_source, make_map
+from reorder.primitives.payload import pack_object
+from reorder.protocol.version import encode_dtype
 
 
 class ArrayWrite(NamedTuple):
@@ -42,8 +49,26 @@ def handle_writes(handler: WriteHandler) -> Iterator[None]:
         write_handler.reset(token)
 
 
+def map_elements(
+    function: Callable[[NDArray[Any]], NDArray[Any]],
+    array: Any,
+    dtype: np.dtype[Any],
+    is_operand: bool = False,
+) -> Any:
+    """Apply a function that may raise to a chunked array. is_operand says that launches use the result."""
+    if not isinstance(array, Array):
+        return get_chunked_array_type(array).map_blocks(function, array, dtype=dtype)
+    with array.session.lock:
+        operands = (array.get_expression(),)
+        expression = make_map(array.shape, encode_dtype(dtype), operands, pack_object(function))
+        is_stored = is_operand and not has_source(expression)
+        with array.session.begin_launch("encode", fallible=is_stored) as launch:
+            return (evaluate_array if is_stored else create_array)(launch, expression, array.tiles)
+
+
 def write_through_client(writes: Sequence[ArrayWrite], options: dict[str, Any] | None = None) -> None:
     """Assign each array to its target. options are for another library's chunk manager."""
+    writes = [write._replace(target=verify_assignments(write.target)) for write in writes]
     for write in writes:
         if isinstance(write.array, Array):
             stream_array(write.array, write.target, write.get_starts())

@@ -1,5 +1,6 @@
 """The forms of dask.array.to_zarr that reorder.to_zarr lacks: a component, and an existing zarr.Array."""
 
+from functools import partial
 from typing import Any
 
 import zarr
@@ -9,8 +10,10 @@ from reorder.array.core.array import Array
 from reorder.array.indexing.storing import select_ranges
 from reorder.files.locations import join_key, resolve_location
 from reorder.files.sessions import WriteBarrier
+from reorder.files.value_checks import cast_values
 from reorder.files.zarr_arrays import to_zarr
 from reorder.files.zarr_transaction import begin_transaction, check_writable
+from reorder.xarray.storing import map_elements
 
 
 def write_like_dask(
@@ -41,5 +44,8 @@ def write_region(array: Array, target: zarr.Array[Any], region: tuple[slice, ...
         ranges = select_ranges(array, staged, region)
         if any(item.step != 1 for item in ranges):
             raise ValueError(f"region={region} must have steps of 1")
+        if array.dtype != staged.dtype and not (array.dtype.hasobject or staged.dtype.hasobject):
+            dtype = staged.dtype.newbyteorder("=")
+            array = map_elements(partial(cast_values, path, dtype), array, dtype)
         transaction.add_write(array, staged, tuple(item.start for item in ranges))
         transaction.commit()

@@ -1,12 +1,14 @@
 """Encodes variables by the CF conventions as xarray does, but raises where a value would be lost.
 
 Rounding to the stored precision is no loss. Overflow is, and so are a missing value that becomes a number, a
-number that becomes a missing value, and a time that is not a whole number of an integer variable's units.
+number that becomes a missing value, a time that is not a whole number of an integer variable's units, and a
+fraction in an integer variable without packing, unless the program has chosen that dtype.
 """
 
 import warnings
 from collections.abc import Hashable, Mapping
 from dataclasses import dataclass
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -16,24 +18,39 @@ from xarray import conventions
 from xarray.backends.netcdf3 import _nc3_dtype_coercions
 from xarray.coding.times import _numpy_dtype_to_netcdf_timeunit
 from xarray.core.common import contains_cftime_datetimes
-from xarray.namedarray.parallelcompat import get_chunked_array_type
 
-from reorder.array.core.array import Array
-from reorder.array.core.lowering import create_array, evaluate_array
-from reorder.primitives.expressions import has_source, make_map
-from reorder.primitives.payload import pack_object
-from reorder.protocol.version import encode_dtype
+from reorder.files.value_checks import cast_values, make_storage_error
+from reorder.xarray.storing import map_elements
 
 _PACKING_KEYS = ("scale_factor", "add_offset", "_Unsigned")
 _FILL_KEYS = ("_FillValue", "missing_value")
 _TIME_KEYS = ("units", "calendar")
 _NAT_INTEGER = np.iinfo(np.int64).min
+_ORIGIN_KEYS = ("source", "preferred_chunks")
+"""The encoding of a variable that was opened from a file has one of these."""
+_CALENDAR_ALIASES = {
+    "gregorian": "standard",
+    "proleptic_gregorian": "standard",
+    "365_day": "noleap",
+    "366_day": "all_leap",
+}
+
+VALUE_ATTRIBUTES = (*_PACKING_KEYS, *_FILL_KEYS, "dtype")
+DECODING_ATTRIBUTES = (*VALUE_ATTRIBUTES, *_TIME_KEYS, "_Encoding")
 
 _encode_unchecked = getattr(conventions.encode_cf_variable, "__wrapped__", conventions.encode_cf_variable)
 
 
 def holds_times(variable: xr.Variable) -> bool:
     return variable.dtype.kind in "mM" or contains_cftime_datetimes(variable)
+
+
+def normalize_calendar(calendar: str) -> str:
+    return _CALENDAR_ALIASES.get(calendar.lower(), calendar.lower())
+
+
+def _is_inherited(variable: xr.Variable) -> bool:
+    return any(key in variable.encoding for key in _ORIGIN_KEYS)
 
 
 def _can_lose_values(variable: xr.Variable) -> bool:
@@ -49,38 +66,38 @@ def _can_lose_values(variable: xr.Variable) -> bool:
 def encode_variable(variable: xr.Variable, name: Hashable, coders: Any = None) -> xr.Variable:
     """Like xarray's encode_cf_variable. The tasks that write a chunked variable encode and check it."""
     if not variable.size or not _can_lose_values(variable):
-        return _encode_unchecked(variable, name=name, coders=coders)
+        return _encode_unchecked(_cast_strings(variable, name), name=name, coders=coders)
     if variable.chunks is None:
         with np.errstate(invalid="ignore", over="ignore"):
             encoded = _encode_unchecked(variable, name=name, coders=coders)
-        _check_values(name, variable.values, encoded.values, _get_encoding_attributes(variable, encoded))
+        attributes = _get_encoding_attributes(variable, encoded)
+        _check_values(name, variable.values, encoded.values, attributes, _is_inherited(variable))
         return encoded
     encoder, template = _make_encoder(variable, name, coders)
-    array = variable.data
-    if isinstance(array, Array):
-        expression = make_map(
-            array.shape, encode_dtype(encoder.dtype), (array.get_expression(),), pack_object(encoder)
-        )
-        # For NetCDF 3, xarray computes with these results, in launches that only a file makes fallible.
-        is_coerced = coders is None and (holds_times(variable) or encoder.dtype.name in _nc3_dtype_coercions)
-        is_stored = is_coerced and not has_source(expression)
-        with array.session.begin_launch("encode", fallible=is_stored) as launch:
-            array = (evaluate_array if is_stored else create_array)(launch, expression, array.tiles)
-    else:
-        array = get_chunked_array_type(array).map_blocks(encoder, array, dtype=encoder.dtype)
+    # For NetCDF 3, xarray computes with these results, in launches that only a file makes fallible.
+    is_coerced = coders is None and (holds_times(variable) or encoder.dtype.name in _nc3_dtype_coercions)
+    array = map_elements(encoder, variable.data, encoder.dtype, is_coerced)
     return xr.Variable(variable.dims, array, template.attrs, template.encoding)
+
+
+def _cast_strings(variable: xr.Variable, name: Hashable) -> xr.Variable:
+    """Apply an encoded dtype of fixed width, to which xarray would truncate. S1 means a character array."""
+    if variable.dtype.kind not in "OSUT":
+        return variable
+    dtype = np.dtype(variable.encoding.get("dtype", variable.dtype))
+    if dtype.kind not in "SU" or not dtype.itemsize or dtype in (variable.dtype, "S1"):
+        return variable
+    cast = partial(cast_values, name, dtype)
+    is_local = variable.chunks is None or variable.dtype.hasobject
+    data = cast(variable.values) if is_local else map_elements(cast, variable.data, dtype)
+    return xr.Variable(variable.dims, data, variable.attrs, variable.encoding)
 
 
 def encode_like(variable: xr.Variable, name: Hashable, stored: xr.Variable) -> NDArray[Any]:
     """Return the values that variable has in the encoding of stored, which is decoded, or raise."""
     variable = xr.Variable(variable.dims, variable.values, encoding=stored.encoding)
     if variable.dtype.kind in "OSUT" and stored.dtype.kind in "SU":
-        values = variable.values.astype(stored.dtype)
-        if (values != variable.values.astype(stored.dtype.kind)).any():
-            raise ValueError(
-                f"variable {name!r} has strings that are longer than the stored dtype={stored.dtype}"
-            )
-        return values
+        return variable.values.astype(object).astype(stored.dtype.kind)
     if not variable.size or not _can_lose_values(variable):
         return variable.values
     with warnings.catch_warnings(action="ignore"):
@@ -96,6 +113,7 @@ class BlockEncoder:
     coders: Any
     dtype: np.dtype[Any]
     attributes: dict[str, Any]
+    is_inherited: bool = False
 
     def __call__(self, values: NDArray[Any]) -> NDArray[Any]:
         flat_values = np.asarray(values).reshape(-1)
@@ -104,7 +122,7 @@ class BlockEncoder:
             stored = _encode_unchecked(variable, name=self.name, coders=self.coders).values.astype(
                 self.dtype, copy=False
             )
-        _check_values(self.name, flat_values, stored, self.attributes)
+        _check_values(self.name, flat_values, stored, self.attributes, self.is_inherited)
         return stored.reshape(np.shape(values))
 
 
@@ -130,17 +148,22 @@ def _make_encoder(variable: xr.Variable, name: Hashable, coders: Any) -> tuple[B
     encoding = {
         key: encoding[key] for key in ("dtype", *_PACKING_KEYS, *_FILL_KEYS, *_TIME_KEYS) if key in encoding
     }
-    return BlockEncoder(name, encoding, coders, dtype, _get_encoding_attributes(sample, template)), template
+    attributes = _get_encoding_attributes(sample, template)
+    return BlockEncoder(name, encoding, coders, dtype, attributes, _is_inherited(variable)), template
 
 
 def _get_encoding_attributes(variable: xr.Variable, encoded: xr.Variable) -> dict[str, Any]:
     """Return the attributes that say how the stored values stand for those of variable."""
-    keys = [key for key in (*_PACKING_KEYS, *_TIME_KEYS) if key not in variable.attrs]
+    keys = [key for key in (*_PACKING_KEYS, *_TIME_KEYS, "dtype") if key not in variable.attrs]
     return {key: encoded.attrs[key] for key in (*keys, *_FILL_KEYS) if key in encoded.attrs}
 
 
 def _check_values(
-    name: Hashable, values: NDArray[Any], stored: NDArray[Any], attributes: Mapping[str, Any]
+    name: Hashable,
+    values: NDArray[Any],
+    stored: NDArray[Any],
+    attributes: Mapping[str, Any],
+    is_inherited: bool,
 ) -> None:
     if stored.dtype.kind not in "biufc":
         return
@@ -151,25 +174,27 @@ def _check_values(
         is_stored_missing = is_stored_missing | (stored == fill_value)
     if "_Unsigned" in attributes and stored.dtype.kind in "iu":
         stored = stored.astype(f"{'u' if attributes['_Unsigned'] == 'true' else 'i'}{stored.itemsize}")
-    if _is_within_range(values, stored.dtype, attributes) and np.array_equal(is_missing, is_stored_missing):
+    if attributes.get("dtype") == "bool":
+        stored = stored.astype(bool)
+    scale, offset = _get_packing(attributes)
+    is_unpacked = not is_time and scale == 1 and offset == 0
+    is_integral = is_inherited and is_unpacked and values.dtype.kind in "fc" and stored.dtype.kind in "iu"
+    if (
+        not is_integral
+        and _is_within_range(values, stored.dtype, attributes)
+        and np.array_equal(is_missing, is_stored_missing)
+    ):
         return
     numbers = _convert_times(values, attributes) if is_time else values
-    is_lost = is_stored_missing | ~_is_rounded(numbers, stored, attributes, is_time)
-    if is_lost.any():
+    is_exact = is_integral or stored.dtype.kind == "b" or (is_time and scale == 1)
+    is_lost = is_stored_missing | ~_is_rounded(numbers, stored, attributes, is_exact)
+    if is_unpacked and is_lost.any():
         # A program may put the fill value into the data itself.
-        is_lost = np.where(
-            is_missing, ~is_stored_missing, is_lost & ~(np.isin(numbers, fill_values) & is_stored_missing)
-        )
-    else:
-        is_lost = is_missing
-    if is_lost.any():
-        description = ", ".join(
-            [f"dtype={stored.dtype}", *[f"{key}={value!r}" for key, value in attributes.items()]]
-        )
-        raise ValueError(
-            f"variable {name!r} has the value {np.asarray(values)[is_lost][0]}, which cannot be stored with "
-            f"{description}; change the encoding, or write a new store after .drop_encoding()"
-        )
+        is_lost = is_lost & ~(np.isin(numbers, fill_values) & is_stored_missing)
+    if (is_lost := np.where(is_missing, ~is_stored_missing, is_lost)).any():
+        fields = {"dtype": None, **{key: repr(value) for key, value in attributes.items()}}
+        description = ", ".join(f"{key}={value}" for key, value in (fields | {"dtype": stored.dtype}).items())
+        raise make_storage_error(name, np.asarray(values)[is_lost][0], description)
 
 
 def _get_packing(attributes: Mapping[str, Any]) -> tuple[Any, Any]:
@@ -180,6 +205,8 @@ def _is_within_range(values: NDArray[Any], dtype: np.dtype[Any], attributes: Map
     """Packing is monotonic, so extremes inside the range of dtype spare a comparison of each element."""
     if values.dtype.kind not in "iuf" or dtype.kind not in "iuf":
         return False
+    if "_Unsigned" in attributes or values.dtype == np.float16:
+        return False  # An intermediate dtype of xarray may overflow.
     scale, offset = map(float, _get_packing(attributes))
     limits = np.finfo(dtype) if dtype.kind == "f" else np.iinfo(dtype)
     extremes = [float(function.reduce(values, axis=None)) for function in (np.fmin, np.fmax)]
@@ -200,13 +227,12 @@ def _convert_times(values: NDArray[Any], attributes: Mapping[str, Any]) -> NDArr
 
 
 def _is_rounded(
-    numbers: NDArray[Any], stored: NDArray[Any], attributes: Mapping[str, Any], is_time: bool
+    numbers: NDArray[Any], stored: NDArray[Any], attributes: Mapping[str, Any], is_exact: bool
 ) -> Any:
     """Return for each element whether stored is the packed number, within the precision of the arithmetic."""
     scale, offset = _get_packing(attributes)
     dtypes = [np.asarray(item).dtype for item in (numbers, stored, scale, offset)]
     epsilon = 4 * max([np.finfo(dtype).eps for dtype in dtypes if dtype.kind in "fc"], default=2.0**-52)
-    is_exact = stored.dtype.kind == "b" or (is_time and scale == 1)
     step = np.finfo(stored.dtype).tiny if stored.dtype.kind in "fc" else 0 if is_exact else 1
     with np.errstate(all="ignore"):
         expected = (numbers.astype(np.result_type(numbers, np.float64)) - offset) / scale

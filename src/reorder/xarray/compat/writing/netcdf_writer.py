@@ -14,7 +14,7 @@ import xarray as xr
 from reorder.array.core.array import Array
 from reorder.durability import sync_path
 from reorder.files.hdf5_chunks import has_known_filters
-from reorder.files.locations import is_remote_url, resolve_path
+from reorder.files.locations import is_remote_url, join_key, resolve_path
 from reorder.files.netcdf_sinks import VariableWrite, write_variables
 from reorder.files.posix.filesystem import exclude_hdf5_writers
 from reorder.files.posix.staging import Attempt, begin_attempt
@@ -22,7 +22,7 @@ from reorder.files.sessions import WriteBarrier
 from reorder.xarray.compat.patching import Original
 from reorder.xarray.compat.writing.encoding import holds_times
 from reorder.xarray.compat.writing.groups import Tree, copy_arrays, get_groups, get_sessions
-from reorder.xarray.compat.writing.update_checks import check_coordinates, decode_shared_variables
+from reorder.xarray.compat.writing.update_checks import TreeUpdate, check_coordinates, decode_shared_variables
 from reorder.xarray.storing import (
     ArrayWrite,
     PendingWrite,
@@ -165,13 +165,12 @@ def _write_deferred(writes: Sequence[NetcdfWrite]) -> None:
 
 
 def _stage_file(item: NetcdfWrite, staged_path: str) -> None:
-    options = item.options
-    if options.get("mode", "w") != "w":
+    if item.options.get("mode", "w") != "w":
         if not os.path.exists(staged_path) and os.path.exists(item.path):
             shutil.copyfile(item.path, staged_path)
         if os.path.exists(staged_path):
-            options = {**options, "encoding": _prepare_update(item, staged_path)}
-    item.write(item.data, staged_path, **options)
+            item = _prepare_update(item, staged_path)
+    item.write(item.data, staged_path, **item.options)
 
 
 def _zero_times(stored: xr.Dataset, dataset: xr.Dataset) -> xr.Dataset:
@@ -188,9 +187,10 @@ def _zero_times(stored: xr.Dataset, dataset: xr.Dataset) -> xr.Dataset:
     )
 
 
-def _prepare_update(item: NetcdfWrite, path: str) -> dict[Any, Any]:
-    """Check the update, and return an encoding in which the existing variables have their stored dtypes."""
+def _prepare_update(item: NetcdfWrite, path: str) -> NetcdfWrite:
+    """Check the update, and give the existing variables their stored dtypes and packing."""
     encoding, is_tree = dict(item.options.get("encoding") or {}), isinstance(item.data, xr.DataTree)
+    data, root = item.data.copy(deep=False), (item.options.get("group") or "").strip("/")
     engine = item.options.get("engine") or "netcdf4"
     open_options: dict[str, Any] = {"engine": engine, "create_default_indexes": False}
     # open_groups ignores decode_cf.
@@ -203,24 +203,37 @@ def _prepare_update(item: NetcdfWrite, path: str) -> dict[Any, Any]:
     with ExitStack() as stack:
         for stored in stored_groups.values():
             stack.enter_context(stored)
-        for group, dataset in get_groups(item.data).items():
-            key = os.path.join("/", item.options.get("group") or "", group).rstrip("/") or "/"
-            if key not in stored_groups:
+        groups = {key.strip("/"): stored for key, stored in stored_groups.items()}
+        update = TreeUpdate(
+            {join_key(root, group): dataset for group, dataset in get_groups(data).items()},
+            groups.__getitem__,
+            lambda parent: [key for key in groups if key and os.path.dirname(key) == parent],
+        )
+        for key, dataset in update.datasets.items():
+            if key not in groups:
                 continue
-            decoded = decode_shared_variables(dataset, _zero_times(stored_groups[key], dataset))
-            check_coordinates(dataset, stored_groups[key], decoded)
-            if is_tree:
-                encoding[key] = dict(encoding.get(key, {}))
-            given = encoding[key] if is_tree else encoding
+            decoded = decode_shared_variables(dataset, _zero_times(groups[key], dataset))
+            check_coordinates(update, key, decoded)
+            if is_tree and f"/{key}" in encoding:
+                encoding[f"/{key}"] = dict(encoding[f"/{key}"])
+            given = encoding.get(f"/{key}", {}) if is_tree else encoding
             for name, stored_variable in decoded.items():
-                variable, old = dataset.variables[name], stored_variable.encoding
-                if variable.dtype.kind in "iuf" or holds_times(variable):
-                    time_keys = ("units", "calendar") if holds_times(variable) else ()
-                    keys = [
-                        key
-                        for key in (*_INHERITED_ENCODINGS, *time_keys)
-                        if key in old and key not in variable.attrs
-                    ]
-                    fixed = {key: old.get(key) for key in _FIXED_ENCODINGS if key not in variable.attrs}
-                    given[name] = {**{key: old[key] for key in keys}, **given.get(name, {}), **fixed}
-    return encoding
+                variable = dataset.variables[name]
+                variable.encoding = _inherit_encoding(variable, stored_variable.encoding, given.pop(name, {}))
+    return item._replace(data=data, options={**item.options, "encoding": encoding})
+
+
+def _inherit_encoding(variable: xr.Variable, old: dict[Any, Any], given: dict[Any, Any]) -> dict[Any, Any]:
+    """Return the encoding in which variable replaces one with the encoding old."""
+    if variable.dtype.kind not in "iuf" and not holds_times(variable):
+        is_character_array = variable.dtype.kind in "OSUT" and old.get("dtype") == "S1"
+        own = {key: value for key, value in (given or variable.encoding).items() if key != "dtype"}
+        return {**own, "dtype": "S1"} if is_character_array else own
+    keys = set(_INHERITED_ENCODINGS) - variable.attrs.keys()
+    if not variable.attrs.keys().isdisjoint(packing_keys := {"scale_factor", "add_offset"}):
+        keys -= packing_keys
+    if holds_times(variable):
+        keys |= {"units"} if variable.dtype.hasobject and not variable.chunks else {"units", "calendar"}
+    encoding = {key: old[key] for key in keys & (old.keys() - variable.attrs.keys())} | given
+    encoding |= {key: old.get(key) for key in _FIXED_ENCODINGS if key not in variable.attrs}
+    return encoding if "dtype" in given and given["dtype"] == old["dtype"] else {**encoding, "source": None}

@@ -6,9 +6,11 @@ from typing import Any, NamedTuple
 import xarray as xr
 from xarray import conventions
 from xarray.backends import writers
-from xarray.backends.common import ArrayWriter
+from xarray.backends.common import AbstractWritableDataStore, ArrayWriter
+from xarray.namedarray.pycompat import is_chunked_array
 
 from reorder.files.sessions import WriteBarrier
+from reorder.files.zarr_filters import verify_assignments
 from reorder.xarray.compat.patching import Original, Patch
 from reorder.xarray.compat.writing.encoding import encode_variable
 from reorder.xarray.compat.writing.groups import get_sessions
@@ -18,6 +20,7 @@ from reorder.xarray.compat.writing.netcdf_writer import (
     is_path,
     write_netcdf_files,
 )
+from reorder.xarray.compat.writing.stored_variables import convert_to_stored
 from reorder.xarray.compat.writing.zarr_writer import write_zarr
 from reorder.xarray.objects import is_distributed
 from reorder.xarray.storing import (
@@ -107,6 +110,16 @@ def encode_checked(
     return encode_variable(var, name, coders)
 
 
+def encode_for_store(original: Original, store: Any, variables: Any, attributes: Any) -> Any:
+    variables, attributes = original(store, variables, attributes)
+    return variables if write_handler.get() is None else convert_to_stored(store, variables), attributes
+
+
+def add_verified_write(original: Original, writer: Any, source: Any, target: Any, region: Any = None) -> None:
+    is_assigned = write_handler.get() is not None and not is_chunked_array(source)
+    original(writer, source, verify_assignments(target) if is_assigned else target, region)
+
+
 def defer_close(original: Original, write: Any, store: Any, /) -> Any:
     if not isinstance(write, PendingWrite):
         return original(write, store)
@@ -127,6 +140,8 @@ PATCHES = [
     Patch(writers, "delayed_close_after_writes", defer_close),
     Patch(xr.backends.NetCDF4DataStore, "prepare_variable", create_variable),
     Patch(ArrayWriter, "sync", pass_writes),
+    Patch(ArrayWriter, "add", add_verified_write),
+    Patch(AbstractWritableDataStore, "encode", encode_for_store),
     Patch(conventions, "encode_cf_variable", encode_checked),
 ]
 PRIVATE_ATTRIBUTES = [

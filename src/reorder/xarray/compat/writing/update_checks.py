@@ -1,20 +1,58 @@
 """Checks an update of an existing group against what is stored, before anything is staged."""
 
-from collections.abc import Hashable, Mapping
-from typing import Any, cast
+import posixpath
+from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping
+from typing import Any, NamedTuple, cast
 
 import numpy as np
 import xarray as xr
 
-from reorder.xarray.compat.writing.encoding import encode_like, holds_times
+from reorder.files.zarr_keys import is_at_or_below
+from reorder.xarray.compat.writing.encoding import encode_like, holds_times, normalize_calendar
 
 _INTERPRETING_ATTRIBUTES = ("units", "calendar", "scale_factor", "add_offset")
-_CALENDAR_ALIASES = {
-    "gregorian": "standard",
-    "proleptic_gregorian": "standard",
-    "365_day": "noleap",
-    "366_day": "all_leap",
-}
+
+
+class TreeUpdate(NamedTuple):
+    """The groups of a write and those of its target, by paths without a leading slash."""
+
+    datasets: Mapping[str, xr.Dataset]
+    open_stored: Callable[[str], xr.Dataset]
+    """Returns an existing group, which is not decoded."""
+    list_children: Callable[[str], Iterable[str]]
+
+    def iterate_scope(self, path: str, name: Hashable) -> Iterator[str]:
+        """Yield path, and the stored groups below it that inherit its coordinate name."""
+        yield path
+        stored = self.open_stored(path)
+        is_inheritable = name in stored.variables and stored.variables[name].dims == (name,)
+        paths = list(self.list_children(path)) if is_inheritable else []
+        for child_path in paths:
+            child = self.open_stored(child_path)
+            if name not in child.variables and child.sizes.get(name) in (None, stored.sizes[name]):
+                yield child_path
+                paths.extend(self.list_children(child_path))
+
+    def find_kept_variable(self, path: str, name: Hashable, dimensions: Iterable[Hashable]) -> str | None:
+        """Return a variable that the coordinate name of the group at path labels, and the write keeps."""
+        for group in self.iterate_scope(path, name):
+            written = self.datasets[group].variables if group in self.datasets else ()
+            for other, item in self.open_stored(group).data_vars.variables.items():
+                if set(dimensions) <= set(item.dims) and other not in written:
+                    return posixpath.join(group, str(other))
+        return None
+
+    def is_shared(self, path: str, name: Hashable) -> bool:
+        """Return whether a coordinate labels both written and kept values."""
+        dimensions = set(self.datasets[path].variables[name].dims)
+        # A write of coordinates alone is the way to correct them.
+        labels_new_values = any(
+            dimensions <= set(item.dims)
+            for group, dataset in self.datasets.items()
+            if is_at_or_below(group, path)
+            for item in dataset.data_vars.values()
+        )
+        return labels_new_values and self.find_kept_variable(path, name, dimensions) is not None
 
 
 def decode_shared_variables(dataset: xr.Dataset, stored: xr.Dataset) -> Mapping[Hashable, xr.Variable]:
@@ -22,8 +60,9 @@ def decode_shared_variables(dataset: xr.Dataset, stored: xr.Dataset) -> Mapping[
     return xr.decode_cf(stored.drop_vars(stored.variables.keys() - dataset.variables.keys())).variables
 
 
-def check_zarr_update(dataset: xr.Dataset, stored: xr.Dataset, append_dim: Hashable, region: Any) -> None:
-    """Raise unless the group stays consistent, and the new values mean there what they mean in dataset."""
+def check_zarr_update(update: TreeUpdate, path: str, append_dim: Hashable, region: Any) -> None:
+    """Raise unless the group at path stays consistent, and the new values keep their meaning in it."""
+    dataset, stored = update.datasets[path], update.open_stored(path)
     if append_dim is not None:
         if append_dim not in stored.dims:
             return  # xarray raises.
@@ -43,56 +82,103 @@ def check_zarr_update(dataset: xr.Dataset, stored: xr.Dataset, append_dim: Hasha
         if dataset.variables[name].chunks is None:
             encode_like(dataset.variables[name], name, variable)
     if region is None:
-        check_coordinates(dataset, stored, decoded, append_dim)
-    elif isinstance(region, Mapping):
-        slices = {name: part for name, part in region.items() if isinstance(part, slice)}
-        # xarray finds an automatic region by the labels, and does not write index coordinates.
-        for name in (dataset.xindexes.keys() & decoded.keys()) - (region.keys() - slices.keys()):
-            _check_labels(name, dataset.variables[name], decoded[name].isel(slices, missing_dims="ignore"))
+        check_coordinates(update, path, decoded, append_dim)
+    elif isinstance(region, Mapping) or region == "auto":
+        _check_region(
+            update, path, decoded, dict.fromkeys(dataset.dims, region) if region == "auto" else region
+        )
+
+
+def _add_inherited_coordinates(
+    update: TreeUpdate, path: str, decoded: Mapping[Hashable, xr.Variable]
+) -> Mapping[Hashable, xr.Variable]:
+    """Add the written index coordinates that the stored group takes from its ancestors."""
+    dataset, sizes, labels = update.datasets[path], update.open_stored(path).sizes, dict(decoded)
+    while path and (names := (dataset.xindexes.keys() & sizes.keys()) - labels.keys()):
+        ancestor = decode_shared_variables(dataset, update.open_stored(path := posixpath.dirname(path)))
+        labels |= {
+            name: ancestor[name] for name in names & ancestor.keys() if ancestor[name].shape == (sizes[name],)
+        }
+    return labels
+
+
+def _check_region(
+    update: TreeUpdate, path: str, decoded: Mapping[Hashable, xr.Variable], region: Mapping[Any, Any]
+) -> None:
+    dataset, stored = update.datasets[path], update.open_stored(path)
+    slices = {name: part for name, part in region.items() if isinstance(part, slice)}
+    # xarray finds an automatic region by the labels, and does not write index coordinates.
+    automatic_names = region.keys() - slices.keys()
+    for name in automatic_names & dataset.sizes.keys():
+        start = 0
+        if name in decoded and dataset.sizes[name]:
+            start = decoded[name].to_index().get_indexer(dataset.variables[name].to_index()[:1])[0]
+        if start < 0:
+            return  # xarray raises.
+        slices[name] = slice(start, start + dataset.sizes[name])
+    labels = _add_inherited_coordinates(update, path, decoded)
+    for name in (dataset.coords.keys() & labels.keys()) - automatic_names:
+        is_written: Any = True
+        if name not in dataset.xindexes:
+            if not update.is_shared(path, name):
+                continue
+            # In a template, a chunked coordinate has the fill value until its first region write.
+            raw = stored.variables[name].isel(slices, missing_dims="ignore").compute()
+            fill_value = raw.encoding.get("fill_value", raw.attrs.get("_FillValue", np.zeros((), raw.dtype)))
+            is_written = (raw.values != fill_value) & (raw.values == raw.values)
+        old = labels[name].isel(slices, missing_dims="ignore")
+        if error := _find_label_error(name, dataset.variables[name], old, is_written):
+            raise error
 
 
 def check_coordinates(
-    dataset: xr.Dataset,
-    stored: xr.Dataset,
-    decoded: Mapping[Hashable, xr.Variable],
-    append_dim: Hashable = None,
+    update: TreeUpdate, path: str, decoded: Mapping[Hashable, xr.Variable], append_dim: Hashable = None
 ) -> None:
     """Raise if the update would give other lengths or labels to values that it does not replace."""
-    for dimension in (dataset.sizes.keys() & stored.sizes.keys()) - {append_dim}:
-        kept_names = [
-            name for name, item in stored.variables.items() if dimension in item.dims and name not in decoded
-        ]
-        if kept_names and dataset.sizes[dimension] != stored.sizes[dimension]:
+    dataset, stored = update.datasets[path], update.open_stored(path)
+    for dimension in dataset.sizes.keys() & stored.sizes.keys():
+        length = dataset.sizes[dimension] + (stored.sizes[dimension] if dimension == append_dim else 0)
+        if length == stored.sizes[dimension] or (dimension == append_dim and len(update.datasets) == 1):
+            continue  # The groups of a tree may be appended to one by one.
+        is_index_kept = dimension in stored.variables and dimension not in decoded
+        if (
+            kept_name := dimension
+            if is_index_kept
+            else update.find_kept_variable(path, dimension, [dimension])
+        ):
             raise ValueError(
-                f"dimension {dimension!r} has length {dataset.sizes[dimension]}, but the stored variable "
-                f"{kept_names[0]!r} has length {stored.sizes[dimension]}"
+                f"dimension {dimension!r} has length {length}, but the stored variable "
+                f"{kept_name!r} has length {stored.sizes[dimension]}"
             )
-    for name in dataset.coords.keys() & decoded.keys():
-        dimensions = set(dataset.variables[name].dims)
-        labels_new_values = any(dimensions <= set(item.dims) for item in dataset.data_vars.values())
-        labels_old_values = any(
-            dimensions <= set(item.dims) and other not in decoded for other, item in stored.data_vars.items()
-        )
-        # A write of coordinates alone is the way to correct them.
-        is_shared = (
-            append_dim not in dimensions
-            if append_dim is not None
-            else labels_new_values and labels_old_values
-        )
-        if is_shared:
-            _check_labels(name, dataset.variables[name], decoded[name])
+    labels = _add_inherited_coordinates(update, path, decoded)
+    for name in dataset.coords.keys() & labels.keys():
+        if append_dim not in (variable := dataset.variables[name]).dims:
+            # An index is in memory, so comparing it first spares listing the groups below.
+            if name in dataset.xindexes and not _find_label_error(name, variable, labels[name]):
+                continue
+            is_shared = append_dim is not None or update.is_shared(path, name)
+            if is_shared and (error := _find_label_error(name, variable, labels[name])):
+                raise error
 
 
-def _check_labels(name: Hashable, variable: xr.Variable, stored: xr.Variable) -> None:
-    if variable.sizes != stored.sizes:
-        return  # xarray raises.
-    variable = variable.transpose(*stored.dims)
-    new, old = (encode_like(item, name, stored) for item in (variable, stored))
-    if (is_different := np.asarray((new != old) & ((new == new) | (old == old)))).any():
-        raise ValueError(
+def _find_label_error(
+    name: Hashable, variable: xr.Variable, stored: xr.Variable, is_written: Any = True
+) -> ValueError | None:
+    if not set(variable.dims) <= set(stored.dims):
+        return None  # The writer raises.
+    variable = variable.to_base_variable().set_dims(stored.dims)  # type: ignore[no-untyped-call]
+    if variable.shape != stored.shape:
+        return None
+    try:
+        new, old = (encode_like(item, name, stored) for item in (variable, stored))
+    except ValueError as error:
+        return error
+    if (is_different := np.asarray((new != old) & ((new == new) | (old == old)) & is_written)).any():
+        return ValueError(
             f"coordinate {name!r} has the label {variable.values[is_different][0]} where the store has "
             f"{stored.values[is_different][0]}; reindex the dataset like the store, or drop the coordinate"
         )
+    return None
 
 
 def _check_meaning(name: Hashable, variable: xr.Variable, raw: xr.Variable, decoded: xr.Variable) -> None:
@@ -103,7 +189,7 @@ def _check_meaning(name: Hashable, variable: xr.Variable, raw: xr.Variable, deco
     for key in _INTERPRETING_ATTRIBUTES:
         new, old = cast(tuple[Any, Any], (attributes.get(key), raw.attrs.get(key)))
         if key == "calendar" and new is not None and old is not None:
-            new, old = (_CALENDAR_ALIASES.get(item.lower(), item.lower()) for item in (new, old))
+            new, old = normalize_calendar(new), normalize_calendar(old)
         if (
             new is not None
             and (old is not None or key not in ("units", "calendar"))

@@ -1,7 +1,7 @@
 """to_zarr of a Dataset or a DataTree as one transaction: xarray writes to the staged view of the store."""
 
 from collections.abc import Callable, Mapping, Sequence
-from functools import partial
+from functools import cache, partial
 from typing import Any, NamedTuple
 
 import xarray as xr
@@ -22,7 +22,7 @@ from reorder.xarray.compat.writing.groups import (
     get_groups,
     get_sessions,
 )
-from reorder.xarray.compat.writing.update_checks import check_zarr_update
+from reorder.xarray.compat.writing.update_checks import TreeUpdate, check_zarr_update
 from reorder.xarray.storing import ArrayWrite, PendingWrite, handle_writes, write_through_client
 
 
@@ -111,17 +111,32 @@ def _check_target(transaction: ZarrTransaction, data: Tree, group: str, options:
             f"{transaction.get_path(group)} exists; pass mode='w' (or overwrite=True) to replace it"
         )
     else:
-        for path, dataset in get_groups(data).items():
-            if transaction.is_node(path := join_key(group, path)):
-                with xr.open_zarr(
-                    transaction.store,
-                    path or None,
-                    chunks=None,
-                    consolidated=False,
-                    decode_cf=False,
-                    create_default_indexes=False,
-                ) as stored:
-                    check_zarr_update(dataset, stored, append_dim, region)
+        update = TreeUpdate(
+            {join_key(group, path): dataset for path, dataset in get_groups(data).items()},
+            cache(partial(_open_stored_group, transaction)),
+            partial(_list_child_groups, transaction),
+        )
+        for path in filter(transaction.is_node, update.datasets):
+            check_zarr_update(update, path, append_dim, region)
+
+
+def _open_stored_group(transaction: ZarrTransaction, path: str) -> xr.Dataset:
+    if not transaction.is_node(path):
+        return xr.Dataset()
+    stored: xr.Dataset = xr.open_zarr(
+        transaction.store,
+        path or None,
+        chunks=None,
+        consolidated=False,
+        decode_cf=False,
+        create_default_indexes=False,
+    )
+    return stored
+
+
+def _list_child_groups(transaction: ZarrTransaction, path: str) -> list[str]:
+    group = zarr.open_group(transaction.store, mode="r", path=path, use_consolidated=False)
+    return [join_key(path, name) for name in group.group_keys()]
 
 
 def _add_writes(

@@ -1,0 +1,13 @@
+# The encoder accepted fractions in integers, and values that encode to the fill value
+
+- **Found by:** public reports.
+- **Symptom:** 0.3 was appended to an integer variable as 0. A packed 0 and a date became missing
+  (`zarr_append_rounds_floats_to_unpacked_integers`, `value_that_encodes_to_fill_value_becomes_missing`).
+- **Cause:** Every integer dtype had a tolerance of 1. Every number that equalled the fill value counted as one that the program
+  had put there.
+- **Fix:** A stored or inherited integer dtype without packing must hold the value exactly; a dtype that the program requests
+  still rounds. Only unpacked numbers may be explicit fill values.
+- **Failed attempts:** None.
+- **Cost:** Floating-point values for such a variable are compared one by one, not by their extremes.
+- **Test:** `tests/integration/test_stored_values.py`: `test_update_that_would_decode_differently_is_refused`,
+  `test_fractions_are_rounded_only_to_a_requested_integer_dtype`.

@@ -1,0 +1,71 @@
+"""The precision of the Zarr codecs that change values. Chunks that pass through one are decoded again."""
+
+from collections.abc import Iterator
+from math import inf
+from typing import Any
+
+import numpy as np
+import zarr
+
+from reorder.files.value_checks import Tolerance, check_round_trip
+
+_LOSSY_CODEC_NAMES = ("astype", "bitround", "categorize", "delta", "fixedscaleoffset", "quantize", "zfpy")
+
+
+def _iterate_configurations(codecs: Any) -> Iterator[dict[str, Any]]:
+    """Yield each codec of the metadata in the form of Zarr 2."""
+    for codec in filter(None, codecs):
+        codec = codec.get_config() if hasattr(codec, "get_config") else codec
+        if "id" not in codec:
+            codec = {**codec.get("configuration", {}), "id": codec["name"].removeprefix("numcodecs.")}
+        yield codec
+        yield from _iterate_configurations(codec.get("codecs", ()))
+
+
+def find_codec_tolerance(array: zarr.Array[Any]) -> Tolerance | None:
+    """Return the error that the codecs of array introduce by design, or None if they are lossless."""
+    fields: Any = array.metadata.to_dict()
+    codecs = fields.get("codecs") or [*(fields["filters"] or ()), fields["compressor"]]
+    lossy_codecs = [item for item in _iterate_configurations(codecs) if item["id"] in _LOSSY_CODEC_NAMES]
+    absolute, relative, scale, offset = 0.0, 0.0, 1.0, 0.0
+    for codec in lossy_codecs:
+        dtype = np.dtype(
+            codec.get("astype") or codec.get("encode_dtype") or codec.get("dtype") or array.dtype
+        )
+        epsilon = float(np.finfo(dtype).eps) if dtype.kind == "f" else 0.0
+        relative += epsilon
+        match codec["id"]:
+            case "fixedscaleoffset":
+                offset += abs(codec["offset"]) / scale
+                scale *= abs(codec["scale"])
+                absolute += 1 / scale + (array.dtype.kind in "iu")
+            case "quantize":
+                absolute += 10.0 ** -codec["digits"] / scale
+            case "bitround":
+                relative += 2.0 ** -codec["keepbits"]
+            case "delta" | "zfpy" if epsilon or codec["id"] == "zfpy":
+                # The error depends on the neighboring elements, so only finiteness is compared.
+                absolute = inf
+    if array.dtype.kind == "f":
+        absolute += offset * (relative + 4 * float(np.finfo(array.dtype).eps))
+    return Tolerance(absolute, relative) if lossy_codecs else None
+
+
+class VerifiedArray:
+    """Reads each assignment to array back."""
+
+    def __init__(self, array: zarr.Array[Any], tolerance: Tolerance) -> None:
+        self._array = array
+        self._tolerance = tolerance
+        self.shape = array.shape
+
+    def __setitem__(self, key: Any, values: Any) -> None:
+        self._array[key] = values
+        actual = np.asarray(self._array[key])
+        check_round_trip(self._array.path, np.asarray(values), actual, "its Zarr filters", self._tolerance)
+
+
+def verify_assignments(target: Any) -> Any:
+    """Return target, in a VerifiedArray if it is a Zarr array with lossy codecs."""
+    tolerance = find_codec_tolerance(target) if isinstance(target, zarr.Array) else None
+    return target if tolerance is None else VerifiedArray(target, tolerance)

@@ -1,0 +1,150 @@
+"""What a write stores decodes to what it was given, and the values that it keeps keep their labels."""
+
+import dask.array
+import netCDF4
+import numpy as np
+import pytest
+import xarray as xr
+import zarr
+
+import reorder as ro
+from tests.integration.test_file_updates import PACKING, pytestmark, read_files  # noqa: F401
+
+
+def make_vector(values, **attributes):
+    return xr.Dataset({"v": ("x", np.asarray(values), attributes)})
+
+
+def write_file(data, path, **options):
+    return (data.to_zarr if path.suffix == ".zarr" else data.to_netcdf)(path, **options)
+
+
+def assert_refused(data, path, message, **options):
+    old_files = read_files(path.parent)
+    for item in (data, data.chunk()):
+        with pytest.raises(ValueError, match=message):
+            write_file(item, path, **options)
+    assert read_files(path.parent) == old_files
+
+
+def test_netcdf_update_matches_dimensions_by_name(tmp_path):
+    original = xr.Dataset({"t": (("y", "x"), np.arange(9.0).reshape(3, 3))})
+    original.to_netcdf(path := tmp_path / "a.nc")
+    assert_refused(original.isel(y=0), path, "has the dimensions", mode="a")
+    (original + 1).transpose().chunk().to_netcdf(path, mode="a")
+    xr.testing.assert_equal(xr.load_dataset(path), original + 1)
+
+
+@pytest.mark.parametrize("file_format", ["NETCDF4", "NETCDF3_64BIT"])
+@pytest.mark.parametrize("kind", "SU")
+def test_netcdf_update_keeps_the_width_of_a_character_array(tmp_path, file_format, kind):
+    path, options = tmp_path / "a.nc", {"mode": "a", "format": file_format}
+    make_vector(np.array(["wxy", "stu"], kind)).to_netcdf(path, encoding={"v": {"dtype": "S1"}}, **options)
+    assert_refused(make_vector(np.array(["a", "abcd"], kind)), path, "abcd", **options)
+    (expected := make_vector(np.array(["a", "b"], kind))).chunk().to_netcdf(path, **options)
+    xr.testing.assert_equal(xr.load_dataset(path), expected)
+
+
+def test_netcdf_update_accepts_a_scalar_character(tmp_path):
+    make_vector([1.0, 2.0]).to_netcdf(path := tmp_path / "a.nc")
+    with netCDF4.Dataset(path, "a") as file:
+        file.createVariable("rotated_pole", "S1")
+    (expected := xr.load_dataset(path)).to_netcdf(path, mode="a")
+    xr.testing.assert_identical(xr.load_dataset(path), expected)
+
+
+@pytest.mark.parametrize("name", ["a.nc", "a.zarr"])
+@pytest.mark.parametrize(
+    ("old_values", "encoding", "update"),
+    [
+        ([True, False], {}, make_vector([7, 3])),
+        ([0, 0], {}, make_vector([0.3, 0.4])),
+        ([0, 0], {}, make_vector([1, -999], _FillValue=-999)),
+        ([1.5, 2.5], {"dtype": "uint16", "scale_factor": 0.1, "_FillValue": 0}, make_vector([0.0, 1.0])),
+        (
+            np.array(["2000-01-05"] * 2, "M8[ns]"),
+            {"dtype": "int32", "units": "days since 2000-01-01", "_FillValue": -1},
+            make_vector(np.array(["1999-12-31"] * 2, "M8[ns]")),
+        ),
+    ],
+)
+def test_update_that_would_decode_differently_is_refused(tmp_path, name, old_values, encoding, update):
+    write_file(make_vector(old_values), tmp_path / name, encoding={"v": encoding})
+    assert_refused(update, tmp_path / name, "cannot be stored", mode="a")
+
+
+def test_zarr_append_cannot_add_a_missing_value(tmp_path):
+    make_vector([0, 0]).to_zarr(path := tmp_path / "a.zarr")
+    assert_refused(make_vector([1, -999], missing_value=-999), path, "cannot be stored", append_dim="x")
+    make_vector([1, 2], missing_value=-999).to_zarr(path, append_dim="x")
+
+
+def test_mask_does_not_inherit_netcdf_packing(tmp_path):
+    make_vector([101.0, 102.0]).to_netcdf(tmp_path / "a.nc", encoding={"v": PACKING})
+    assert_refused(make_vector([True, False]), tmp_path / "a.nc", "cannot be stored", mode="a")
+
+
+def test_fractions_are_rounded_only_to_a_requested_integer_dtype(tmp_path):
+    make_vector([1.2, 2.7]).to_netcdf(tmp_path / "a.nc", encoding={"v": {"dtype": "i2", "_FillValue": -1}})
+    opened = xr.load_dataset(tmp_path / "a.nc")
+    assert opened.v.values.tolist() == [1, 3]
+    opened.v[0] = 0.4
+    assert_refused(opened, tmp_path / "b.nc", "cannot be stored")
+
+
+def test_strings_are_not_truncated_to_a_stored_or_inherited_width(tmp_path):
+    encoding = {"v": {"dtype": "S1"}}
+    make_vector(["Oslo"]).to_zarr(path := tmp_path / "a.zarr", zarr_format=2, encoding=encoding)
+    assert_refused(make_vector(["Trondheim"]), path, "Trondheim", append_dim="x")
+    (renamed := make_vector(["Trondheim"])).v.encoding["dtype"] = np.dtype("U4")
+    assert_refused(renamed, tmp_path / "b.nc", "Trondheim")
+
+
+@pytest.mark.parametrize("value", [40_000, np.nan, 0.5])
+def test_dask_to_zarr_checks_the_cast_to_an_existing_array(tmp_path, value):
+    target = zarr.create_array(tmp_path, shape=(4,), chunks=(2,), dtype="int16")
+    dask.array.to_zarr(ro.full(4, 5.0, chunks=2), target)
+    with pytest.raises(ValueError, match="cannot be stored"):
+        dask.array.to_zarr(ro.full(4, value, chunks=2), target)
+    assert target[:].tolist() == [5] * 4
+
+
+def test_to_icechunk_is_a_checked_transaction_for_numpy_and_dask_data(tmp_path):
+    icechunk = pytest.importorskip("icechunk")
+    pytest.importorskip("icechunk.xarray")
+    repository = icechunk.Repository.create(icechunk.local_filesystem_storage(str(tmp_path)))
+    session = repository.writable_session("main")
+    icechunk.xarray.to_icechunk(make_vector([1.0]), session, encoding={"v": PACKING})
+    session.commit("Create the array")
+    session = repository.writable_session("main")
+    for update in (make_vector([1e6]), make_vector([1e6]).chunk(chunked_array_type="dask")):
+        with pytest.raises(ValueError, match="cannot be stored"):
+            icechunk.xarray.to_icechunk(update, session, append_dim="x")
+    assert not session.has_uncommitted_changes
+
+
+@pytest.mark.parametrize("name", ["a.nc", "a.zarr"])
+def test_update_keeps_the_labels_that_a_group_inherits(tmp_path, name):
+    def make_tree(group, dataset):
+        return xr.DataTree.from_dict({"/": dataset.coords.to_dataset(), group: dataset})
+
+    observed = make_vector([240.0, 300.0]).assign_coords(x=[-80, 80])
+    reversed_field = observed.isel(x=[1, 0])
+    write_file(make_tree("observed", observed), path := tmp_path / name)
+    assert_refused(make_tree("modeled", reversed_field), path, "coordinate 'x'", mode="a")
+    assert_refused(reversed_field.rename(v="u"), path, "coordinate 'x'", mode="a", group="observed")
+    write_file(make_tree("modeled", observed), path, mode="a")
+
+
+@pytest.mark.parametrize("is_automatic", [False, True])
+def test_region_write_fills_a_coordinate_once(tmp_path, is_automatic):
+    expected = xr.Dataset(
+        {"u": ("x", [1.0, 2.0]), "v": ("x", [3.0, 4.0])}, {"x": [5, 6], "lat": ("x", [7, 8])}
+    )
+    expected.chunk(x=1).to_zarr(path := tmp_path / "a.zarr", compute=False)
+    for index in range(2):
+        region = "auto" if is_automatic else {"x": slice(index, index + 1)}
+        for name in "uv":
+            (part := expected[[name]].isel(x=[index])).to_zarr(path, region=region)
+    assert_refused(part.assign_coords(lat=part.lat + 1), path, "coordinate 'lat'", region=region)
+    xr.testing.assert_equal(xr.load_dataset(path), expected)
