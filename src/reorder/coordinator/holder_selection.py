@@ -1,7 +1,7 @@
 """The choice of each shard's primary and backups among the members."""
 
 from collections import Counter, defaultdict
-from collections.abc import Sequence
+from collections.abc import Container, Sequence
 from math import ceil, floor, inf
 from random import Random
 
@@ -94,9 +94,10 @@ class HolderSelector:
             self._add_allowed_holders(number, previous_ids)
             holders[1:] = sorted(holders[1:], key=previous_ids.index)
 
-    def move_excess_backups(self) -> None:
-        """Move backups away from the members that hold more than their quota, if others have less."""
+    def move_excess_backups(self, full_ids: Container[str]) -> None:
+        """Move backups away from the members that hold more than their quota, to others than full_ids."""
         counts = self._get_counts()
+        is_full = np.array([node_id in full_ids for node_id in self._node_ids])
         # In shard order, one primary would give all of its backups to the same node.
         numbers = Random(0).sample(range(len(self.holder_lists)), len(self.holder_lists))
         # The first pass takes backups only from the layers in which a member has more than its average.
@@ -110,9 +111,11 @@ class HolderSelector:
                         self._count_holder(number, node_id, -1)
                         holders.remove(node_id)
                         costs = self._get_backup_costs(number)
+                        if costs[index] < inf:
+                            costs[is_full & (np.arange(len(costs)) != index)] = inf
                         self._add_holder(number, self._choose_cheapest(number, costs, (node_id,)))
 
-    def spread_partners(self) -> None:
+    def spread_partners(self, full_ids: Container[str]) -> None:
         """Exchange backups within layers until a primary's shards are on as many partners as possible.
 
         The pair of nodes with the most blocks between them sets the time of a commit. No load changes.
@@ -122,9 +125,9 @@ class HolderSelector:
         while has_changed:
             has_changed = False
             for number in range(len(self.holder_lists)):
-                has_changed |= self._exchange_backup(number, random)
+                has_changed |= self._exchange_backup(number, random, full_ids)
 
-    def _exchange_backup(self, number: int, random: Random) -> bool:
+    def _exchange_backup(self, number: int, random: Random, full_ids: Container[str]) -> bool:
         """Return whether the shard had a partner with too many shards, and a better one was found."""
         primary_id, *_, backup_id = self.holder_lists[number]
         partners = self._partners[primary_id]
@@ -133,6 +136,8 @@ class HolderSelector:
         layer = range(number % self._layer_count, len(self.holder_lists), self._layer_count)
         for other in random.sample(layer, min(len(layer), MAX_EXCHANGE_ATTEMPTS)):
             other_id = self.holder_lists[other][-1]
+            if backup_id in full_ids or other_id in full_ids:
+                continue
             if self._get_exchange_cost(number, other_id) + self._get_exchange_cost(other, backup_id) < 0:
                 for changed, node_id in ((number, other_id), (other, backup_id)):
                     self._count_holder(changed, self.holder_lists[changed][-1], -1)

@@ -1,5 +1,6 @@
 """The replicated record, and the compare-and-set commands that change it."""
 
+from collections import Counter
 from functools import reduce
 
 from msgspec import Struct, field
@@ -122,7 +123,8 @@ class Record(Struct):
         if plan.rebalanced_shards is not None:
             shards, joined_ids = plan.rebalanced_shards, {member.node_id for member in holders}
         if plan.removed_ids or plan.draining_ids or joined_ids or plan.replica_count != self.replica_count:
-            shards = update_shard_map(shards, holders, joined_ids, plan.replica_count, layer_count)
+            full_ids = self._find_full_members()
+            shards = update_shard_map(shards, holders, joined_ids, plan.replica_count, layer_count, full_ids)
         changed_shards = {
             number: shard
             for number, shard in enumerate(shards)
@@ -163,6 +165,22 @@ class Record(Struct):
             self.shards_per_executor,
             self.dispatch_level,
         )
+
+    def _find_full_members(self) -> set[str]:
+        """Return the ids of the members that could not store their committed blocks twice."""
+        bytes_by_shard_count: Counter[int] = Counter()
+        for version in self.catalog.versions.values():
+            bytes_by_shard_count[version.placement.shard_count] += version.nbytes
+        held_bytes: Counter[str] = Counter()
+        shard_bytes = 0
+        for shard_count in range(len(self.shards), 0, -1):
+            shard_bytes += bytes_by_shard_count[shard_count] // shard_count
+            held_bytes.update(dict.fromkeys(self.shards[shard_count - 1].holders, shard_bytes))
+        return {
+            node_id
+            for node_id, member in self.members.items()
+            if 2 * held_bytes[node_id] > member.memory_bytes + member.disk_bytes
+        }
 
     def _get_next_members(self, evicted_ids: list[str], joined: list[Member]) -> dict[str, Member]:
         members = dict(self.members)

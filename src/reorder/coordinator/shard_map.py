@@ -9,7 +9,7 @@ Primaries follow the executor counts. Backups make each node's total proportiona
 import heapq
 import re
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Container, Iterable, Sequence
 from random import Random
 from statistics import median_low
 
@@ -51,8 +51,13 @@ def update_shard_map(
     joined_ids: set[str],
     replica_count: int,
     layer_count: int = 1,
+    full_ids: Container[str] = (),
 ) -> list[ShardRecord]:
-    """Return the map for members, of which joined_ids were not members in the previous epoch."""
+    """Return the map for members, of which joined_ids were not members in the previous epoch.
+
+    A former holder keeps a shard until it is copied, so two members without free space that exchange shards
+    would wait for each other. Therefore full_ids receive no backup for the sake of balance alone.
+    """
     shards = _add_preferred_primaries(shards, members, joined_ids, layer_count)
     selector = HolderSelector(members, len(shards), replica_count, layer_count)
     # Layer 0 has a block of every array, so a node that is short of storage reaches its limit before it.
@@ -63,8 +68,8 @@ def update_shard_map(
     for number in numbers:
         selector.fill_holders(number, shards[number].holders, shards[number].former_holders)
     if joined_ids:
-        selector.move_excess_backups()
-        selector.spread_partners()
+        selector.move_excess_backups(full_ids)
+        selector.spread_partners(full_ids)
     return [
         _set_holders(shard, tuple(holders))
         for shard, holders in zip(shards, selector.holder_lists, strict=True)

@@ -38,11 +38,13 @@ from reorder.protocol.messages import (
     KeepBlocks,
     ListBlocks,
     Message,
+    Replicate,
     Report,
     Squash,
     TaskKey,
 )
 from reorder.protocol.network import Network
+from reorder.protocol.version import BlockKey
 from reorder.storage.interface import Store
 
 logger = logging.getLogger(__name__)
@@ -76,6 +78,8 @@ class _EpochState:
         self.transfers = transfers
         self.parent: str | None = None
         """The peer above this node in the retire tree, once it has sent a command."""
+        self.replicated_ids: set[int] = set()
+        """Includes each live version that has committed in this epoch and has a block on this node."""
         self.repaired_shards: list[int] = []
         """Not yet reported. The report lets a drained node leave, so it waits for that node's results."""
 
@@ -149,7 +153,11 @@ class NodeMachine:
                 self._kept_blocks.list_blocks(context, message)
             case KeepBlocks():
                 self._kept_blocks.keep_blocks(context, message)
+            case Replicate():
+                epoch.replicated_ids.update(version.id for version in message.versions)
+                epoch.transfers.handle_message(peer, message)
             case Free():
+                epoch.replicated_ids.difference_update(message.version_ids)
                 self._perform_actions(self._scheduler.handle_event(message))
                 epoch.transfers.handle_message(peer, message)
             case _ if isinstance(message, SchedulingMessage):
@@ -228,11 +236,18 @@ class NodeMachine:
             epoch.context.tree.send_report(epoch.parent, now, self._is_progress_due)
         self._is_progress_due = False
 
+    def get_committed_keys(self) -> list[BlockKey]:
+        """Return the keys of the store that have committed, and those whose commit may be in progress."""
+        version_ids = set(self.view.catalog.versions if self.view else ())
+        version_ids.update(self._epoch.replicated_ids if self._epoch else ())
+        return [key for key in self._store.get_keys() if key[0] in version_ids]
+
     def get_metrics(self) -> dict[str, float]:
         return {
             "running_tasks": len(self._scheduler.issue.running),
             "finished_block_tasks": self._scheduler.finished_count,
             "blocks_to_repair": self._epoch.transfers.repair.pending_count if self._epoch else 0,
+            "shards_without_space": len(self._epoch.transfers.repair.blocked_shards) if self._epoch else 0,
         }
 
     def _perform_actions(self, actions: list[Action]) -> None:

@@ -137,6 +137,12 @@ class View(Struct, tag=True, array_like=True):
     def get_block_primary(self, version: Version, block: int) -> Member:
         return self.members[self.get_block_shard(version, block).holders[0]]
 
+    def get_fallback_sources(self, version: Version, block: int, previous: Member) -> list[Member]:
+        """Return the holders and former holders after previous. A block is lost only if all lack it."""
+        shard = self.get_block_shard(version, block)
+        members = [self.members[index] for index in (*shard.holders, *shard.former_holders)]
+        return members[members.index(previous) + 1 :]
+
     def compute_capacity(self, get_member_bytes: Callable[[Member], int]) -> int:
         """Return the size of one copy of evenly placed data at which the first member is full."""
         shard_counts = Counter(index for shard in self.shards for index in shard.holders)

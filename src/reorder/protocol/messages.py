@@ -32,6 +32,8 @@ class Location(Struct, frozen=True, array_like=True, gc=False):
     token: int
     """Identity of an arena, or checksum of a segment."""
     is_segment: bool = False
+    overflow_checksum: int | None = None
+    """Of a finished block in an overflow arena, which is a file and so needs verification like a segment."""
 
 
 class FaultKind(IntEnum):

@@ -66,9 +66,13 @@ class _PartTransfer:
         self.view = view
         self.version = request.versions[key[0]]
         self.primary = self.owner = view.get_block_primary(self.version, key[1])
-        holders = view.get_block_shard(self.version, key[1]).holders
-        self.retries = RetrySources(self.primary, [view.members[index] for index in holders])
+        self.set_first_owner(self.primary)
         self.read: BulkRead | None = None
+
+    def set_first_owner(self, owner: Member) -> None:
+        holders = self.view.get_block_shard(self.version, self.key[1]).holders
+        self.first_owner = owner
+        self.retries = RetrySources(owner, [self.view.members[index] for index in holders])
 
     def get_memory(self) -> memoryview:
         return self.request.missing_parts[self.key][1].reshape(-1).view(np.uint8).data
@@ -109,10 +113,13 @@ class BlockReader:
         elif isinstance(answer, InlinePart):
             transfer.get_memory()[:] = answer.data
             self._finish_part(self._transfers.pop(answer.request_id))
-        elif transfer.owner is transfer.primary:
-            self.lost_block = transfer.key[1]
-        else:
+        elif transfer.owner is not transfer.first_owner:
             self._retry_transfer(self._transfers.pop(answer.request_id), None)
+        elif sources := transfer.view.get_fallback_sources(transfer.version, transfer.key[1], transfer.owner):
+            transfer.set_first_owner(sources[0])
+            self._send_pull(self._transfers.pop(answer.request_id), sources[0])
+        else:
+            self.lost_block = transfer.key[1]
 
     def cancel_pulls(self) -> None:
         for transfer in self._transfers.values():
@@ -152,7 +159,7 @@ class BlockReader:
 
     def _retry_transfer(self, transfer: _PartTransfer, error: OSError | None) -> None:
         if (owner := transfer.retries.take_source(error)) is None:
-            self._on_unreachable(transfer.primary.address)
+            self._on_unreachable(transfer.first_owner.address)
         else:
             self._send_pull(transfer, owner)
 

@@ -4,10 +4,8 @@ from collections.abc import Iterable
 
 from msgspec.structs import force_setattr
 
-from reorder.protocol.identifiers import Epoch, VersionId, VersionSerial
+from reorder.protocol.identifiers import ID_BITS_PER_EPOCH, Epoch, VersionId, VersionSerial
 from reorder.protocol.version import NO_VERSION_ID, Placement, Version
-
-ID_BITS_PER_EPOCH = 36
 
 
 class VersionTable:

@@ -56,6 +56,7 @@ class Transfer:
         "key",
         "nbytes",
         "offset",
+        "primary",
         "priority",
         "read",
         "region",
@@ -75,7 +76,7 @@ class Transfer:
         is_repair: bool,
         priority: tuple[bool, int],
     ) -> None:
-        self.first_owner = owner
+        self.primary = self.first_owner = owner
         self.request: _Request | None = None
         self.version = version
         self.key = (version.id, block)
@@ -203,7 +204,7 @@ class BlockFetcher:
         try:
             if isinstance(answer, Missing):
                 if owner is transfer.first_owner:
-                    transfer.failure = BlockFailure.from_lost_key(transfer.key)
+                    self._request_fallback(transfer)
                 else:
                     self._retry_transfer(transfer, None)
             elif isinstance(answer, InlinePart):
@@ -215,15 +216,23 @@ class BlockFetcher:
         except StorageFullError as error:
             transfer.failure = BlockFailure(FaultKind.STORAGE_FULL, str(error))
 
+    def _request_fallback(self, transfer: Transfer) -> None:
+        """A primary lacks a block for which it has no space. A repair chooses its own sources."""
+        context, version, block = self._context, transfer.version, transfer.key[1]
+        if not transfer.is_repair:
+            for owner in context.view.get_fallback_sources(version, block, transfer.first_owner):
+                if owner is not context.member:
+                    transfer.first_owner, transfer.retries = owner, None
+                    self._request_part(transfer, owner)
+                    return
+        transfer.failure = BlockFailure.from_lost_key(transfer.key)
+
     def _request_part(self, transfer: Transfer, owner: Member) -> None:
         """A retry takes a lease of its own, for which the owner looks at the block again."""
         context = self._context
         shares_memory = owner.memory_domain == context.member.memory_domain
-        may_share = (
-            transfer.retries is None
-            and not transfer.is_repair
-            and needs_lease(transfer.nbytes, shares_memory)
-        )
+        is_repair = transfer.is_repair or owner is not transfer.primary
+        may_share = transfer.retries is None and not is_repair and needs_lease(transfer.nbytes, shares_memory)
         request = self._lease_requests.get((owner.address, transfer.key)) if may_share else None
         if request is None:
             self._last_request_id += 1
@@ -233,7 +242,7 @@ class BlockFetcher:
                 self._lease_requests[owner.address, transfer.key] = request
             pull = make_pull(context.epoch, request.id, transfer.version, transfer.key[1], transfer.region)
             pull.shares_memory = shares_memory
-            pull.is_repair = transfer.is_repair or owner is not transfer.first_owner
+            pull.is_repair = is_repair
             context.network.send(owner.address, pull)
         request.transfers[transfer] = None
         transfer.request = request

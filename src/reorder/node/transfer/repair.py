@@ -47,6 +47,8 @@ class Repair:
         """By shard, until they are on disk."""
         self._delayed_blocks: dict[BlockKey, Version] = {}
         self._delayed_shards: list[int] = []
+        self.blocked_shards: set[int] = set()
+        """Unrepaired shards whose last copy or write found no space."""
         self._retry_time = 0.0
         self._complete_shards: list[int] = []
         """Shards that have no pending block and have not been reported."""
@@ -114,10 +116,7 @@ class Repair:
             if now < self._retry_time:
                 return
             self._complete_shards += self._delayed_shards
-            for key, version in self._delayed_blocks.items():
-                if key[0] in self._pending:
-                    self._waiters.lost_keys.discard(key)
-                    self._queue[key] = version
+            self._queue.update(self._delayed_blocks)
             self._delayed_blocks, self._delayed_shards = {}, []
         self._retry_time = now + REPAIR_RETRY_SECONDS
 
@@ -127,6 +126,7 @@ class Repair:
         for version_id in sorted(self._pending.keys() & version_ids):
             for key in [(version_id, block) for block in self._pending[version_id]]:
                 self._queue.pop(key, None)
+                self._delayed_blocks.pop(key, None)
                 self._waiters.lost_keys.discard(key)
                 if key in self._active:
                     self._copier.cancel_copy(self._remove_active(key)[0])
@@ -134,8 +134,8 @@ class Repair:
             del self._pending[version_id]
 
     def start_block(self, key: BlockKey) -> None:
-        """Start the copy of key at once, if it is queued."""
-        if (version := self._queue.pop(key, None)) is not None:
+        """Start the copy of key at once, if it is queued or delayed."""
+        if (version := self._queue.pop(key, None) or self._delayed_blocks.pop(key, None)) is not None:
             shard = self._context.view.get_block_shard(version, key[1])
             members = (*shard.holders, *shard.former_holders)
             self._try_sources(version, key[1], [index for index in members if index != self._context.index])
@@ -152,7 +152,8 @@ class Repair:
             self._finish_block(key)
         elif failure is not None and failure.kind == FaultKind.STORAGE_FULL:
             self._delayed_blocks[key] = version
-            self._waiters.announce_loss(key)
+            self.blocked_shards.add(version.placement.get_shard(block))
+            self._waiters.announce_failure(key, failure)
         elif sources:
             self._active[key] = (self._copier.start_copy(version, block, sources[0]), sources[1:])
             self._active_bytes += version.get_region_nbytes(version.get_block_region(block))
@@ -166,6 +167,7 @@ class Repair:
 
     def _finish_block(self, key: BlockKey) -> None:
         if (shard := self._pending.get(key[0], {}).pop(key[1], None)) is not None:
+            self.blocked_shards.discard(shard)
             self.pending_count -= 1
             self._pending_counts[shard] -= 1
             if not self._pending_counts[shard]:
@@ -174,6 +176,8 @@ class Repair:
     def _finish_persist(self, shard: int, disk_error: str | None) -> None:
         if disk_error is None:
             del self._durable_keys[shard]
+            self.blocked_shards.discard(shard)
             self._complete_shards.append(shard)
         else:
             self._delayed_shards.append(shard)
+            self.blocked_shards.add(shard)

@@ -34,5 +34,8 @@ class BlockWaiters:
 
     def announce_loss(self, key: BlockKey) -> None:
         self.lost_keys.add(key)
+        self.announce_failure(key, BlockFailure.from_lost_key(key))
+
+    def announce_failure(self, key: BlockKey, failure: BlockFailure) -> None:
         for consumer in self._consumers.pop(key, ()):
-            self._events.append(InputResolved(consumer, BlockFailure.from_lost_key(key)))
+            self._events.append(InputResolved(consumer, failure))

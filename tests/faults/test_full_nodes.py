@@ -1,0 +1,43 @@
+"""Nodes without space for the shards that they are given hide no data, and do not block a repair."""
+
+import dataclasses
+
+import numpy as np
+import pytest
+
+import reorder as ro
+from tests.support import wait_until
+
+pytestmark = pytest.mark.long
+
+SMALL = {"executors_per_node": 1, "memory_limit": "128MiB"}
+
+
+def test_reads_use_the_backup_while_the_primary_has_no_space():
+    expected = np.arange(10 << 20)
+    with ro.LocalCluster(2, **SMALL) as cluster, ro.connect(cluster, data_loss_timeout=1) as client:
+        array = ro.arange(len(expected), chunks=1 << 17)
+        client.sync()
+        cluster._servers._resources = dataclasses.replace(
+            cluster.resources, memory_limit=64 << 20, disk_limit=0
+        )
+        cluster.restart_node(0, wipe=True)
+        assert np.array_equal(array.compute(), expected)
+
+
+def test_repair_ends_on_a_nearly_full_cluster():
+    with ro.LocalCluster(4, disk_limit="100MiB", **SMALL) as cluster, ro.connect(cluster) as client:
+        arrays = [ro.arange(index, 2_157_000 + index, chunks=1 << 14).persist() for index in range(16)]
+        client.sync()
+
+        def is_every_node_full():
+            members = cluster.get_status().members
+            return sum(entry.metrics.get("disk_used_bytes", 0) > 97 << 20 for entry in members) == 3
+
+        cluster.kill_node(0)
+        wait_until(is_every_node_full)
+        cluster.restart_node(0, wipe=True)
+        wait_until(lambda: not cluster.get_status().repairing_shard_count)
+        cluster.kill_node(1)
+        for index, array in enumerate(arrays):
+            assert np.array_equal(array.compute(), np.arange(index, 2_157_000 + index))
