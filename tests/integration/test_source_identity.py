@@ -9,7 +9,10 @@ import pytest
 import xarray as xr
 from xarray.core import indexing
 
+import reorder as ro
+from reorder.array.core.materialization import MaterializationPolicy
 from reorder.errors import SourceChangedError
+from tests.support import connect_to_empty_cluster
 
 
 @pytest.fixture
@@ -99,7 +102,12 @@ def test_publish_stores_a_variable_whose_reader_is_not_stored(client, open_binar
 
 
 @pytest.mark.parametrize("engine", ["zarr", "netcdf4", "scipy"])
-def test_saved_selection_outlasts_its_file_and_a_whole_variable_does_not(client, tmp_path, engine):
+def test_saved_selection_outlasts_its_file_and_a_variable_that_does_not_fit_does_not(
+    client, tmp_path, engine, monkeypatch
+):
+    monkeypatch.setattr(
+        MaterializationPolicy, "can_keep", lambda policy, expression: 10 not in expression.shape
+    )
     path, values = tmp_path / "a", np.arange(40.0).reshape(10, 4)
     dataset = xr.Dataset({"t": (("time", "x"), values), "start": ("time", xr.date_range("2000", periods=10))})
     dataset.to_zarr(path, zarr_format=2) if engine == "zarr" else dataset.to_netcdf(path, engine=engine)
@@ -121,6 +129,28 @@ def test_saved_selection_outlasts_its_file_and_a_whole_variable_does_not(client,
         client.unpublish(name)
     del opened, view, indexed
     client.sync(durable=True)
+
+
+def test_saved_variable_outlasts_its_file(client, tmp_path):
+    xr.Dataset({"t": ("x", np.arange(4.0))}).to_netcdf(path := tmp_path / "a.nc")
+    opened = xr.open_dataset(path, chunks={"x": 2})
+    client.publish("whole", opened)
+    client.sync(durable=True)
+    os.remove(path)
+    published = client.get_published("whole")
+    client.unpublish("whole")
+    assert published.t.values.tolist() == opened.t.values.tolist() == [0, 1, 2, 3]
+
+
+def test_assignment_outlasts_its_client_if_the_reader_is_not_stored(shared_cluster, open_binary, tmp_path):
+    np.ones(6).tofile(path := tmp_path / "v.bin")
+    client = connect_to_empty_cluster(shared_cluster)
+    values = open_binary(path, chunks={"x": 2}).data
+    values[:2] = 5
+    client.session.close(keep_arrays=True)
+    client.close()
+    with ro.connect(shared_cluster.address) as client:
+        assert [array.tolist() for array in client.recover_arrays().values()] == [[5, 5, 1, 1, 1, 1]]
 
 
 def test_change_of_a_file_below_a_named_directory_is_detected(client, open_binary, tmp_path):

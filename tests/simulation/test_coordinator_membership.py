@@ -296,6 +296,23 @@ def test_overload_lengthens_the_failure_timeout_only_while_it_lasts():
     assert cluster.scheduler.run_until(lambda: cluster.get_record().epoch == 2) < 4.3
 
 
+def test_new_leader_waits_for_a_lease_that_overload_has_extended():
+    cluster = LinkCluster(node_count=6)
+    driver, node = cluster.start_driver(), cluster.nodes[5]
+    cluster.scheduler.run_until(lambda: driver.view)
+    for duration in (2, 5):
+        for index in range(4):
+            cluster.nodes[index].process.pause()
+            cluster.scheduler.call_later(duration, cluster.nodes[index].process.resume)
+        cluster.scheduler.run_for(duration + 2)
+    node.process.pause()
+    assert node.link.lease_deadline > cluster.scheduler.now + 12
+    cluster.coordinators.kill_replica(cluster.coordinators.get_leader().replica.address)
+    cluster.scheduler.run_until(lambda: len(driver.view.members) == 5)
+    cluster.scheduler.run_until(lambda: driver.link.have_former_leases_expired(is_writer=False))
+    assert cluster.scheduler.now >= node.link.lease_deadline
+
+
 def test_slow_node_skips_views(cluster):
     cluster.nodes[0].process.pause()
     for _ in range(3):
@@ -326,7 +343,7 @@ def test_dispatch_level_rises_only_for_a_new_driver_of_an_empty_catalog(has_data
 
 
 @pytest.mark.parametrize("pin", ["heartbeat", "catalog"])
-@pytest.mark.parametrize("release", ["unpinned", "too few members"])
+@pytest.mark.parametrize("release", ["unpinned", "no members"])
 def test_node_with_a_lower_level_waits_while_the_level_is_pinned(pin, release):
     low, high = DispatchLevel("x86_64", ("A",), ""), DispatchLevel("x86_64", ("A", "B"), "")
     cluster = LinkCluster(node_count=0, expected_node_count=2)
@@ -347,5 +364,8 @@ def test_node_with_a_lower_level_waits_while_the_level_is_pinned(pin, release):
     else:
         nodes[0].process.kill()
         nodes[1].process.kill()
+        cluster.scheduler.run_for(10)
+        assert (get_member_ids(cluster), driver.view.dispatch_level) == (["node-3"], high)
+        nodes[2].process.kill()
     cluster.scheduler.run_for(10)
     assert ("node-2" in get_member_ids(cluster), driver.view.dispatch_level) == (True, low)

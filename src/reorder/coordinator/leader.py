@@ -9,7 +9,14 @@ from reorder.consensus.replica import Replica
 from reorder.coordinator.config import ClusterSettings
 from reorder.coordinator.handover import Handover
 from reorder.coordinator.membership import Membership
-from reorder.coordinator.record import CommitCut, Record, RecordCommand, ReleaseShards, StartEpoch
+from reorder.coordinator.record import (
+    AllowLongLeases,
+    CommitCut,
+    Record,
+    RecordCommand,
+    ReleaseShards,
+    StartEpoch,
+)
 from reorder.coordinator.repair import RepairTracker
 from reorder.coordinator.session import PeerSession
 from reorder.coordinator.view_delivery import ViewSender
@@ -66,6 +73,8 @@ class Leader:
     def handle_tick(self, now: float) -> None:
         self._now = now
         self._membership.check_timeouts(now)
+        if self._membership.needs_long_leases:
+            self._propose(AllowLongLeases(self._record.epoch))
         self._propose_epoch()
         if shards := self._repair.take_releasable_shards():
             if not self._repair.count_repairing():

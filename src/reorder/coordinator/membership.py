@@ -4,7 +4,7 @@ from collections.abc import Callable
 from math import inf
 
 from reorder.coordinator.config import ClusterSettings
-from reorder.coordinator.congestion import CongestionEstimator
+from reorder.coordinator.congestion import MAX_TIMEOUT_FACTOR, CongestionEstimator
 from reorder.coordinator.driver_slot import DriverSlot
 from reorder.coordinator.handover import Handover
 from reorder.coordinator.leases import LeaseTable
@@ -49,7 +49,8 @@ class Membership:
         self._send_probe = send_probe
         self._handover = handover
         self._links = LinkMonitor(network, sessions, repair.has_copies_without)
-        self.leases = LeaseTable(record, now + settings.failure_timeout)
+        lease_factor = MAX_TIMEOUT_FACTOR if record.has_long_leases else 1
+        self.leases = LeaseTable(record, now + lease_factor * settings.failure_timeout)
         self._level_pin = LevelPin(record, sessions)
         self._congestion = CongestionEstimator(settings.failure_timeout)
         self._start_time = now
@@ -139,8 +140,13 @@ class Membership:
         """Return the deadline of the sender's lease on its own clock. An eviction for silence comes later."""
         if not (isinstance(heartbeat, NodeHeartbeat) and self.is_member(heartbeat.member)):
             return -inf
-        self.leases.extend_lease(peer, now + self._congestion.timeout)
-        return heartbeat.send_time + self._congestion.timeout
+        seconds = self._congestion.timeout if self._record.has_long_leases else self._settings.failure_timeout
+        self.leases.extend_lease(peer, now + seconds)
+        return heartbeat.send_time + seconds
+
+    @property
+    def needs_long_leases(self) -> bool:
+        return self._congestion.is_congested and not self._record.has_long_leases
 
     def handle_link_failure(self, peer: str, now: float) -> None:
         self._end_session(peer)
@@ -300,10 +306,9 @@ class Membership:
         self._debounce(JOIN_DEBOUNCE, now)
 
     def _would_change_level(self, member: Member) -> bool:
-        """A cluster with too few members to commit takes any node."""
-        live_count = len(self._record.members) - len(self._failures)
-        has_enough_members = not self.is_forming and live_count >= self._settings.replica_count
-        return has_enough_members and self._level_pin.excludes_node(member)
+        """A cluster without a live member takes any node."""
+        has_members = not self.is_forming and len(self._record.members) > len(self._failures)
+        return has_members and self._level_pin.excludes_node(member)
 
     def _probe_member(self, address: str) -> None:
         if address not in self._probed_addresses:

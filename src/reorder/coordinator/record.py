@@ -47,7 +47,13 @@ class ReleaseShards(Struct, tag=2, array_like=True):
     shards: list[int]
 
 
-RecordCommand = StartEpoch | CommitCut | ReleaseShards
+class AllowLongLeases(Struct, tag=10, array_like=True):
+    """Sets Record.has_long_leases, if epoch is current."""
+
+    epoch: Epoch
+
+
+RecordCommand = AllowLongLeases | StartEpoch | CommitCut | ReleaseShards
 
 
 class EpochPlan(Struct):
@@ -79,6 +85,8 @@ class Record(Struct):
     draining_ids: list[str] = field(default_factory=list)
     """Members that hold no shard, and only serve their blocks to the new holders."""
     dispatch_level: DispatchLevel | None = None
+    has_long_leases: bool = False
+    """A leader may have granted leases beyond failure_timeout, because the cluster was congested."""
 
     def apply_command(self, command: RecordCommand) -> bool:
         """Return whether the command's condition held."""
@@ -88,6 +96,8 @@ class Record(Struct):
             self._start_epoch(command)
         elif command.epoch != self.epoch:
             return False
+        elif isinstance(command, AllowLongLeases):
+            self.has_long_leases = True
         elif isinstance(command, CommitCut):
             if command.cut.number != self.catalog.cut_number + 1 or self.find_unknown_versions(command.cut):
                 return False

@@ -1,12 +1,14 @@
-"""Gives a built-in kernel the same strides whether an input block is local or was fetched in part."""
+"""Gives a built-in computation the same strides whether an input block is local or was fetched in part."""
 
+from functools import cached_property
 from typing import Any
 
 from numpy.typing import NDArray
 
 from reorder.primitives.execution import PartReader
+from reorder.primitives.expressions import Blockwise, Elementwise, Graph, Scan, iterate_nodes
 from reorder.primitives.stage import Stage, group_reads
-from reorder.protocol.grid import Region, get_relative_slices, split_region
+from reorder.protocol.grid import Region, get_region_shape, get_relative_slices, split_region
 from reorder.protocol.version import BlockKey, Version
 
 
@@ -25,14 +27,17 @@ class CompactReader(PartReader):
         self._copies: dict[BlockKey, NDArray[Any]] = {}
         """The most recent, one per operand."""
 
+    def _find_box(self, version: Version, region: Region) -> tuple[BlockKey, Region]:
+        if self._boxes is None:
+            self._boxes = group_reads(self._stage.get_block_reads(self._block))
+        key = (version.id, split_region(version.blocks, region)[0][0])
+        return key, self._boxes[key][1]
+
     def __call__(self, version: Version, region: Region) -> NDArray[Any]:
         values = super().__call__(version, region)
         if values.flags.c_contiguous:
             return values
-        if self._boxes is None:
-            self._boxes = group_reads(self._stage.get_block_reads(self._block))
-        key = (version.id, split_region(version.blocks, region)[0][0])
-        box = self._boxes[key][1]
+        key, box = self._find_box(version, region)
         if key not in self._copies:
             box_values = super().__call__(version, box)
             if box_values.flags.c_contiguous:
@@ -41,3 +46,24 @@ class CompactReader(PartReader):
                 del self._copies[next(iter(self._copies))]
             self._copies[key] = box_values.copy()
         return self._copies[key][get_relative_slices(region, box)]
+
+
+class ExpressionReader(CompactReader):
+    """For a stage whose only built-in computation is in its operands.
+
+    They read many blocks in alternating strips, so this reader copies each region and keeps no box.
+    """
+
+    @cached_property
+    def _has_computed_operand(self) -> bool:
+        nodes = (node for operand in self._stage.operands for node in iterate_nodes(operand.expression))
+        return any(type(node) in (Elementwise, Blockwise, Scan, Graph) for node in nodes)
+
+    def __call__(self, version: Version, region: Region) -> NDArray[Any]:
+        values = PartReader.__call__(self, version, region)
+        if values.flags.c_contiguous or not self._has_computed_operand:
+            return values
+        key, box = self._find_box(version, region)
+        axis = 1 + next(axis for axis, length in enumerate(get_region_shape(box)) if length > 1)
+        is_box_contiguous = box[axis:] == version.get_block_region(key[1])[axis:]
+        return values if is_box_contiguous else values.copy()

@@ -20,7 +20,7 @@ from threadpoolctl import threadpool_limits
 
 from reorder.confinement.effects import confine_executor, is_confinement_available
 from reorder.executor.capture import OutputCapture
-from reorder.executor.compact_reader import CompactReader
+from reorder.executor.compact_reader import CompactReader, ExpressionReader
 from reorder.executor.digests import OutputHasher
 from reorder.executor.frames import receive_frames
 from reorder.executor.heap import ExecutorHeap
@@ -159,7 +159,7 @@ class TaskRunner:
             parts[part.key] = (part.region, values)
             blocks.append(ref(values))
         is_compacting = stage.kernel is not None and not stage.per_tile
-        reader: Any = CompactReader(parts, stage, request.block) if is_compacting else PartReader(parts)
+        reader: Any = (CompactReader if is_compacting else ExpressionReader)(parts, stage, request.block)
         if request.side_effects:
             reader = self._make_checked_reader(reader, request.epoch)
         if request.is_probe:

@@ -1,6 +1,6 @@
-"""Stores the selections from files that publish and sync(durable=True) save, so that they outlast the files.
+"""Stores the values of files that publish and sync(durable=True) save, so that they outlast the files.
 
-A whole opened variable, and a selection that does not fit, stay references to their files.
+A variable or a selection that does not fit stays a reference to its file.
 """
 
 from collections.abc import Iterator
@@ -18,7 +18,7 @@ from reorder.files.patching import surround_patch
 from reorder.primitives.expressions import Expression, Source, has_source, is_derived, iterate_leaves
 from reorder.primitives.payload import Payload
 from reorder.primitives.remote import has_missing_source
-from reorder.protocol.grid import Region, make_full_region, merge_regions
+from reorder.protocol.grid import Region, get_region_shape, make_full_region, merge_regions
 from reorder.protocol.version import encode_dtype
 
 
@@ -31,24 +31,26 @@ def _iterate_source_regions(expression: Expression) -> Iterator[Region]:
             yield region
 
 
+def _reads_file(expression: Expression) -> bool:
+    """Return whether expression reads values from a file that the nodes can store."""
+    return not expression.dtype.hasobject and next(_iterate_source_regions(expression), None) is not None
+
+
 def _is_selection(expression: Expression) -> bool:
     """Return whether expression reads a file, and has fewer elements than the variables that it names."""
     sizes = {
         leaf.source.data: prod(leaf.shape) for leaf in iterate_leaves(expression) if type(leaf) is Source
     }
-    return (
-        prod(expression.shape) < sum(sizes.values())
-        and next(_iterate_source_regions(expression), None) is not None
-    )
+    return prod(expression.shape) < sum(sizes.values()) and _reads_file(expression)
 
 
 def prepare_publication(array: Array) -> Array:
-    """Return array, or a stored copy if it is a selection that fits or a later client could not read it."""
+    """Return array, or a stored copy if it reads a file and fits or a later client could not read it."""
     expression, session = array.get_expression(), array.session
     if is_derived(expression):
         return array  # Publishing evaluates it.
     if not has_missing_source(expression) and not (
-        _is_selection(expression) and MaterializationPolicy(session).can_keep(expression)
+        _reads_file(expression) and MaterializationPolicy(session).can_keep(expression)
     ):
         return array
     with session.begin_launch("publish", wait=True) as launch:
@@ -56,25 +58,32 @@ def prepare_publication(array: Array) -> Array:
 
 
 def store_selections(session: Session) -> None:
-    """Store each live selection that fits. Session.sync evaluates the arrays that compute on a file."""
+    """Store each live variable or selection that fits. Session.sync evaluates derived arrays."""
     session.wait_until_observable()
     with session.lock:
+        regions: dict[Register, list[Region]] = {}
+        unheld_keys = session.faults.get_unheld_keys() | set(session.registers.orphans)
         for register in session.get_registers():
             expression = register.get_value().expression
-            if (
-                register.key in session.registers.orphans
-                or not has_source(expression)
-                or is_derived(expression)
-            ):
-                continue
-            if _is_selection(expression) and _store_region(
-                session, register, make_full_region(expression.shape)
-            ):
+            if register.key in unheld_keys or not has_source(expression) or is_derived(expression):
                 continue
             views = [reference() for reference in list((register.view_references or {}).values())]
-            for view in sorted((view for view in views if view is not None), key=lambda view: -view.size):
-                if _is_selection(view.get_expression()):
-                    _store_region(session, register, _find_register_region(view, expression))
+            boxes = [make_full_region(expression.shape)] if _is_selection(expression) or not views else []
+            boxes += [
+                _find_register_region(view, expression)
+                for view in views
+                if view is not None and _reads_file(view.get_expression())
+            ]
+            if boxes:
+                regions[register] = sorted(boxes, key=_count_elements, reverse=True)
+        # Small selections come first, so that a large variable does not take their storage.
+        for register in sorted(regions, key=lambda item: _count_elements(regions[item][-1])):
+            for region in regions[register]:
+                _store_region(session, register, region)
+
+
+def _count_elements(region: Region) -> int:
+    return prod(get_region_shape(region))
 
 
 def _find_register_region(view: Array, base: Expression) -> Region:
@@ -85,14 +94,13 @@ def _find_register_region(view: Array, base: Expression) -> Region:
     return reduce(merge_regions, _iterate_source_regions(expression))
 
 
-def _store_region(session: Session, register: Register, region: Region) -> bool:
-    """Return False if region does not fit."""
+def _store_region(session: Session, register: Register, region: Region) -> None:
+    """Do nothing if region is already stored or does not fit."""
     value = register.get_value()
     selection = select_region_expression(value.expression, region)
-    if not MaterializationPolicy(session).can_keep(selection):
-        return False
+    if not (_reads_file(selection) and MaterializationPolicy(session).can_keep(selection)):
+        return
     with session.begin_launch("sync", wait=True) as launch:
         patch = store_tiles(launch, selection, get_view_tiles(value.tiles, make_region_view(region)))
         full_region = make_full_region(value.expression.shape)
         launch.assign(register, surround_patch(patch, region, value.expression, full_region))
-    return True

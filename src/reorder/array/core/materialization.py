@@ -16,6 +16,7 @@ from reorder.driver.frontend.session import Session
 from reorder.primitives.expressions import (
     Elementwise,
     Expression,
+    Overlay,
     Stored,
     get_nbytes,
     get_read_amplification,
@@ -26,6 +27,7 @@ from reorder.primitives.expressions import (
     measure_expression,
 )
 from reorder.primitives.layout import count_leaf_elements
+from reorder.primitives.remote import has_missing_source
 from reorder.primitives.shared_reads import MAX_READ_AMPLIFICATION
 from reorder.protocol.grid import Grid
 
@@ -108,6 +110,8 @@ class MaterializationPolicy:
             term_count > SOFT_TERM_LIMIT + TERMS_PER_SOURCE * source_count
             or depth > SOFT_DEPTH_LIMIT
             or _pins_excess(expression, MAX_PINNED_VERSIONS + 1)
+            # A later client could neither read the source nor apply the assignments to a reopened one.
+            or (type(expression) is Overlay and has_missing_source(expression))
         ) and self.can_keep(expression)
 
     def should_store_copy(self, expression: Expression) -> bool:

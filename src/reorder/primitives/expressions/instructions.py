@@ -21,6 +21,8 @@ from reorder.protocol.version import decode_dtype
 ErrorState = tuple[Any, Any, Any, Any]
 """NumPy's modes for divide, over, under and invalid."""
 
+_SIGN_AMBIGUOUS_FUNCTIONS = frozenset([np.add, np.multiply, np.square, np.fmax, np.fmin])
+
 
 class Instruction(Struct, frozen=True, array_like=True, gc=False):
     """One elementwise function call, whose result is cast to dtype."""
@@ -57,14 +59,33 @@ def run_instructions(instructions: Sequence[Instruction], operands: Sequence[Any
                         values.pop(argument, None)
                 if index == len(instructions) - 1 and instruction.is_exact and type(function) is np.ufunc:
                     function(*arguments, out=target, casting="unsafe")
+                    _normalize_signs(function, arguments, target)
                     break
                 result = (
                     function(*arguments) if instruction.is_exact else _call_contiguous(function, arguments)
                 )
                 values[index] = np.asarray(result).astype(decode_dtype(instruction.dtype_code), copy=False)
+                _normalize_signs(function, arguments, values[index])
             else:
                 target[...] = values[len(instructions) - 1]
     log.show_warnings()
+
+
+def _normalize_signs(function: Any, arguments: list[Any], result: NDArray[Any]) -> None:
+    """Of two NaN or two zeros, NumPy's vector loop and its scalar remainder return different ones."""
+    if type(function) is not np.ufunc or function not in _SIGN_AMBIGUOUS_FUNCTIONS:
+        return
+    if result.dtype.kind == "c":
+        for part in (result.real, result.imag):
+            np.copyto(part, np.nan, where=np.isnan(part))
+    elif result.dtype.kind != "f" or function is np.square:
+        return
+    elif function in (np.fmax, np.fmin):
+        first, second = arguments
+        np.copyto(result, first, "unsafe", ((first == 0) & (second == 0)) | np.isnan(result))
+    elif all(np.any(value != value) for value in sorted(arguments, key=np.ndim)):
+        first = np.broadcast_to(arguments[0], result.shape)
+        result[...] = select_values(np.isnan(first), first, result)
 
 
 def _call_contiguous(function: Any, arguments: list[Any]) -> Any:
