@@ -1,6 +1,6 @@
 """Makes the fusion of launches independent of the load of the host."""
 
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from unittest.mock import patch
 
 from reorder.driver.core import chains, fusion_policy
@@ -40,9 +40,10 @@ def force_fusion(client, monkeypatch, source):
 
 @contextmanager
 def pause_dispatch(client):
-    """Queue the deferred launches of the block, however fast the nodes are."""
-    with patch.object(client.session.core.window, "_is_held", lambda entry, now: True):
-        yield
+    """Queue the deferred launches of the block, however fast the nodes are. The result ends the pause."""
+    with ExitStack() as stack:
+        stack.enter_context(patch.object(client.session.core.window, "_is_held", lambda entry, now: True))
+        yield stack.close
 
 
 def get_fusion_counts(client):

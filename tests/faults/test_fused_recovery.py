@@ -8,6 +8,7 @@ import pytest
 
 import reorder as ro
 from reorder.driver.core import replay
+from reorder.user_code import purity
 from tests.fusion_support import force_fusion, get_fusion_counts
 from tests.support import wait_until
 
@@ -77,7 +78,9 @@ def test_replay_reproduces_the_digest_of_an_observed_chain(cluster, client, monk
     assert (statistics[f"replays_{kind}"], statistics["digest_mismatches"]) == (1, 0)
 
 
-def test_replay_detects_an_intermediate_that_is_not_reproducible(cluster, client):
+def test_replay_detects_an_intermediate_that_is_not_reproducible(cluster, client, monkeypatch):
+    monkeypatch.setattr(purity, "_is_code_pure", lambda code: True)  # No other function is fused.
+
     def advance_tile(tile):
         return (
             tile + 1 + (int(time.time_ns()) % 10**9 * 1000 if tile[0] % 1000 == 6 and tile[0] > 1000 else 0)

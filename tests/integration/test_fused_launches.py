@@ -14,8 +14,9 @@ import pytest
 import reorder as ro
 from reorder.driver.core import chains, fusion_policy
 from reorder.driver.runahead import loops
+from reorder.user_code import purity
 from tests.fusion_support import force_fusion, get_fusion_counts, pause_dispatch
-from tests.support import connect_to_empty_cluster, wait_until
+from tests.support import connect_to_empty_cluster, get_next_lineno, wait_until
 
 VALUES = np.arange(48.0).reshape(6, 8) * 1000
 CHUNKS = (2, 2)
@@ -34,6 +35,11 @@ def fusing_client(request, shared_cluster, monkeypatch):
 def repeating_client(client, monkeypatch):
     force_fusion(client, monkeypatch, "repetition")
     return client
+
+
+def force_chain(client):
+    """Surround a loop with this. If the nodes keep up with deferred launches, no chain forms."""
+    return pause_dispatch(client) if client.mode == "deferred" else nullcontext(lambda: None)
 
 
 def create_array():
@@ -55,8 +61,9 @@ def test_loop_gives_the_values_of_numpy(fusing_client, step_count):
         return tile * 0.999 + weights / tile.sum()
 
     array, weights = ro.asarray(VALUES + 1, chunks=CHUNKS), create_array()
-    for _ in iterate_steps(step_count):
-        array = ro.map_blocks(relax_tile, array, weights, dtype=float)
+    with force_chain(fusing_client):
+        for _ in iterate_steps(step_count):
+            array = ro.map_blocks(relax_tile, array, weights, dtype=float)
     expected = VALUES + 1
     for key in [np.s_[row : row + 2, column : column + 2] for row in (0, 2, 4) for column in (0, 2, 4, 6)]:
         for _ in range(step_count):
@@ -144,9 +151,10 @@ def test_least_failure_is_raised_with_the_state_before_it(fusing_client):
 
     array, returned_count = create_array(), 0
     with pytest.raises(KeyError, match="20012") as caught:
-        for _ in range(20):
-            array = ro.map_blocks(advance_tile, array, dtype=float)
-            returned_count += 1
+        with force_chain(fusing_client):
+            for _ in range(20):
+                array = ro.map_blocks(advance_tile, array, dtype=float)
+                returned_count += 1
         fusing_client.sync()
     fault = ro.get_fault(caught.value)
     assert (fault.tile_index, fault.launch_index) == ((1, 2), 14)
@@ -163,11 +171,14 @@ def test_least_failure_is_raised_with_the_state_before_it(fusing_client):
 @pytest.mark.parametrize("use", ["keep", "view", "reduce", "read"])
 def test_intermediate_that_the_program_uses_has_its_value(fusing_client, use):
     array, kept = create_array(), None
-    for index in range(20):
-        array = ro.map_blocks(increment_tile, array, dtype=float)
-        if index == 11:
-            kept = array if use == "keep" else array[::-1] if use == "view" else array.max(axis=0)
-            kept = np.asarray(kept) if use == "read" else kept
+    with force_chain(fusing_client) as resume_dispatch:
+        for index in range(20):
+            array = ro.map_blocks(increment_tile, array, dtype=float)
+            if index == 11:
+                kept = array if use == "keep" else array[::-1] if use == "view" else array.max(axis=0)
+                if use == "read":
+                    resume_dispatch()
+                    kept = np.asarray(kept)
     np.testing.assert_array_equal(array, VALUES + 20)
     expected = {"keep": VALUES, "view": VALUES[::-1]}.get(use, VALUES[-1])
     np.testing.assert_array_equal(kept, expected + 12)
@@ -203,25 +214,39 @@ def test_launches_behind_a_slow_producer_are_dispatched_unfused(client, monkeypa
     assert get_fusion_counts(client) == (0, 0)
 
 
-def test_output_and_warnings_appear_once_and_in_order(fusing_client, capsys):
+def test_warnings_appear_once_and_in_order(fusing_client):
     def advance_tile(tile):
-        if tile[0, 0] in (14, 20010, 20016, 25):
-            print(int(tile[0, 0]))
-        if tile[0, 0] == 12:
-            warnings.warn("step 12", stacklevel=1)
+        if tile[0, 0] in (14, 25):
+            np.log(0.0)
+        if tile[0, 0] == 20010:
+            np.sqrt(-1.0)
+        if tile[0, 0] == 20016:
+            np.exp(1000.0)
         return tile + 1
 
     array = create_array()
-    with warnings.catch_warnings(record=True) as records:
-        warnings.simplefilter("always")
-        # On a loaded host the nodes can keep up with deferred launches, and then no chain would form.
-        with pause_dispatch(fusing_client) if fusing_client.mode == "deferred" else nullcontext():
+    with warnings.catch_warnings(record=True, action="always") as records:
+        with force_chain(fusing_client):
             for _ in iterate_steps(20):
                 array = ro.map_blocks(advance_tile, array, dtype=float)
         np.testing.assert_array_equal(array, VALUES + 20)
-    assert capsys.readouterr().out.split() == ["20010", "14", "20016"]
-    assert [str(record.message) for record in records] == ["step 12"]
+    assert [str(record.message).split()[-1] for record in records] == ["sqrt", "log", "exp"]
     assert get_fusion_counts(fusing_client)[1] > 0
+
+
+def test_output_appears_once_and_in_order(fusing_client, capsys):
+    def advance_tile(tile):
+        if tile[0, 0] in (14, 20010, 20016, 25):
+            print(int(tile[0, 0]))
+        return tile + 1
+
+    array = create_array()
+    with force_chain(fusing_client):
+        for _ in iterate_steps(20):
+            array = ro.map_blocks(advance_tile, array, dtype=float)
+    np.testing.assert_array_equal(array, VALUES + 20)
+    assert capsys.readouterr().out.split() == ["20010", "14", "20016"]
+    assert get_fusion_counts(fusing_client) == (0, 0)
 
 
 @pytest.mark.long_except("repetition")
@@ -236,8 +261,9 @@ def test_endless_younger_launch_does_not_hide_an_error(fusing_client, monkeypatc
     monkeypatch.setattr(chains, "RUNNING_TIMEOUT_SECONDS", 0.3)
     array = create_array()
     with pytest.raises(KeyError, match="last tile") as caught:
-        for _ in range(20):
-            array = ro.map_blocks(advance_tile, array, dtype=float)
+        with force_chain(fusing_client):
+            for _ in range(20):
+                array = ro.map_blocks(advance_tile, array, dtype=float)
         fusing_client.sync()
     assert ro.get_fault(caught.value).launch_index == 14
     assert get_fusion_counts(fusing_client)[1] > 0
@@ -264,7 +290,10 @@ def test_interrupt_of_a_running_chain_keeps_the_launches_before_it(repeating_cli
     assert get_fusion_counts(repeating_client) == (0, 1)
 
 
-def test_function_receives_what_a_stored_tile_would_be(fusing_client):
+def test_function_receives_what_a_stored_tile_would_be(fusing_client, monkeypatch):
+    monkeypatch.setattr(purity, "_is_code_pure", lambda code: True)  # The proof does not cover flags.
+    monkeypatch.setattr(purity, "_PURE_BUILTINS", purity._PURE_BUILTINS | {"type"})
+
     def advance_tile(tile, step, block_id=None):
         first_value = block_id[0] * 16 + block_id[1] * 2
         actual = type(tile), tile.dtype, tile.flags.c_contiguous, tile.flags.writeable, tile[0, 0] // 1000
@@ -274,8 +303,9 @@ def test_function_receives_what_a_stored_tile_would_be(fusing_client):
         return results[tile[0, 0] % 3]
 
     array = ro.asarray(VALUES.astype(np.int32), chunks=CHUNKS)
-    for _ in range(20):
-        array = ro.map_blocks(advance_tile, array, 1, dtype=np.int32)
+    with force_chain(fusing_client):
+        for _ in range(20):
+            array = ro.map_blocks(advance_tile, array, 1, dtype=np.int32)
     np.testing.assert_array_equal(array, VALUES + 20)
     fused_count, undone_count = get_fusion_counts(fusing_client)
     assert fused_count > 0
@@ -345,11 +375,12 @@ def test_function_with_an_effect_in_one_step_has_it_once(fusing_client, tmp_path
         return tile + 1
 
     array, path = create_array(), tmp_path / "effects"
-    for _ in iterate_steps(20):
-        array = ro.map_blocks(advance_tile, array, tuple(bytes(path)), dtype=float)
+    with force_chain(fusing_client):
+        for _ in iterate_steps(20):
+            array = ro.map_blocks(advance_tile, array, tuple(bytes(path)), dtype=float)
     np.testing.assert_array_equal(array, VALUES + 20)
     assert path.read_text() == "12\n"
-    assert get_fusion_counts(fusing_client)[1] > 0
+    assert get_fusion_counts(fusing_client) == (0, 0)
 
 
 def test_slow_function_is_not_fused(client, monkeypatch):
@@ -382,3 +413,13 @@ def test_remaining_iterations_are_read_without_keeping_variables_alive():
     reference = weakref.ref(values)
     del values
     assert reference() is None
+
+
+def test_remaining_iterations_are_not_read_through_the_result_of_locals():
+    def run_loop(step_count):
+        parameters = locals()
+        for _ in range(step_count):
+            loops.count_remaining_iterations(__file__, get_next_lineno() - 1)
+        return parameters
+
+    assert run_loop(2) == {"step_count": 2}

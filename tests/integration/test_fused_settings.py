@@ -1,14 +1,15 @@
 """A setting that a task makes ends with its launch, also if the next launch could be fused with it."""
 
 import os
+import time
 import warnings
 
 import numpy as np
 import pytest
 
 import reorder as ro
-from reorder.user_code import classification
-from tests.fusion_support import force_fusion, pause_dispatch
+from tests.fusion_support import force_fusion, get_fusion_counts, pause_dispatch
+from tests.integration.test_user_modules import write_module as write_module
 
 STEP_COUNT = 6
 SETTING_STEP = 2
@@ -34,8 +35,6 @@ def run_steps(client, function):
 
 @pytest.mark.parametrize("name", ACCESSORS)
 def test_setting_of_a_task_reaches_no_later_launch(client, monkeypatch, name):
-    """The classifier is made to miss the change, so the executor must detect it."""
-    monkeypatch.setattr(classification, "_SETTING_NAMES", frozenset())
     force_fusion(client, monkeypatch, "deferred")
     change_setting, is_setting_changed = ACCESSORS[name]
 
@@ -45,7 +44,7 @@ def test_setting_of_a_task_reaches_no_later_launch(client, monkeypatch, name):
         return tile + is_setting_changed()
 
     np.testing.assert_array_equal(run_steps(client, count_changes), 1)
-    assert client.get_stats()["chains_undone"] == 1
+    assert get_fusion_counts(client) == (0, 0)
 
 
 def test_setting_that_a_later_launch_resets_hides_no_error(client, monkeypatch):
@@ -73,7 +72,7 @@ def test_each_launch_sees_the_class_attribute_of_its_line(client, monkeypatch):
         for Parameters.offset in [1, 1, 1, 10, 10, 10]:
             array = ro.map_blocks(add_offset, array, dtype=float)
     np.testing.assert_array_equal(array, 33)
-    assert client.get_stats()["launches_fused"] > 0
+    assert get_fusion_counts(client) == (0, 0)
 
 
 def test_captured_value_that_only_a_later_chain_changes_reaches_no_other_launch(client, monkeypatch):
@@ -93,4 +92,46 @@ def test_captured_value_that_only_a_later_chain_changes_reaches_no_other_launch(
             for _ in range(STEP_COUNT):
                 array = ro.map_blocks(advance_tile, array, dtype=float)
     np.testing.assert_array_equal(array, 2 * STEP_COUNT + 100)
-    assert client.get_stats()["launches_fused"] == STEP_COUNT
+    assert get_fusion_counts(client) == (0, 0)
+
+
+def test_captured_value_that_a_later_launch_restores_reaches_no_other_launch(client, monkeypatch):
+    state = {"increment": 1}
+
+    def advance_tile(tile, step):
+        if step in (SETTING_STEP, SETTING_STEP + 2):
+            state["increment"] = 100 if step == SETTING_STEP else 1
+        return tile + state["increment"]
+
+    force_fusion(client, monkeypatch, "deferred")
+    array = ro.asarray(np.zeros(2))
+    for step_count in (1, STEP_COUNT):
+        with ro.deferred(), pause_dispatch(client):
+            for _ in range(step_count):
+                array = ro.map_blocks(
+                    lambda tile: [tile[0] + 1, advance_tile(*tile[::-1])], array, dtype=float
+                )
+    assert array[1].item() == STEP_COUNT + 100
+
+
+def test_each_launch_sees_the_imported_module_of_its_line(client, monkeypatch, write_module):
+    def add_forcing(tile):
+        import own_forcing
+
+        return tile + own_forcing.VALUE
+
+    module = write_module("own_forcing", "VALUE = 0")
+    force_fusion(client, monkeypatch, "deferred")
+    array = ro.map_blocks(add_forcing, ro.asarray(np.zeros(4), chunks=1), dtype=float)
+    client.sync()
+    with ro.deferred(), pause_dispatch(client):
+        for module.VALUE in range(STEP_COUNT):
+            array = ro.map_blocks(add_forcing, array, dtype=float)
+    np.testing.assert_array_equal(array, sum(range(STEP_COUNT)))
+
+
+def test_function_that_reads_the_clock_is_not_fused(client, monkeypatch):
+    """A fused launch can run again after its call has returned."""
+    force_fusion(client, monkeypatch, "deferred")
+    run_steps(client, lambda tile, step: tile + (time.time() > 0))
+    assert get_fusion_counts(client) == (0, 0)

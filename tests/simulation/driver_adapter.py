@@ -23,6 +23,10 @@ ABANDONED_REPLAY_CONSTANTS = ((replay, "MIN_REPLAY_SECONDS", 0), (replay, "PLANN
 """Every replay starts as a restricted one, and becomes a full one if a retired block is missing."""
 
 
+def _is_simulated_kernel(manifest):
+    return manifest.is_stateless or (manifest.packages <= {"tests"} and not manifest.is_irreproducible)
+
+
 def draw_constants(random):
     """Return (module, name, value) for each limit that small programs must reach."""
     large_cut_bytes = random.choice([1, 1 << 24])
@@ -38,8 +42,8 @@ def draw_constants(random):
         (reduced_versions, "MIN_REDUCTION_FACTOR", random.choice([1, 3, 16])),
         (reduced_versions, "MIN_TASK_SECONDS", 0),
         (replay, "LISTING_TIMEOUT_SECONDS", random.choice([0, 0.002, 0.5, 0.5])),
-        # The kernels of the simulator are pickled by reference, like those of an installed package.
-        (chains, "STATELESS_PACKAGES", chains.STATELESS_PACKAGES | {"tests"}),
+        # The kernels of the simulator are pickled by reference, so none is provably stateless.
+        (chains, "is_fusible_function", _is_simulated_kernel),
     ]
 
 

@@ -12,29 +12,32 @@ from reorder.user_code.package_state import PackageState
 
 class LibraryState:
     def __init__(self) -> None:
-        self._epoch = 0
+        self._epoch, self._stateful_sequence = 0, -1
+        """Both are of the youngest launch that has run here and that is not stateless."""
         self._sequence = -1
         self._code_digest = 0
-        """All three are of the youngest launch that has run here and that can change a library."""
-        self._has_discarded_changes = False
+        """Both are of the youngest launch that has run here and that can change a library."""
+        self.has_discarded_changes = False
         self.installed_code = InstalledCode()
         self.packages = PackageState()
         self._checked_launch: tuple[int, int] | None = None
 
     def record_task(self, request: TaskRequest, manifest: CodeManifest) -> None:
+        self._epoch, self._stateful_sequence = request.epoch, max(self._stateful_sequence, request.sequence)
         if manifest.can_change_libraries and request.sequence >= self._sequence:
-            self._epoch, self._sequence = request.epoch, request.sequence
-            self._code_digest = manifest.code_digest
+            self._sequence, self._code_digest = request.sequence, manifest.code_digest
 
     def record_squashes(self, request: TaskRequest) -> None:
         """Call this for every request. A new epoch discards all uncommitted launches."""
         first_discarded = 0 if request.epoch != self._epoch else request.squashed_sequence
-        self._has_discarded_changes |= first_discarded is not None and first_discarded <= self._sequence
+        self.has_discarded_changes |= (
+            first_discarded is not None and first_discarded <= self._stateful_sequence
+        )
 
     def is_stale(self, request: TaskRequest, manifest: CodeManifest, kernel: bytes) -> bool:
         """Return whether another launch may have left changes, or an imported file has changed."""
         is_overtaken = request.sequence < self._sequence and manifest.code_digest != self._code_digest
-        if self._has_discarded_changes or (is_overtaken and manifest.can_change_libraries):
+        if is_overtaken and manifest.can_change_libraries:
             return True
         if manifest.is_stateless:
             return False

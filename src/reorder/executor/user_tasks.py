@@ -31,11 +31,10 @@ from reorder.executor.reruns import (
     has_pickled_generator,
     reject_kept_generator,
 )
-from reorder.primitives.execution import BlockRun, FailureHandler, get_user_manifest
+from reorder.primitives.execution import BlockRun, FailureHandler, get_user_manifest, tile_copies
 from reorder.primitives.recomputation import make_refusal
 from reorder.primitives.source_io import open_file_cache
 from reorder.primitives.stage import Stage
-from reorder.primitives.tile_chains import TileChain
 from reorder.protocol.messages import TaskProperties
 from reorder.user_code.cached_files import CachedFiles
 from reorder.user_code.classification import CodeManifest
@@ -44,7 +43,7 @@ from reorder.user_code.code_loading import isolate_modules
 from reorder.user_code.file_reads import FileAccesses, FileReadDetector
 from reorder.user_code.import_seeds import preserve_global_generators
 from reorder.user_code.installed_code import compute_existence_digest
-from reorder.user_code.library_settings import LibrarySettings, copy_process_settings, is_equal
+from reorder.user_code.library_settings import LibrarySettings
 from reorder.user_code.package_versions import check_package_versions
 from reorder.user_code.process_state import ProcessState
 from reorder.user_code.random_streams import bind_generators, collect_generators
@@ -123,6 +122,8 @@ class UserTaskMonitor:
         Call this for every request. manifest is None for a built-in task.
         """
         self._library_state.record_squashes(request)
+        if self._library_state.has_discarded_changes:
+            return True
         if manifest is None or stage.kernel is None:
             return False
         self._start_time = time.time()
@@ -205,7 +206,7 @@ class UserTaskMonitor:
         # The same code can change one argument and not another.
         record = get_function_record(xxh3_64_intdigest(data[:MAX_COMPARED_KERNEL_BYTES]))
         is_suspect = manifest.is_irreproducible or not self._can_verify
-        kernel, initial_state, checks_state, is_chain = None, None, False, False
+        kernel, initial_state, checks_state = None, None, False
         try:
             self._process_state.set_variables(self._settings.variables, self._settings.unsent_variables)
             self._library_settings.apply_settings(self._settings.options)
@@ -214,15 +215,11 @@ class UserTaskMonitor:
             )
             kernel, has_generators = self._load_function(data, run, manifest.assignable_modules)
             is_suspect |= has_generators
-            # Nothing is restored between the launches of a chain, so a change must undo it, by a property.
-            is_chain = type(kernel) is TileChain
-            checks_state = not is_suspect and (is_chain or record.is_stateful is None)
+            checks_state = not is_suspect and record.is_stateful is None
             if checks_state and len(data) < MAX_COMPARED_KERNEL_BYTES:
                 initial_state = self._capture_state(kernel, manifest)
-            settings = copy_process_settings() if is_chain else None
             start = time.perf_counter()
             is_complete = run.run_kernel(kernel, on_failure)
-            is_suspect |= is_chain and not is_equal(settings, copy_process_settings())
             self._packages.check_large_values()
             tile_seconds = (time.perf_counter() - start) / run.tile_count
             is_cheap = tile_seconds < RERUN_SECONDS or RERUN_FRACTION * run.tile_count >= 1
@@ -250,7 +247,7 @@ class UserTaskMonitor:
         finally:
             self._undo_task()
             is_suspect |= self._process_state.finish_task()
-            is_suspect |= self._packages.has_changed and (is_chain or bool(manifest.assignable_modules))
+            is_suspect |= self._packages.has_changed and bool(manifest.assignable_modules)
             if checks_state:
                 record.is_stateful = initial_state is not None and initial_state != self._capture_state(
                     kernel, manifest
@@ -319,12 +316,12 @@ class UserTaskMonitor:
             ) from None
 
     def check_tiles_released(self, blocks: Sequence[ref[Any]]) -> None:
-        """The memory of blocks is about to be reused, so no later function may see a view of it."""
+        """No later function may see a tile of this task, or a view of blocks, whose memory is reused."""
         for release_references in _RELEASE_STEPS:
-            if not any(block() is not None for block in blocks):
+            if not (tile_copies or any(block() is not None for block in blocks)):
                 return
             release_references()
-        if any(block() is not None for block in blocks):
+        if tile_copies or any(block() is not None for block in blocks):
             self._has_retained_tile = True
             self.properties |= TaskProperties.IRREPRODUCIBLE
 

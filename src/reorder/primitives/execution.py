@@ -7,6 +7,7 @@ from collections.abc import Callable, Iterator, Sequence
 from functools import partial
 from math import prod
 from typing import Any, NamedTuple
+from weakref import WeakValueDictionary
 
 import numpy as np
 from msgspec.structs import replace
@@ -56,9 +57,13 @@ from reorder.user_code.user_modules import is_third_party_path
 CURRENT_TILE, STOP_REQUESTED, KEYS_REQUESTED, LOGGED_TILE = range(4)
 """Indices of the 64-bit words that a node shares with an executor."""
 PROGRESS_BYTES = 32
+MAX_EXPANDED_TILE_BYTES = 16 << 20
+"""A larger tile whose elements share memory, as in a broadcast or a sliding window, is not copied."""
 
 sent_results: list[tuple[str, Any]] = []
 """The records of send_result in the running task."""
+tile_copies: WeakValueDictionary[int, NDArray[Any]] = WeakValueDictionary()
+"""The copies that functions have received and that are still alive, by id."""
 
 FailureHandler = Callable[[Exception], None]
 _Tiles = Iterator[NDArray[Any]]
@@ -150,12 +155,35 @@ def map_progress(descriptor: int) -> memoryview:
     return memoryview(mmap.mmap(descriptor, PROGRESS_BYTES)).cast("q")
 
 
+class _TileCopier:
+    """Passes private copies of the tiles to a kernel. Compiled code can write to a read-only array."""
+
+    def __init__(self, kernel: Any, first_index: int) -> None:
+        self._kernel, self._first_index = kernel, first_index
+        self.has_copied_all = True
+        """Of the last call."""
+
+    def __call__(self, *arguments: Any) -> Any:
+        tiles = list(map(_copy_tile, arguments[self._first_index :]))
+        for tile in tiles:
+            tile_copies[id(tile)] = tile
+        self.has_copied_all = all(tile.flags.writeable for tile in tiles)
+        return self._kernel(*arguments[: self._first_index], *tiles)
+
+
+def _copy_tile(tile: NDArray[Any]) -> NDArray[Any]:
+    return tile.copy("A") if tile.flags.forc or tile.nbytes <= MAX_EXPANDED_TILE_BYTES else tile
+
+
 class _KernelCaller:
     def __init__(self, stage: Stage, reader: Reader, kernel: Any) -> None:
         self.kernel = kernel
         self._stage = stage
         self._reader = reader
         self._copies_inputs = False
+        self.unused_count = _count_unused_operands(stage, kernel)
+        if stage.per_tile and (manifest := get_user_manifest(stage)) and not manifest.is_stateless:
+            self.kernel = _TileCopier(kernel, stage.takes_context + self.unused_count)
         self.copy_result: Callable[[NDArray[Any], NDArray[Any]], None] = copy_rows
         """For a result that has the dtype and shape of the only output."""
 
@@ -191,6 +219,8 @@ class _KernelCaller:
 
         Numba and Cython reject a read-only array. A write in the user's own code stays an error.
         """
+        if type(self.kernel) is _TileCopier and self.kernel.has_copied_all:
+            return False
         *_, (frame, _) = traceback.walk_tb(error.__traceback__)
         filename = frame.f_code.co_filename
         is_library = is_third_party_path(filename) or filename.endswith(".pyx")
@@ -209,7 +239,6 @@ class _DigestingCaller(_KernelCaller):
         super().__init__(stage, reader, kernel)
         self._value_stage = get_value_stage(stage)
         self._value_caller = _KernelCaller(self._value_stage, reader, kernel)
-        self._unused_count = _count_unused_operands(stage, kernel)
 
     def compute_box(
         self, tile_ranges: Region, inputs: Sequence[Any], outputs: Sequence[NDArray[Any]]
@@ -220,7 +249,7 @@ class _DigestingCaller(_KernelCaller):
             results = allocate_scratch_outputs(self._value_stage, tile_ranges)
         if self._stage.digested:
             # Rounding depends on strides, which differ between a file, a buffer and a recomputed operand.
-            inputs = [*inputs[: self._unused_count], *map(make_c_contiguous, inputs[self._unused_count :])]
+            inputs = [*inputs[: self.unused_count], *map(make_c_contiguous, inputs[self.unused_count :])]
         self._value_caller.compute_box(tile_ranges, inputs, results)
         digests[...] = compute_digest(results, 0)
         for target, values in zip(() if results is targets else targets, results, strict=False):
@@ -362,7 +391,7 @@ class BlockRun:
         self, caller: _KernelCaller, inputs: Sequence[NDArray[Any]], on_failure: FailureHandler | None
     ) -> bool:
         stage, progress = self._stage, self._progress
-        columns, targets = self._split_block(inputs, _count_unused_operands(stage, caller.kernel))
+        columns, targets = self._split_block(inputs, caller.unused_count)
         is_plain = not (stage.takes_context or on_failure) and stage.digested is None
         if len(targets) == 1 and columns and is_plain:
             return self._run_plain_tiles(caller, columns, targets[0])

@@ -44,11 +44,6 @@ _IRREPRODUCIBLE_NAMES = frozenset(
 )
 _SEEDING_NAMES = frozenset(["default_rng", "Generator", "Random", "RandomState", "seed"])
 _MUTATION_NAMES = frozenset(["setattr", "vars", "__dict__", "modules"])
-_SETTING_WORDS = """
-    chdir environ environb filterwarnings getcontext putenv resetwarnings reset_option set_option set_options
-    set_printoptions setcontext seterr seterrcall setfirstweekday setlocale simplefilter unsetenv
-"""
-_SETTING_NAMES = frozenset(_SETTING_WORDS.split())
 _RUNTIME_PACKAGES = frozenset(["__main__", "builtins", "cloudpickle", "reorder"])
 _EXTENSIBLE_CLASSES = {"pandas": ("DataFrame", "Series"), "xarray": ("DataArray", "Dataset", "Variable")}
 """Programs and libraries give them methods and accessors, which a function can call on an argument."""
@@ -91,9 +86,8 @@ class CodeManifest(Struct, frozen=True, array_like=True, gc=False):
     reads_variables: bool = False
     """Its code uses os.environ or os.getenv."""
     can_change_settings: bool = False
-    """It names a way to change a setting of its process, which is restored only when the task ends."""
     has_copied_class: bool = False
-    """It pickles a class by value. A process has one object for that class, with the last loaded state."""
+    """Both are unused, and keep the positions that they have in stored manifests."""
 
     @property
     def packages(self) -> set[str]:
@@ -133,7 +127,6 @@ class Classifier:
         """The globals, attributes and imported names of all code that is not part of the runtime."""
         self.internal_strings: set[str] = set()
         """Strings of the pickle that the code does not use."""
-        self.has_copied_class = False
         self._hasher = xxh3_64()
         self._paths: dict[str, None] = {}
         self._identifiers: dict[str, None] = {}
@@ -230,8 +223,6 @@ class Classifier:
             platform_globals,
             tuple(sorted(self.names | self._defined_names)) if has_third_party else (),
             not self.names.isdisjoint(ENVIRONMENT_NAMES),
-            not self.names.isdisjoint(_SETTING_NAMES),
-            self.has_copied_class,
         )
 
     def _list_named_variables(self) -> tuple[str, ...]:

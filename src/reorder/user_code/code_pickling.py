@@ -305,7 +305,6 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         if reduction is NotImplemented or reduction[-1] is not _class_setstate:
             return reduction
         code_loading.protect_class(class_object)
-        self._classifier.has_copied_class = True
         self._copied_classes.add(class_object)
         constructor = code_loading.create_class if reduction[0] is _make_skeleton_class else reduction[0]
         return constructor, *reduction[1:-1], code_loading.set_class_state

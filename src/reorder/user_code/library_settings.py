@@ -4,18 +4,14 @@ The client sends the options that differ from their defaults. An executor applie
 afterwards undoes them together with the task's own changes.
 """
 
-import os
 import pickle
 import sys
-import warnings
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from contextvars import Context
 from enum import Enum
 from functools import reduce
 from typing import Any, NamedTuple
-
-import numpy as np
 
 Options = dict[str, Any]
 """A value that is a dictionary is a group of options."""
@@ -117,14 +113,6 @@ def read_library_options() -> dict[str, Options]:
     return {
         name: item.read_options(sys.modules[name]) for name, item in LIBRARIES.items() if name in sys.modules
     }
-
-
-def copy_process_settings() -> tuple[object, ...]:
-    """Return a copy of the settings of this process that last until a task ends, for is_equal."""
-    error_state = np.geterr(), np.geterrcall(), list(warnings.filters)
-    # Iterating over os.environ would decode each variable.
-    variables = dict(vars(os.environ)["_data"])
-    return copy_nested(read_library_options()), error_state, variables, list(sys.path)
 
 
 def find_changes(old: Options, new: Options, path: tuple[str, ...] = ()) -> Changes:

@@ -13,6 +13,8 @@ from types import CodeType, EllipsisType, FunctionType, NoneType
 from typing import Any
 
 import numpy as np
+from msgspec import Struct
+from msgspec.structs import astuple
 
 from reorder.user_code.code_facts import analyze_code, get_function_state
 from reorder.user_code.user_modules import is_installed_module, iterate_code
@@ -31,7 +33,7 @@ _ARRAY_NAMES = """
     nanquantile nanstd nansum nanvar nbytes ndim newaxis nonzero ones ones_like outer percentile pi polyfit
     polyval prod ptp quantile ravel real repeat reshape roll round searchsorted shape size sort squeeze stack
     std sum swapaxes take take_along_axis tensordot tile tolist trace transpose uint16 uint32 uint64 uint8
-    unique var vstack where zeros zeros_like
+    timedelta64 unique var vstack where zeros zeros_like
 """
 _SUBMODULE_NAMES = "fft det eigh fftfreq ifft inv irfft linalg lstsq norm rfft rfftfreq solve svd"
 _BUILTIN_NAMES = """
@@ -92,11 +94,13 @@ def _list_parts(value: Any) -> list[Any] | None:
 
 
 def list_runtime_members(value: Any) -> list[Any] | None:
-    """Return the fields of an adapter or a named tuple of the runtime, and None for any other value."""
+    """Return the fields of an adapter or an immutable record of the runtime, and otherwise None."""
     if not str(type(value).__module__).startswith("reorder."):
         return None
     if isinstance(value, tuple):
         return list(value)
+    if isinstance(value, Struct) and value.__struct_config__.frozen:
+        return list(astuple(value))
     return list(vars(value).values()) if getattr(type(value), ADAPTER_ATTRIBUTE, False) else None
 
 
@@ -124,5 +128,7 @@ def _is_code_pure(code: CodeType) -> bool:
                 if item.opname not in _ATTRIBUTE_LOADS or item.argval not in _PURE_ATTRIBUTES:
                     return False
             elif item.opname in ("STORE_DEREF", "DELETE_DEREF") and item.argval in code.co_freevars:
+                return False
+            if item.opname == "PUSH_EXC_INFO":  # A handler could catch the error of a read-only tile.
                 return False
     return True

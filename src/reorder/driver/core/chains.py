@@ -17,7 +17,6 @@ from reorder.primitives.tile_chains import pack_chain
 from reorder.protocol.messages import LaunchSummary
 from reorder.protocol.version import Version
 from reorder.user_code.classification import CodeManifest
-from reorder.user_code.package_scope import STATELESS_PACKAGES
 
 MAX_KERNEL_BYTES = 1 << 14
 RUNNING_TIMEOUT_SECONDS = 1.0
@@ -26,9 +25,9 @@ IDLE_TIMEOUT_SECONDS = 0.1
 """For the next launch or drop that a complete chain needs in order to retire."""
 
 
-def uses_libraries(manifest: CodeManifest) -> bool:
-    """Return whether a function depends on state or code that can change without changing its pickle."""
-    return manifest.can_change_libraries or not manifest.packages <= STATELESS_PACKAGES
+def is_fusible_function(manifest: CodeManifest) -> bool:
+    """Nothing is restored between the calls of a chain, and a call can run again after it has returned."""
+    return manifest.is_stateless
 
 
 def get_fusible_manifest(entry: Entry) -> CodeManifest | None:
@@ -45,20 +44,11 @@ def get_fusible_manifest(entry: Entry) -> CodeManifest | None:
     if not all(type(operand.expression) is Stored for operand in stage.operands):
         return None
     manifest = stage.kernel.get_manifest()
-    if manifest is None or manifest.is_stateless:
-        return manifest
-    is_dependent = manifest.named_paths or manifest.assignable_modules
-    if is_dependent or manifest.is_irreproducible or manifest.can_change_settings:
-        return None
-    return None if uses_libraries(manifest) else manifest
+    return manifest if manifest and is_fusible_function(manifest) else None
 
 
 def _get_operand_versions(stage: Stage) -> list[Version]:
     return [operand.expression.version for operand in stage.operands if type(operand.expression) is Stored]
-
-
-def _get_kernel_data(stage: Stage) -> bytes | None:
-    return stage.kernel.data if stage.kernel else None
 
 
 def _describe_call(entry: Entry) -> tuple[object, ...]:
@@ -79,16 +69,11 @@ def find_forwarded_operand(producer: Entry, consumer: Entry) -> int | None:
 
     Their stages must differ only in the function and in that operand, which is laid out like their results.
     """
-    first, second = get_fusible_manifest(producer), get_fusible_manifest(consumer)
-    # Different code could communicate through the state of its process, which is restored only per task.
-    if not (first and second and (first == second or (first.is_stateless and second.is_stateless))):
+    if not (get_fusible_manifest(producer) and get_fusible_manifest(consumer)):
         return None
     if _describe_call(producer) != _describe_call(consumer):
         return None
     stage, next_stage = producer.records[0].stage, consumer.records[0].stage
-    # A task loads all functions before it calls the first, so each would see the class of the last.
-    if first.has_copied_class and _get_kernel_data(stage) != _get_kernel_data(next_stage):
-        return None
     inputs, next_inputs = _get_operand_versions(stage), _get_operand_versions(next_stage)
     changed = [index for index, version in enumerate(inputs) if version.serial != next_inputs[index].serial]
     if len(changed) != 1:

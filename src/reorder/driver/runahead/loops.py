@@ -11,7 +11,11 @@ from inspect import CO_OPTIMIZED
 from types import CodeType, FrameType
 from typing import NamedTuple
 
+from reorder.user_code.code_facts import analyze_code
+
 MAX_CALLER_FRAMES = 4
+_LOCALS_BUILTINS = frozenset(["locals", "vars", "eval", "exec"])
+_FRAME_ACCESS_NAMES = frozenset(["currentframe", "_getframe", "f_locals"])
 
 
 class _ForLoop(NamedTuple):
@@ -53,8 +57,19 @@ def count_remaining_iterations(filename: str, lineno: int) -> int | None:
     return None
 
 
+@lru_cache(maxsize=256)
+def _can_hold_locals(code: CodeType) -> bool:
+    facts = analyze_code(code, code.co_filename)
+    return not (
+        _LOCALS_BUILTINS.isdisjoint(facts.global_names) and _FRAME_ACCESS_NAMES.isdisjoint(facts.names)
+    )
+
+
 def _read_integers(frame: FrameType, terms: Sequence[str | int]) -> list[int] | None:
-    variables, code = frame.f_locals, frame.f_code
+    code = frame.f_code
+    if code.co_flags & CO_OPTIMIZED and _can_hold_locals(code):
+        return None  # Before Python 3.13, reading f_locals updates the dictionary that locals() returned.
+    variables = frame.f_locals
     if code.co_flags & CO_OPTIMIZED and type(variables) is dict:
         # Before Python 3.13 this is a snapshot that the frame keeps, and with it the arrays that it names.
         snapshot, variables = variables, dict(variables)

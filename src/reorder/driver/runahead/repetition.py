@@ -11,7 +11,7 @@ from operator import sub
 
 from msgspec.structs import replace
 
-from reorder.driver.core.chains import find_forwarded_operand, uses_libraries
+from reorder.driver.core.chains import find_forwarded_operand, is_fusible_function
 from reorder.driver.entry import UNKNOWN_DIGEST, Entry, EntryState, Prediction
 from reorder.driver.runahead.loops import count_remaining_iterations
 from reorder.primitives.expressions import Expression, Stored
@@ -208,8 +208,11 @@ def _is_short(entry: Entry) -> bool:
 
 def _can_discard(entry: Entry) -> bool:
     """A discarded task that may have changed a library costs a new executor, and a reload is not seen."""
-    manifests = (record.stage.kernel and record.stage.kernel.get_manifest() for record in entry.records)
-    return not any(manifest and uses_libraries(manifest) for manifest in manifests)
+    manifests = [record.stage.kernel.get_manifest() for record in entry.records if record.stage.kernel]
+    return all(
+        is_fusible_function(manifest) or not (manifest.can_change_libraries or manifest.packages)
+        for manifest in filter(None, manifests)
+    )
 
 
 def _rename_stage(stage: Stage, versions: dict[Version, Version]) -> Stage:
