@@ -83,6 +83,8 @@ def write_result_of_chunk(draw):
     "conventions.encode_cf_variable",
     "zarr._get_open_params",
     "ZarrArrayWrapper.__getitem__",
+    "plugins.get_backend",
+    "api._dataset_from_backend_dataset",
     "api._chunk_ds",
     "api._protect_dataset_variables_inplace",
     seed_count=6,
@@ -131,7 +133,12 @@ def write_to_file_object(draw):
     return xr.load_dataset(path)
 
 
-@register_property("writers._datatree_to_zarr", "writers._datatree_to_netcdf", seed_count=6)
+@register_property(
+    "api._datatree_from_backend_datatree",
+    "writers._datatree_to_zarr",
+    "writers._datatree_to_netcdf",
+    seed_count=6,
+)
 def round_trip_tree(draw):
     groups = {name: draw.distribute(draw.draw_dataset(FILE_DTYPES)) for name in ("a", "b/c")}
     tree, path = xr.DataTree.from_dict(groups), draw.make_path()

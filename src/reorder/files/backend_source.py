@@ -40,6 +40,8 @@ _MAX_SCANNED_ENTRIES = 100_000
 _PATH_SEPARATORS = re.compile(r'://|/vsi[a-z0-9]+/|[:!"{}]')
 """They surround a path in names such as zip://a.zip!b.tif and NETCDF:"a.nc":t."""
 
+_SIDECAR_SUFFIXES = (".aux", ".aux.xml", ".msk", ".ovr")
+"""GDAL looks for these beside a raster. They hold its nodata value, its mask and its overviews."""
 _STORABLE_ENGINES = ("cfgrib", "rioxarray")
 """A coordinator may store their readers, and the state of a package can hold credentials."""
 
@@ -59,6 +61,8 @@ class ReaderIdentity(NamedTuple):
     """The working directory, if the reader has a name that is relative to it."""
     change_thresholds: tuple[tuple[str, int | ChangeThresholds], ...] = ()
     """For each directory that the reader names, the ctime after which a file below it counts as changed."""
+    absent_paths: tuple[str, ...] = ()
+    """Files that the reader would use if they existed."""
 
     @contextlib.contextmanager
     def check_read(self) -> Iterator[None]:
@@ -67,6 +71,7 @@ class ReaderIdentity(NamedTuple):
         with contextlib.ExitStack() as stack:
             for fingerprint in self.fingerprints:
                 stack.callback(fingerprint.check)
+            stack.callback(self._check_absent_files)
             if self.directory is not None:
                 if not os.path.isdir(self.directory):
                     raise SourceChangedError(
@@ -79,6 +84,10 @@ class ReaderIdentity(NamedTuple):
                 stack.callback(self._check_opened_files, opened_paths := set[str]())
                 stack.callback(_opened_paths.reset, _opened_paths.set(opened_paths))
             yield
+
+    def _check_absent_files(self) -> None:
+        if path := next(filter(os.path.exists, self.absent_paths), None):
+            raise SourceChangedError(f"{path} was created after its raster was opened; open that again")
 
     def _check_opened_files(self, paths: Iterable[str]) -> None:
         for path in filter(os.path.isfile, paths):
@@ -145,7 +154,7 @@ def _get_max_entry_count(directory: str) -> float:
 def identify_reader(reader: object) -> ReaderIdentity:
     """Fingerprint every file whose path is part of the state of reader, which must be picklable."""
     (collector := _NameCollector()).dump(reader)
-    if type(reader).__module__.startswith("rioxarray."):
+    if is_raster := type(reader).__module__.startswith("rioxarray."):
         collector.names |= _list_raster_files(vars(reader)["manager"].acquire(), set())
     names = sorted({path for name in collector.names for path in _find_paths(name)})
     files = list(dict.fromkeys(os.path.abspath(name) for name in names if os.path.isfile(name)))
@@ -157,7 +166,9 @@ def identify_reader(reader: object) -> ReaderIdentity:
         )
     directory = None if all(map(os.path.isabs, names)) else os.getcwd()
     paths = tuple(map(os.path.realpath, files))
-    return ReaderIdentity(secrets.token_bytes(16), fingerprints, paths, directory, thresholds)
+    sidecar_paths = [path + suffix for path in files for suffix in _SIDECAR_SUFFIXES] if is_raster else []
+    absent_paths = tuple(path for path in sidecar_paths if not os.path.exists(path))
+    return ReaderIdentity(secrets.token_bytes(16), fingerprints, paths, directory, thresholds, absent_paths)
 
 
 def capture_reader_state(backend: object) -> tuple[bytes, ...] | None:

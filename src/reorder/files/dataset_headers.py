@@ -4,6 +4,7 @@ import base64
 import os
 import pickle
 from collections.abc import Callable, Mapping, Sequence
+from contextlib import suppress
 from functools import partial
 from typing import Any
 
@@ -24,11 +25,21 @@ def _get_version(path: str) -> tuple[int, int]:
     return status.st_size, status.st_mtime_ns
 
 
+def load_scalars(dataset: xr.Dataset) -> None:
+    """xarray chunks no variable without dimensions, so its reader would see later contents of the file."""
+    for variable in dataset.variables.values():
+        if not variable.ndim and variable.chunks is None:
+            # A value that cannot be decoded raises again if it is used.
+            with suppress(ArithmeticError, RuntimeError, TypeError, ValueError):
+                variable.load()
+
+
 def _read_header(options: Mapping[str, Any], path: str) -> tuple[tuple[int, int], bytes] | None:
     """Return the lazy dataset as a pickle. After an error the client opens the file, and raises in xarray."""
     try:
         version = _get_version(path)
         with xr.open_dataset(path, **options) as dataset:
+            load_scalars(dataset)
             data = pickle.dumps(dataset, protocol=5)
     except Exception:
         return None

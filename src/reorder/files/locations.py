@@ -2,6 +2,7 @@
 
 import os
 import re
+import secrets
 from collections.abc import Mapping
 from typing import Any
 
@@ -15,6 +16,7 @@ Location = str | Store
 """The resolved path of a directory, or any other store."""
 
 _FILE_URL_PATTERN = re.compile(r"^(file|local)://")
+_CHAINED_URL_PATTERN = re.compile(r"\w+::")
 _S3_CREDENTIAL_OPTIONS = ("anon", "aws_access_key_id", "key", "profile", "session", "username")
 _S3_VARIABLE_GROUPS = (
     (
@@ -68,7 +70,7 @@ def resolve_location(store: Any, storage_options: Mapping[str, Any] | None = Non
     """Return the location of anything that zarr-python accepts as a store, and the path of a node in it."""
     if isinstance(store, os.PathLike) and is_remote_url(os.fspath(store)):
         store = os.fspath(store)
-    if is_remote_url(store):
+    if is_remote_url(store) or (isinstance(store, str) and _CHAINED_URL_PATTERN.match(store)):
         store = FsspecStore.from_url(store, storage_options=complete_storage_options(store, storage_options))
     elif storage_options and not (isinstance(store, str) and "://" in store):
         raise TypeError("storage_options applies only to a store that is given as a URL")
@@ -84,12 +86,46 @@ def resolve_location(store: Any, storage_options: Mapping[str, Any] | None = Non
         raise TypeError(f"a store must be a path, a URL or a zarr Store, not {type(store).__name__}")
     if type(store) is LocalStore:
         return resolve_path(store.root), ""
-    if isinstance(store, FsspecStore) and "file" in get_protocols(store):
+    if isinstance(store, FsspecStore) and _is_local(store.fs):
         return resolve_path(store.path), ""
     if isinstance(store, ObjectStore) and type(store.store).__name__ == "LocalStore":
         # The protocol for object stores cannot replace a directory of chunks with one chunk.
-        return resolve_path(getattr(store.store, "prefix", None) or os.sep), ""
+        return resolve_path(_find_obstore_root(store.store)), ""
     return store, ""
+
+
+def _is_local(file_system: Any) -> bool:
+    file_system = getattr(file_system, "sync_fs", file_system)
+    protocol = file_system.protocol
+    return (
+        _is_local(file_system.fs)
+        if is_cache(file_system)
+        else "file" in ([protocol] if isinstance(protocol, str) else protocol)
+    )
+
+
+def is_cache(file_system: Any) -> bool:
+    """Return whether a file system of fsspec keeps local copies of the files of another."""
+    return any(base.__name__ == "CachingFileSystem" for base in type(file_system).__mro__)
+
+
+def remove_cache(store: FsspecStore) -> FsspecStore:
+    """The file system below a cache has its connections on another event loop, so a new one is made."""
+    inner = store.fs.fs
+    options = {**inner.storage_options, "asynchronous": True, "skip_instance_cache": True}
+    return FsspecStore(type(inner)(*inner.storage_args, **options), path=store.path)
+
+
+def _find_obstore_root(store: Any) -> str:
+    """obstore resolves a relative prefix when the store is created, and only its errors tell the result."""
+    if os.path.isabs(prefix := str(store.prefix or os.sep)):
+        return prefix
+    try:
+        store.head(name := secrets.token_hex())
+    except FileNotFoundError as error:
+        if match := re.search(f"location (/.*)/{name}", str(error)):
+            return match[1]
+    raise ValueError(f"the directory of prefix={prefix!r} is unknown; give LocalStore an absolute path")
 
 
 def get_protocols(store: FsspecStore) -> tuple[str, ...]:

@@ -12,8 +12,9 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from reorder.errors import CorruptSourceError
+from reorder.errors import CorruptSourceError, SourceChangedError
 from reorder.files.hdf5_chunks import get_dataset, read_dataset
+from reorder.files.hdf5_sources import check_source_files
 from reorder.files.netcdf3_header import check_file_length
 from reorder.files.posix.fingerprints import FileFingerprint, read_status
 from reorder.primitives.source_io import open_file_cache, read_counter
@@ -29,7 +30,9 @@ def check_file_read(fingerprint: FileFingerprint) -> Iterator[None]:
     try:
         yield
     except (RuntimeError, OSError, KeyError, IndexError) as error:
-        if isinstance(error, CorruptSourceError) or (isinstance(error, OSError) and (error.errno or 0) > 0):
+        if isinstance(error, CorruptSourceError | SourceChangedError) or (
+            isinstance(error, OSError) and (error.errno or 0) > 0
+        ):
             raise
         raise CorruptSourceError(f"cannot decode {fingerprint.path}: {error}") from error
     finally:
@@ -56,11 +59,14 @@ class NetcdfSource:
 
     def __getitem__(self, slices: tuple[slice, ...]) -> NDArray[Any]:
         with check_file_read(self.fingerprint):
-            values = None
             # The NetCDF library reports a failure, or succeeds if it has the file open in the same HDF5.
             # A stored description may come from an installation that had h5py.
-            with suppress(OSError, ModuleNotFoundError):
+            try:
                 values = self._read_with_h5py(slices) if self.hdf5_shape else None
+            except SourceChangedError:
+                raise
+            except (OSError, ModuleNotFoundError):
+                values = None
             if values is None:
                 values = self._read_with_netcdf(slices)
         read_counter.add_bytes(values.nbytes)
@@ -70,14 +76,16 @@ class NetcdfSource:
         import h5py
 
         open_file = partial(self._open_file, h5py.File)
-        with open_file_cache.use_file(("h5py", *self.fingerprint[:2]), open_file) as file:
+        with open_file_cache.use_file(("h5py", self.fingerprint.version), open_file) as file:
             dataset = get_dataset(file, self.variable_path)
             # NetCDF pads a variable that is shorter than its unlimited dimension.
-            return read_dataset(dataset, slices) if dataset.shape == self.hdf5_shape else None
+            values = read_dataset(dataset, slices) if dataset.shape == self.hdf5_shape else None
+            check_source_files(dataset, self.fingerprint)
+            return values
 
     def _read_with_netcdf(self, slices: tuple[slice, ...]) -> NDArray[Any]:
         open_file = partial(self._open_file, partial(open_netcdf, is_auto_complex=self.is_auto_complex))
-        with open_file_cache.use_file(self.fingerprint[:2], open_file) as file:
+        with open_file_cache.use_file(self.fingerprint.version, open_file) as file:
             return read_variable(file, self.variable_path, slices)
 
     def check_region(self, region: Region) -> None:

@@ -26,6 +26,8 @@ from reorder.files.decoding import (
 from reorder.files.indexed_sources import AxisKey, JoinedCharacters, OuterSelection, PointSelection
 from reorder.files.netcdf_variables import H5netcdfVariable, Netcdf4Variable, ScipyVariable
 
+FINGERPRINT_ATTRIBUTE = "_reorder_fingerprint"
+"""Of a file manager that was created while a client was connected."""
 _TRANSPARENT_WRAPPERS = ("ImplicitToExplicitIndexingAdapter", "CopyOnWriteArray", "MemoryCachedArray")
 _CASTING_WRAPPERS: dict[str, Decoder] = {
     **dict.fromkeys(["BoolTypeArray", "BooleanTypeArray"], partial(np.asarray, dtype=np.dtype(bool))),
@@ -76,7 +78,9 @@ def convert_backend(backend: Any) -> Any:
         return ScipyVariable(str(file), backend.variable_name)
     variable_path = os.path.join("/", backend.datastore._group or "", backend.variable_name)
     if name == "H5NetCDFArrayWrapper":
-        return H5netcdfVariable(file, variable_path, dict(manager._kwargs))
+        return H5netcdfVariable(
+            file, variable_path, dict(manager._kwargs), vars(manager).get(FINGERPRINT_ATTRIBUTE)
+        )
     return Netcdf4Variable(str(file), variable_path, bool(manager._kwargs.get("auto_complex")))
 
 

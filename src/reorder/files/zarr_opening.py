@@ -19,16 +19,27 @@ from reorder.files.chunk_files import Snapshot
 from reorder.files.locations import Location, join_key, resolve_location
 from reorder.files.object_store.clients import make_client
 from reorder.files.object_store.event_loop import wait_for, wait_for_all, wait_for_both
+from reorder.files.object_store.nested_locks import (
+    list_inner_clients,
+    list_outer_clients,
+    select_publishing,
+    wait_for_each_publication,
+)
 from reorder.files.object_store.publication import PLACEHOLDER, is_publishing, wait_for_publication
 from reorder.files.object_store.snapshots import PrefetchedListing, take_object_snapshot
 from reorder.files.object_store.store_client import StoreClient
 from reorder.files.posix.snapshots import take_directory_snapshot
 from reorder.files.posix.staging import wait_for_publications
 from reorder.files.zarr_keys import NODE_METADATA_NAMES
+from reorder.files.zarr_layout import iterate_cells
 from reorder.files.zarr_metadata import get_layout
 from reorder.files.zarr_source import ZarrSource
 
 Node = TypeVar("Node")
+_DECODING_ATTRIBUTES = (
+    *("_Encoding", "_FillValue", "_Unsigned", "add_offset", "calendar"),
+    *("dtype", "missing_value", "scale_factor", "units"),
+)
 
 
 def wait_for_writers(location: Location, node_path: str) -> None:
@@ -36,7 +47,12 @@ def wait_for_writers(location: Location, node_path: str) -> None:
     if isinstance(location, str):
         wait_for_publications(os.path.join(location, node_path).rstrip("/"))
     else:
-        wait_for_publication(make_client(location))
+        wait_for_each_publication(_list_enclosing_clients(client := make_client(location), node_path))
+        client.invalidate_cache()
+
+
+def _list_enclosing_clients(client: StoreClient, node_path: str) -> list[StoreClient]:
+    return [*list_outer_clients(client), client, *list_inner_clients(client, [node_path])]
 
 
 @contextmanager
@@ -63,8 +79,9 @@ def open_published_node(
         client.invalidate_cache()
         # The error may be due to an update in progress. Otherwise it recurs.
         with suppress(Exception):
-            node, has_lock = wait_for_both(open_node, is_publishing(client))
-            if not has_lock:
+            clients = _list_enclosing_clients(client, node_path)
+            node, publishing_clients = wait_for_both(open_node, select_publishing(clients))
+            if not publishing_clients:
                 return node
     if listing is not None:
         listing.discard_objects()
@@ -111,13 +128,17 @@ def make_source(array: zarr.Array[Any], listing: PrefetchedListing | None = None
     if isinstance(location, str):
         directory = os.path.realpath(os.path.join(location, array.path))
         snapshot = take_directory_snapshot(directory, metadata_name)
+        # The snapshot may show a part of an update that began after the store was opened.
+        wait_for_publications(directory)
         document: bytes | None = Path(directory, metadata_name).read_bytes()
     else:
         client, file_bytes = (
             make_client(location),
             prod(layout.get_file_shape((0,) * array.ndim)) * array.dtype.itemsize,
         )
-        snapshot = take_object_snapshot(client, array.path, metadata_name, file_bytes, listing)
+        snapshot = take_object_snapshot(
+            client, array.path, metadata_name, file_bytes, listing, _iterate_chunk_names(array)
+        )
         metadata_key = join_key(array.path, metadata_name)
         document, has_lock = wait_for_all(client.read_object(metadata_key), is_publishing(client))
         if has_lock:
@@ -130,11 +151,37 @@ def make_source(array: zarr.Array[Any], listing: PrefetchedListing | None = None
         or document == PLACEHOLDER
         or not _describes_same_chunks(json.loads(document), array.metadata)
     ):
-        raise SourceChangedError(
-            f"{snapshot.path}/{metadata_name} differs from the metadata that was opened; open the store "
-            "again, with consolidated=False if its consolidated metadata is out of date"
-        )
+        raise _make_metadata_error(f"{snapshot.path}/{metadata_name}")
     return ZarrSource(snapshot, layout, getattr(array.config, "read_missing_chunks", True))
+
+
+def _iterate_chunk_names(array: zarr.Array[Any]) -> Iterator[str]:
+    layout = get_layout(array)
+    for cell in iterate_cells(tuple(map(range, layout.shape)), layout.file_shape):
+        yield layout.key_format.format(*cell.position)
+
+
+def _make_metadata_error(path: str) -> SourceChangedError:
+    return SourceChangedError(
+        f"{path} differs from the metadata that was opened; open the store again, with consolidated=False if "
+        "its consolidated metadata is out of date"
+    )
+
+
+def check_decoding_attributes(array: zarr.Array[Any]) -> None:
+    """Raise if the stored values would now be decoded with other attributes than those of array."""
+    key = join_key(array.path, ".zattrs" if array.metadata.zarr_format == 2 else "zarr.json")
+    location = resolve_location(array.store)[0]
+    client = make_client(LocalStore(location, read_only=True) if isinstance(location, str) else location)
+    wait_for(client.store._ensure_open())
+    data = wait_for(client.read_object(key))
+    document = json.loads(data) if data and data != PLACEHOLDER else {}
+    attributes = document if array.metadata.zarr_format == 2 else document.get("attributes") or {}
+    # The text of a NaN equals itself.
+    if any(repr(attributes.get(name)) != repr(array.attrs.get(name)) for name in _DECODING_ATTRIBUTES):
+        raise _make_metadata_error(
+            join_key(location, key) if isinstance(location, str) else client.get_url(key)
+        )
 
 
 def _describes_same_chunks(document: dict[str, Any], opened: Any) -> bool:

@@ -11,7 +11,7 @@ from zarr.storage import MemoryStore, StorePath
 
 from reorder.files.locations import join_key
 from reorder.files.object_store.event_loop import run_all, run_concurrently
-from reorder.files.zarr_keys import is_at_or_below, is_foreign_entry
+from reorder.files.zarr_keys import is_at_or_below, is_foreign_entry, is_metadata_key
 
 MAX_BUFFERED_BYTES = 16 << 20
 
@@ -52,6 +52,8 @@ class OverlayStore(Store):
         """Nothing of the target remains at or below these."""
         self.changed_keys: set[str] = set()
         self._read_digests: dict[tuple[str, ByteRequest | None], bytes | None] = {}
+        self.listed_names: dict[str, Sequence[str]] = {}
+        """The first listing of the target, by prefix."""
         self._buffers = _Buffers()
 
     def __eq__(self, other: object) -> bool:
@@ -117,9 +119,17 @@ class OverlayStore(Store):
         if (value := await self._read_staged(key, byte_range)) is not None:
             return value if len(value) else None
         value = await self._read_target(key, byte_range)
-        if not self.is_replaced(key):
-            self._read_digests.setdefault((key, byte_range), _get_digest(value))
+        self._record_read(key, byte_range, _get_digest(value))
         return value
+
+    def _record_read(self, key: str, byte_range: ByteRequest | None, digest: bytes | None) -> None:
+        if not self.is_replaced(key):
+            self._read_digests.setdefault((key, byte_range), digest)
+
+    def get_node_paths(self) -> Sequence[str]:
+        """Return the arrays and groups below the root whose metadata was read from the target or staged."""
+        keys = self.changed_keys.union(key for (key, _), digest in self._read_digests.items() if digest)
+        return sorted({key.rpartition("/")[0] for key in keys if is_metadata_key(key)} - {""})
 
     async def find_changed_reads(self) -> list[str]:
         """Return the keys whose values in the target are no longer those that were read."""
@@ -150,11 +160,15 @@ class OverlayStore(Store):
     async def _stage_value(self, key: str, value: Buffer | None) -> None:
         """A value that the target already has is not staged, so that its readers stay valid."""
         self._check_writable()
-        if (value is None or not self.is_replaced(key)) and _get_digest(
-            await self._read_target(key)
-        ) == _get_digest(value):
-            await self._remove_staged(key)
-            return
+        if value is None or not self.is_replaced(key):
+            old_digest = _get_digest(await self._read_target(key))
+            is_unchanged = old_digest == _get_digest(value)
+            # Only a chunk that is written whole is independent of the value that it replaces.
+            if is_unchanged or is_metadata_key(key):
+                self._record_read(key, None, old_digest)
+            if is_unchanged:
+                await self._remove_staged(key)
+                return
         value = default_buffer_prototype().buffer.create_zero_length() if value is None else value
         if self._buffers.reserve_bytes(value):
             if key in self.changed_keys:
@@ -200,6 +214,7 @@ class OverlayStore(Store):
         if not self.is_replaced(prefix):
             if (target_names := self._buffers.target_names.get(prefix)) is None:
                 target_names = [name async for name in self._target.list_dir(prefix)]
+            self.listed_names.setdefault(prefix, target_names)
             for name in target_names:
                 if not self.is_replaced(key := join_key(prefix, name)) and not is_foreign_entry(key):
                     names.add(name)

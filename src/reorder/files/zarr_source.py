@@ -1,6 +1,5 @@
 """Reads selections of a Zarr array from its chunk files, synchronously, inside a task."""
 
-import os
 import re
 from collections.abc import Iterator
 from dataclasses import dataclass, replace
@@ -45,6 +44,11 @@ class ZarrSource:
         return self.snapshot.path
 
     @property
+    def paths(self) -> tuple[str, ...]:
+        """See dependents. The local files of which the chunks are parts."""
+        return getattr(self.snapshot, "paths", ())
+
+    @property
     def detects_changes(self) -> bool:
         return self.snapshot.detects_changes
 
@@ -65,13 +69,7 @@ class ZarrSource:
         """See input_keys.IdentifiableSource. Only a directory is identified apart from its opening."""
         if not isinstance(self.snapshot, DirectorySnapshot):
             return None
-        states: list[tuple[int, ...] | None] = []
-
-        def record_state(file: Any) -> None:
-            status = file and os.fstat(file.descriptor)
-            states.append(status and (status.st_ino, status.st_size, status.st_ctime_ns))
-
-        self.snapshot.read_files((name, record_state) for name in self._iterate_names(region))
+        states = self.snapshot.read_states(self._iterate_names(region))
         return self.path, self.layout, self.allows_absent_chunks, self.released_boxes, states
 
     def _iterate_names(self, region: Region) -> Iterator[str]:

@@ -14,12 +14,12 @@ from typing import Any, NamedTuple, Protocol
 
 import zarr
 from zarr.abc.store import Store
-from zarr.storage import StorePath
+from zarr.storage import FsspecStore, StorePath, ZipStore
 
 from reorder.array.core.array import Array
 from reorder.errors import SourceChangedError
-from reorder.files.chunk_files import FileWriter, Snapshot, make_conflict_error
-from reorder.files.locations import Location, join_key
+from reorder.files.chunk_files import FileWriter, make_conflict_error
+from reorder.files.locations import Location, is_cache, join_key, remove_cache
 from reorder.files.object_store.client_staging import ClientStagingArea
 from reorder.files.object_store.clients import IcechunkClient, make_client
 from reorder.files.object_store.credentials import pack_source
@@ -33,6 +33,7 @@ from reorder.files.posix.zarr_staging import begin_directory_staging
 from reorder.files.sessions import WriteBarrier
 from reorder.files.streaming import stream_array
 from reorder.files.task_results import Sink, run_staging_tasks
+from reorder.files.zarr_conflicts import PartlyWrittenFiles, StagedDimensions
 from reorder.files.zarr_keys import METADATA_NAMES, NODE_METADATA_NAMES
 from reorder.files.zarr_layout import ZarrLayout, iterate_cells, make_selection
 from reorder.files.zarr_metadata import get_chunk_grid, get_file_grid, get_layout
@@ -56,6 +57,8 @@ class StagingArea(Protocol):
     staged: StorePath
     is_empty: bool | None
     """Whether the target had no entries, if opening the area has shown that."""
+    node_paths: Collection[str]
+    """Set before publish. A writer that names one of these arrays or groups as its store is excluded too."""
 
     def get_path(self, key: str) -> str:
         """Return the name by which a source knows a key of the target."""
@@ -108,7 +111,8 @@ class ZarrTransaction:
         self._task_writes: list[_TaskWrite] = []
         self._client_writes: list[Callable[[], None]] = []
         self._written_keys: set[str] = set()
-        self._partly_written_files: list[tuple[Snapshot, list[str]]] = []
+        self._partly_written_files: list[PartlyWrittenFiles] = []
+        self._dimensions: StagedDimensions
         self.is_new = not self.has_entries("") if area.is_empty is None else area.is_empty
         if self.is_new:
             self.store.replaced_prefixes.add("")
@@ -194,7 +198,7 @@ class ZarrTransaction:
                 tuple(layout.get_file_range(axis, index, index) for axis, index in enumerate(position))
             )
         ]
-        self._partly_written_files.append((snapshot, names))
+        self._partly_written_files.append(PartlyWrittenFiles(snapshot, names))
         payload = pack_source(ZarrSource(snapshot, layout))
         return Source(
             layout.shape,
@@ -206,8 +210,11 @@ class ZarrTransaction:
 
     def commit(self) -> None:
         """Write the added arrays and publish. After an error the target is unchanged."""
+        self._dimensions = StagedDimensions(self.store)
         if not self.is_new:
-            replaced_paths = list(map(self.get_path, self.store.replaced_prefixes))
+            # The members of an archive have one version.
+            prefixes = [""] if isinstance(self._area.target, ZipStore) else self.store.replaced_prefixes
+            replaced_paths = list(map(self.get_path, prefixes))
             keys = (
                 key for key in self.store.changed_keys | self._written_keys if not self.store.is_replaced(key)
             )
@@ -223,6 +230,7 @@ class ZarrTransaction:
             self._write_in_client()
             task_results = self._run_tasks()
         self._barrier.commit_launches()
+        area.node_paths = self.store.get_node_paths()
         area.publish(self.store.replaced_prefixes, self._check_conflicts, task_results)
 
     def _write_in_client(self) -> None:
@@ -237,7 +245,11 @@ class ZarrTransaction:
             return []
         self._barrier.start_commits()
         sinks = [write.describe_sink() for write in self._task_writes]
-        task_results = run_staging_tasks(self._task_writes[0].array.session, "to_zarr", sinks)
+        try:
+            task_results = run_staging_tasks(self._task_writes[0].array.session, "to_zarr", sinks)
+        except SourceChangedError:
+            self._check_partly_written_files()
+            raise
         receipts = {text for text in task_results if text.startswith("#")}
         for task_write in self._task_writes:
             task_write.check_receipts(receipts)
@@ -249,11 +261,13 @@ class ZarrTransaction:
             raise make_conflict_error(self.get_path())
         if changed_keys := wait_for(self.store.find_changed_reads()):
             raise make_conflict_error(self.get_path(min(changed_keys)))
-        for snapshot, names in self._partly_written_files:
-            try:
-                snapshot.read_files((name, lambda file: None) for name in names)
-            except SourceChangedError as error:
-                raise make_conflict_error(snapshot.path) from error
+        if path := self._dimensions.find_conflicting_member(self._area.target):
+            raise make_conflict_error(self.get_path(path))
+        self._check_partly_written_files()
+
+    def _check_partly_written_files(self) -> None:
+        for files in self._partly_written_files:
+            files.check_unchanged()
 
 
 def _make_region(starts: tuple[int, ...], shape: tuple[int, ...]) -> Region:
@@ -277,6 +291,13 @@ def begin_transaction(
         area: StagingArea
         if isinstance(location, str):
             area = stack.enter_context(begin_directory_staging(location))
+        elif isinstance(location, FsspecStore) and is_cache(location.fs):
+            area = stack.enter_context(begin_object_staging(make_client(remove_cache(location)), array_path))
+            if not area.is_empty:
+                raise ValueError(
+                    f"{area.get_path('')} exists, and a cache would keep its old contents; write to its URL "
+                    "without the cache"
+                )
         elif (client := make_client(location)).is_writable_by_tasks:
             area = stack.enter_context(begin_object_staging(client, array_path))
         else:

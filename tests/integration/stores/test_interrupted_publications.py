@@ -18,7 +18,6 @@ import xarray as xr
 import zarr
 
 import reorder as ro
-from reorder.errors import SourceChangedError
 from reorder.files import zarr_transaction
 from reorder.files.object_store import publication, staging
 from reorder.files.object_store.event_loop import wait_for
@@ -65,8 +64,8 @@ def test_next_reader_completes_an_abandoned_publication(url, options, monkeypatc
         thread.join()
     with pytest.raises(json.JSONDecodeError):
         zarr.open_array(url, mode="r", storage_options=options)
-    with pytest.raises(SourceChangedError, match="is replacing"):
-        ro.from_zarr(url.removesuffix("/store.zarr"), "store.zarr", storage_options=options)
+    nested = ro.from_zarr(url.removesuffix("/store.zarr"), "store.zarr", storage_options=options)
+    np.testing.assert_array_equal(nested.compute(), -VALUES)
     np.testing.assert_array_equal(ro.from_zarr(url, storage_options=options).compute(), -VALUES)
 
 

@@ -26,6 +26,7 @@ class ClientStagingArea:
     """The values pass through a temporary directory."""
 
     is_empty: bool | None = None
+    node_paths: Collection[str] = ()
 
     def __init__(self, client: StoreClient, directory: str) -> None:
         self._client = client

@@ -2,6 +2,7 @@
 
 import os
 import pickle
+import posixpath
 from collections.abc import Iterator
 from contextlib import contextmanager
 from contextvars import ContextVar
@@ -23,6 +24,8 @@ _FSSPEC_CLIENTS: dict[str, type[FsspecClient]] = {
     "s3": S3Client,
 }
 
+_FSSPEC_SCHEMES = {"azure": "abfs", "gcs": "gs"}
+"""A write finds the readers of its target by URL, so obstore must give the same one as fsspec."""
 _shared_forks: ContextVar[dict[int, Any]] = ContextVar("reorder_shared_forks")
 """By the id of an Icechunk store."""
 
@@ -73,8 +76,17 @@ class ObstoreClient(StoreClient):
     def get_url(self, key: str = "") -> str:
         store = self.store.store
         config, scheme = getattr(store, "config", {}), type(store).__name__.lower().removesuffix("store")
+        scheme = _FSSPEC_SCHEMES.get(scheme, scheme)
         bucket = config.get("bucket") or config.get("container_name") or ""
         return join_key(f"{scheme}://{join_key(bucket, str(getattr(store, 'prefix', None) or ''))}", key)
+
+    def move_root(self, relative_path: str) -> StoreClient | None:
+        store = self.store.store
+        if (path := posixpath.normpath(join_key(str(store.prefix or ""), relative_path))) == "..":
+            return None
+        arguments, options = store.__getnewargs_ex__()
+        store = type(store)(*arguments, **{**options, "prefix": None if path == "." else path})
+        return type(self)(ObjectStore(store, read_only=self.store.read_only))
 
     async def list_objects(self, prefix: str) -> dict[str, ObjectInfo]:
         if type(self.store.store).__name__ == "HTTPStore":
@@ -118,6 +130,9 @@ class ZipClient(StoreClient):
     def identify_files(self) -> None:
         return None
 
+    def find_local_file(self, key: str) -> str:
+        return self._path
+
     async def list_objects(self, prefix: str) -> dict[str, ObjectInfo]:
         await self.store._ensure_open()
         return dict.fromkeys(
@@ -140,6 +155,11 @@ class IcechunkClient(StoreClient):
     @property
     def is_readable_by_tasks(self) -> bool:
         return self.fork_session() is not None
+
+    def list_virtual_files(self) -> set[str]:
+        """Return the URLs of the files that hold virtual chunks. A snapshot does not fix their contents."""
+        session = self.get_session()
+        return set(session.all_virtual_chunk_locations() if session.config.virtual_chunk_containers else ())
 
     def fork_session(self) -> Any:
         """Return a session that other processes can use, or None if there is none."""

@@ -1,6 +1,7 @@
 """The clients of stores on an fsspec file system."""
 
 import errno
+import posixpath
 import secrets
 from collections.abc import Collection, Hashable, Mapping
 from contextlib import suppress
@@ -14,7 +15,7 @@ from weakref import WeakSet
 from zarr.abc.store import ByteRequest, OffsetByteRequest, RangeByteRequest, SuffixByteRequest
 from zarr.storage import FsspecStore
 
-from reorder.files.locations import add_s3_variables, get_protocols, join_key
+from reorder.files.locations import add_s3_variables, get_protocols, is_cache, join_key
 from reorder.files.object_store.event_loop import MAX_CONCURRENT_COPIES, run_concurrently, wait_for
 from reorder.files.object_store.server_clock import read_date_header
 from reorder.files.object_store.store_client import ObjectInfo, StoreClient, Upload, make_object_info
@@ -50,9 +51,14 @@ class FsspecClient(StoreClient):
 
     @property
     def is_writable_by_tasks(self) -> bool:  # type: ignore[override]
-        # A synchronous file system in a wrapper, such as an archive or a cache, has state in its process.
-        return not hasattr(self.store.fs, "sync_fs") and {"http", "reference"}.isdisjoint(
-            get_protocols(self.store)
+        # A cache, or a synchronous file system in a wrapper, such as an archive, has state in its process.
+        is_wrapper = hasattr(self.store.fs, "sync_fs") or is_cache(self.store.fs)
+        return not is_wrapper and {"http", "reference"}.isdisjoint(get_protocols(self.store))
+
+    def move_root(self, relative_path: str) -> StoreClient | None:
+        path = posixpath.normpath(self._get_path(relative_path))
+        return (
+            type(self)(FsspecStore(self.store.fs, self.store.read_only, path)) if path.strip("./") else None
         )
 
     def invalidate_cache(self) -> None:
@@ -370,11 +376,14 @@ class S3Client(FsspecClient):
                 "complete_multipart_upload", key, UploadId=upload.id, MultipartUpload={"Parts": parts}
             )
         except OSError:
-            metadata = (await self._call_object("head_object", key))["Metadata"]
-            if {name.lower(): value for name, value in metadata.items()}.get(
-                _UPLOAD_TOKEN_NAME
-            ) != upload.token:
+            if not await self.is_upload_completed(key, upload):
                 raise
+
+    async def is_upload_completed(self, key: str, upload: Upload) -> bool:
+        metadata = (await self._call_object("head_object", key))["Metadata"]
+        return (_UPLOAD_TOKEN_NAME, upload.token) in {
+            (name.lower(), value) for name, value in metadata.items()
+        }
 
     async def abort_upload(self, key: str, upload: Upload) -> None:
         # Without the permission to abort, only a lifecycle rule of the bucket can free the parts.

@@ -15,6 +15,7 @@ import asyncio
 import time
 from collections.abc import Collection, Mapping
 from contextlib import suppress
+from http import HTTPStatus
 from itertools import groupby
 from typing import Literal
 
@@ -56,6 +57,8 @@ class Plan(Struct):
     """Of some in copied. One shows that its copy is complete, after the staged object has been removed."""
     parents: list[str] = field(default_factory=list)
     """Those in copied that create an empty group above a new array, and so need not follow that array."""
+    overwritten: dict[str, str | None] = field(default_factory=dict)
+    """For each key in copied and uploads, its version at the commit. None if it was absent."""
 
 
 def compute_digest(data: bytes) -> str:
@@ -142,7 +145,7 @@ async def settle_publication(
         return False
     run = _PlanRun(client, lock, plan, runner_name)
     if plan.state == "committed":
-        await run.apply_plan()
+        await run.apply_plan(is_recovery=not final_keys)
     if plan.state == "aborted" or not final_keys:
         await run.release_lock()
     else:
@@ -207,23 +210,47 @@ class _PlanRun:
         if announcement.copied:
             await self._check_committed()
 
-    async def apply_plan(self) -> None:
+    async def apply_plan(self, is_recovery: bool) -> None:
         if self._plan.uploads and not self._client.has_uploads:
             raise OSError(
                 f"an update of {self._client.get_url()} through s3fs is unfinished, and this store cannot "
                 "complete its uploads; open it once by its s3:// URL"
             )
         try:
-            await self._run_steps()
+            await self._run_steps(is_recovery)
         except BaseException:
             # This run sends no further request.
             with suppress(Exception):
                 await self._client.delete_objects(self._announcement_keys)
             raise
 
-    async def _run_steps(self) -> None:
+    async def _check_destination(self, key: str) -> None:
+        """Raise unless key is as it was at the commit, or as a step of the plan has left it."""
+        client, plan = self._client, self._plan
+        if (await read_versions(client, [key])).get(key) == plan.overwritten[key]:
+            return
+        with suppress(FileNotFoundError):
+            if key in plan.uploads and await client.is_upload_completed(key, plan.uploads[key]):
+                return
+        data = None if key in plan.uploads else await client.read_object(key)
+        if data is not None and (
+            data == PLACEHOLDER
+            or compute_digest(data) == plan.digests.get(key)
+            or data == await client.read_object(join_key(self._lock.staged_prefix, key))
+        ):
+            return
+        await self._check_committed()
+        raise OSError(
+            f"an interrupted update of {client.get_url()} cannot be completed, because another program has "
+            f"changed {key} since. The store may hold a part of that update. To use it as it is, remove "
+            f"everything below {client.get_url(STAGING_ROOT)}"
+        )
+
+    async def _run_steps(self, is_recovery: bool) -> None:
         client, plan = self._client, self._plan
         with suppress(_AlreadyAppliedError):
+            if is_recovery:
+                await run_concurrently(self._check_destination, plan.overwritten)
             await self._announce_changes()
             for keys in _group_by_rank(plan.invalidated, reverse=True):
                 await run_concurrently(self._invalidate_key, keys, MAX_CONCURRENT_COPIES)
@@ -329,9 +356,13 @@ def settle_for_owner(client: StoreClient, lock: Lock) -> None:
 
 
 async def is_publishing(client: StoreClient) -> bool:
-    with suppress(PermissionError):
+    try:
         return client.is_writable_by_tasks and bool(await read_locks(client))
-    return False
+    except Exception as error:
+        # adlfs passes on the errors of Azure's library.
+        if isinstance(error, PermissionError) or getattr(error, "status_code", None) == HTTPStatus.FORBIDDEN:
+            return False
+        raise
 
 
 def wait_for_publication(client: StoreClient, own_lock: Lock | None = None) -> None:

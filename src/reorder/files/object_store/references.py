@@ -4,7 +4,10 @@ import os
 from contextlib import suppress
 from typing import Any
 
+from zarr.storage import FsspecStore
+
 from reorder.files.backend_source import ReaderIdentity, identify_reader
+from reorder.files.locations import join_key
 from reorder.files.object_store.event_loop import run_concurrently
 from reorder.files.object_store.fsspec_clients import FsspecClient
 from reorder.files.object_store.store_client import ObjectInfo, make_object_info
@@ -12,7 +15,14 @@ from reorder.files.posix.fingerprints import get_file_state
 
 
 class ReferenceClient(FsspecClient):
-    """The version of an object is that of the file that holds it."""
+    """The version of an object consists of its reference and the version of the file that holds it."""
+
+    def __init__(self, store: FsspecStore) -> None:
+        super().__init__(store)
+        # A task reads the file of references when it unpickles the store, in another working directory.
+        references = (options := self._file_system.storage_options).get("fo")
+        if isinstance(references, str | os.PathLike) and os.path.exists(references):
+            options["fo"] = os.path.abspath(references)
 
     @property
     def _file_system(self) -> Any:
@@ -23,12 +33,22 @@ class ReferenceClient(FsspecClient):
         references = self._file_system.storage_options.get("fo")
         return identify_reader(references if isinstance(references, str | os.PathLike) else None)
 
-    def _find_target(self, key: str) -> str:
-        """Return the URL of the file that holds an object, or an empty string if the object is inline."""
+    def find_local_file(self, key: str) -> str | None:
+        protocol, _, path = self._find_target(key).rpartition("://")
+        return path if path and protocol in ("", "file") else None
+
+    def _get_reference(self, key: str) -> Any:
         try:
-            reference = self._file_system.references[self._get_path(key).lstrip("/")]
+            return self._file_system.references[self._get_path(key).lstrip("/")]
         except KeyError:
             raise FileNotFoundError(key) from None
+
+    def _make_version(self, key: str, target_version: str) -> str:
+        return f"{target_version} {self._get_reference(key)}" if target_version else ""
+
+    def _find_target(self, key: str) -> str:
+        """Return the URL of the file that holds an object, or an empty string if the object is inline."""
+        reference = self._get_reference(key)
         return "" if isinstance(reference, str | bytes | dict) else reference[0] or self._file_system.target
 
     async def _read_target_version(self, url: str) -> str:
@@ -39,7 +59,7 @@ class ReferenceClient(FsspecClient):
         return make_object_info(await file_system._info(url)).version
 
     async def read_version(self, key: str) -> str:
-        return await self._read_target_version(self._find_target(key))
+        return self._make_version(key, await self._read_target_version(self._find_target(key)))
 
     async def list_objects(self, prefix: str) -> dict[str, ObjectInfo]:
         names = await super().list_objects(prefix)
@@ -51,4 +71,7 @@ class ReferenceClient(FsspecClient):
                 versions[url] = await self._read_target_version(url)
 
         await run_concurrently(read_version, list(versions))
-        return {name: ObjectInfo(None, versions[url]) for name, url in targets.items()}
+        return {
+            name: ObjectInfo(None, self._make_version(join_key(prefix, name), versions[url]))
+            for name, url in targets.items()
+        }

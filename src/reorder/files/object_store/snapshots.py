@@ -1,11 +1,13 @@
 """Reads the objects of an array concurrently, and compares their versions with a listing taken at opening."""
 
+import os
 import time
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import nullcontext, suppress
 from dataclasses import dataclass
 from typing import Self
+from urllib.parse import unquote
 
 import numpy as np
 import xxhash
@@ -13,12 +15,14 @@ from numpy.typing import NDArray
 from zarr.abc.store import ByteRequest, RangeByteRequest, SuffixByteRequest
 
 from reorder.errors import CorruptSourceError, SourceChangedError
-from reorder.files.backend_source import ReaderIdentity
+from reorder.files.backend_source import ReaderIdentity, identify_reader
 from reorder.files.chunk_files import FileRead
 from reorder.files.locations import join_key
 from reorder.files.object_store.clients import IcechunkClient
 from reorder.files.object_store.event_loop import MAX_CONCURRENT_REQUESTS, BackgroundCall, wait_for
+from reorder.files.object_store.publication import read_versions
 from reorder.files.object_store.store_client import ObjectInfo, StoreClient
+from reorder.files.posix.fingerprints import FileFingerprint, combine_clock_waits, take_fingerprint
 from reorder.primitives.public_pickles import remove_credentials
 from reorder.primitives.source_io import read_counter
 
@@ -31,6 +35,7 @@ class StoredObject:
     def __init__(self, client: StoreClient, key: str) -> None:
         self._client = client
         self._key = key
+        self._whole_object: bytes | None = None
         self.version_hashes: list[int | None] = []
         """For each request, that of the version that it read, if the response told it."""
 
@@ -50,9 +55,14 @@ class StoredObject:
         return data
 
     def read_range(self, offset: int, length: int) -> bytes:
-        return self.read_all(
-            SuffixByteRequest(length) if offset < 0 else RangeByteRequest(offset, offset + length)
-        )
+        if self._whole_object is None:
+            # Some HTTP servers refuse every range, and Icechunk one that ends after the object.
+            with suppress(RequestError):
+                return self.read_all(
+                    SuffixByteRequest(length) if offset < 0 else RangeByteRequest(offset, offset + length)
+                )
+            self._whole_object = self.read_all()
+        return self._whole_object[offset : None if offset < 0 else offset + length]
 
     def read_into(self, buffer: memoryview) -> bool:
         return False
@@ -87,6 +97,15 @@ class ObjectSnapshot:
     """Whether every change is detected, without reliance on a clock."""
     identity: ReaderIdentity | None = None
     """Of a store that may read local files under other names than its keys."""
+    fingerprints: Mapping[str, FileFingerprint] | None = None
+    """By the results of client.find_local_file."""
+    metadata_version: str | None = None
+    """Without versions, this detects an array that was written before the opening and moved in after it."""
+
+    @property
+    def paths(self) -> tuple[str, ...]:
+        paths = [fingerprint.path for fingerprint in (self.fingerprints or {}).values()]
+        return (*paths, *(self.identity.paths if self.identity else ()))
 
     @property
     def detects_changes(self) -> bool:
@@ -100,6 +119,19 @@ class ObjectSnapshot:
         ):
             for _ in pool.map(self._read_file, reads):
                 pass
+        if self.metadata_version is not None:
+            self._check_metadata_version()
+
+    def _check_metadata_version(self) -> None:
+        """An append changes the version too, but gives the metadata a later time."""
+        key = join_key(self.prefix, self.metadata_name)
+        try:
+            if wait_for(self.client.read_version(key)) == self.metadata_version:
+                return
+            if (wait_for(self.client.read_modification_time(key)) or 0) <= self.opening_time:
+                raise self._make_change_error(self.metadata_name, "replaced")
+        except FileNotFoundError:
+            raise self._make_change_error(self.metadata_name, "removed") from None
 
     def _read_file(self, file_read: FileRead) -> None:
         name, read = file_read
@@ -145,6 +177,11 @@ class ObjectSnapshot:
             self._check_modification_time(name)
         elif self._has_other_version(name, read_versions, expected_version):
             raise self._make_change_error(name, "modified")
+        if (
+            self.fingerprints
+            and (path := self.client.find_local_file(join_key(self.prefix, name)) or "") in self.fingerprints
+        ):
+            self.fingerprints[path].check()
 
     def _has_other_version(
         self, name: str, read_versions: list[int | None], expected_version: int | None
@@ -210,28 +247,60 @@ def take_object_snapshot(
     metadata_name: str,
     file_bytes: int,
     listing: PrefetchedListing | None = None,
+    chunk_names: Iterable[str] = (),
 ) -> ObjectSnapshot:
+    """chunk_names are requested one by one from a store that has versions, but no listing and no times."""
     opening_time, path = 0.0, client.get_url(prefix)
     concurrency = max(2, min(MAX_CONCURRENT_REQUESTS, MAX_BYTES_IN_FLIGHT // max(1, file_bytes)))
     if isinstance(client, IcechunkClient):
-        # No write changes what this store reads, so its path matches that of no target.
+        urls = client.list_virtual_files()
+        identity = (
+            identify_reader([unquote(url) for url in urls if url.startswith("file://")]) if urls else None
+        )
+        # No write changes the chunks in the repository, so the path matches that of no target.
         client, path = StoreClient(client.fork_session().store), path.replace("://", "-snapshot://", 1)
-        return ObjectSnapshot(client, prefix, path, None, concurrency, metadata_name, opening_time)
+        return ObjectSnapshot(
+            client, prefix, path, None, concurrency, metadata_name, opening_time, identity=identity
+        )
     objects: dict[str, ObjectInfo] = {}
     versions = None
     with suppress(NotImplementedError, PermissionError):
         objects = (listing and listing.wait_for_objects()) or {}
         if metadata_name not in objects and client.store.supports_listing:
             objects = wait_for(client.list_objects(prefix))
+    metadata_key, metadata_version = join_key(prefix, metadata_name), None
     # A listing without the metadata, which is known to exist, says nothing about the chunks.
+    if metadata_name not in objects:
+        metadata_version = wait_for(read_versions(client, [metadata_key])).get(metadata_key)
+        if metadata_version and not wait_for(client.read_modification_time(metadata_key)):
+            names = {join_key(prefix, name): name for name in (metadata_name, *chunk_names)}
+            found_versions, metadata_version = wait_for(read_versions(client, names)), None
+            objects = {names[key]: ObjectInfo(None, version) for key, version in found_versions.items()}
     if metadata_name in objects:
         rows = ((_hash_text(name), _hash_text(info.version)) for name, info in objects.items())
         table = np.fromiter(rows, (np.uint64, 2), len(objects))
         versions = table[table[:, 0].argsort()].T.copy()
     else:
-        opening_time = _read_opening_time(client, join_key(prefix, metadata_name))
+        opening_time = _read_opening_time(client, metadata_key)
     is_verified = versions is not None and all(info.version for info in objects.values())
     identity = client.identify_files()
+    local_paths = filter(None, {client.find_local_file(join_key(prefix, name)) for name in objects})
+    with combine_clock_waits():
+        fingerprints = {
+            item: take_fingerprint(os.path.realpath(item)) for item in local_paths if os.path.isfile(item)
+        }
+    if identity is not None and not all(map(os.path.isabs, fingerprints)):
+        identity = identity._replace(directory=os.getcwd())
     return ObjectSnapshot(
-        client, prefix, path, versions, concurrency, metadata_name, opening_time, is_verified, identity
+        client,
+        prefix,
+        path,
+        versions,
+        concurrency,
+        metadata_name,
+        opening_time,
+        is_verified,
+        identity,
+        fingerprints,
+        metadata_version,
     )

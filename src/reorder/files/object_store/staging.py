@@ -18,12 +18,24 @@ from reorder.files.chunk_files import FileWriter, make_conflict_error
 from reorder.files.locations import join_key
 from reorder.files.object_store import late_changes, publication
 from reorder.files.object_store.event_loop import run_all, wait_for, wait_for_all, wait_for_both
+from reorder.files.object_store.nested_locks import (
+    list_inner_clients,
+    list_outer_clients,
+    select_publishing,
+    wait_for_each_publication,
+)
 from reorder.files.object_store.publication import LOCK_FORMAT, PLACEHOLDER, Lock, Plan
 from reorder.files.object_store.snapshots import PrefetchedListing
 from reorder.files.object_store.store_client import ObjectInfo, StoreClient, Upload
 from reorder.files.object_store.writers import CopyWriter, UploadWriter, WriteReport, abort_uploads
 from reorder.files.owners import STAGING_IDLE_TIMEOUT, has_owner_ended, make_owner_name
-from reorder.files.zarr_keys import NODE_METADATA_NAMES, STAGING_ROOT, is_foreign_entry, is_metadata_key
+from reorder.files.zarr_keys import (
+    NODE_METADATA_NAMES,
+    STAGING_ROOT,
+    is_at_or_below,
+    is_foreign_entry,
+    is_metadata_key,
+)
 
 _MARKER_NAME = "active"
 """Is removed before the other objects of an attempt, so that its owner never publishes a part of them."""
@@ -66,6 +78,8 @@ class ObjectStagingArea:
         self._parent_keys: list[str] = []
         self._is_applied = False
         self._unused_manifest_keys: set[str] = set()
+        self._outer_clients = list_outer_clients(client)
+        self.node_paths: Collection[str] = ()
         self.is_empty: bool | None = None
         self.target = client.get_metadata_store()
         self._staging_store = _StagingStore(client)
@@ -108,15 +122,17 @@ class ObjectStagingArea:
         parent_keys = self._parent_keys[1:]
         if array_path is not None and client.has_uploads:
             self._initial_listings[array_path] = PrefetchedListing(client, array_path)
-        _, objects, locks, nodes, parent_documents = wait_for_all(
+        _, objects, locks, publishing_clients, nodes, parent_documents = wait_for_all(
             self._check_service(),
             client.list_objects(STAGING_ROOT),
             publication.read_locks(client),
+            select_publishing(self._outer_clients),
             run_all(*map(client.read_node_contents, prefixes)),
             run_all(*map(client.read_object, parent_keys)),
         )
-        if locks:
+        if locks or publishing_clients:
             self._discard_listings()
+            wait_for_each_publication(publishing_clients)
             publication.wait_for_publication(client)
         else:
             self.is_empty = not any(node.has_entries for node in nodes)
@@ -201,6 +217,7 @@ class ObjectStagingArea:
             final_keys = (keys | used_keys | {self._lock.decision_key}) - self._unused_manifest_keys
             if self._settle_publication(plan, final_keys):
                 return
+            wait_for_each_publication(self._outer_clients)
 
     async def _confirm_uploads(self, uploads: dict[str, Upload]) -> bool:
         await asyncio.sleep(_CONFIRMATION_DELAY_SECONDS)
@@ -240,6 +257,12 @@ class ObjectStagingArea:
         client = self._client
         while not wait_for(publication.acquire_lock(client, self._lock)):
             publication.wait_for_publication(client)
+        # Each writer takes its lock before it looks for the other's, and the inner one yields.
+        other_clients = [*self._outer_clients, *list_inner_clients(client, self.node_paths)]
+        for other_client in wait_for(select_publishing(other_clients)):
+            if other_client in self._outer_clients:
+                return {}, Plan("aborted")
+            publication.wait_for_publication(other_client)
         while True:
             client.invalidate_cache()
             _, (objects, marker, old_versions, claims, announcements) = wait_for_both(
@@ -269,12 +292,16 @@ class ObjectStagingArea:
         removals.update(key for report in reports for key in report.removed)
         written = (sizes.keys() - removals) | uploads.keys()
         late_changes.wait_for_announced_changes(client, announcements, written, removals, replaced)
-        removed = old_versions | wait_for(publication.read_versions(client, removals - written))
+        unlisted_keys = [
+            key for key in removals | written if not any(is_at_or_below(key, prefix) for prefix in replaced)
+        ]
+        versions = old_versions | wait_for(publication.read_versions(client, unlisted_keys))
         copied, digests = list(written - uploads.keys()), self._staging_store.digests
         staged_keys = {key: join_key(self.staged.path, key) for key in copied}
         return objects, Plan(
             invalidated=[key for key in old_versions if is_metadata_key(key) and key in written],
-            removed={key: version for key, version in removed.items() if key not in written},
+            removed={key: version for key, version in versions.items() if key not in written},
+            overwritten={key: versions.get(key) for key in written},
             copied=copied,
             digests={key: digests[name] for key, name in staged_keys.items() if name in digests},
             uploads=uploads,
@@ -314,7 +341,7 @@ class ObjectStagingArea:
 
     def close(self) -> None:
         """Settle a publication that was interrupted, and remove the objects of this attempt."""
-        client = self._client
+        (client := self._client).invalidate_cache()
         self._discard_listings()
         if self._is_applied:
             # The update is complete, and a later write removes what remains of this attempt.
@@ -350,6 +377,9 @@ def begin_object_staging(client: StoreClient, array_path: str | None) -> Iterato
     try:
         area.begin(array_path)
         yield area
-    finally:
-        client.invalidate_cache()
-        area.close()
+    except BaseException:
+        # The first error says whether the update may have committed. A later write removes this attempt.
+        with suppress(Exception):
+            area.close()
+        raise
+    area.close()

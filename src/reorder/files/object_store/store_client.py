@@ -87,6 +87,14 @@ class StoreClient:
         """Fingerprint the local files that the store names. None if the versions cover all that it reads."""
         return None if self.is_writable_by_tasks else identify_reader(self.store)
 
+    def find_local_file(self, key: str) -> str | None:
+        """Return the path of the local file that holds an object, if the store names one."""
+        return None
+
+    def move_root(self, relative_path: str) -> "StoreClient | None":
+        """Return the client of a prefix, or of the parent for "..". None if this store cannot reach it."""
+        return None
+
     def get_metadata_store(self) -> Store:
         """Return a store with the same objects, whose options suit reads of small ones."""
         return self.store
@@ -200,6 +208,10 @@ class StoreClient:
 
     async def complete_upload(self, key: str, upload: Upload) -> None:
         """Raise FileNotFoundError if upload neither exists nor has produced the present object."""
+        raise NotImplementedError
+
+    async def is_upload_completed(self, key: str, upload: Upload) -> bool:
+        """Return whether upload has produced the present object. Raise FileNotFoundError if there is none."""
         raise NotImplementedError
 
     async def abort_upload(self, key: str, upload: Upload) -> None:

@@ -79,6 +79,18 @@ def copy_permissions(source: str, destination: str) -> None:
         os.chmod(destination, stat.S_IMODE(status.st_mode))
 
 
+def copy_inner_permissions(source: str, destination: str) -> None:
+    """Call copy_permissions for each file and directory that exists below both source and destination."""
+    if os.path.isdir(source) and os.path.isdir(destination):
+        is_directory = {entry.name: entry.is_dir() for entry in os.scandir(source)}
+        for entry in os.scandir(destination):
+            if is_directory.get(entry.name) == entry.is_dir():
+                with suppress(FileNotFoundError):
+                    if entry.is_dir():
+                        copy_inner_permissions(f"{source}/{entry.name}", entry.path)
+                    copy_permissions(f"{source}/{entry.name}", entry.path)
+
+
 @contextmanager
 def exclude_hdf5_writers(path: str) -> Iterator[None]:
     """Hold the shared lock of HDF5's readers. A writer of the replaced file would lose its changes."""

@@ -47,6 +47,13 @@ class FileFingerprint(NamedTuple):
     state: tuple[int, int, int]
     """The inode number, size and mtime."""
     opening_time: int = 0
+    change_time: int | None = None
+    """The ctime. Descriptions from before release 0.4 lack it."""
+
+    @property
+    def version(self) -> tuple[str, tuple[int, int, int], int | None]:
+        """Equal for two openings of the same contents."""
+        return self.path, self.state, self.change_time
 
     def check(self) -> None:
         """Raise unless the file is unchanged. Call this after reading, so that no change can go unnoticed.
@@ -55,9 +62,19 @@ class FileFingerprint(NamedTuple):
         """
         with report_removal(self.path):
             state = get_file_state(self.path)
-            if state == self.state or (state[1:] == self.state[1:] and not self._was_moved()):
+            was_changed = self._was_rewritten if state == self.state else self._was_moved
+            if state[1:] == self.state[1:] and not was_changed():
                 return
         raise make_change_error(self.path, os.path.exists(self.path))
+
+    def _was_rewritten(self) -> bool:
+        """cp -p restores the mtime. A host's own copy can have the same inode number, and an old ctime."""
+        if self.change_time is None or (status := os.stat(self.path)).st_ctime_ns == self.change_time:
+            return False
+        return (
+            _is_network_mount(status.st_dev)
+            or status.st_ctime_ns > self.opening_time - 2 * _SECOND_NANOSECONDS
+        )
 
     def _was_moved(self) -> bool:
         paths = (Path(self.path), *Path(self.path).parents)
@@ -90,12 +107,13 @@ def get_file_state(path: str) -> tuple[int, int, int]:
 def take_fingerprint(path: str) -> FileFingerprint:
     status, now = read_status(path), time.time_ns()
     file_time = status.st_mtime_ns
-    _wait_for_later_time(min(file_time, now), file_time)
+    for value in (file_time, status.st_ctime_ns):
+        _wait_for_later_time(min(value, now), value)
     if _is_network_mount(status.st_dev) and (
         not _is_from_earlier_tick(path, status) or abs(now - file_time) < _MAX_CLOCK_SKEW_NANOSECONDS
     ):
         _wait_for_server_tick(file_time)
-    return FileFingerprint(path, (status.st_ino, status.st_size, file_time), now)
+    return FileFingerprint(path, (status.st_ino, status.st_size, file_time), now, status.st_ctime_ns)
 
 
 def _is_from_earlier_tick(path: str, status: os.stat_result) -> bool:
@@ -146,9 +164,7 @@ def find_change_thresholds(directory: str, max_entry_count: float = inf) -> Chan
     """
     now, status = time.time_ns(), read_status(directory)
     local_time, latest_times, is_complete = max(now, status.st_ctime_ns), dict[int, int](), True
-    if _is_network_mount(status.st_dev) or any(
-        item.is_network or item.type_name == "autofs" for item in _list_mounts()
-    ):
+    if _is_network_mount(status.st_dev) or has_network_mounts():
         latest_times, is_complete = _find_latest_changes(directory, max_entry_count)
     server_times = {device: value for device, value in latest_times.items() if _is_network_mount(device)}
     for value in server_times.values():
@@ -187,6 +203,10 @@ def _list_mounts() -> list[_Mount]:
         )
         for row in rows
     ]
+
+
+def has_network_mounts() -> bool:
+    return any(item.is_network or item.type_name == "autofs" for item in _list_mounts())
 
 
 @cache

@@ -67,6 +67,12 @@ def acquire_lock(staging_directory: str, lock_path: str) -> None:
         wait_for_lock(lock_path)
 
 
+def is_locked(lock_path: str) -> bool:
+    with suppress(FileNotFoundError):
+        return os.path.isdir(lock_path) and bool(os.listdir(lock_path))
+    return False
+
+
 def wait_for_lock(lock_path: str) -> None:
     """Return once no update is being published, after completing one that was abandoned."""
     while os.path.isdir(lock_path):

@@ -3,11 +3,11 @@
 import errno
 import os
 import stat
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Collection, Hashable, Iterable, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field, replace
 from functools import lru_cache
-from typing import NamedTuple, Self
+from typing import Any, NamedTuple, Self
 
 from reorder.errors import SourceChangedError
 from reorder.files.chunk_files import FileRead
@@ -72,6 +72,17 @@ class DirectorySnapshot:
     def read_files(self, reads: Iterable[FileRead]) -> None:
         with report_removal(self.path):
             self._read_and_check_files(reads)
+
+    def read_states(self, names: Iterable[str]) -> list[Hashable]:
+        """Return the identity of each file, or None if it is absent. Raises like read_files."""
+        states: list[Hashable] = []
+
+        def record_state(file: Any) -> None:
+            status = file and os.fstat(file.descriptor)
+            states.append(status and (status.st_ino, status.st_size, status.st_ctime_ns))
+
+        self.read_files((name, record_state) for name in names)
+        return states
 
     def _read_and_check_files(self, reads: Iterable[FileRead]) -> None:
         subdirectories = set()

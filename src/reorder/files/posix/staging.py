@@ -22,12 +22,13 @@ import xxhash
 from reorder.durability import sync_ancestors, sync_path
 from reorder.files.chunk_files import FileWrite, make_conflict_error
 from reorder.files.owners import STAGING_IDLE_TIMEOUT, make_owner_name
-from reorder.files.posix.filesystem import copy_permissions, get_mount_id, remove_tree
+from reorder.files.posix.filesystem import copy_inner_permissions, copy_permissions, get_mount_id, remove_tree
 from reorder.files.posix.publication import (
     LOCK_SUFFIX,
     Rename,
     acquire_lock,
     is_abandoned,
+    is_locked,
     publish_renames,
     release_lock,
     wait_for_lock,
@@ -113,17 +114,23 @@ class Attempt:
             os.chmod(self._directory, stat.S_IMODE(os.stat(self._directory).st_mode) & ~0o077)
         os.mkdir(self.temporary_directory)
 
-    def publish(self, replaced: Collection[str] = ("",), validate: Callable[[], None] | None = None) -> None:
+    def publish(
+        self,
+        replaced: Collection[str] = ("",),
+        validate: Callable[[], None] | None = None,
+        node_paths: Collection[str] = (),
+    ) -> None:
         """Move the staged files, which the caller has made durable, into the target.
 
         The paths in replaced, relative to the target, lose their old contents. validate runs while other
-        writers are excluded, and may raise to leave the target unchanged.
+        writers are excluded, and may raise to leave the target unchanged. They include the writers of
+        the directories above the target, and of those in node_paths, which are relative to it.
         """
         if not os.path.isdir(self.temporary_directory):
             raise FileNotFoundError(f"the staging directory of {self.target} was removed during the write")
-        os.utime(self._directory)
-        acquire_lock(self._staging_directory, self._lock_path)
-        self._directory = os.path.join(self._lock_path, self._owner_name)
+        for path in replaced:
+            copy_inner_permissions(os.path.join(self.target, path), os.path.join(self.staged_path, path))
+        self._exclude_writers(node_paths)
         if _get_identity(self.target) != self._target_identity:
             raise make_conflict_error(self.target)
         if validate is not None:
@@ -139,6 +146,23 @@ class Attempt:
             publish_renames(self._directory, steps)
         if self._target_identity is None:
             sync_ancestors(self.target)
+
+    def _exclude_writers(self, node_paths: Collection[str]) -> None:
+        """Each writer takes its lock before it looks for the other's, and the inner one yields."""
+        lock_paths = _list_lock_paths(self.target)
+        index = lock_paths.index(self._lock_path)
+        locked_directory = os.path.join(self._lock_path, self._owner_name)
+        while True:
+            os.utime(self._directory)
+            acquire_lock(self._staging_directory, self._lock_path)
+            if (outer_path := next(filter(is_locked, lock_paths[:index]), None)) is None:
+                break
+            os.renames(locked_directory, self._directory)
+            wait_for_lock(outer_path)
+        self._directory = locked_directory
+        prefixes = [prefix for path in node_paths for prefix in _get_prefixes(f"{self.target}/{path}")]
+        for inner_path in (*lock_paths[index + 1 :], *(prefix + LOCK_SUFFIX for prefix in prefixes)):
+            wait_for_lock(inner_path)
 
     def _plan_renames(self, path: str, replaced: Collection[str]) -> Iterator[Rename]:
         source, destination = (
@@ -161,7 +185,7 @@ class Attempt:
             for name in sorted(names):
                 yield from self._plan_renames(os.path.join(path, name), replaced)
         else:
-            _remove_empty_files(source)
+            _prepare_new_directory(source)
             yield source, destination
 
     def _check_destinations(self, steps: list[Rename]) -> None:
@@ -187,8 +211,12 @@ class Attempt:
         _remove_staging_directory(self._staging_directory)
 
 
-def _remove_empty_files(directory: str) -> None:
+def _prepare_new_directory(directory: str) -> None:
+    """Remove the empty files. Advance the ctime of the others, which the rename of directory will not."""
     for parent, _, names in os.walk(directory):
+        for name in names:
+            with suppress(PermissionError):
+                os.utime(f"{parent}/{name}")
         if paths := [f"{parent}/{name}" for name in names if not os.path.getsize(f"{parent}/{name}")]:
             for path in paths:
                 os.remove(path)
@@ -227,11 +255,16 @@ def _get_prefixes(target: str) -> tuple[str, str]:
     return os.path.join(parent, f".{name}{STAGING_PREFIX}"), os.path.join(target, STAGING_PREFIX)
 
 
+def _list_lock_paths(path: str) -> list[str]:
+    """Return the locks of path and of the directories above it, outermost first."""
+    targets = (*map(str, reversed(Path(path).parents)), path)
+    return [prefix + LOCK_SUFFIX for target in targets for prefix in _get_prefixes(target)]
+
+
 def wait_for_publications(path: str) -> None:
     """Return once no update of path, or of a store that contains it, is partly published."""
-    for target in (path, *map(str, Path(path).parents)):
-        for prefix in _get_prefixes(target):
-            wait_for_lock(prefix + LOCK_SUFFIX)
+    for lock_path in _list_lock_paths(path):
+        wait_for_lock(lock_path)
 
 
 @contextmanager

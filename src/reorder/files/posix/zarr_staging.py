@@ -12,6 +12,8 @@ from reorder.files.posix.staging import Attempt, StagedFileWriter, begin_attempt
 
 
 class DirectoryStagingArea:
+    node_paths: Collection[str] = ()
+
     def __init__(self, attempt: Attempt) -> None:
         self._attempt = attempt
         self._resolved_directories: dict[str, str] = {}
@@ -37,7 +39,7 @@ class DirectoryStagingArea:
     def publish(
         self, replaced: Collection[str], validate: Callable[[], None], task_results: Sequence[str]
     ) -> None:
-        self._attempt.publish(replaced, validate)
+        self._attempt.publish(replaced, validate, self.node_paths)
 
 
 @contextmanager

@@ -1,26 +1,32 @@
 """Patches the functions of xarray that open files."""
 
+import copy
 import inspect
 import os
 from collections.abc import Iterator
+from functools import partial
 from typing import Any
 
 import xarray as xr
-from xarray.backends import CachingFileManager, api
+from xarray.backends import CachingFileManager, api, plugins
 from xarray.backends import zarr as zarr_backend
 from xarray.backends.common import _find_absolute_paths
+from xarray.namedarray.parallelcompat import guess_chunkmanager
 
 from reorder.array.core.array import Array
 from reorder.driver.frontend.session import get_session
-from reorder.files.dataset_headers import make_header_backend
+from reorder.files.dataset_headers import load_scalars, make_header_backend
 from reorder.files.locations import complete_storage_options, is_remote_url, join_key, resolve_location
 from reorder.files.netcdf3_header import check_file_length
+from reorder.files.object_store.clients import share_forks
+from reorder.files.opened_arrays import record_sources
 from reorder.files.posix.fingerprints import combine_clock_waits, take_fingerprint
+from reorder.files.reader_conversion import FINGERPRINT_ATTRIBUTE
 from reorder.files.sessions import find_usable_session
-from reorder.files.zarr_opening import wait_for_writers
+from reorder.files.zarr_opening import check_decoding_attributes, is_readable_by_tasks, wait_for_writers
 from reorder.files.zarr_overlay import OverlayStore
 from reorder.xarray.compat.patching import Original, Patch
-from reorder.xarray.compat.readers import FINGERPRINT_ATTRIBUTE, prepare_sources, record_identity
+from reorder.xarray.compat.readers import find_zarr_array, prepare_sources, record_identity
 
 MIN_DISTRIBUTED_FILE_COUNT = 64
 """Fewer files are opened by the client in less time than an executor takes to import xarray."""
@@ -64,18 +70,76 @@ def _iterate_nested(paths: Any) -> Iterator[Any]:
         yield paths
 
 
+def _list_datasets(opened: Any) -> list[Any]:
+    """opened is a Dataset, a DataTree or a mapping of groups."""
+    if isinstance(opened, xr.DataTree):
+        return [node.dataset for node in opened.subtree]
+    return [opened] if isinstance(opened, xr.Dataset) else list(opened.values())
+
+
+def get_engine(original: Original, engine: Any) -> Any:
+    """Another library's engine reads a file before the inputs of its readers can be identified."""
+    if type(backend := original(engine)).__module__.startswith(("reorder.", "xarray.backends.")):
+        return backend
+    backend = copy.copy(backend)
+    for name in ("open_dataset", "open_datatree", "open_groups_as_dict"):
+        setattr(backend, name, partial(_open_unchanged_file, getattr(backend, name)))
+    return backend
+
+
+def _open_unchanged_file(open_file: Original, filename_or_obj: Any, *args: Any, **options: Any) -> Any:
+    path = os.path.expanduser(filename_or_obj) if isinstance(filename_or_obj, str | os.PathLike) else ""
+    fingerprint = take_fingerprint(os.path.abspath(path)) if os.path.isfile(path) else None
+    opened = open_file(filename_or_obj, *args, **options)
+    if fingerprint is not None:
+        for dataset in _list_datasets(opened):
+            _record_identities(dataset)
+        fingerprint.check()
+    return opened
+
+
+def _record_identities(dataset: Any) -> None:
+    with combine_clock_waits():
+        for variable in dataset.variables.values():
+            record_identity(variable._data)
+
+
+def finish_opening(original: Original, opened: Any, /, *args: Any, **options: Any) -> Any:
+    """Take the version of each Zarr array before the client reads the index coordinates and the scalars."""
+    arguments = inspect.signature(original).bind(opened, *args, **options).arguments
+    is_chunked = (
+        arguments["chunks"] is not None
+        and guess_chunkmanager(arguments["chunked_array_type"]).array_cls is Array
+    )
+    loaded_arrays, lazy_arrays = list[Any](), list[Any]()
+    for dataset in _list_datasets(opened):
+        for name, variable in dataset.variables.items():
+            if (array := find_zarr_array(variable._data)) is None:
+                continue
+            if isinstance(array.store, OverlayStore):
+                return original(opened, *args, **options)
+            is_index = variable.dims == (name,) and arguments["create_default_indexes"]
+            (loaded_arrays if is_index or not variable.ndim else lazy_arrays).append(array)
+    with share_forks():
+        record_sources(lazy_arrays, is_chunked)
+        for dataset in _list_datasets(opened):
+            load_scalars(dataset)
+        result = original(opened, *args, **options)
+        for array in filter(is_readable_by_tasks, loaded_arrays):
+            check_decoding_attributes(array)
+    return result
+
+
 def chunk_variables(original: Original, backend_ds: Any, *args: Any, **options: Any) -> Any:
     with combine_clock_waits(), prepare_sources(backend_ds.variables):
         return original(backend_ds, *args, **options)
 
 
 def identify_variables(original: Original, dataset: Any, *args: Any, **options: Any) -> None:
-    with combine_clock_waits():
-        for variable in dataset.variables.values():
-            record_identity(variable._data)
     # A backend that calls open_zarr, as kerchunk's does, returns Arrays. xarray's wrappers would gather them.
     arrays = [(item, item._data) for item in dataset.variables.values() if isinstance(item._data, Array)]
     original(dataset, *args, **options)
+    _record_identities(dataset)
     for variable, array in arrays:
         variable.data = array
 
@@ -100,7 +164,7 @@ def create_file_manager(original: Original, manager: Any, opener: Any, *args: An
         vars(manager)[FINGERPRINT_ATTRIBUTE] = fingerprint = take_fingerprint(os.path.realpath(args[0]))
         if options.get("share"):
             # xarray would share the handle of a file that had this path before it was replaced.
-            options["manager_id"] = fingerprint.state
+            options["manager_id"] = fingerprint.version
     original(manager, opener, *args, **options)
     if FINGERPRINT_ATTRIBUTE in vars(manager):
         check_file_length(args[0])
@@ -108,6 +172,9 @@ def create_file_manager(original: Original, manager: Any, opener: Any, *args: An
 
 PATCHES = [
     Patch(xr, "open_mfdataset", open_files),
+    Patch(plugins, "get_backend", get_engine),
+    Patch(api, "_dataset_from_backend_dataset", finish_opening),
+    Patch(api, "_datatree_from_backend_datatree", finish_opening),
     Patch(api, "_chunk_ds", chunk_variables),
     Patch(api, "_protect_dataset_variables_inplace", identify_variables),
     Patch(zarr_backend, "_get_open_params", open_zarr_group),

@@ -9,7 +9,6 @@ import os
 import pickle
 import secrets
 from collections.abc import Iterator, Mapping
-from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from contextvars import ContextVar
 from dataclasses import dataclass
@@ -19,19 +18,18 @@ import numpy as np
 from numpy.typing import NDArray
 from xarray.backends.common import BackendArray
 from xarray.core import indexing
-from zarr.storage import FsspecStore, ObjectStore
 
 from reorder.errors import SourceChangedError
 from reorder.files.backend_source import BackendSource, capture_reader_state, identify_reader
 from reorder.files.decoding import DecodedSource
 from reorder.files.hdf5_chunks import has_known_filters
 from reorder.files.netcdf_source import NetcdfSource, check_file_read, get_netcdf_chunks
-from reorder.files.object_store.clients import share_forks
 from reorder.files.object_store.credentials import pack_source
-from reorder.files.object_store.event_loop import MAX_CONCURRENT_REQUESTS
 from reorder.files.object_store.store_client import ObjectInfo, make_object_info
+from reorder.files.opened_arrays import get_opened_source
 from reorder.files.posix.fingerprints import FileFingerprint, make_change_error, take_fingerprint
 from reorder.files.reader_conversion import (
+    FINGERPRINT_ATTRIBUTE,
     BackendVariable,
     convert_backend,
     convert_wrappers,
@@ -39,14 +37,11 @@ from reorder.files.reader_conversion import (
     is_xarray_object,
 )
 from reorder.files.zarr_metadata import get_chunk_grid
-from reorder.files.zarr_opening import is_readable_by_tasks, make_source
+from reorder.files.zarr_opening import is_readable_by_tasks
 from reorder.files.zarr_source import ZarrSource
 from reorder.primitives.public_pickles import remove_credentials
 from reorder.primitives.source_io import read_counter
 from reorder.protocol.grid import Grid
-
-FINGERPRINT_ATTRIBUTE = "_reorder_fingerprint"
-"""Of a file manager that was created while a client was connected."""
 
 _IDENTITY_ATTRIBUTE = "_reorder_identity"
 """Of the array of another library's backend."""
@@ -69,8 +64,21 @@ _PICKLING_ERRORS = (TypeError, NotImplementedError, pickle.PicklingError)
 opened_variables: ContextVar[Mapping[Any, Any]] = ContextVar("reorder_opened_variables")
 """Those of the dataset that is being opened. Their encodings spare the client from opening the file."""
 
-remote_sources: ContextVar[Mapping[int, Future[ZarrSource]]] = ContextVar("reorder_remote_sources")
-"""By the id of each Zarr array of that dataset. They are made concurrently, because each takes requests."""
+
+class IdentifiedArray(BackendArray):
+    """Takes the place of a backend that has no __dict__ for its identity."""
+
+    def __init__(self, backend: Any) -> None:
+        self.backend = backend
+        self.shape = backend.shape
+        self.dtype = backend.dtype
+        self.manager = _find_file(backend)[0]
+
+    def __getitem__(self, key: indexing.ExplicitIndexer) -> Any:
+        return self.backend[key]
+
+    async def async_getitem(self, key: indexing.ExplicitIndexer) -> Any:
+        return await self.backend.async_getitem(key)
 
 
 class DirectZarrArray(BackendArray):
@@ -147,6 +155,10 @@ class FileObjectSource:
         return remove_credentials(self.file_system.unstrip_protocol(self.file_path)).removeprefix("file://")
 
     @property
+    def paths(self) -> tuple[str, ...]:
+        return (os.path.realpath(self.path),) if os.path.isabs(self.path) else ()
+
+    @property
     def detects_changes(self) -> bool:
         return bool(self.opened_info.version)
 
@@ -172,28 +184,24 @@ class FileObjectSource:
 @contextmanager
 def prepare_sources(variables: Mapping[Any, Any]) -> Iterator[None]:
     """Call this around the chunking of the variables of a dataset that has just been opened."""
-    backends = [get_wrapper_chain(variable._data)[-1] for variable in variables.values()]
-    arrays = [backend.get_array() for backend in backends if type(backend).__name__ == "ZarrArrayWrapper"]
-    remote_arrays = [array for array in arrays if isinstance(array.store, FsspecStore | ObjectStore)]
-    with share_forks(), ThreadPoolExecutor(MAX_CONCURRENT_REQUESTS) as pool:
-        futures = {
-            id(array): pool.submit(make_source, array)
-            for array in remote_arrays
-            if is_readable_by_tasks(array)
-        }
-        variables_token, sources_token = opened_variables.set(variables), remote_sources.set(futures)
-        try:
-            yield
-        finally:
-            opened_variables.reset(variables_token)
-            remote_sources.reset(sources_token)
+    token = opened_variables.set(variables)
+    try:
+        yield
+    finally:
+        opened_variables.reset(token)
+
+
+def find_zarr_array(reader: Any) -> Any:
+    """Return the array of zarr-python that reader wraps, or None."""
+    backend = get_wrapper_chain(reader)[-1]
+    return backend.get_array() if type(backend).__name__ == "ZarrArrayWrapper" else None
 
 
 def is_file_reader(reader: Any) -> bool:
     """Return whether reader is lazy, and tasks can read what it wraps."""
     backend = get_wrapper_chain(reader)[-1]
-    if type(backend).__name__ == "ZarrArrayWrapper":
-        return is_readable_by_tasks(backend.get_array())
+    if (stored := find_zarr_array(backend)) is not None:
+        return is_readable_by_tasks(stored)
     if not isinstance(backend, BackendArray):
         return False
     manager, opened = _find_file(backend)
@@ -212,9 +220,11 @@ def is_file_reader(reader: Any) -> bool:
 
 def record_identity(reader: Any) -> None:
     """Identify the inputs of another library's backend at its opening. It may be chunked much later."""
-    backend = get_wrapper_chain(reader)[-1]
+    *wrappers, backend = get_wrapper_chain(reader)
     if isinstance(backend, BackendArray) and not is_xarray_object(backend):
-        # A backend that cannot be pickled is loaded, and one with slots is identified when it is chunked.
+        if wrappers and not hasattr(backend, "__dict__"):
+            wrappers[-1].array = backend = IdentifiedArray(backend)
+        # A backend that cannot be pickled is loaded.
         with suppress(Exception):
             if _IDENTITY_ATTRIBUTE not in vars(backend):
                 vars(backend)[_IDENTITY_ATTRIBUTE] = identify_reader(backend)
@@ -232,12 +242,8 @@ def _find_file(backend: Any) -> tuple[Any, Any]:
 def make_reader_source(reader: Any) -> tuple[object, Grid | None]:
     """Return the source for a reader for which is_file_reader holds, and its stored chunks if known."""
     *wrappers, backend = get_wrapper_chain(reader)
-    if type(backend).__name__ == "ZarrArrayWrapper":
-        stored = backend.get_array()
-        future = remote_sources.get({}).get(id(stored))
-        return _wrap_source(
-            future.result() if future else make_source(stored), get_chunk_grid(stored), wrappers, backend
-        )
+    if (stored := find_zarr_array(backend)) is not None:
+        return _wrap_source(get_opened_source(stored), get_chunk_grid(stored), wrappers, backend)
     datastore = getattr(backend, "datastore", None)
     manager, path = _find_file(backend)
     if hasattr(path, "fs") and hasattr(path, "path"):
@@ -284,6 +290,7 @@ def _make_backend_source(reader: Any, backend: Any, manager: Any, path: Any) -> 
     if (fingerprint := getattr(manager, FINGERPRINT_ATTRIBUTE, None)) is not None:
         identity = identity._replace(fingerprints=(fingerprint, *identity.fingerprints))
     manager = manager if isinstance(path, str | os.PathLike) else None
+    backend = backend.backend if isinstance(backend, IdentifiedArray) else backend
     return BackendSource(reader, identity, manager, capture_reader_state(backend))
 
 

@@ -1,0 +1,52 @@
+"""Keeps the version that each Zarr array of a dataset had at its opening, until the variable is chunked."""
+
+import weakref
+from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any
+
+import zarr
+from zarr.storage import FsspecStore, LocalStore, ObjectStore
+
+from reorder.files.object_store.event_loop import MAX_CONCURRENT_REQUESTS
+from reorder.files.posix.fingerprints import combine_clock_waits, has_network_mounts
+from reorder.files.zarr_opening import check_decoding_attributes, is_readable_by_tasks, make_source
+from reorder.files.zarr_source import ZarrSource
+
+MAX_EXAMINED_CHUNKS = 20_000
+"""Of a dataset that may never be chunked. It is opened so in order to select from a very large archive."""
+_opened_sources: dict[int, ZarrSource | Exception] = {}
+"""By the id of a live array. An attribute of the array would be pickled with it."""
+
+
+def record_sources(arrays: Sequence[zarr.Array[Any]], is_chunked: bool) -> None:
+    """An error is kept for get_opened_source, because the array may never be read."""
+    if not is_chunked and sum(array.nchunks for array in arrays) > MAX_EXAMINED_CHUNKS:
+        # The version of an array on a local disk is only a time.
+        arrays = [] if has_network_mounts() else [item for item in arrays if type(item.store) is LocalStore]
+    with combine_clock_waits(), ThreadPoolExecutor(MAX_CONCURRENT_REQUESTS) as pool:
+        for array in arrays:
+            if id(array) in _opened_sources or not is_readable_by_tasks(array):
+                continue
+            if isinstance(array.store, FsspecStore | ObjectStore):
+                pool.submit(_record_source, array)
+            else:
+                _record_source(array)
+
+
+def _record_source(array: zarr.Array[Any]) -> None:
+    weakref.finalize(array, _opened_sources.pop, id(array), None)
+    try:
+        _opened_sources[id(array)] = get_opened_source(array)
+    except Exception as error:
+        _opened_sources[id(array)] = error.with_traceback(None)
+
+
+def get_opened_source(array: zarr.Array[Any]) -> ZarrSource:
+    """Return the recorded source of array, or else one of its present contents."""
+    if isinstance(source := _opened_sources.get(id(array)), Exception):
+        raise source
+    if source is None:
+        source = make_source(array)
+        check_decoding_attributes(array)
+    return source

@@ -1,0 +1,202 @@
+"""Every value of an opened dataset belongs to the version that was opened, or reading it raises."""
+
+import contextlib
+import functools
+import http.server
+import os
+import shutil
+import threading
+
+import numpy as np
+import pytest
+import xarray as xr
+import zarr
+from xarray.backends import api
+from xarray.core import indexing
+
+import reorder as ro
+from reorder.errors import SourceChangedError
+
+pytestmark = [pytest.mark.usefixtures("client"), pytest.mark.filterwarnings("ignore::UserWarning")]
+
+
+def write_version(path, file_format, version):
+    """The packing, the index, the scalar and the field all differ between versions."""
+    dataset = xr.Dataset(
+        {"t": ("time", np.full(4, 8.0 * version))}, {"time": np.arange(4) + version, "member": version}
+    )
+    encoding = {"t": {"dtype": "i2", "scale_factor": 1 / version, "_FillValue": -1}}
+    if file_format.startswith("zarr"):
+        dataset.to_zarr(path, mode="w", encoding=encoding, zarr_format=int(file_format[-1]))
+    else:
+        dataset.to_netcdf(path, encoding=encoding, engine=file_format)
+        os.utime(path, (10**9, 10**9))
+    return dataset
+
+
+@pytest.mark.long_except("zarr3-rename-before_chunking", "netcdf4-copy-after_chunking")
+@pytest.mark.parametrize("moment", ["during_opening", "before_chunking", "after_chunking"])
+@pytest.mark.parametrize("change", ["rename", "copy", "remove", "write"])
+@pytest.mark.parametrize("file_format", ["zarr2", "zarr3", "netcdf4"])
+def test_variable_has_its_opened_values_or_raises(tmp_path, monkeypatch, file_format, change, moment):
+    expected = write_version(path := tmp_path / "current", file_format, 1)
+    write_version(new_path := tmp_path / "new", file_format, 2)
+    chunk_dataset, engine = api._chunk_ds, "zarr" if path.is_dir() else file_format
+
+    def change_files():
+        if change == "write":
+            write_version(path, file_format, 2)
+        elif change == "copy":
+            shutil.copytree(new_path, path, dirs_exist_ok=True) if path.is_dir() else shutil.copy2(
+                new_path, path
+            )
+        else:
+            path.rename(tmp_path / "old")
+        if change == "rename":
+            new_path.rename(path)
+
+    def change_and_chunk(*args, **options):
+        change_files()
+        return chunk_dataset(*args, **options)
+
+    with monkeypatch.context() as patch:
+        if moment == "during_opening":
+            patch.setattr(api, "_chunk_ds", change_and_chunk)
+        try:
+            opened = xr.open_dataset(path, engine=engine, chunks=None if moment == "before_chunking" else {})
+        except OSError:
+            assert moment == "during_opening"
+            return
+    if moment != "during_opening":
+        change_files()
+    for name, variable in opened.variables.items():
+        may_raise = name == "t" and (change, moment) != ("write", "after_chunking")
+        with contextlib.suppress(*[SourceChangedError] * may_raise):
+            np.testing.assert_array_equal(variable.chunk(), expected[name], name)
+
+
+def test_changed_chunk_is_detected_after_an_opening_without_chunks(tmp_path):
+    write_version(path := tmp_path / "a", "zarr3", 1)
+    opened = xr.open_dataset(path, engine="zarr")
+    assert opened.t.chunk().sum().item() == 32
+    zarr.open_array(path / "t")[:] = 5
+    with pytest.raises(SourceChangedError, match="c/0"):
+        opened.t.chunk().sum().item()
+
+
+@pytest.mark.parametrize("is_during_opening", [False, True])
+def test_replaced_file_of_a_backend_with_slots_is_detected(tmp_path, is_during_opening):
+    class SlottedArray(xr.backends.BackendArray):
+        __slots__ = ("dtype", "path", "shape")
+
+        def __init__(self, path):
+            self.path, self.shape, self.dtype = path, (4,), np.dtype(float)
+
+        def __getitem__(self, key):
+            return np.fromfile(self.path)[key.tuple]
+
+    class BinaryBackend(xr.backends.BackendEntrypoint):
+        def open_dataset(self, filename_or_obj, *, drop_variables=None):
+            if is_during_opening:
+                np.zeros(4).tofile(filename_or_obj)
+            return xr.Dataset({"t": ("x", indexing.LazilyIndexedArray(SlottedArray(filename_or_obj)))})
+
+    np.ones(4).tofile(path := str(tmp_path / "t.bin"))
+    with pytest.raises(SourceChangedError, match=r"t\.bin"):
+        opened = xr.open_dataset(path, engine=BinaryBackend)
+        assert opened.t.chunk().sum().item() == 4
+        np.zeros(4).tofile(path)
+        opened.t.chunk().sum().item()
+
+
+@pytest.mark.parametrize("engine", ["netcdf4", "h5netcdf"])
+def test_removed_source_of_a_virtual_dataset_is_detected(tmp_path, engine):
+    h5py = pytest.importorskip("h5py")
+    pytest.importorskip(engine.replace("cdf4", "CDF4"))
+    with h5py.File(source_path := tmp_path / "day.h5", "w") as file:
+        file["t"] = np.ones(4)
+    (layout := h5py.VirtualLayout((4,), float))[:] = h5py.VirtualSource("day.h5", "t", (4,))
+    with h5py.File(tmp_path / "all.h5", "w") as file:
+        file.create_virtual_dataset("t", layout)
+    options = {"phony_dims": "sort"} if engine == "h5netcdf" else {}
+    opened = xr.open_dataset(tmp_path / "all.h5", engine=engine, chunks={}, **options)
+    assert opened.t.sum().item() == 4
+    source_path.unlink()
+    with pytest.raises(SourceChangedError, match=r"day\.h5"):
+        opened.t.max().item()
+
+
+def create_repository(directory):
+    icechunk, prefix = pytest.importorskip("icechunk"), f"file://{directory}/"
+    container = icechunk.VirtualChunkContainer(prefix, icechunk.local_filesystem_store(str(directory)))
+    (config := icechunk.RepositoryConfig.default()).set_virtual_chunk_container(container)
+    storage = icechunk.local_filesystem_storage(f"{directory}/repository")
+    return icechunk.Repository.create(storage, config, authorize_virtual_chunk_access={prefix: None})
+
+
+@pytest.mark.long
+def test_virtual_chunk_keeps_its_values_when_its_file_is_replaced(tmp_path):
+    np.ones(4).tofile(path := tmp_path / "a.nc")
+    session = (repository := create_repository(tmp_path)).writable_session("main")
+    zarr.create_array(session.store, name="t", shape=(4,), dtype="f8", compressors=None)
+    session.store.set_virtual_ref("t/c/0", f"file://{path}", offset=0, length=32)
+    session.commit("Add a reference")
+    array = ro.from_zarr(repository.readonly_session("main").store, "t")
+    write_version(path, "netcdf4", 1)
+    assert array.compute().tolist() == [1] * 4
+
+
+@contextlib.contextmanager
+def serve_directory(directory, has_times=True):
+    """The server has no range requests."""
+
+    class FileHandler(http.server.SimpleHTTPRequestHandler):
+        def send_header(self, name, value):
+            if name == "Last-Modified" and not has_times:
+                name, value = "ETag", str(os.stat(self.translate_path(self.path)).st_mtime_ns)
+            super().send_header(name, value)
+
+    handler = functools.partial(FileHandler, directory=directory)
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), handler) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        yield f"http://127.0.0.1:{server.server_port}"
+        server.shutdown()
+
+
+@pytest.mark.long
+def test_change_is_detected_on_a_server_that_sends_only_etags(tmp_path):
+    stored = zarr.create_array(tmp_path, data=np.ones(4), chunks=(2,))
+    with serve_directory(tmp_path, has_times=False) as url:
+        array = ro.from_zarr(url)
+        assert array.sum().item() == 4
+        stored[2:] = 2
+        with pytest.raises(SourceChangedError, match="c/1 was modified"):
+            array.compute()
+
+
+@pytest.mark.long
+def test_older_store_that_is_moved_in_on_a_server_is_detected_and_an_append_is_allowed(tmp_path):
+    stored, _ = (zarr.create_array(tmp_path / str(value), data=np.full(4, value)) for value in (1, 2))
+    os.utime(tmp_path / "2/zarr.json", (10**9, 10**9))
+    with serve_directory(tmp_path) as url:
+        array = ro.from_zarr(f"{url}/1")
+        stored.append(np.full(4, 3))
+        assert array.sum().item() == 4
+        shutil.rmtree(tmp_path / "1")
+        (tmp_path / "2").rename(tmp_path / "1")
+        with pytest.raises(SourceChangedError, match="was replaced"):
+            array.compute()
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("is_http", [False, True])
+def test_selection_is_read_from_a_store_that_refuses_its_range(tmp_path, is_http):
+    values = np.random.default_rng(0).integers(100, size=(12, 360, 720)).astype("f4")
+    session = None if is_http else (repository := create_repository(tmp_path)).writable_session("main")
+    options = {"name": "t", "chunks": values.shape, "compressors": [zarr.codecs.BloscCodec()]}
+    zarr.create_array(tmp_path if is_http else session.store, data=values, **options)
+    if not is_http:
+        session.commit("Add an array")
+    with serve_directory(tmp_path) as url:
+        array = ro.from_zarr(url if is_http else repository.readonly_session("main").store, "t")
+        np.testing.assert_array_equal(array[3].compute(), values[3])
