@@ -41,3 +41,16 @@ def test_repair_ends_on_a_nearly_full_cluster():
         cluster.kill_node(1)
         for index, array in enumerate(arrays):
             assert np.array_equal(array.compute(), np.arange(index, 2_157_000 + index))
+
+
+def test_drain_without_space_is_cancelled(monkeypatch):
+    monkeypatch.setattr("reorder.coordinator.admin.NO_SPACE_TIMEOUT", 1)
+    with ro.LocalCluster(4, disk_limit="8MiB", **SMALL) as cluster, ro.connect(cluster) as client:
+        arrays = [ro.arange(1 << 20, chunks=1 << 15).persist() for _ in range(9)]
+        client.sync()
+        with pytest.raises(ro.ClusterError, match="no space"):
+            cluster.drain_node(0, 1)
+        wait_until(lambda: not cluster.get_status().repairing_shard_count)
+        assert not any(entry.is_draining for entry in cluster.get_status().members)
+        for array in arrays:
+            assert np.array_equal(array.compute(), np.arange(1 << 20))

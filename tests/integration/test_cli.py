@@ -221,6 +221,23 @@ def test_slurm_job_keeps_its_connection_file_when_the_first_host_stops(connectio
 
 
 @pytest.mark.long
+def test_node_without_receivers_keeps_its_temporary_directory(connection_file, start_command, tmp_path):
+    with reserve_port("127.0.0.1", 0) as reservation:
+        invoke_command("init", address := f"127.0.0.1:{reservation.getsockname()[1]}")
+        start_command("coordinator", address, "--bootstrap", "--replicas", 1)
+        node = start_command("node", *SMALL, TMPDIR=str(tmp_path))
+        with ro.connect(connection_file) as client:
+            client.publish("result", ro.arange(1000).persist())
+    directory = node.stdout.readline().split()[-1]
+    node.terminate()
+    assert f"data_directory={directory}" in node.communicate()[0]
+    assert node.returncode == 1
+    start_command("node", *SMALL, "--data-directory", directory)
+    with ro.connect(connection_file) as client:
+        assert client.get_published("result").sum().item() == 499_500
+
+
+@pytest.mark.long
 def test_cluster_across_network_namespaces(namespace_pair, connection_file):  # noqa: F811
     first, second = namespace_pair
     up = first.start_process(

@@ -136,6 +136,10 @@ class SimulatedCluster:
         if not self.is_stable():
             return False
         catalog = membership_adapter.get_catalog(self.coordinators)
+        for node_id, node in self.nodes.items():
+            keys = {key for key in node.store.get_keys() if key[0] in catalog.versions}
+            if omitted_keys := keys.difference(node.machine.get_committed_keys()):
+                raise Violation(f"an orderly stop of node {node_id} would omit keys={omitted_keys}")
         return all(
             key in self.nodes[node_id].store
             for key, shard in iterate_block_keys(catalog.versions.values())

@@ -125,3 +125,71 @@ def test_old_shards_move_to_a_joined_node_once_the_driver_is_idle(cluster):
     report_repaired(*cluster.nodes.values())
     cluster.scheduler.run_for(10)
     assert cluster.get_record().epoch == 3
+
+
+def send_drain_request(cluster, *indices, **options):
+    if (leader := cluster.coordinators.get_leader()) is not None:
+        request = DrainRequest([f"node-{index}" for index in indices], **options)
+        cluster.admin.process.send(leader.replica.address, request)
+
+
+def get_holder_ids(cluster):
+    return {node_id for shard in cluster.get_record().shards for node_id in shard.holders}
+
+
+def test_second_of_two_concurrent_drains_is_refused(cluster):
+    for node in cluster.nodes.values():
+        node.process.pause()
+    send_drain_request(cluster, 0, 1, 2)
+    send_drain_request(cluster, 3, 4, 5)
+    cluster.scheduler.run_for(1)
+    assert [reply.error is None for reply in cluster.admin.replies] == [True, False]
+
+
+def test_cancelled_drain_returns_the_shards(cluster):
+    for is_cancellation, holder_count in ((False, 4), (True, 6)):
+        send_drain_request(cluster, 0, 1, is_cancellation=is_cancellation)
+        cluster.scheduler.run_for(6)
+        assert len(get_holder_ids(cluster)) == holder_count
+
+
+@pytest.mark.parametrize("seed", range(24))
+def test_no_fault_stops_a_draining_node_before_its_blocks_are_copied(seed):
+    cluster = LinkCluster(seed, node_count=5)
+    scheduler, random, nodes = cluster.scheduler, cluster.scheduler.random, list(cluster.nodes.values())
+    scheduler.run_until(cluster.is_settled)
+    if has_sigterm := seed % 2:
+        for node in nodes[:3]:
+            node.link.request_drain()
+    else:
+        send_drain_request(cluster, 0, 1, 2)
+    for _ in range(3):
+        scheduler.run_for(random.choice([0.001, 0.1, 1, 6]) * random.random())
+        # Nodes that all got SIGTERM stop without receivers, and keep their directories.
+        groups = [nodes[:1], nodes[:3], nodes[2:4], nodes[4:] if has_sigterm else nodes[3:]]
+        processes = [node.process for node in random.choice(groups)]
+        processes += random.sample(list(cluster.coordinators.processes.values()), random.randint(0, 1))
+        for process in processes:
+            process.pause()
+        scheduler.run_for(random.choice([1, 7]))
+        for process in processes:
+            process.resume()
+        scheduler.run_for(3)
+    assert get_stopped_indices(cluster) == []
+    for _ in range(10):
+        send_drain_request(cluster, 0, 1, 2)
+        report_repaired(*nodes[3:])
+        scheduler.run_for(1)
+    assert get_stopped_indices(cluster) == [0, 1, 2]
+
+
+@pytest.mark.parametrize(("failure_count", "holder_count"), [(1, 5), (6, 6)])
+def test_node_holds_no_shard_while_its_disk_has_failed(cluster, failure_count, holder_count):
+    nodes = list(cluster.nodes.values())
+    for error, expected_count in (("Input/output error", holder_count), (None, 6)):
+        for node in nodes[:failure_count]:
+            node.link.report_disk_error(error)
+        cluster.scheduler.run_for(6)
+        report_repaired(*nodes)
+        cluster.scheduler.run_for(2)
+        assert (len(get_holder_ids(cluster)), get_stopped_indices(cluster)) == (expected_count, [])

@@ -4,9 +4,11 @@ import random
 import threading
 
 import pytest
+from msgspec.structs import replace
 
 from reorder.storage import segment_writer
 from reorder.storage.interface import SegmentFormatError, StorageFullError
+from reorder.storage.segment import compute_checksum
 from tests.unit.storage_harness import KIB, MIB, StoreHarness, corrupt_file, make_bytes
 
 BLOCK_BYTES = 256 * KIB
@@ -375,7 +377,10 @@ def test_random_operations_match_a_model(tmp_path, seed):
 
         def release_pin(index):
             buffer, location, expected = pins.pop(index)
-            assert buffer.location == location
+            assert buffer.location in (
+                location,
+                replace(location, overflow_checksum=compute_checksum(expected)),
+            )
             assert node.call(node.store.open_memory, buffer) == expected
             node.store.release(buffer)
 

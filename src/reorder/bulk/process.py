@@ -8,7 +8,6 @@ import asyncio
 import socket
 from collections.abc import Iterator
 from contextlib import suppress
-from functools import partial
 
 from msgspec import Struct, msgpack
 
@@ -17,7 +16,7 @@ from reorder.bulk.requests import MAX_REQUEST_BYTES
 from reorder.bulk.serving import ChunkServer
 from reorder.protocol.bulk import LeasedRegion
 from reorder.protocol.messages import Location
-from reorder.storage.arena_mapping import ArenaMapping
+from reorder.storage.arena_mapping import ArenaMapping, map_own_arenas
 from reorder.storage.interface import ArenaUnavailableError, CorruptSegmentError
 from reorder.storage.segment import map_segment
 
@@ -70,7 +69,7 @@ class ArenaSources:
             if location.is_segment:  # The node verified it before the lease, and a segment never changes.
                 return map_segment(location, verify=False).view[location.offset :]
             return self._arenas[location.token].get_view(location)
-        except (OSError, ArenaUnavailableError, CorruptSegmentError):
+        except (KeyError, OSError, ArenaUnavailableError, CorruptSegmentError):
             return None
 
     def is_source_valid(self, source: LeasedRegion) -> bool:
@@ -90,7 +89,7 @@ async def _execute_commands(channel: socket.socket, arena_descriptors: list[int]
     from numcodecs import blosc
 
     blosc.use_threads = False
-    arenas = {arena.token: arena for arena in map(partial(ArenaMapping, writable=True), arena_descriptors)}
+    arenas = map_own_arenas(arena_descriptors, writable=True)
     server = ChunkServer(access_key, ArenaSources(arenas))
     reader = ChunkReader(lambda event: channel.sendall(msgpack.encode(event)))
     decode_command, is_readable = msgpack.Decoder(TransferCommand).decode, asyncio.Event()

@@ -3,6 +3,7 @@
 import shutil
 import signal
 import time
+from math import inf
 from pathlib import Path
 
 import click
@@ -15,10 +16,13 @@ from reorder.cli.report import StatusCollector, format_status
 from reorder.coordinator.admin import drain_nodes, get_status, request_shutdown
 from reorder.deploy.directories import is_directory_locked
 from reorder.deploy.launcher import STOP_GRACE_SECONDS
+from reorder.deploy.temporary import is_directory_temporary
 from reorder.errors import ClusterError
+from reorder.node.stopping import SAVED_MARKER_NAME
 from reorder.transport.credentials import ConnectionInfo, read_connection_file
 
 WATCH_INTERVAL_SECONDS = 1.0
+LAUNCHER_EXIT_SECONDS = 2.0
 _SUMMARY_LINE_COUNT = 14
 
 
@@ -55,6 +59,7 @@ def _fetch_report(connection: ConnectionInfo, timeout: float, as_json: bool, nod
         msgspec.structs.asdict(entry.member)
         | {"software": dict(entry.member.software), "heartbeat_age": entry.heartbeat_age}
         | {"epoch": entry.epoch, "metrics": entry.metrics, "is_draining": entry.is_draining}
+        | {"disk_error": entry.disk_error}
         for entry in status.members
     ]
     return msgspec.json.encode(msgspec.structs.asdict(status) | {"members": members}).decode()
@@ -65,15 +70,36 @@ def _fetch_report(connection: ConnectionInfo, timeout: float, as_json: bool, nod
 @options.timeout_option
 def stop_cluster(connection_file: Path, timeout: float) -> None:
     """Stop the coordinators and the nodes. For a cluster from `reorder up`, wait until they have exited."""
-    is_link = connection_file.is_symlink()
     data_directory = connection_file.resolve().parent
+    # The launcher of a LocalCluster outlives its servers. Only that of a command has a link to the file.
+    launcher_timeout = inf if connection_file.is_symlink() else LAUNCHER_EXIT_SECONDS
+    node_directories = list(filter(is_directory_locked, data_directory.glob("node-*/")))
+    server_directories = [*node_directories, *data_directory.glob("coordinator*/")]
+    is_temporary = is_directory_temporary(data_directory)
     request_shutdown(read_connection_file(connection_file), timeout)
-    deadline = time.monotonic() + timeout + 2 * STOP_GRACE_SECONDS
-    while is_link and is_directory_locked(data_directory):
-        if time.monotonic() > deadline:
-            raise ClusterError(f"the cluster in {data_directory} accepted the request but is still running")
-        time.sleep(0.05)
+    stop_timeout = timeout + 2 * STOP_GRACE_SECONDS
+    if not _wait_for_locks(server_directories, stop_timeout):
+        raise ClusterError(f"the cluster in {data_directory} accepted the request but is still running")
+    _wait_for_locks([data_directory], min(launcher_timeout, stop_timeout))
+    failed_names = sorted(path.name for path in node_directories if not (path / SAVED_MARKER_NAME).exists())
+    if failed_names and not is_temporary:
+        raise ClusterError(
+            f"the cluster has stopped, but {failed_names} did not save all committed blocks; their logs are "
+            f"in data_directory={data_directory}"
+        )
     click.echo("Stopped the cluster.")
+    if not server_directories:
+        click.echo("The command on each host exits when its nodes have saved their blocks.")
+
+
+def _wait_for_locks(directories: list[Path], timeout: float) -> bool:
+    """Return whether all of directories were unlocked within timeout seconds."""
+    deadline = time.monotonic() + timeout
+    while any(map(is_directory_locked, directories)):
+        if time.monotonic() > deadline:
+            return False
+        time.sleep(0.05)
+    return True
 
 
 @click.command("drain")

@@ -47,7 +47,9 @@ def format_status(status: ClusterStatus, node_limit: int | None = None) -> str:
             f"{entry.metrics.get('running_tasks', 0):.0f} of {entry.member.executor_count} busy",
             _format_usage([entry], "memory_used_bytes", lambda member: member.memory_bytes),
             _format_usage([entry], "disk_used_bytes", lambda member: member.disk_bytes),
-            f"{entry.heartbeat_age:.1f} s ago" + (", draining" if entry.is_draining else ""),
+            f"{entry.heartbeat_age:.1f} s ago"
+            + (", draining" if entry.is_draining else "")
+            + (", disk failed" if entry.disk_error else ""),
         )
         for entry in status.members[:node_limit]
     ]

@@ -15,8 +15,8 @@ from msgspec.structs import replace
 
 logger = logging.getLogger(__name__)
 
-FORMAT_VERSION = 2
-"""Version 2 adds fields to the commands and the state. Their defaults give version 1 its meaning.
+FORMAT_VERSION = 4
+"""Versions 2 and 4 add fields to the commands and the state. Their defaults give older files their meaning.
 
 Number 3 is taken by encrypted_disk, which wraps a file of this format.
 """

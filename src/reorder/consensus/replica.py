@@ -91,6 +91,10 @@ class Replica:
     def is_leader(self) -> bool:
         return self.leader == self.address
 
+    def get_term_token(self) -> int:
+        """Return a random number that differs for each term, also between copies of one log."""
+        return self._incarnation + self.log.term
+
     def bootstrap(self, addresses: tuple[str, ...]) -> None:
         """Create the log of a new cluster, unless there is one. The first election needs every replica."""
         if self.log.is_empty:

@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
 
 from reorder.errors import ClusterError
+from reorder.protocol.cluster import Member
 from reorder.protocol.coordination import (
     AdminReply,
     AdminRequest,
@@ -24,6 +25,8 @@ from reorder.transport.credentials import ConnectionInfo
 from reorder.transport.endpoint import Endpoint
 
 RETRY_INTERVAL = 0.05
+NO_SPACE_TIMEOUT = 12.0
+"""A drain fails once a node has lacked space for this long, and no repair has progressed."""
 
 
 def get_status(connection: ConnectionInfo, timeout: float = 10.0) -> ClusterStatus:
@@ -51,28 +54,55 @@ def request_shutdown(connection: ConnectionInfo, timeout: float = 10.0) -> None:
 
 
 def drain_nodes(connection: ConnectionInfo, node_ids: list[str], timeout: float) -> None:
-    """Move the data of node_ids to the other members, and return once they have left the cluster."""
+    """Move the data of node_ids to the other members, and return once they have left the cluster.
+
+    If that fails, the nodes that have not left get their shards back.
+    """
     members = {entry.member.node_id: entry.member for entry in get_status(connection, timeout).members}
     if unknown_ids := [node_id for node_id in node_ids if node_id not in members]:
         raise ClusterError(f"node_ids={unknown_ids} are not members; `reorder status` lists the members")
-    deadline = time.monotonic() + timeout
+    _send_command(connection, DrainRequest(node_ids), timeout)
+    try:
+        _wait_for_drain(connection, [members[node_id] for node_id in node_ids], timeout)
+    except ClusterError:
+        with suppress(ClusterError):
+            _send_command(connection, DrainRequest(node_ids, is_cancellation=True), timeout=10.0)
+        raise
+
+
+def _wait_for_drain(connection: ConnectionInfo, members: list[Member], timeout: float) -> None:
+    progress_time = start_time = time.monotonic()
+    previous_block_count = 0.0
     while True:
-        status = get_status(connection, timeout)
-        entries = [
-            entry
-            for entry in status.members
-            if entry.member.node_id in node_ids and entry.member == members[entry.member.node_id]
-        ]
-        if not entries:
+        status, now = get_status(connection, timeout), time.monotonic()
+        incarnations = status.drained_incarnations
+        members = [member for member in members if incarnations.get(member.node_id) != member.incarnation]
+        if not members:
             return
-        if time.monotonic() > deadline:
+        node_ids = [member.node_id for member in members]
+        if evicted_members := set(members).difference(entry.member for entry in status.members):
             raise ClusterError(
-                f"node_ids={[entry.member.node_id for entry in entries]} are still draining after "
-                f"timeout={timeout} seconds: {status.repairing_shard_count} shards lack a copy"
+                f"node_ids={sorted(member.node_id for member in evicted_members)} failed before their blocks "
+                "were copied, so the drain is cancelled; keep their disks, and repeat it when they are back"
             )
-        if waiting_ids := [entry.member.node_id for entry in entries if not entry.is_draining]:
-            _send_command(connection, DrainRequest(waiting_ids), timeout)
-        time.sleep(RETRY_INTERVAL + len(members) / 1000)
+        block_count = sum(entry.metrics.get("blocks_to_repair", 0) for entry in status.members)
+        full_ids = [
+            entry.member.node_id for entry in status.members if entry.metrics.get("shards_without_space")
+        ]
+        if not full_ids or block_count != previous_block_count:
+            progress_time, previous_block_count = now, block_count
+        if now - progress_time > NO_SPACE_TIMEOUT:
+            raise ClusterError(
+                f"the drain of node_ids={node_ids} is cancelled, because nodes {full_ids} have no space for "
+                "their blocks; drop arrays or add nodes"
+            )
+        if now - start_time > timeout:
+            raise ClusterError(
+                f"the drain of node_ids={node_ids} is cancelled after timeout={timeout} seconds: "
+                f"{status.repairing_shard_count} shards lack a copy"
+            )
+        time.sleep(RETRY_INTERVAL + len(status.members) / 1000)
+        _send_command(connection, DrainRequest(node_ids), timeout)
 
 
 def replace_coordinator(

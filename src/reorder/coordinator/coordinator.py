@@ -114,7 +114,7 @@ class Coordinator:
         elif isinstance(message, StatusRequest):
             self._network.send(peer, self.leader.get_status(now, self._get_cpu_time()))
         elif isinstance(message, DrainRequest):
-            self._network.send(peer, self.leader.request_drain(message.node_ids))
+            self._network.send(peer, self.leader.request_drain(message, now))
         elif isinstance(message, ReplaceRequest):
             self._network.send(peer, self._replace_replica(self.leader, message))
         else:

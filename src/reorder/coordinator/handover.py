@@ -5,6 +5,9 @@ node waits until the driver is idle. A drain is two epochs:
 
 1. The node stays a member but holds no shard, and the new holders copy from it.
 2. Once they have every committed block that still exists, the node leaves and is told to stop.
+
+A node whose disk has failed takes only the first step. A node gets its shards back if the cause of its drain
+ends or, unless it got SIGTERM, if fewer than replica_count other members remain.
 """
 
 from collections.abc import Mapping
@@ -14,24 +17,41 @@ from reorder.coordinator.record import Record
 from reorder.coordinator.repair import RepairTracker
 from reorder.coordinator.session import PeerSession
 from reorder.coordinator.shard_map import ShardRecord, spread_old_shards
-from reorder.protocol.coordination import DriverHeartbeat, NodeHeartbeat
+from reorder.protocol.cluster import Member
+from reorder.protocol.coordination import DrainRequest, DriverHeartbeat, NodeHeartbeat
 
 DRAIN_DEBOUNCE = 0.1
 """Notices of preemption reach many nodes at once."""
 COMMIT_TIMEOUT = 10.0
 """A drain waits at most this long for the driver to commit."""
+REQUEST_TIMEOUT = 5.0
+"""A new leader waits this long to learn the cause of a drain that is in the record."""
 REBALANCE_INTERVAL = 1.0
 MIN_REBALANCE_FRACTION = 0.05
 """Arrays with at most one block per executor are moved only if they take this share of the memory."""
 
 
 class Handover:
-    def __init__(self, record: Record, sessions: Mapping[str, PeerSession], repair: RepairTracker) -> None:
+    def __init__(
+        self, record: Record, sessions: Mapping[str, PeerSession], repair: RepairTracker, now: float
+    ) -> None:
         self._record = record
         self._sessions = sessions
         self._repair = repair
-        self._requested_ids: dict[str, None] = {}
-        """Members that have asked to drain and still hold shards."""
+        self._start_time = now
+        self._members: dict[str, Member] = {}
+        """The incarnations to which the three causes of a drain below apply."""
+        self._stopping_ids: set[str] = set()
+        """Members that got SIGTERM."""
+        self._ordered_ids: set[str] = set()
+        """Members that a DrainRequest has named."""
+        self.disk_errors: dict[str, str] = {}
+        self._selected_ids: set[str] = set()
+        """Members that should hold no shard."""
+        self._leaving_ids: set[str] = set()
+        """Those of them that should then stop."""
+        self._requested_ids: set[str] = set()
+        """Those of them that still hold shards."""
         self._request_time = self._last_request_time = inf
         self._request_cut_number = 0
         self._rebalance_deadline = 0.0
@@ -47,42 +67,96 @@ class Handover:
         """Whether any member stays to take over the data."""
         return not all(map(self.is_draining, self._record.members))
 
+    @property
+    def are_all_members_stopping(self) -> bool:
+        return len(self._stopping_ids) == len(self._record.members)
+
     def is_draining(self, node_id: str) -> bool:
         return node_id in self._requested_ids or node_id in self._record.draining_ids
 
-    def count_remaining_members(self) -> int:
-        return sum(not self.is_draining(node_id) for node_id in self._record.members)
+    def can_exit(self, heartbeat: NodeHeartbeat) -> bool:
+        """Return whether a node that is no member should stop. Otherwise it joins, also after SIGTERM."""
+        member, record = heartbeat.member, self._record
+        if record.drained_incarnations.get(member.node_id) == member.incarnation:
+            return True
+        return heartbeat.is_draining and not (
+            heartbeat.epoch and any(member.node_id in shard.former_holders for shard in record.shards)
+        )
 
     def handle_epoch(self, now: float) -> None:
-        record = self._record
-        self._requested_ids = {
-            node_id: None
-            for node_id in self._requested_ids
-            if node_id not in record.draining_ids and self._is_requesting(node_id)
-        }
-        self._request_time = inf
-        if self._requested_ids:
-            self._request_commit(now)
+        members = self._record.members
+        for node_id, member in self._members.items():
+            if members.get(node_id) != member:
+                self._stopping_ids.discard(node_id)
+                self._ordered_ids.discard(node_id)
+                self.disk_errors.pop(node_id, None)
+        self._members, self._request_time = dict(members), inf
+        self._select_members(now)
         self._rebalance_deadline, self._balanced_shard_count = now + REBALANCE_INTERVAL, 0
 
-    def add_request(self, node_id: str, now: float) -> None:
-        if not self.is_draining(node_id):
-            if not self._requested_ids:
-                self._request_commit(now)
-            self._requested_ids[node_id] = None
+    def handle_heartbeat(self, heartbeat: NodeHeartbeat, now: float) -> None:
+        node_id = heartbeat.member.node_id
+        if heartbeat.is_draining and node_id not in self._stopping_ids:
+            self._stopping_ids.add(node_id)
+        elif heartbeat.disk_error is not None and node_id not in self.disk_errors:
+            self.disk_errors[node_id] = heartbeat.disk_error
+        elif heartbeat.disk_error is None and node_id in self.disk_errors:
+            del self.disk_errors[node_id]
+        else:
+            return
+        self._select_members(now)
+
+    def handle_request(self, request: DrainRequest, now: float) -> str | None:
+        """Return the reason if the request is refused."""
+        record = self._record
+        node_ids = (record.members.keys() & request.node_ids) - self._stopping_ids
+        remaining_count = len(record.members) - len(node_ids | self._stopping_ids | self._ordered_ids)
+        if request.is_cancellation:
+            self._ordered_ids -= node_ids
+        elif node_ids and remaining_count < record.replica_count:
+            return (
+                f"draining node_ids={request.node_ids} would leave {remaining_count} node(s), but nothing "
+                f"commits with fewer than replicas={record.replica_count}; add a node, or stop the whole "
+                "cluster"
+            )
+        else:
+            self._ordered_ids |= node_ids
+        self._select_members(now)
+        return None
+
+    def _select_members(self, now: float) -> None:
+        max_count = len(self._record.members) - self._record.replica_count
+        node_ids = self._stopping_ids | self._ordered_ids
+        self._leaving_ids = node_ids if len(node_ids) <= max_count else set(self._stopping_ids)
+        node_ids = self._leaving_ids | self.disk_errors.keys()
+        self._selected_ids = node_ids if len(node_ids) <= max_count else self._leaving_ids
+        requested_ids = self._selected_ids.difference(self._record.draining_ids)
+        if not requested_ids <= self._requested_ids:
             self._last_request_time = now
+        self._requested_ids = requested_ids
+        if not requested_ids:
+            self._request_time = inf
+        elif not self.requests_commit:
+            self._request_commit(now)
+
+    def get_cancelled_ids(self, now: float) -> list[str]:
+        """Return the members that should get their shards back now."""
+        if now - self._start_time < REQUEST_TIMEOUT:
+            return []
+        return [node_id for node_id in self._record.draining_ids if node_id not in self._selected_ids]
 
     def get_starting_ids(self, now: float) -> list[str]:
-        """Return the members whose shards should move now."""
-        is_due = self._requested_ids and now - self._last_request_time >= DRAIN_DEBOUNCE
-        if is_due and self._has_driver_committed(now) and self.has_receivers:
-            return list(self._requested_ids)
-        return []
+        """Return the members whose shards should move now. A failed disk may be what delays the commit."""
+        is_due = self._requested_ids and (
+            not self._requested_ids.isdisjoint(self.disk_errors)
+            or (now - self._last_request_time >= DRAIN_DEBOUNCE and self._has_driver_committed(now))
+        )
+        return sorted(self._requested_ids) if is_due and self.has_receivers else []
 
     def get_drained_ids(self) -> list[str]:
         """Return the members that may leave now."""
         record = self._record
-        if not record.draining_ids:
+        if not (node_ids := [node_id for node_id in record.draining_ids if node_id in self._leaving_ids]):
             return []
         needed_ids = {
             node_id
@@ -90,7 +164,7 @@ class Handover:
             if shard.former_holders and not self._repair.is_copied(number)
             for node_id in shard.former_holders
         }
-        return [node_id for node_id in record.draining_ids if node_id not in needed_ids]
+        return [node_id for node_id in node_ids if node_id not in needed_ids]
 
     def plan_rebalancing(self, now: float) -> list[ShardRecord] | None:
         """Return a map that gives joined nodes their share of older arrays, if that disturbs no work."""

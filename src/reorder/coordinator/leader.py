@@ -20,12 +20,13 @@ from reorder.coordinator.record import (
 from reorder.coordinator.repair import RepairTracker
 from reorder.coordinator.session import PeerSession
 from reorder.coordinator.view_delivery import ViewSender
-from reorder.protocol.cluster import CutCommitted, Rejected, ShardsReleased, Shutdown
+from reorder.protocol.cluster import CutCommitted, HistoryPosition, Rejected, ShardsReleased, Shutdown
 from reorder.protocol.coordination import (
     ClientRequest,
     ClusterStatus,
     CommitRequest,
     DetachRequest,
+    DrainRequest,
     FindLeader,
     Heartbeat,
     LeaderContact,
@@ -33,7 +34,6 @@ from reorder.protocol.coordination import (
     NodeHeartbeat,
     PeerReached,
     RequestDone,
-    StartDrain,
 )
 from reorder.protocol.identifiers import Epoch
 from reorder.protocol.network import Network
@@ -53,9 +53,11 @@ class Leader:
         self._now = now
         self._is_epoch_pending = False
         self._pending_cut: tuple[int, int] | None = None
+        self._barrier_indices: dict[HistoryPosition, int] = {}
+        """For each position that the record lacks, a log entry that was appended after its report."""
         self._sessions: dict[str, PeerSession] = {}
         self._repair = RepairTracker(record)
-        self._handover = Handover(record, self._sessions, self._repair)
+        self._handover = Handover(record, self._sessions, self._repair, now)
         self._handover.handle_epoch(now)
         self._membership = Membership(
             record, settings, self._sessions, self._handover, self._repair, network, self._send_probe, now
@@ -100,22 +102,8 @@ class Leader:
         else:
             self._handle_heartbeat(peer, request)
 
-    def request_drain(self, node_ids: list[str]) -> RequestDone:
-        """Tell those of node_ids that are members to drain, unless too few members would remain."""
-        record = self._record
-        members = [
-            record.members[node_id] for node_id in dict.fromkeys(node_ids) if node_id in record.members
-        ]
-        members = [member for member in members if not self._handover.is_draining(member.node_id)]
-        remaining_count = self._handover.count_remaining_members() - len(members)
-        if members and remaining_count < record.replica_count:
-            return RequestDone(
-                f"draining node_ids={node_ids} would leave {remaining_count} node(s), but nothing commits "
-                f"with fewer than replicas={record.replica_count}; add a node, or stop the whole cluster"
-            )
-        for member in members:
-            self._network.send(member.address, StartDrain())
-        return RequestDone()
+    def request_drain(self, request: DrainRequest, now: float) -> RequestDone:
+        return RequestDone(self._handover.handle_request(request, now))
 
     def handle_command(self, command: RecordCommand, is_applied: bool) -> None:
         """Announce a command that has committed."""
@@ -140,9 +128,9 @@ class Leader:
                 (session.heartbeat.epoch, session.heartbeat.metrics) if session else (Epoch(0), {})
             )
             age = self._membership.get_heartbeat_age(member.address, now)
-            members.append(
-                MemberStatus(member, age, epoch, metrics, self._handover.is_draining(member.node_id))
-            )
+            is_draining = self._handover.is_draining(member.node_id)
+            disk_error = self._handover.disk_errors.get(member.node_id)
+            members.append(MemberStatus(member, age, epoch, metrics, is_draining, disk_error))
         return ClusterStatus(
             leader=self._replica.address,
             term=self._replica.log.term,
@@ -165,6 +153,7 @@ class Leader:
             leader_cpu_seconds=cpu_seconds,
             driver_process=self._membership.driver_slot.get_driver_process(),
             unreachable_nodes=self._membership.get_unreachable_ids(),
+            drained_incarnations=record.drained_incarnations,
         )
 
     def _propose(self, command: RecordCommand) -> None:
@@ -173,6 +162,7 @@ class Leader:
     def _propose_epoch(self) -> None:
         if not self._is_epoch_pending and (command := self._membership.plan_epoch(self._now)) is not None:
             self._is_epoch_pending = True
+            command.history_token = self._replica.get_term_token()
             self._propose(command)
 
     def _send_contact(self, peer: str, is_probe: bool = False, lease_deadline: float = -inf) -> None:
@@ -180,26 +170,53 @@ class Leader:
         self._network.send(
             peer,
             LeaderContact(
-                log.term, self._now, log.get_addresses(), is_probe, requests_commit, lease_deadline
+                log.term,
+                self._now,
+                log.get_addresses(),
+                is_probe,
+                requests_commit,
+                lease_deadline,
+                self._record.get_position(),
             ),
         )
 
     def _send_probe(self, address: str) -> None:
         self._send_contact(address, is_probe=True)
 
+    def _handle_unknown_position(self, peer: str, position: HistoryPosition) -> None:
+        """Reject peer, once the commit of a new entry has proved that this leader was not just deposed."""
+        log, record = self._replica.log, self._record
+        if position not in self._barrier_indices:
+            self._barrier_indices[position] = log.last_index + 1
+            self._replica.propose_command(b"")
+        elif log.commit_index >= self._barrier_indices[position]:
+            reason = (
+                f"{peer} has seen epoch={position.epoch} and cut_number={position.cut_number} of another "
+                f"history than that of the coordinators, which are at epoch={record.epoch} and "
+                f"cut_number={record.catalog.cut_number}: they were restored from an old copy or "
+                "bootstrapped again. Start them from their newest directories, or remove the node's "
+                "directory to discard its data"
+            )
+            self._reject_peer(peer, reason)
+
+    def _reject_peer(self, peer: str, reason: str) -> None:
+        logger.warning("Rejected: %s", reason)
+        self._network.send(peer, Rejected(reason))
+
     def _handle_heartbeat(self, peer: str, heartbeat: Heartbeat) -> None:
+        if heartbeat.position is not None and not self._record.contains_position(heartbeat.position):
+            self._handle_unknown_position(peer, heartbeat.position)
+            return
         rejection = self._membership.handle_heartbeat(peer, heartbeat, self._replica.log.term, self._now)
         if rejection is not None:
-            logger.warning("Rejected: %s", rejection)
-            self._network.send(peer, Rejected(rejection))
+            self._reject_peer(peer, rejection)
             return
         self._send_contact(peer, lease_deadline=self._membership.grant_lease(peer, heartbeat, self._now))
         self._views.handle_heartbeat(peer, heartbeat, self._now)
         if not isinstance(heartbeat, NodeHeartbeat):
             self._propose_epoch()  # A driver attaches without waiting for a tick.
             return
-        if heartbeat.is_draining:
-            self._handle_drain_request(peer, heartbeat)
+        self._handle_drain_request(peer, heartbeat)
         if heartbeat.epoch == self._record.epoch and self._membership.is_member(heartbeat.member):
             self._repair.add_report(
                 heartbeat.member.node_id, heartbeat.repaired_shards, heartbeat.lacks_only_lost_blocks
@@ -211,10 +228,12 @@ class Leader:
                 self._network.send(peer, ShardsReleased(heartbeat.epoch, released))
 
     def _handle_drain_request(self, peer: str, heartbeat: NodeHeartbeat) -> None:
-        is_member = self._membership.is_member(heartbeat.member)
-        if is_member:
-            self._handover.add_request(heartbeat.member.node_id, self._now)
-        if heartbeat.epoch <= self._record.epoch and not (is_member and self._handover.has_receivers):
+        if self._membership.is_member(heartbeat.member):
+            self._handover.handle_heartbeat(heartbeat, self._now)
+            if self._handover.are_all_members_stopping:
+                for member in self._record.members.values():
+                    self._network.send(member.address, Shutdown(bool(self._record.catalog.versions)))
+        elif self._handover.can_exit(heartbeat):
             self._network.send(peer, Shutdown())
 
     def _handle_commit_request(self, peer: str, request: CommitRequest) -> None:

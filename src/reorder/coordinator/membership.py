@@ -217,10 +217,14 @@ class Membership:
         if self._debounce_deadlines:
             return None
         plan = EpochPlan("", self._record.driver, self._settings.replica_count)
-        if node_ids := self._handover.get_starting_ids(now):
+        if node_ids := self._handover.get_cancelled_ids(now):
+            plan.reason = f"returned the shards of {_list_names(node_ids)}"
+            plan.joined_members = [self._record.members[node_id] for node_id in node_ids]
+        elif node_ids := self._handover.get_starting_ids(now):
             plan.reason, plan.draining_ids = f"draining {_list_names(node_ids)}", node_ids
         elif node_ids := self._handover.get_drained_ids():
             plan.reason, plan.removed_ids = f"drained {_list_names(node_ids)}", node_ids
+            plan.is_drain_complete = True
         elif shards := self._handover.plan_rebalancing(now):
             plan.reason, plan.rebalanced_shards = "moved shards to the nodes that have joined", shards
         else:
@@ -239,7 +243,7 @@ class Membership:
                 self.is_forming = False
                 self._debounce(JOIN_DEBOUNCE, now)
             return None
-        if type(session.heartbeat) is NodeHeartbeat and session.heartbeat.is_draining:
+        if type(session.heartbeat) is NodeHeartbeat and self._handover.can_exit(session.heartbeat):
             self._remove_candidate(peer)
             return None
         name = f"node {member.node_id} at {member.address}"

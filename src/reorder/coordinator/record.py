@@ -12,9 +12,12 @@ from reorder.coordinator.shard_map import (
     sort_members,
     update_shard_map,
 )
-from reorder.protocol.cluster import Catalog, Cut, Member, Shard, View
+from reorder.protocol.cluster import Catalog, Cut, HistoryPosition, Member, Shard, View
 from reorder.protocol.dispatch_level import DispatchLevel, intersect_levels
 from reorder.protocol.identifiers import Epoch
+
+MAX_DRAINED_COUNT = 2048
+"""A drained node that the record has forgotten joins again."""
 
 
 class StartEpoch(Struct, tag=0, array_like=True):
@@ -31,6 +34,9 @@ class StartEpoch(Struct, tag=0, array_like=True):
     shards_per_executor: int = 1
     draining_ids: list[str] = field(default_factory=list)
     """All of them, not only the new ones."""
+    history_token: int = 0
+    is_drain_complete: bool = False
+    """The holders have confirmed their copies of the blocks of evicted_ids."""
 
 
 class CommitCut(Struct, tag=1, array_like=True):
@@ -67,6 +73,7 @@ class EpochPlan(Struct):
     draining_ids: list[str] = field(default_factory=list)
     """The members that start to drain."""
     rebalanced_shards: list[ShardRecord] | None = None
+    is_drain_complete: bool = False
 
 
 class Record(Struct):
@@ -87,6 +94,20 @@ class Record(Struct):
     dispatch_level: DispatchLevel | None = None
     has_long_leases: bool = False
     """A leader may have granted leases beyond failure_timeout, because the cluster was congested."""
+    history_token: int = 0
+    final_positions: dict[int, HistoryPosition] = field(default_factory=dict)
+    """By each earlier history_token."""
+    drained_incarnations: dict[str, int] = field(default_factory=dict)
+    """By node id."""
+
+    def get_position(self) -> HistoryPosition:
+        return HistoryPosition(self.history_token, self.epoch, self.catalog.cut_number)
+
+    def contains_position(self, position: HistoryPosition) -> bool:
+        """Return whether position is the present state of this record, or an earlier one."""
+        is_current = position.token == self.history_token
+        last = self.get_position() if is_current else self.final_positions.get(position.token)
+        return last is not None and position.epoch <= last.epoch and position.cut_number <= last.cut_number
 
     def apply_command(self, command: RecordCommand) -> bool:
         """Return whether the command's condition held."""
@@ -125,6 +146,8 @@ class Record(Struct):
         joined_ids = {member.node_id for member in joined}
         members = self._get_next_members(plan.removed_ids, joined)
         draining_ids = (members.keys() - joined_ids) & {*self.draining_ids, *plan.draining_ids}
+        if len(draining_ids) == len(members):  # Their receivers have failed, so they take the shards back.
+            joined_ids, draining_ids = draining_ids, set()
         holders = [member for node_id, member in members.items() if node_id not in draining_ids]
         layer_count = self.shards_per_executor
         if joined and not self.shards:
@@ -150,6 +173,7 @@ class Record(Struct):
             changed_shards,
             layer_count,
             sorted(draining_ids),
+            is_drain_complete=plan.is_drain_complete,
         )
 
     def make_view(self, has_bindings: bool) -> View:
@@ -174,6 +198,7 @@ class Record(Struct):
             self.reason,
             self.shards_per_executor,
             self.dispatch_level,
+            self.history_token,
         )
 
     def _find_full_members(self) -> set[str]:
@@ -204,6 +229,14 @@ class Record(Struct):
             self.catalog.versions or self.catalog.bindings
         ):
             self.dispatch_level = None
+        if command.history_token != self.history_token:
+            self.final_positions[self.history_token] = self.get_position()
+            self.history_token = command.history_token
+        if command.is_drain_complete:
+            added = [(node_id, self.members[node_id].incarnation) for node_id in command.evicted_ids]
+            self.drained_incarnations = dict(
+                [*self.drained_incarnations.items(), *added][-MAX_DRAINED_COUNT:]
+            )
         self.epoch = command.epoch
         self.reason = command.reason
         self.driver = command.driver

@@ -10,6 +10,7 @@ import sys
 import tempfile
 import threading
 from collections.abc import Sequence
+from contextlib import suppress
 from itertools import count
 from pathlib import Path
 from typing import Any
@@ -18,6 +19,7 @@ from reorder.coordinator.config import CoordinatorConfig
 from reorder.deploy.temporary import create_temporary_directory, set_temporary_marker
 from reorder.errors import ClusterError
 from reorder.node.config import NodeConfig
+from reorder.node.stopping import StopFailure
 from reorder.transport.process_log import read_log_tail
 from reorder.user_code.client_settings import record_changed_variables
 
@@ -64,6 +66,8 @@ class Launcher:
         self._request_ids = count()
         self._directories: dict[str, Path] = {}
         self._is_closed = False
+        self.failed_nodes: dict[str, int] = {}
+        """After close, the exit code of each node that has not stopped successfully."""
         record_changed_variables()
         environment = os.environ | dict.fromkeys(_THREAD_COUNT_VARIABLES, "1")
         environment.setdefault("PYTHONHASHSEED", "0")  # A task must iterate over a set alike on every node.
@@ -125,20 +129,37 @@ class Launcher:
         """Stop every server and wait for it. Has no effect in a fork of the process that owns them."""
         if os.getpid() != self._owner_pid or self._is_closed:
             return
-        self._control.shutdown(socket.SHUT_RDWR)
+        self._control.shutdown(socket.SHUT_WR)
         self._process.wait()
         self._is_closed = True
         atexit.unregister(self.close)
+        with suppress(OSError):
+            while packet := self._control.recv(MAX_PACKET_BYTES, socket.MSG_DONTWAIT):
+                response_id, result = pickle.loads(packet)
+                if response_id is None:
+                    self.failed_nodes = result
         self._control.close()
         self._error_output.close()
-        if self.is_temporary:
+        if self.is_temporary and self._process.returncode != StopFailure.HANDOVER:
             shutil.rmtree(self.data_directory, ignore_errors=True)  # In case the launcher was killed.
+
+    def describe_stop_failures(self) -> str:
+        """After close, describe the nodes that could not save or hand over their blocks, if any."""
+        failures = [item for item in sorted(self.failed_nodes.items()) if item[1] in tuple(StopFailure)]
+        if not failures:
+            return ""
+        return (
+            f"{[name for name, _ in failures]} did not save or hand over all committed blocks. "
+            f"{self.describe_exit(*failures[0])}"
+        )
 
     def __enter__(self) -> "Launcher":
         return self
 
     def __exit__(self, *exception_info: object) -> None:
         self.close()
+        if description := self.describe_stop_failures():
+            raise ClusterError(description)
 
     def _call_service(self, method_name: str, *arguments: object) -> Any:
         if os.getpid() != self._owner_pid:

@@ -23,8 +23,10 @@ from reorder.deploy.addresses import reserve_port
 from reorder.deploy.directories import claim_directory, lock_directory
 from reorder.deploy.launcher import MAX_PACKET_BYTES, STOP_GRACE_SECONDS
 from reorder.deploy.supervisor import STOP_SIGNALS, Supervisor
+from reorder.deploy.temporary import set_temporary_marker
 from reorder.node.config import NodeConfig
 from reorder.node.server import run_node
+from reorder.node.stopping import StopFailure
 from reorder.protocol.cluster import get_software_versions
 
 POLL_SECONDS = 0.2
@@ -59,13 +61,25 @@ class LauncherService(Supervisor):
             self._coordinator_names.add(name)
         return self.start_process(name, config.data_directory, partial(_run_server, config))
 
-    def stop_servers(self, is_temporary: bool) -> None:
-        """Nodes get time to drain or to save their blocks, unless the cluster ends together with its data."""
+    def stop_servers(self, is_temporary: bool) -> dict[str, int]:
+        """Nodes get time to drain or to save their blocks, unless the cluster ends together with its data.
+
+        Return the exit code of each node that has not stopped successfully.
+        """
         has_quorum = len(self._coordinator_names) > MAX_COORDINATOR_COUNT // 2
         grace_seconds = 0 if is_temporary and has_quorum else STOP_GRACE_SECONDS
         # Coordinators stop first, so that they do not record the exit of the nodes as a series of failures.
         self.stop_processes(list(self._coordinator_names), grace_seconds)
         self.stop_all_processes(grace_seconds)
+        timeout_code = StopFailure.HANDOVER if is_temporary else StopFailure.SAVE
+        exit_codes = self.reap_processes() | dict.fromkeys(self.timed_out_names, timeout_code)
+        # When the whole cluster stops, its nodes need no handover.
+        success_codes = (0, StopFailure.HANDOVER) if has_quorum else (0,)
+        return {
+            name: code
+            for name, code in exit_codes.items()
+            if grace_seconds and code not in success_codes and name not in self._coordinator_names
+        }
 
 
 def _run_server(config: NodeConfig | CoordinatorConfig) -> None:
@@ -98,7 +112,7 @@ def serve_requests(control: socket.socket, service: LauncherService, parent_pid:
         control.send(pickle.dumps((request_id, result)))
 
 
-def run_launcher(parent_pid: int, temporary_directory: str) -> None:
+def run_launcher(parent_pid: int, temporary_directory: str) -> int:
     # The control socket arrives as stdin, and is moved so that no task can read from it.
     control = socket.socket(fileno=os.dup(0))
     with open(os.devnull) as null_device:
@@ -109,11 +123,16 @@ def run_launcher(parent_pid: int, temporary_directory: str) -> None:
         with suppress(ConnectionError):
             serve_requests(control, service, parent_pid)
     finally:
-        service.stop_servers(bool(temporary_directory))
-        if temporary_directory:
+        exit_codes = service.stop_servers(bool(temporary_directory))
+        with suppress(ConnectionError):
+            control.send(pickle.dumps((None, exit_codes)))
+        has_only_copies = not set(StopFailure).isdisjoint(exit_codes.values())
+        if temporary_directory and has_only_copies:
+            set_temporary_marker(Path(temporary_directory), is_temporary=False)
+        elif temporary_directory:
             shutil.rmtree(temporary_directory, ignore_errors=True)
+    return StopFailure.HANDOVER if has_only_copies else 0
 
 
 if __name__ == "__main__":
-    run_launcher(int(sys.argv[1]), sys.argv[2])
-    os._exit(0)
+    os._exit(run_launcher(int(sys.argv[1]), sys.argv[2]))

@@ -1,5 +1,6 @@
 """A whole cluster on this host, with fault injection."""
 
+import logging
 import os
 import socket
 import sys
@@ -15,6 +16,7 @@ from reorder.deploy.launcher import Launcher
 from reorder.deploy.local_servers import COORDINATOR_NAMES, LocalServers
 from reorder.deploy.resources import check_count, divide_resources
 from reorder.driver.frontend.session import notify_shutdown
+from reorder.errors import ClusterError
 from reorder.notebook.markup import format_bytes, render_card, render_fields
 from reorder.protocol.coordination import ClusterStatus
 
@@ -197,9 +199,18 @@ class LocalCluster:
         self._servers.start_all()
 
     def close(self) -> None:
-        """Stop every process and remove a temporary data directory."""
+        """Stop every process and remove a temporary data directory.
+
+        Raise ClusterError if the nodes that could not save their blocks may have had every copy of one.
+        """
         notify_shutdown(self.connection.coordinators)
         self.launcher.close()
+        description, failure_count = self.launcher.describe_stop_failures(), len(self.launcher.failed_nodes)
+        self.launcher.failed_nodes = {}
+        if description and failure_count >= self._settings.replica_count:
+            raise ClusterError(description)
+        if description:
+            logging.getLogger(__name__).warning("%s", description)
 
     def __fspath__(self) -> str:
         """Let connect take the cluster in place of its address."""

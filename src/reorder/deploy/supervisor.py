@@ -15,6 +15,7 @@ import psutil
 from reorder.deploy.directories import create_private_directory, lock_directory
 from reorder.errors import ClusterError
 from reorder.linux import become_subreaper, request_kill_on_parent_exit
+from reorder.node.stopping import NodeStopError
 from reorder.transport.process_log import LOG_FILE_NAME, trim_log
 
 logger = logging.getLogger(__name__)
@@ -52,6 +53,8 @@ class Supervisor:
         self._pids: dict[str, int] = {}
         self._exit_codes: dict[str, int] = {}
         self._directories: set[Path] = set()
+        self.timed_out_names: set[str] = set()
+        """The servers that were killed at the end of their grace period."""
         self._next_trim_time = 0.0
         # Orphaned executors become children of this process, so that it can wait for them.
         become_subreaper()
@@ -100,6 +103,7 @@ class Supervisor:
             while self._pids.keys() & names and time.monotonic() < deadline:
                 time.sleep(0.005)
                 self.reap_processes()
+            self.timed_out_names |= self._pids.keys() & names
         self.signal_processes(names, signal.SIGKILL)
         for name in self._pids.keys() & names:
             self._reap_group(name)
@@ -163,6 +167,8 @@ class Supervisor:
             logger.info("Stopped %s", name)
             exit_code = 0
         except (ClusterError, OSError) as error:
+            if isinstance(error, NodeStopError):
+                exit_code = error.failure
             logger.error("%s failed: %s", name, error, exc_info=not isinstance(error, ClusterError))
         except BaseException:
             logger.exception("%s crashed", name)

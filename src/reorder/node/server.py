@@ -2,11 +2,11 @@
 
 import asyncio
 import gc
-import logging
 import secrets
 import signal
 import time
 from collections.abc import Callable
+from contextlib import suppress
 from typing import Any
 
 from reorder.errors import ClusterError
@@ -14,16 +14,17 @@ from reorder.executor.dispatch_level import get_dispatch_level
 from reorder.executor.messages import TaskResult
 from reorder.linux import request_time_slice
 from reorder.node.config import HEAP_DIVISOR, NodeConfig
+from reorder.node.disk_identity import DiskIdentity
 from reorder.node.machine import NodeMachine
 from reorder.node.pool import ExecutorPool
 from reorder.node.scheduling.actions import ExecutorExited, SchedulingMessage, TaskFinished
+from reorder.node.stopping import SAVED_MARKER_NAME, NodeStopError, StopFailure, save_blocks
 from reorder.node.transfer_pool import TransferPool
 from reorder.protocol.bulk import Upload
 from reorder.protocol.cluster import Member, Rejected, get_software_versions
 from reorder.protocol.coordination import EncodedView, LeaderContact
-from reorder.protocol.link import LinkMessage
+from reorder.protocol.link import DRAIN_TIMEOUT, LinkMessage
 from reorder.protocol.messages import DataMessage
-from reorder.storage.interface import CACHE_VERSION_ID
 from reorder.storage.store import BlockStore
 from reorder.transport.endpoint import Endpoint
 from reorder.transport.process_log import LogRequest, read_log_tail
@@ -44,9 +45,9 @@ class NodeServer:
         self._stopped = asyncio.Event()
         self._is_advance_scheduled = False
         self._is_busy_tick_scheduled = False
-        self._store = BlockStore(
-            config.data_directory / "blocks", config.arena_bytes, config.disk_limit, self._post_callback
-        )
+        block_directory = config.data_directory / "blocks"
+        self._store = BlockStore(block_directory, config.arena_bytes, config.disk_limit, self._post_callback)
+        self._disk_identity = DiskIdentity(block_directory, config.node_id, self._store)
         heap_bytes = config.arena_bytes // (HEAP_DIVISOR * config.executor_count)
         self._pool = ExecutorPool(
             self._store.get_arena_descriptors(), heap_bytes, self._handle_result, self._handle_exit
@@ -68,6 +69,8 @@ class NodeServer:
 
     async def serve(self) -> None:
         config = self._config
+        position = self._disk_identity.load_position()
+        (config.data_directory / SAVED_MARKER_NAME).unlink(missing_ok=True)
         for slot in range(config.executor_count):
             self._pool.start_executor(slot)
         address = await self._endpoint.listen(config.bind_host, config.port, config.advertised_host)
@@ -91,31 +94,57 @@ class NodeServer:
             self._store,
             self._pool,
         )
+        self._machine.link.position = position
         self._loop.add_signal_handler(signal.SIGTERM, self._request_drain)
         gc.freeze()
         gc.set_threshold(20_000, 20, 20)
         self._handle_tick()
         await self._stopped.wait()
+        # The loop restores the default action when it closes, which would replace the exit code.
+        signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
         self._endpoint.close()
         self._pool.close()
         self._transfer_pool.close()
-        if not config.is_directory_temporary:
+        try:
             await self._save_blocks()
-        self._store.close()
-        if isinstance(self._machine.stop_notice, Rejected):
-            raise ClusterError(self._machine.stop_notice.reason)
+        finally:
+            self._store.close()
 
     def _request_drain(self) -> None:
         self._machine.link.request_drain()
         self._schedule_advance()
 
     async def _save_blocks(self) -> None:
-        """Write every block to disk, so that an orderly stop of the whole cluster loses nothing."""
-        result: asyncio.Future[str | None] = self._loop.create_future()
-        self._store.discard_version(CACHE_VERSION_ID)
-        self._store.persist(self._store.get_keys(), result.set_result)
-        if (disk_error := await result) is not None:
-            logging.getLogger(__name__).error("Not every block could be saved: %s", disk_error)
+        """Write the committed blocks, unless the cluster or its other nodes no longer need them."""
+        config, notice = self._config, self._machine.stop_notice
+        keys = self._machine.get_committed_keys()
+        cause = self._find_handover_failure() if keys else None
+        if cause is not None or not config.is_directory_temporary:
+            if self._machine.view is not None:  # Otherwise the disk is as this process found it.
+                await save_blocks(self._store, keys)
+            with suppress(OSError):
+                (config.data_directory / SAVED_MARKER_NAME).touch(0o600)
+        if cause is not None:
+            raise NodeStopError(
+                StopFailure.HANDOVER,
+                f"{cause}. This node may have the only copies of committed blocks, so they were saved; start "
+                f"it again with data_directory={config.data_directory.parent}",
+            )
+        if isinstance(notice, Rejected):
+            raise ClusterError(notice.reason)
+
+    def _find_handover_failure(self) -> str | None:
+        """Return why no other node has taken the blocks, unless the whole cluster is stopping."""
+        link, notice = self._machine.link, self._machine.stop_notice
+        if notice is None and link.has_drain_timed_out:
+            return f"the handover did not finish within {DRAIN_TIMEOUT:.0f} s"
+        if not self._config.is_directory_temporary:
+            return None
+        if notice is None:
+            return "the coordinators have no leader" if link.is_connected else None
+        if isinstance(notice, Rejected):
+            return notice.reason
+        return "no other node remains" if notice.has_no_receivers else None
 
     def _handle_message(self, peer: str, message: Any) -> None:
         if type(message) is LogRequest:
@@ -124,6 +153,7 @@ class NodeServer:
         view = self._machine.view
         self._machine.handle_message(peer, message, time.monotonic())
         if type(message) in (LeaderContact, EncodedView) and self._machine.view is not None:
+            self._disk_identity.record_position(self._machine.link.position)
             self._pool.set_lease(self._machine.view.epoch, self._machine.link.lease_deadline)
         if view is not None and self._machine.view is not None and self._machine.view is not view:
             for address in view.get_departed_peers(self._machine.view, self._endpoint.name):
@@ -181,6 +211,7 @@ class NodeServer:
             self._stopped.set()
         if self._stopped.is_set():
             return
+        self._machine.link.report_disk_error(self._store.get_disk_error())
         self._machine.advance(time.monotonic())
         if self._machine.is_busy and not self._is_busy_tick_scheduled:
             self._is_busy_tick_scheduled = True

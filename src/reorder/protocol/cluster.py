@@ -107,6 +107,15 @@ class Catalog(Struct):
                 self.bindings[key] = binding
 
 
+class HistoryPosition(Struct, frozen=True, array_like=True, gc=False):
+    """A committed state of the record. Epochs and version ids repeat after a restore, but tokens do not."""
+
+    token: int
+    """A random number of the leader that started the epoch, or 0 for an epoch of a release up to 0.3."""
+    epoch: int
+    cut_number: int
+
+
 class View(Struct, tag=True, array_like=True):
     """One epoch of the cluster. A majority has recorded it, so no cut of an older epoch can still commit."""
 
@@ -126,6 +135,8 @@ class View(Struct, tag=True, array_like=True):
     blocks gives each executor an equal share. More blocks spread a lost node's share over more nodes."""
     dispatch_level: DispatchLevel | None = None
     """One that every member can run. It rises only when a new driver attaches to an empty catalog."""
+    history_token: int = 0
+    """See HistoryPosition."""
 
     def get_primary_index(self, shard: int) -> int:
         return self.shards[shard].holders[0]
@@ -186,6 +197,9 @@ class Rejected(Struct, tag=True, array_like=True):
 
 class Shutdown(Struct, tag=True, array_like=True):
     """The cluster is stopping on request, or this node has been drained."""
+
+    has_no_receivers: bool = False
+    """Every member is stopping, so none has taken the committed blocks of this node."""
 
 
 Notice = View | CutCommitted | ShardsReleased | Rejected | Shutdown

@@ -7,7 +7,16 @@ from math import inf
 
 from msgspec import Struct, field, msgpack
 
-from reorder.protocol.cluster import Cut, CutCommitted, Member, Rejected, ShardsReleased, Shutdown, View
+from reorder.protocol.cluster import (
+    Cut,
+    CutCommitted,
+    HistoryPosition,
+    Member,
+    Rejected,
+    ShardsReleased,
+    Shutdown,
+    View,
+)
 from reorder.protocol.identifiers import Epoch
 
 HEARTBEAT_INTERVAL = 0.5
@@ -42,6 +51,7 @@ class LeaderContact(ControlMessage):
     """The driver should commit what has retired, because primaries are about to move."""
     lease_deadline: float = -inf
     """On the receiver's clock. Until then, this member may run tasks with external effects."""
+    position: HistoryPosition | None = None
 
 
 class NotLeader(ControlMessage):
@@ -73,10 +83,6 @@ class PeerReached(ControlMessage):
     check_time: float
 
 
-class StartDrain(ControlMessage):
-    """From the leader to a node, for a DrainRequest."""
-
-
 class Heartbeat(ControlMessage):
     """Repeats all of the sender's reports about epoch, so a new leader needs nothing from the old one."""
 
@@ -89,6 +95,8 @@ class Heartbeat(ControlMessage):
     metrics: dict[str, float]
     send_time: float
     """On the sender's clock. A lease counts from here, so a late answer cannot extend it."""
+    position: HistoryPosition | None
+    """The newest that the sender or its disk has seen."""
 
 
 class NodeHeartbeat(Heartbeat):
@@ -97,8 +105,10 @@ class NodeHeartbeat(Heartbeat):
     former_shards: list[int]
     """Shards that the node keeps as a former holder."""
     is_draining: bool = False
+    """The node got SIGTERM."""
     lacks_only_lost_blocks: bool = False
     """No member has the blocks that keep the node's other shards from being repaired."""
+    disk_error: str | None = None
 
 
 class DriverHeartbeat(Heartbeat):
@@ -154,7 +164,6 @@ LinkMessage = (
     | CheckPeer
     | Ping
     | Pong
-    | StartDrain
 )
 """What the endpoint of a node or driver must decode and pass to CoordinatorLink.handle_message."""
 
@@ -175,6 +184,7 @@ class MemberStatus(Struct):
     """Of the newest view that the node has confirmed."""
     metrics: dict[str, float]
     is_draining: bool = False
+    disk_error: str | None = None
 
 
 class ClusterStatus(ControlMessage):
@@ -205,6 +215,8 @@ class ClusterStatus(ControlMessage):
     driver_process: str | None = None
     unreachable_nodes: list[str] = field(default_factory=list)
     """Ids of the joining nodes that members have failed to reach."""
+    drained_incarnations: dict[str, int] = field(default_factory=dict)
+    """By node id, for the last nodes that left after a complete handover."""
 
 
 class StatusRequest(ControlMessage):
@@ -221,7 +233,10 @@ class ShutdownRequest(ControlMessage):
 
 
 class DrainRequest(ControlMessage):
+    """The sender repeats it, because a new leader returns the shards of a drain that nobody asks for."""
+
     node_ids: list[str]
+    is_cancellation: bool = False
 
 
 class RequestDone(ControlMessage):

@@ -8,6 +8,7 @@ from reorder.protocol.cluster import (
     CatalogFullError,
     Cut,
     CutCommitted,
+    HistoryPosition,
     Member,
     Notice,
     ShardsReleased,
@@ -30,7 +31,6 @@ from reorder.protocol.coordination import (
     PeerReached,
     Ping,
     Pong,
-    StartDrain,
     decode_view,
 )
 from reorder.protocol.identifiers import Epoch
@@ -81,6 +81,8 @@ class CoordinatorLink:
         """Kept current by the driver. See DriverHeartbeat."""
         self.lease_deadline = -inf
         """Until this time, the node may run tasks with external effects."""
+        self.position: HistoryPosition | None = None
+        """A node starts with that of its disk. The leader rejects a process from another history."""
         self._effect_deadline = self._writer_deadline = -inf
         self._coordinators = tuple(coordinators)
         self._known_coordinators = set(coordinators)
@@ -108,6 +110,7 @@ class CoordinatorLink:
         """By key, once every requested cut has committed."""
         self._binding_bytes = 0
         self._is_draining = False
+        self._disk_error: str | None = None
         self._stop_deadline = inf
         network.set_peers((), self._coordinators)
 
@@ -115,10 +118,18 @@ class CoordinatorLink:
     def is_drain_abandoned(self) -> bool:
         """Whether a node that called request_drain should stop without waiting for Shutdown."""
         return self._stop_deadline != inf and (
-            not self._connected_coordinators
+            not self.is_connected
             or self._now - self._unanswered_since > LEADER_TIMEOUT
-            or self._now >= self._stop_deadline
+            or self.has_drain_timed_out
         )
+
+    @property
+    def is_connected(self) -> bool:
+        return bool(self._connected_coordinators)
+
+    @property
+    def has_drain_timed_out(self) -> bool:
+        return self._now >= self._stop_deadline
 
     def have_former_leases_expired(self, is_writer: bool) -> bool:
         """For the driver: whether no evicted node can still disturb a file writer, or a user's effects."""
@@ -169,7 +180,15 @@ class CoordinatorLink:
     def request_drain(self) -> None:
         """Hand this node's shards over. Shutdown follows when it may stop."""
         self._stop_deadline = min(self._stop_deadline, self._now + DRAIN_TIMEOUT)
-        self._start_drain()
+        if not self._is_draining:
+            self._is_draining = True
+            self._send_heartbeat()
+
+    def report_disk_error(self, error: str | None) -> None:
+        """While error is not None, other nodes should hold this node's shards."""
+        if (error is None) != (self._disk_error is None):
+            self._disk_error = error
+            self._send_heartbeat()
 
     def detach(self) -> None:
         """Tell the leader, without retry, that the driver is closing, and close the link."""
@@ -219,8 +238,6 @@ class CoordinatorLink:
             case Pong():
                 if self._leader is not None:
                     self._network.send(self._leader, PeerReached(peer, message.check_time))
-            case StartDrain():
-                self._start_drain()
             case LeaderContact():
                 self._handle_leader_contact(peer, message)
             case NotLeader():
@@ -247,6 +264,14 @@ class CoordinatorLink:
         self.last_contact_time = self._now
         self.is_commit_requested = message.requests_commit
         self.lease_deadline = max(self.lease_deadline, message.lease_deadline)
+        old, new = self.position, message.position
+        if (
+            old
+            and new
+            and (old.token, old.epoch) == (new.token, new.epoch)
+            and new.cut_number > old.cut_number
+        ):
+            self.position = new
         self._unanswered_since = inf
         if is_new_leader or message.is_probe:
             self._send_heartbeat()
@@ -264,11 +289,6 @@ class CoordinatorLink:
         elif self._leader is None:
             for address in added:
                 self._network.send(address, FindLeader())
-
-    def _start_drain(self) -> None:
-        if not self._is_draining:
-            self._is_draining = True
-            self._send_heartbeat()
 
     def _reserve_bindings(self, cut: Cut) -> None:
         sizes = {key: len(binding.value) if binding else 0 for key, binding in cut.bindings.items()}
@@ -309,6 +329,7 @@ class CoordinatorLink:
         # A node may have been given the port of a coordinator that was replaced.
         self._known_coordinators.difference_update(member.address for member in view.members)
         self._network.set_peers([member.address for member in view.members], self._coordinators)
+        self.position = HistoryPosition(view.history_token, view.epoch, view.catalog.cut_number)
         self._epoch = view.epoch
         self._cut_number = view.catalog.cut_number
         self._suspects = []
@@ -343,11 +364,19 @@ class CoordinatorLink:
         common = (self._epoch, self._term, self._leader_time, list(self._suspects), self._metrics, self._now)
         heartbeat: Heartbeat
         if isinstance(self._identity, DriverIdentity):
-            heartbeat = DriverHeartbeat(*common, self._identity, self.has_uncommitted_work, self.pins_level)
+            heartbeat = DriverHeartbeat(
+                *common, self.position, self._identity, self.has_uncommitted_work, self.pins_level
+            )
         else:
             shards = sorted(self._repaired_shards), sorted(self._former_shards)
             heartbeat = NodeHeartbeat(
-                *common, self._identity, *shards, self._is_draining, self._lacks_only_lost_blocks
+                *common,
+                self.position,
+                self._identity,
+                *shards,
+                self._is_draining,
+                self._lacks_only_lost_blocks,
+                self._disk_error,
             )
         self._network.send(self._leader, heartbeat)
 

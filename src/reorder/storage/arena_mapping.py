@@ -9,11 +9,13 @@ import stat
 import struct
 import time
 import weakref
+from contextlib import suppress
 
 from reorder.protocol.identifiers import Epoch
 from reorder.protocol.messages import Location
-from reorder.storage.interface import ArenaUnavailableError
+from reorder.storage.interface import ArenaUnavailableError, CorruptSegmentError
 from reorder.storage.mapping import HUGE_PAGE_BYTES, MADV_COLLAPSE, PAGE_BYTES, Mapping, round_up
+from reorder.storage.segment import compute_file_checksum, detect_data_loss
 
 CLOSED_EPOCH = Epoch(-1)
 MINIMUM_HUGE_BUFFER_BYTES = HUGE_PAGE_BYTES
@@ -84,6 +86,15 @@ class ArenaMapping(Mapping):
             return self.view[offset : offset + nbytes]
         return Mapping(self._descriptor, nbytes, writable=not self.view.readonly, offset=offset).view
 
+    def compute_checksum(self, location: Location) -> int:
+        return compute_file_checksum(self._descriptor, location)
+
+    def verify_checksum(self, location: Location) -> None:
+        """Raise CorruptSegmentError if location has an overflow_checksum that its bytes do not match."""
+        expected = location.overflow_checksum
+        if expected is not None and self.compute_checksum(location) != expected:
+            raise CorruptSegmentError(location.path)
+
     def prepare_write(self, offset: int, nbytes: int, min_bytes: int = MINIMUM_HUGE_BUFFER_BYTES) -> None:
         """Request huge pages for a range, unless some process already has. See journal/arena-page-faults.md.
 
@@ -118,6 +129,16 @@ class ArenaMapping(Mapping):
                 return
             time.sleep(_POLL_INTERVAL_SECONDS)
         self._chunk_states[chunk] = _PREPARED[0]
+
+
+def map_own_arenas(descriptors: list[int], *, writable: bool) -> dict[int, ArenaMapping]:
+    """Return a node's arenas by token. One on a failed disk is left out, so that the other stays usable."""
+    arenas = {}
+    for descriptor in descriptors:
+        with suppress(CorruptSegmentError), detect_data_loss(f"/proc/self/fd/{descriptor}"):
+            arena = ArenaMapping(descriptor, writable=writable)
+            arenas[arena.token] = arena
+    return arenas
 
 
 class PeerArenas:

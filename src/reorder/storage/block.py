@@ -1,6 +1,5 @@
 """The store's record of one buffer: its names, its pins and its copies."""
 
-from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from reorder.protocol.messages import Location
@@ -16,13 +15,9 @@ class Segment:
 
     location: Location
     paths: dict[BlockKey, str]
-    is_verified: bool
     sync_error: OSError | None = None
     """Set once an fsync has failed, after which the file cannot become durable."""
     durable_keys: set[BlockKey] = field(default_factory=set)
-    view: memoryview | None = None
-    """The verified bytes, shared by all readers until the last pin is released."""
-    readers: list[Callable[[memoryview | None], None]] = field(default_factory=list)
 
 
 class Block(Buffer):

@@ -44,6 +44,12 @@ class Copier:
         except ArenaUnavailableError:
             self._workers.schedule(partial(callback, False))
             return
+        if source.overflow_checksum is not None:
+            self._workers.submit_read(
+                partial(_copy_segment, source, arena, target_view, offset),
+                lambda is_valid: callback(bool(is_valid) and peer.get_epoch() == epoch),
+            )
+            return
         if not view or (len(view) <= INLINE_BYTES and not peer.is_file_backed and not arena.is_file_backed):
             target_view[:] = view
             self._workers.schedule(partial(callback, peer.get_epoch() == epoch))
@@ -78,4 +84,5 @@ def _copy_segment(source: Location, arena: ArenaMapping, target: memoryview, off
     arena.prepare_write(offset, len(target))
     with open(source.path, "rb") as file:
         file.seek(source.offset)
-        return file.readinto(target) == source.nbytes and compute_checksum(target) == source.token
+        expected = source.token if source.is_segment else source.overflow_checksum
+        return file.readinto(target) == source.nbytes and compute_checksum(target) == expected

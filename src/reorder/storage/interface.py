@@ -100,7 +100,7 @@ class Store(Protocol):
     def open_memory(self, buffer: Buffer, callback: Callable[[memoryview | None], None]) -> None:
         """Pass the bytes of a pinned buffer to callback, or None if its segment is corrupt or missing.
 
-        For a buffer in an arena, callback runs before this method returns.
+        For a buffer in memory, callback runs before this method returns.
         """
 
     def copy_from(
@@ -115,7 +115,10 @@ class Store(Protocol):
         """Publish epoch to the readers of the arenas. Call it before ending the leases of the old epoch."""
 
     def discard_segment(self, path: str) -> None:
-        """Forget a segment that a reader could not use, and the names whose only copy it was."""
+        """Forget a segment that a reader could not use, and the names whose only copy it was.
+
+        If path is that of the overflow arena, its corrupt blocks are forgotten a little later.
+        """
 
     def persist(self, keys: Iterable[BlockKey], callback: Callable[[str | None], None]) -> None:
         """Make keys durable, then pass None or an error text to callback. Discarded keys count as done."""

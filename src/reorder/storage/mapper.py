@@ -1,26 +1,20 @@
 """An executor's access to the bytes that a Location refers to."""
 
-import os
-
 from reorder.protocol.identifiers import Epoch
 from reorder.protocol.messages import Location
-from reorder.storage.arena_mapping import ArenaMapping, PeerArenas
+from reorder.storage.arena_mapping import ArenaMapping, PeerArenas, map_own_arenas
 from reorder.storage.interface import ArenaUnavailableError
-from reorder.storage.segment import detect_data_loss, map_segment
-
-MAXIMUM_VERIFIED_SEGMENT_COUNT = 4096
+from reorder.storage.segment import map_segment
 
 
 class LocationMapper:
     """Construct it after fork and before confinement. Later it opens files only for reading."""
 
     def __init__(self, store_descriptors: list[int]) -> None:
-        inputs = [ArenaMapping(descriptor, writable=False) for descriptor in store_descriptors]
-        outputs = [ArenaMapping(descriptor, writable=True) for descriptor in store_descriptors]
-        self._inputs = {arena.token: arena for arena in inputs}
-        self._outputs = {arena.token: arena for arena in outputs}
+        self._inputs = map_own_arenas(store_descriptors, writable=False)
+        self._outputs = map_own_arenas(store_descriptors, writable=True)
         self._peers = PeerArenas(is_inheritable=True)
-        self._verified_segments: dict[tuple[int, ...], None] = {}
+        self._task_overflow_blocks: set[Location] = set()
         self._task_peers: dict[int, ArenaMapping] = {}
         self._task_segments: dict[str, memoryview] = {}
 
@@ -31,6 +25,9 @@ class LocationMapper:
         arena = self._inputs.get(location.token)
         if arena is None:
             arena = self._task_peers[location.token] = self._peers.map_arena(location)
+        if location.overflow_checksum is not None and location not in self._task_overflow_blocks:
+            arena.verify_checksum(location)
+            self._task_overflow_blocks.add(location)
         return arena.get_view(location)
 
     def map_output(self, location: Location) -> memoryview:
@@ -54,6 +51,7 @@ class LocationMapper:
         """Unmap the segments of the task. The page cache keeps the data."""
         self._task_peers.clear()
         self._task_segments.clear()
+        self._task_overflow_blocks.clear()
 
     def forget_peers(self) -> None:
         """Unmap the arenas of other nodes, so that the memory of a terminated node is released."""
@@ -62,12 +60,5 @@ class LocationMapper:
     def _map_segment(self, location: Location) -> memoryview:
         view = self._task_segments.get(location.path)
         if view is None:
-            with detect_data_loss(location.path):
-                status = os.stat(location.path)
-            identity = (status.st_dev, status.st_ino, status.st_mtime_ns, location.token)
-            mapping = map_segment(location, verify=identity not in self._verified_segments)
-            self._verified_segments[identity] = None
-            if len(self._verified_segments) > MAXIMUM_VERIFIED_SEGMENT_COUNT:
-                del self._verified_segments[next(iter(self._verified_segments))]
-            view = self._task_segments[location.path] = mapping.view
+            view = self._task_segments[location.path] = map_segment(location).view
         return view[location.offset :]

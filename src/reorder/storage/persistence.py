@@ -8,6 +8,7 @@ from pathlib import Path
 
 from reorder.protocol.version import BlockKey
 from reorder.storage.block import Block, Segment
+from reorder.storage.disk_monitor import STALL_TIMEOUT_SECONDS, DiskMonitor
 from reorder.storage.interface import CorruptSegmentError
 from reorder.storage.segment import get_segment_disk_bytes
 from reorder.storage.segment_writer import WriteJob, write_durable_batch, write_optional_batch
@@ -33,6 +34,8 @@ class _Request:
     keys: dict[BlockKey, None]
     """Not yet durable. The last is written first."""
     callback: Callable[[str | None], None]
+    is_final: bool
+    """The node is about to exit, so the blocks in memory may exceed the disk limit."""
     error: str | None = None
 
 
@@ -52,6 +55,7 @@ class Persistence:
         self._writer = writer
         self._requests: deque[_Request] = deque()
         self._batch: dict[Block, WriteJob] = {}
+        self._batch_count = 0
         self._batch_deadline = 0.0
         self._is_batch_awaited = False
         self._large_blocks: OrderedDict[Block, float] = OrderedDict()
@@ -60,6 +64,7 @@ class Persistence:
         self._uptime = 0.0
         self._retry_time = 0.0
         self._credit_bytes = 0.0
+        self.monitor = DiskMonitor(directory, writer)
         self.on_loss: Callable[[], None] = lambda: None
 
     def enqueue(self, block: Block) -> None:
@@ -73,14 +78,20 @@ class Persistence:
         self._large_blocks.pop(block, None)
         self._other_blocks.pop(block, None)
 
-    def persist(self, keys: Iterable[BlockKey], callback: Callable[[str | None], None]) -> None:
-        self._requests.append(_Request(dict.fromkeys(keys), callback))
+    def persist(
+        self, keys: Iterable[BlockKey], callback: Callable[[str | None], None], is_final: bool = False
+    ) -> None:
+        self._requests.append(_Request(dict.fromkeys(keys), callback, is_final))
         self.start_batch()
 
     def handle_tick(self, uptime: float) -> None:
         credit_bytes = self._credit_bytes + (uptime - self._uptime) * WRITE_BEHIND_BYTES_PER_SECOND
         self._credit_bytes = min(credit_bytes, WRITE_BEHIND_BYTES_PER_SECOND)
         self._uptime = uptime
+        progress = (self._batch_count, sum(job.step_count for job in self._batch.values()))
+        self.monitor.handle_tick(uptime, progress if self._batch else None, bool(self._requests))
+        while self._requests and self.monitor.stalled_seconds >= STALL_TIMEOUT_SECONDS:
+            self._writer.schedule(partial(self._requests.popleft().callback, self.monitor.get_error()))
         self.start_batch()
 
     def write_for_eviction(self, nbytes: int) -> None:
@@ -105,6 +116,8 @@ class Persistence:
         table = self._table
         while table.get_free_disk_bytes() < nbytes and table.redundant_blocks:
             block, _ = table.redundant_blocks.popitem()
+            if block.job is not None:  # Another write would take the space again, and tasks would await it.
+                self._retry_time = self._uptime + RETRY_DELAY_SECONDS
             table.drop_segment(block)
             self.enqueue(block)
         if table.get_free_disk_bytes() < nbytes:
@@ -113,17 +126,24 @@ class Persistence:
 
     def handle_corruption(self, block: Block) -> None:
         """Drop the segment of block, and its names too if it has no other copy."""
+        if block.arena is None:
+            self.discard_block(block)
+        else:
+            self._table.drop_segment(block)
+            self.dequeue(block)
+            self.enqueue(block)
+
+    def discard_block(self, block: Block) -> None:
+        """Drop the names of a block whose bytes are corrupt."""
         self._table.drop_segment(block)
         self.dequeue(block)
-        if block.arena is None:
-            for key in list(block.keys):
-                self._table.remove_key(key, block)
-                for request in self._requests:
-                    if key in request.keys:
-                        request.error = str(CorruptSegmentError(block.location.path))
-            self.on_loss()
-        else:
-            self.enqueue(block)
+        for key in list(block.keys):
+            self._table.remove_key(key, block)
+            for request in self._requests:
+                if key in request.keys:
+                    request.error = str(CorruptSegmentError(block.location.path))
+        self._table.update_block(block)
+        self.on_loss()
 
     def start_batch(self) -> None:
         while self._requests and not self._batch:
@@ -144,6 +164,7 @@ class Persistence:
             self._submit_batch(function, None)
 
     def _submit_batch(self, function: Callable[[], None], request: _Request | None) -> None:
+        self._batch_count += 1
         self._batch_deadline = self._uptime + WRITE_TIMEOUT_SECONDS
         self._writer.submit(function, partial(self._finish_batch, request))
 
@@ -154,7 +175,7 @@ class Persistence:
         batch_bytes = 0
         while (
             request.keys
-            and request.error is None
+            and (request.error is None or request.is_final)
             and batch_bytes < 4 * BATCH_BYTES
             and len(self._batch) < BATCH_JOB_COUNT
         ):
@@ -164,7 +185,7 @@ class Persistence:
                 continue
             if block.segment is None and block.job is None:
                 disk_bytes = get_segment_disk_bytes(block.nbytes)
-                if not self.reclaim_disk(disk_bytes):
+                if not request.is_final and not self.reclaim_disk(disk_bytes):
                     request.keys[key] = None
                     # A finished batch can release overflow space, so only an empty one proves failure.
                     if not self._batch:
@@ -175,7 +196,7 @@ class Persistence:
                     break
                 batch_bytes += disk_bytes
             if block.job is None:
-                self._add_job(block)
+                self._add_job(block, needs_verification=True)
                 table.redundant_blocks.pop(block, None)
             selected_keys.append(key)
         request.keys.update(dict.fromkeys(selected_keys))
@@ -211,7 +232,7 @@ class Persistence:
         self._add_job(block)
         return True
 
-    def _add_job(self, block: Block) -> None:
+    def _add_job(self, block: Block, needs_verification: bool = False) -> None:
         self.dequeue(block)
         segment = block.segment
         if segment is None:
@@ -219,7 +240,7 @@ class Persistence:
             block.job = WriteJob(block.get_arena_view(), list(block.keys))
         else:
             keys = [key for key in block.keys if key not in segment.paths]
-            block.job = WriteJob(segment.location, keys, needs_verification=not segment.is_verified)
+            block.job = WriteJob(segment.location, keys, needs_verification)
             block.job.error = segment.sync_error
         self._batch[block] = block.job
 
@@ -231,6 +252,9 @@ class Persistence:
 
     def _finish_job(self, block: Block, job: WriteJob, request: _Request | None) -> None:
         table = self._table
+        checksum = block.location.overflow_checksum
+        if not job.is_cancelled and job.location is not None and checksum not in (None, job.location.token):
+            self.discard_block(block)
         if job.is_cancelled or job.error is not None or job.location is None:
             for path in job.created_paths.values():
                 table.delete_file(path)
@@ -239,24 +263,28 @@ class Persistence:
             return
         block.job = None
         if block.segment is None:
-            block.segment = Segment(job.location, {}, is_verified=True)
+            block.segment = Segment(job.location, {})
         for key, path in job.created_paths.items():
             table.add_link(block, block.segment, key, path)
         if request is not None:
-            block.segment.is_verified = True
             block.segment.durable_keys.update(block.segment.paths)
         table.update_block(block)
 
     def _handle_failure(self, block: Block, job: WriteJob, request: _Request | None) -> None:
         self._retry_time = self._uptime + RETRY_DELAY_SECONDS
-        if request is not None and block.keys:
+        self.monitor.start_probe()
+        is_corrupt = isinstance(job.error, CorruptSegmentError)
+        has_intact_copy = is_corrupt and block.segment is not None and block.arena is not None
+        if request is not None and block.keys and not has_intact_copy:
             request.error = f"cannot write block {block.keys[0]} to {self._directory}: {job.error}"
+            for key in block.keys:
+                request.keys.pop(key, None)
         # Linux reports a failed write once and marks the pages clean, so a second fsync would prove nothing.
         segment = block.segment
         must_rewrite = (
             job.has_sync_failed and block.arena is not None and not (segment and segment.durable_keys)
         )
-        if segment is None or must_rewrite or isinstance(job.error, CorruptSegmentError):
+        if segment is None or must_rewrite or is_corrupt:
             self.handle_corruption(block)
         else:
             if job.has_sync_failed and not segment.durable_keys:

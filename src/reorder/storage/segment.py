@@ -7,7 +7,6 @@ import secrets
 import struct
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
-from io import FileIO
 from pathlib import Path
 from typing import NamedTuple
 
@@ -92,18 +91,20 @@ def map_segment(location: Location, *, verify: bool = True) -> Mapping:
     with detect_data_loss(location.path), open(location.path, "rb", buffering=0) as file:
         if os.fstat(file.fileno()).st_size != file_bytes:
             raise CorruptSegmentError(location.path)
-        if verify and _compute_file_checksum(file, location.offset) != location.token:
+        if verify and compute_file_checksum(file.fileno(), location) != location.token:
             raise CorruptSegmentError(location.path)
         return Mapping(file.fileno(), file_bytes, writable=False, populate=verify)
 
 
-def _compute_file_checksum(file: FileIO, offset: int) -> int:
+def compute_file_checksum(descriptor: int, location: Location) -> int:
     """Use read, which reports a bad sector as OSError. An access through a mapping would raise SIGBUS."""
     digest = xxhash.xxh3_64()
-    chunk = memoryview(bytearray(_READ_CHUNK_BYTES))
-    file.seek(offset)
-    while nbytes := file.readinto(chunk):
-        digest.update(chunk[:nbytes])
+    chunk = memoryview(bytearray(min(_READ_CHUNK_BYTES, location.nbytes)))
+    offset, stop = location.offset, location.offset + location.nbytes
+    with detect_data_loss(location.path):
+        while offset < stop and (nbytes := os.preadv(descriptor, [chunk[: stop - offset]], offset)):
+            digest.update(chunk[:nbytes])
+            offset += nbytes
     return digest.intdigest()
 
 

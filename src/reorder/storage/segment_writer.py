@@ -35,6 +35,13 @@ class WriteJob:
     created_paths: dict[BlockKey, str] = field(default_factory=dict)
     error: OSError | CorruptSegmentError | None = None
     has_sync_failed: bool = False
+    step_count: int = 0
+    """Grows while the disk makes progress."""
+
+    def finish_step(self) -> bool:
+        """Return whether the job is cancelled."""
+        self.step_count += 1
+        return self.is_cancelled
 
 
 def write_optional_batch(directory: Path, jobs: list[WriteJob], reserve_bytes: int) -> None:
@@ -74,7 +81,7 @@ def write_durable_batch(directory: Path, jobs: list[WriteJob]) -> None:
 
 
 def _run_job(directory: Path, job: WriteJob) -> None:
-    if job.is_cancelled:
+    if job.finish_step():
         return
     if isinstance(job.source, Location):
         job.location = job.source
@@ -82,7 +89,7 @@ def _run_job(directory: Path, job: WriteJob) -> None:
             map_segment(job.source)
     else:
         path = create_segment_path(directory, job.keys[0])
-        checksum = write_segment(path, job.source, lambda: job.is_cancelled)
+        checksum = write_segment(path, job.source, job.finish_step)
         if checksum is None:
             return
         job.location = Location(path, HEADER_BYTES, len(job.source), checksum, True)
@@ -101,6 +108,7 @@ def _sync_segment(job: WriteJob, descriptor: int) -> None:
     except OSError:
         job.has_sync_failed = True
         raise
+    job.finish_step()
 
 
 def _sync_path(path: str, synchronize: Callable[[int], None]) -> None:

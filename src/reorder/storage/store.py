@@ -14,6 +14,7 @@ from reorder.storage.block import Block, Segment
 from reorder.storage.copier import Copier
 from reorder.storage.interface import CACHE_VERSION_ID, Buffer, StorageFullError
 from reorder.storage.mapping import round_up
+from reorder.storage.overflow_checksums import OverflowChecksums
 from reorder.storage.persistence import Persistence
 from reorder.storage.segment import SegmentFile, get_segment_disk_bytes, map_segment, scan_segments
 from reorder.storage.table import BlockTable
@@ -37,8 +38,8 @@ class BlockStore:
         self._readers = WorkerPool("read", READER_THREAD_COUNT, call_soon_threadsafe)
         copiers = WorkerPool("copy", COPIER_THREAD_COUNT, call_soon_threadsafe)
         self._jobs = WorkerPool("job", COPIER_THREAD_COUNT, call_soon_threadsafe)
-        writer = WorkerPool("write", 1, call_soon_threadsafe)
-        cleaner = WorkerPool("clean", 1, call_soon_threadsafe)
+        writer = self._writer = WorkerPool("write", 1, call_soon_threadsafe)
+        cleaner = self._cleaner = WorkerPool("clean", 1, call_soon_threadsafe)
         self._pools = [self._readers, copiers, self._jobs, writer, cleaner]
         self._overflow = OverflowArena(self._directory, disk_bytes, cleaner)
         self._memory = MemoryArena(memory_bytes)
@@ -46,6 +47,9 @@ class BlockStore:
         self._persistence = Persistence(
             self._directory, self._table, writer, partial(self.discard_version, CACHE_VERSION_ID)
         )
+        self._overflow_checksums = OverflowChecksums(self._table, copiers, self._persistence.discard_block)
+        self._read_callbacks: dict[Block, list[Callable[[memoryview | None], None]]] = {}
+        """The readers that share a verification in progress."""
         self._copier = Copier(copiers)
         self._first_tick_time: float | None = None
         self._reserved_bytes = 0
@@ -86,6 +90,12 @@ class BlockStore:
         if block.arena is None and block.segment is None:
             raise ValueError(f"cannot insert {key}: the buffer was recycled or its segment was discarded")
         if self._table.add_key(key, block):
+            if (
+                block.arena is self._overflow
+                and block.location.overflow_checksum is None
+                and len(block.keys) == 1
+            ):
+                self._overflow_checksums.add_block(block)
             self._persistence.enqueue(block)
 
     def alias(self, key: BlockKey, source_key: BlockKey) -> None:
@@ -154,20 +164,18 @@ class BlockStore:
 
     def open_memory(self, buffer: Buffer, callback: Callable[[memoryview | None], None]) -> None:
         block = cast(Block, buffer)
-        segment = block.segment
-        if block.arena is not None:
+        if block.arena is not None and block.location.overflow_checksum is None:
             callback(block.get_arena_view())
-        elif segment is None:
+        elif block.arena is None and block.segment is None:
             self._readers.schedule(partial(callback, None))
-        elif segment.view is not None:
-            self._readers.schedule(partial(callback, segment.view))
+        elif block in self._read_callbacks:
+            self._read_callbacks[block].append(callback)
         else:
-            segment.readers.append(callback)
-            if len(segment.readers) == 1:
-                block.pin_count += 1
-                self._readers.submit_read(
-                    partial(_open_segment, block.location), partial(self._finish_read, block, segment)
-                )
+            self._read_callbacks[block] = [callback]
+            block.pin_count += 1
+            self._readers.submit_read(
+                partial(self._read_block, block.location), partial(self._finish_read, block)
+            )
 
     def copy_from(
         self, location: Location, epoch: Epoch, buffer: Buffer, callback: Callable[[bool], None]
@@ -190,6 +198,9 @@ class BlockStore:
         self._copier.forget_peers()
 
     def discard_segment(self, path: str) -> None:
+        self._persistence.monitor.start_probe()
+        if path == self._overflow.path:
+            self._overflow_checksums.verify_blocks()
         block = self._table.blocks_by_path.get(path)
         if block is not None and block.segment is not None:
             self._table.detach_suspect_files(block.segment, path)
@@ -197,6 +208,22 @@ class BlockStore:
 
     def persist(self, keys: Iterable[BlockKey], callback: Callable[[str | None], None]) -> None:
         self._persistence.persist(keys, callback)
+
+    def persist_before_exit(self, keys: list[BlockKey], callback: Callable[[str | None], None]) -> None:
+        """Like persist, but wait for pending deletions, exceed disk_bytes, and continue after an error."""
+        for block in filter(None, map(self._table.get_block, keys)):
+            if block.arena is not None and block.segment is not None:
+                block.segment.durable_keys.clear()  # It is verified again while memory can still replace it.
+        self._table.flush_deletions()
+        self._cleaner.submit(lambda: None, lambda _: self._persistence.persist(keys, callback, is_final=True))
+
+    def submit_write(self, function: Callable[[], None]) -> None:
+        """Run function on the thread that writes segments, before any batch that has not been selected."""
+        self._writer.submit(function, lambda _: None)
+
+    def get_disk_error(self) -> str | None:
+        """Return why the file system is unusable at present, if it is."""
+        return self._persistence.monitor.get_error()
 
     def handle_tick(self, now: float) -> None:
         if self._first_tick_time is None:
@@ -249,7 +276,7 @@ class BlockStore:
             if inode not in restored:
                 block = Block(location, None, 0)
                 block.pin_count = 0
-                block.segment = Segment(location, {}, is_verified=False)
+                block.segment = Segment(location, {})
                 table.segment_bytes += get_segment_disk_bytes(block.nbytes)
                 table.evicted_bytes += block.nbytes
                 restored[inode] = block, block.segment
@@ -283,6 +310,7 @@ class BlockStore:
             offset = overflow.allocate(size) if self._persistence.reclaim_disk(size) else None
         except OSError as error:
             offset, cause = None, f"the file system reports: {error.strerror}"
+            self._persistence.monitor.start_probe()
         if offset is None:
             metrics = self.get_metrics()
             raise StorageFullError(
@@ -292,16 +320,16 @@ class BlockStore:
             )
         return Block(Location(overflow.path, offset, nbytes, overflow.token), overflow, size)
 
-    def _finish_read(self, block: Block, segment: Segment, view: memoryview | None) -> None:
-        readers, segment.readers = segment.readers, []
-        segment.view = view
-        segment.is_verified = view is not None
+    def _read_block(self, location: Location) -> memoryview:
+        if not location.is_segment:
+            self._overflow.mapping.verify_checksum(location)
+            return self._overflow.mapping.get_view(location)
+        mapping = map_segment(location)
+        mapping.exclude_from_fork()
+        return mapping.view[location.offset :]
+
+    def _finish_read(self, block: Block, view: memoryview | None) -> None:
+        callbacks = self._read_callbacks.pop(block)
         self.release(block)
-        for callback in readers:
+        for callback in callbacks:
             callback(view)
-
-
-def _open_segment(location: Location) -> memoryview:
-    mapping = map_segment(location)
-    mapping.exclude_from_fork()
-    return mapping.view[location.offset :]

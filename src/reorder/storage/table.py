@@ -78,7 +78,6 @@ class BlockTable:
                 self._free_range(block)
         elif segment is not None:
             if not block.pin_count:
-                segment.view = None
                 if block.arena is self.overflow:
                     self.evict(block)
                 # Evicting a block smaller than a page would commit far more disk than the memory it frees.

@@ -30,7 +30,7 @@ from reorder.transport.tls import TlsSession
 
 logger = logging.getLogger(__name__)
 
-MAGIC = b"reorder\x03"
+MAGIC = b"reorder\x04"
 NONCE_BYTES = 16
 HANDSHAKE_FRAME_BYTES = 64
 DIAL_HANDSHAKE_TIMEOUT_SECONDS = 120.0

@@ -98,7 +98,12 @@ class BlockCopier:
             self._insert_block(copy, buffer)
             self._end_copy(copy, transfer, None)
         else:
-            is_corrupt = not is_valid and isinstance(transfer.source, Location) and transfer.source.is_segment
+            source = transfer.source
+            is_corrupt = (
+                not is_valid
+                and isinstance(source, Location)
+                and (source.is_segment or source.overflow_checksum is not None)
+            )
             self._fetcher.release_transfer(transfer, copy, is_corrupt)
             if not is_corrupt and not copy.is_cancelled:
                 self._context.request_epoch()

@@ -1,0 +1,68 @@
+"""The file that tells which node, in which history of a cluster, wrote the segments beside it."""
+
+import logging
+import os
+from functools import partial
+from pathlib import Path
+
+from msgspec import DecodeError, Struct, json
+
+from reorder.errors import ClusterError
+from reorder.protocol.cluster import HistoryPosition
+from reorder.protocol.identifiers import ID_BITS_PER_EPOCH
+from reorder.storage.store import BlockStore
+
+logger = logging.getLogger(__name__)
+
+_FILE_NAME = "identity"
+_FILE_BYTES = 512
+"""One sector is overwritten in place, which is atomic and needs no free space."""
+
+
+class _Content(Struct):
+    node_id: str
+    position: HistoryPosition
+
+
+class DiskIdentity:
+    def __init__(self, directory: Path, node_id: str, store: BlockStore) -> None:
+        self._path = directory / _FILE_NAME
+        self._node_id = node_id
+        self._store = store
+        self._position: HistoryPosition | None = None
+
+    def load_position(self) -> HistoryPosition | None:
+        """Return None if any cluster may take this node. Raise if the segments belong to another node."""
+        epoch = max((key[0] for key in self._store.get_keys()), default=0) >> ID_BITS_PER_EPOCH
+        if not epoch:
+            return None
+        try:
+            content = json.decode(self._path.read_bytes(), type=_Content)
+        except FileNotFoundError:
+            return HistoryPosition(0, epoch, 0)  # Releases up to 0.3 have neither this file nor tokens.
+        except (DecodeError, UnicodeDecodeError):
+            logger.warning("%s is empty or corrupt, so the origin of the segments is not checked", self._path)
+            return None
+        if content.node_id != self._node_id:
+            raise ClusterError(
+                f"{self._path.parent} has the blocks of node_id={content.node_id}, but this node has "
+                f"node_id={self._node_id}; restore the directory's name, or remove it"
+            )
+        self._position = content.position
+        return content.position
+
+    def record_position(self, position: HistoryPosition | None) -> None:
+        """Write position. A new epoch is durable before any segment that the store writes later."""
+        if position is not None and position != self._position:
+            is_new_epoch = self._position is None or position.epoch != self._position.epoch
+            self._position = position
+            data = json.encode(_Content(self._node_id, position)).ljust(_FILE_BYTES)
+            self._store.submit_write(partial(self._write_file, data, is_new_epoch))
+
+    def _write_file(self, data: bytes, is_durable: bool) -> None:
+        flags = os.O_WRONLY | os.O_CREAT | (os.O_SYNC if is_durable else 0)
+        try:
+            with open(os.open(self._path, flags, 0o600), "wb") as file:
+                file.write(data)
+        except OSError as error:
+            logger.warning("Cannot write %s: %s", self._path, error)

@@ -1,0 +1,151 @@
+"""The block store on a disk that corrupts bytes, loses files, fails or stalls."""
+
+import errno
+import os
+import random
+import tempfile
+import threading
+
+import pytest
+
+from reorder.storage.interface import CorruptSegmentError
+from reorder.storage.mapper import LocationMapper
+from tests.unit.storage_harness import KIB, MIB, StoreHarness, corrupt_file, make_bytes
+
+KEY = (1, 0)
+BLOCK_BYTES = 128 * KIB
+
+
+def corrupt_location(location, offset=100):
+    """A device changes no modification time."""
+    status = os.stat(location.path)
+    corrupt_file(location.path, location.offset + offset)
+    os.utime(location.path, ns=(status.st_atime_ns, status.st_mtime_ns))
+
+
+def put_overflow_block(harness, key):
+    harness.put(key, BLOCK_BYTES)
+    harness.wait_until(lambda: harness.get_location(key).overflow_checksum is not None)
+    return harness.get_location(key)
+
+
+def test_segment_is_verified_at_each_use(tmp_path):
+    with StoreHarness(tmp_path) as harness:
+        harness.put(KEY, BLOCK_BYTES)
+        harness.persist([KEY])
+        harness.restart()
+        location = harness.store.acquire(KEY).location
+        mapper = LocationMapper(harness.store.get_arena_descriptors())
+        assert mapper.map_input(location) == harness.read(KEY) == make_bytes(KEY, BLOCK_BYTES)
+        mapper.finish_task()
+        corrupt_location(location)
+        assert harness.read(KEY) is None
+        with pytest.raises(CorruptSegmentError):
+            mapper.map_input(location)
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_corrupt_overflow_blocks_reach_no_reader(tmp_path, seed):
+    generator, keys = random.Random(seed), [(1, index) for index in range(8)]
+    with StoreHarness(tmp_path / "owner", 0) as owner, StoreHarness(tmp_path / "peer") as peer:
+        locations = {key: put_overflow_block(owner, key) for key in keys}
+        saved_key, *corrupt_keys = generator.sample(keys, 4)
+        for key in (saved_key, *corrupt_keys):
+            corrupt_location(locations[key], generator.randrange(BLOCK_BYTES))
+            assert owner.read(key) is None
+            assert not peer.call(peer.store.copy_from, locations[key], 0, peer.store.allocate(BLOCK_BYTES))
+            for harness in (owner, peer):
+                with pytest.raises(CorruptSegmentError):
+                    LocationMapper(harness.store.get_arena_descriptors()).map_input(locations[key])
+        assert "corrupt" in owner.persist([saved_key])
+        owner.store.discard_segment(locations[saved_key].path)
+        owner.wait_until(lambda: len(owner.store.get_keys()) == 4)
+        for key in set(keys) - {saved_key, *corrupt_keys}:
+            assert owner.read(key) == make_bytes(key, BLOCK_BYTES)
+            assert peer.call(peer.store.copy_from, locations[key], 0, peer.store.allocate(BLOCK_BYTES))
+
+
+@pytest.mark.parametrize("damage_file", [os.unlink, lambda path: corrupt_file(path, 100)])
+def test_damaged_segment_is_written_again_before_it_counts_as_durable(tmp_path, damage_file):
+    with StoreHarness(tmp_path) as harness:
+        harness.put(KEY, BLOCK_BYTES)
+        harness.advance_time(6)
+        harness.wait_for_writes()
+        damage_file(*harness.list_files())
+        assert harness.persist([KEY]) is None
+        harness.restart()
+        assert harness.read(KEY) == make_bytes(KEY, BLOCK_BYTES)
+
+
+def test_final_save_exceeds_the_disk_limit_and_continues_after_an_error(tmp_path):
+    keys = [(2, index) for index in range(300)]
+    with StoreHarness(tmp_path, disk_bytes=256 * KIB) as harness:
+        harness.put(KEY, BLOCK_BYTES)
+        harness.persist([KEY])
+        harness.restart()
+        for key in keys:
+            harness.put(key, KIB)
+        harness.persist(keys[:1])
+        for path in harness.list_files():
+            path.unlink()
+        assert "missing" in harness.call(harness.store.persist_before_exit, [*keys, KEY])
+        harness.restart()
+        assert [harness.read(key) for key in keys] == [make_bytes(key, KIB) for key in keys]
+
+
+def test_write_that_an_allocation_cancels_is_not_restarted(tmp_path):
+    with StoreHarness(tmp_path, MIB, 400 * KIB) as harness:
+        for index in range(4):
+            harness.put((1, index), 256 * KIB)
+        for is_wait_expected in (True, False):
+            output = harness.store.allocate(256 * KIB)
+            harness.store.release_memory(256 * KIB)
+            assert harness.store.is_releasing_memory() == is_wait_expected
+            harness.store.release(output)
+            harness.wait_until(lambda: not harness.store.is_releasing_memory())
+
+
+def test_stalled_write_marks_the_disk_and_then_fails(tmp_path, monkeypatch):
+    has_started, can_finish, results = threading.Event(), threading.Event(), []
+    monkeypatch.setattr(os, "fsync", lambda _: has_started.set() or can_finish.wait())
+    with StoreHarness(tmp_path) as harness:
+        try:
+            harness.put(KEY, BLOCK_BYTES)
+            harness.store.persist([KEY], results.append)
+            has_started.wait()
+            harness.advance_time(1000)
+            assert harness.store.get_disk_error() is None
+            for result_count in (0, 1):
+                for _ in range(30):
+                    harness.advance_time(1)
+                harness.run_callbacks()
+                assert "no progress" in harness.store.get_disk_error()
+                assert len(results) == result_count
+            assert "no progress" in results[0]
+        finally:
+            can_finish.set()
+        assert harness.persist([KEY]) is None
+        harness.advance_time(1)
+        assert harness.store.get_disk_error() is None
+
+
+def test_failed_file_system_is_reported_and_memory_stays_usable(tmp_path, monkeypatch):
+    def raise_io_error(*arguments, **options):
+        raise OSError(errno.EIO, "Input/output error")
+
+    with StoreHarness(tmp_path) as harness:
+        harness.put(KEY, BLOCK_BYTES)
+        descriptors, pread = harness.store.get_arena_descriptors(), os.pread
+        monkeypatch.setattr(os, "fsync", raise_io_error)
+        monkeypatch.setattr(tempfile, "TemporaryFile", raise_io_error)
+        monkeypatch.setattr(
+            os, "pread", lambda fd, *rest: (raise_io_error if fd == descriptors[1] else pread)(fd, *rest)
+        )
+        assert LocationMapper(descriptors).map_input(harness.get_location(KEY)) == make_bytes(
+            KEY, BLOCK_BYTES
+        )
+        assert harness.persist([KEY]) is not None
+        harness.wait_until(harness.store.get_disk_error)
+        monkeypatch.undo()
+        harness.advance_time(6)
+        harness.wait_until(lambda: harness.store.get_disk_error() is None)
