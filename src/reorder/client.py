@@ -195,14 +195,16 @@ class Client:
         if not isinstance(name, str):
             raise TypeError(f"name must be a str, not {type(name).__name__}")
         if isinstance(array, Array):
-            array = prepare_publication(array)
-            self.session.publish(name, [(array.get_expression(), array.tiles)])
+            with self.session.get_lock():
+                array = prepare_publication(array)
+                self.session.publish(name, [(array.get_expression(), array.tiles)])
             return
         pickled, arrays = importlib.import_module("reorder.xarray.publishing").split_object(array)
         header = make_literal(np.frombuffer(pickled, np.uint8))
-        arrays = list(map(prepare_publication, arrays))
-        values = [(item.get_expression(), item.tiles) for item in arrays]
-        self.session.publish(name, [(header, make_single_tile(header.shape)), *values], is_object=True)
+        with self.session.get_lock():
+            arrays = list(map(prepare_publication, arrays))
+            values = [(item.get_expression(), item.tiles) for item in arrays]
+            self.session.publish(name, [(header, make_single_tile(header.shape)), *values], is_object=True)
 
     def get_published(self, name: str) -> Any:
         """Return a copy-on-write copy of what was published as name."""
@@ -293,4 +295,4 @@ def deferred() -> DeferredBlock:
 
     Leaving the block is a sync point. If the body raises, an error of an earlier launch takes precedence.
     """
-    return DeferredBlock(lambda: get_session().wait_until_observable)
+    return DeferredBlock(lambda: get_session().leave_deferred_block)

@@ -18,11 +18,12 @@ from reorder.driver.core.descriptions import PAYLOAD_KEY_PREFIX, DescriptionTabl
 from reorder.driver.launch import Origin, Value
 from reorder.errors import ClusterError, SourceChangedError
 from reorder.files.posix import fingerprints
-from reorder.primitives.expressions import Source, Strided, evaluate_region
+from reorder.primitives.expressions import Source, Stored, Strided, evaluate_region
 from reorder.primitives.payload import Payload, pack_importable
 from reorder.primitives.remote import RemotePayload
 from reorder.protocol.cluster import Binding, Catalog, Cut
 from reorder.protocol.grid import get_region_slices, make_full_region
+from reorder.protocol.version import Placement, Version
 
 FIXTURE_DIRECTORY = Path(__file__).parents[1] / "fixtures/descriptions"
 COMPRESSED_PREFIX = msgspec.msgpack.encode([2, True, None])[:-1]
@@ -165,3 +166,15 @@ def test_later_format_is_refused():
     catalog = Catalog(bindings={"a": Binding("script.py:7", msgspec.msgpack.encode([3, None]))})
     with pytest.raises(ClusterError, match="format=3"):
         DescriptionTable().decode_catalog(catalog)
+
+
+def test_binding_of_a_removed_version_is_dropped(caplog):
+    catalog, intact = Catalog(), make_value(Payload(b"source"))
+    removed = Stored(Version(1, "<f8", intact.tiles, Placement(1, 1, 0), 5))
+    values = {"published/stale": Value(removed, intact.tiles, intact.origin), "published/intact": intact}
+    commit_values(DescriptionTable(), catalog, values)
+    table = DescriptionTable()
+    assert list(table.decode_catalog(catalog)) == ["published/intact"]
+    assert "published/stale" in caplog.text
+    commit_values(table, catalog, {})
+    assert list(catalog.bindings) == ["published/intact"]

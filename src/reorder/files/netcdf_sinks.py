@@ -17,19 +17,21 @@ from reorder.array.core.array import Array
 from reorder.files.contiguous_sink import ContiguousSink, get_run_axis
 from reorder.files.hdf5_chunks import find_codec, get_dataset
 from reorder.files.posix.staging import Attempt, StagedFileWriter
-from reorder.files.task_results import Sink, run_staging_tasks
+from reorder.files.task_results import run_staging_tasks
 from reorder.files.zarr_layout import ZarrLayout, iterate_cells, read_shard_index
 from reorder.files.zarr_metadata import get_file_grid
 from reorder.files.zarr_options import choose_shard_shape
 from reorder.files.zarr_sink import ZarrSink
-from reorder.primitives.payload import pack_object
+from reorder.primitives.payload import Payload, pack_object
 from reorder.primitives.tiling import fit_tiles
-from reorder.protocol.grid import make_full_region
+from reorder.protocol.grid import Grid, make_full_region
 
 MIN_RUN_BYTES = 256 << 10
 """Tiles whose contiguous runs in the file are shorter are regrouped into slabs of PART_BYTES."""
 
 PART_BYTES = 8 << 20
+
+_ArraySink = tuple[Array, Grid, Payload]
 
 
 class VariableWrite(NamedTuple):
@@ -47,13 +49,13 @@ class _StagedFile:
         self._writers_directory = f"{self._directory}/writers"
         self._sharded_variables: list[tuple[str, ZarrLayout]] = []
 
-    def plan_sinks(self, writes: Sequence[VariableWrite]) -> list[Sink]:
+    def plan_sinks(self, writes: Sequence[VariableWrite]) -> list[_ArraySink]:
         os.mkdir(self._writers_directory)
         os.rename(self._staged_path, self._path)
         with _open_for_update(self._path) as file:
             return [self._plan_sink(get_dataset(file, path), array) for array, path in writes]
 
-    def _plan_sink(self, dataset: Any, array: Array) -> Sink:
+    def _plan_sink(self, dataset: Any, array: Array) -> _ArraySink:
         if dataset.chunks is None:
             dataset[(0,) * array.ndim] = 0  # The first write allocates the variable.
             sink = ContiguousSink(
@@ -62,7 +64,7 @@ class _StagedFile:
             run_shape = array.chunksize[get_run_axis(array.chunksize, array.shape) :]
             has_long_runs = prod(run_shape) * array.itemsize >= MIN_RUN_BYTES
             tiles = array.tiles if has_long_runs else fit_tiles(array.shape, _get_part_elements(array))
-            return array.get_expression(), tiles, pack_object(sink)
+            return array, tiles, pack_object(sink)
         if (codec := find_codec(dataset)) is None:
             raise ValueError(
                 f"variable {dataset.name!r} has HDF5 filters or a type that NetCDF does not report"
@@ -82,7 +84,7 @@ class _StagedFile:
         self._sharded_variables.append((dataset.name, layout))
         writer = StagedFileWriter(self._directory, self._directory)
         kernel = pack_object(ZarrSink(writer, layout, (0,) * array.ndim, True, False))
-        return array.get_expression(), get_file_grid(layout, make_full_region(array.shape)), kernel
+        return array, get_file_grid(layout, make_full_region(array.shape)), kernel
 
     def finish_file(self) -> None:
         """Call this when every task has completed once."""
@@ -133,13 +135,15 @@ def _get_part_elements(array: Array) -> int:
 def write_variables(writes: dict[Attempt, list[VariableWrite]]) -> None:
     """Write each array to the whole of its variable, in the staged file of its attempt. No file is open."""
     files = [_StagedFile(attempt) for attempt in writes]
-    sinks: dict[Any, list[Sink]] = {}
+    sinks: dict[Any, list[_ArraySink]] = {}
     for file, variables in zip(files, writes.values(), strict=True):
         for write, sink in zip(variables, file.plan_sinks(variables), strict=True):
             sinks.setdefault(write.array.session, []).append(sink)
     for session, session_sinks in sinks.items():
         if not session.forwarder.awaits_consumer:
             session.start_commit()
-        run_staging_tasks(session, "to_netcdf", session_sinks)
+        with session.get_lock():
+            resolved = [(array.get_expression(), tiles, kernel) for array, tiles, kernel in session_sinks]
+            run_staging_tasks(session, "to_netcdf", resolved)
     for file in files:
         file.finish_file()

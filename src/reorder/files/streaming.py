@@ -8,7 +8,7 @@ from typing import Any
 from numpy.typing import NDArray
 
 from reorder.array.core.array import Array
-from reorder.array.core.lowering import create_array
+from reorder.array.core.lowering import create_array, create_snapshot
 from reorder.array.core.redistribution import store_tiles
 from reorder.primitives.buffers import choose_read_tiles, iterate_slabs
 from reorder.primitives.expressions import (
@@ -27,6 +27,7 @@ def stream_array(array: Array, target: Any, starts: tuple[int, ...]) -> None:
     """Assign array to target at element starts, one slab at a time."""
     if not array.size:
         return
+    array = create_snapshot(array)
     with ThreadPoolExecutor(1) as pool:
         write: Future[None] | None = None
         for region in _iterate_regions(array):

@@ -244,9 +244,10 @@ class ZarrTransaction:
         if not self._task_writes:
             return []
         self._barrier.start_commits()
-        sinks = [write.describe_sink() for write in self._task_writes]
         try:
-            task_results = run_staging_tasks(self._task_writes[0].array.session, "to_zarr", sinks)
+            with (session := self._task_writes[0].array.session).get_lock():
+                sinks = [write.describe_sink() for write in self._task_writes]
+                task_results = run_staging_tasks(session, "to_zarr", sinks)
         except SourceChangedError:
             self._check_partly_written_files()
             raise

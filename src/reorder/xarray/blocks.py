@@ -162,12 +162,10 @@ def map_blocks(
     else:
         plan = _convert_template(template, chunks)
     while True:
-        faults = find_session(item.data for item in variables).faults
-        previous_faults = list(faults)
         try:
             return plan.partial_object.assemble_object(_launch_tiles(call, variables, chunks, plan))
         except DtypeMismatchError as error:
-            if list(faults) != previous_faults:
+            if find_session(item.data for item in variables).faults.has_error(error):
                 raise  # Only the mismatch of an earlier, deferred launch is recorded as a fault.
             # Libraries pass their input as the template, whatever the dtype of the result.
             plan = plan._replace(dtypes=list(error.args[1]))

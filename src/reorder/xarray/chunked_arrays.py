@@ -93,7 +93,8 @@ def gather_arrays(arrays: Sequence[Array]) -> list[NDArray[Any]]:
     """Gather the variables of a dataset concurrently."""
     if len({array.session for array in arrays}) != 1:
         return [array.compute() for array in arrays]
-    return gather_expressions(arrays[0].session, [(array.get_expression(), array.tiles) for array in arrays])
+    with (session := arrays[0].session).get_lock():
+        return gather_expressions(session, [(array.get_expression(), array.tiles) for array in arrays])
 
 
 def unify_chunks(*args: Any) -> tuple[dict[Any, Any], list[Array]]:

@@ -52,7 +52,10 @@ def _forward(key: Any) -> Callable[..., Any]:
     """Return a method that calls the implementation registered under key."""
 
     def method(self: "Array", /, *args: Any, **kwargs: Any) -> Any:
-        return IMPLEMENTATIONS[key](self, *args, **kwargs)
+        if not callable(key):
+            return IMPLEMENTATIONS[key](self, *args, **kwargs)
+        with self.session.get_lock():
+            return IMPLEMENTATIONS[key](self, *args, **kwargs)
 
     method.__doc__ = f"See numpy.{key.__name__}." if callable(key) else None
     return method
@@ -95,7 +98,10 @@ class Array(NDArrayOperatorsMixin):
         return cls(register, value.expression.shape, value.expression.dtype, value.tiles)
 
     def get_expression(self) -> Expression:
-        """Return the current value. It is valid until the array or an alias is assigned to or dropped."""
+        """Return the current value. It is valid until the array or an alias is assigned to or dropped.
+
+        Any thread can do that, so hold the session's lock until the launch or the read that uses the value.
+        """
         expression = self.register.get_value().expression
         for view in self.views:
             expression = apply_view(expression, view)
@@ -226,7 +232,8 @@ class Array(NDArrayOperatorsMixin):
 
     def compute(self) -> NDArray[Any]:
         """Gather the array into a new NumPy array. This is a sync point."""
-        return gather_expression(self.session, self.get_expression(), self.tiles)
+        with self.session.get_lock():
+            return gather_expression(self.session, self.get_expression(), self.tiles)
 
     def __array__(self, dtype: DTypeLike | None = None, copy: bool | None = None) -> NDArray[Any]:
         """Gather. Without copy=True the result is read-only, because a write to it would be lost."""
@@ -252,7 +259,11 @@ class Array(NDArrayOperatorsMixin):
             raise TypeError(
                 f"only 0-dimensional arrays can be converted to Python scalars, but shape={self.shape}"
             )
-        return self.compute()
+        try:
+            return self.compute()
+        except KeyboardInterrupt as interrupt:
+            self.session.waiter.delivery.track_error(interrupt)
+            raise
 
     def __bool__(self) -> bool:
         if self.size != 1:
@@ -274,7 +285,7 @@ class Array(NDArrayOperatorsMixin):
         # NumPy calls this on any indexer and suppresses every exception, so metadata must reject it first.
         if self.shape or self.dtype.kind not in "iu":
             raise TypeError("only integer scalar arrays can be converted to a scalar index")
-        return operator.index(self.compute())
+        return operator.index(self._gather_scalar())
 
     def __format__(self, format_spec: str) -> str:
         return format(self._gather_scalar(), format_spec) if format_spec else repr(self)
@@ -325,13 +336,14 @@ class Array(NDArrayOperatorsMixin):
             override = getattr(type(value), "__array_ufunc__", _NUMPY_UFUNC_OVERRIDE)
             if override is not Array.__array_ufunc__ and override is not _NUMPY_UFUNC_OVERRIDE:
                 return NotImplemented
-        if method != "__call__":
-            return IMPLEMENTATIONS[f"ufunc.{method}"](ufunc, *inputs, **kwargs)
-        if ufunc in IMPLEMENTATIONS:
-            return IMPLEMENTATIONS[ufunc](*inputs, **kwargs)
-        return IMPLEMENTATIONS["ufunc.gufunc" if ufunc.signature else "ufunc.__call__"](
-            ufunc, *inputs, **kwargs
-        )
+        with self.session.get_lock():
+            if method != "__call__":
+                return IMPLEMENTATIONS[f"ufunc.{method}"](ufunc, *inputs, **kwargs)
+            if ufunc in IMPLEMENTATIONS:
+                return IMPLEMENTATIONS[ufunc](*inputs, **kwargs)
+            return IMPLEMENTATIONS["ufunc.gufunc" if ufunc.signature else "ufunc.__call__"](
+                ufunc, *inputs, **kwargs
+            )
 
     def __array_function__(
         self, function: Callable[..., Any], types: Collection[type], args: Any, kwargs: Any
@@ -339,7 +351,8 @@ class Array(NDArrayOperatorsMixin):
         for argument_type in types:
             if not issubclass(argument_type, (Array, np.ndarray)):
                 return NotImplemented
-        return IMPLEMENTATIONS[function](*args, **kwargs)
+        with self.session.get_lock():
+            return IMPLEMENTATIONS[function](*args, **kwargs)
 
     def _raise_to_power(self, exponent: Any, **options: Any) -> Any:
         """As ndarray does, use another ufunc for a simple exponent. Its special cases differ from power's."""
@@ -385,7 +398,8 @@ class Array(NDArrayOperatorsMixin):
         return IMPLEMENTATIONS[np.compress](condition, self, axis)  # type: ignore[no-any-return]
 
     def sort(self, axis: int = -1, *args: Any, **kwargs: Any) -> None:
-        self[...] = IMPLEMENTATIONS[np.sort](self, operator.index(axis), *args, **kwargs)
+        with self.session.get_lock():
+            self[...] = IMPLEMENTATIONS[np.sort](self, operator.index(axis), *args, **kwargs)
 
     def to_zarr(self, *args: Any, **kwargs: Any) -> None:
         """See reorder.to_zarr."""

@@ -26,6 +26,9 @@ def implements(*keys: Hashable) -> Callable[[Function], Function]:
       the same name forwards to it;
     - "ufunc.METHOD" ("ufunc.accumulate"), called with the ufunc followed by the user's arguments;
     - "Array.METHOD", for a method without an equivalent NumPy function.
+
+    Array holds the session's lock during a call of the first two kinds, so that all launches of one call read
+    the same versions.
     """
 
     def register(function: Function) -> Function:

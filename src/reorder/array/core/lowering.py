@@ -141,6 +141,13 @@ def create_array(launch: Launch, expression: Expression, tiles: Grid) -> Array:
     return Array(launch.create_register(expression, tiles), expression.shape, expression.dtype, tiles)
 
 
+def create_snapshot(array: Array) -> Array:
+    """Return a copy of array for a read in several parts. Unlike np.copy, this never evaluates anything."""
+    with array.session.begin_launch("copy") as launch:
+        register = launch.create_register(array.get_expression(), array.tiles)
+    return Array(register, array.shape, array.dtype, array.tiles)
+
+
 def evaluate_array(launch: Launch, expression: Expression, tiles: Grid) -> Array:
     """Return an Array that holds the stored value of expression, or expression if that would be refused."""
     result = keep_unstored(launch, expression, tiles) or store_expression(launch, expression, tiles)

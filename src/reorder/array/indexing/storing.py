@@ -5,6 +5,7 @@ from typing import Any
 
 from reorder.array.core.array import Array
 from reorder.array.core.dispatch import implements
+from reorder.array.core.lowering import create_snapshot
 from reorder.primitives.buffers import iterate_slabs
 from reorder.primitives.tiling import get_box_region
 from reorder.protocol.grid import get_region_slices
@@ -28,7 +29,7 @@ def store(sources: Any, targets: Any, regions: Any = None, *, lock: Any = None) 
     ):
         raise ValueError("sources must be Arrays, and there must be as many targets and regions as sources")
     selections = list(map(select_ranges, sources, targets, regions))
-    for source, target, ranges in zip(sources, targets, selections, strict=True):
+    for source, target, ranges in zip(list(map(create_snapshot, sources)), targets, selections, strict=True):
         for box in iterate_slabs(source.tiles, SLAB_BYTES // max(1, source.itemsize)):
             slices = get_region_slices(get_box_region(source.tiles, box))
             parts = map(range.__getitem__, ranges, slices)

@@ -55,9 +55,10 @@ def get_item(array: Array, key: Any) -> Array:
     view = array.make_view(parsed.view)
     if not parsed.indices:
         return copy_array(view) if parsed.is_scalar else detach_selection(view)
-    if (found := _find_only_mask(view, parsed)) and _is_large_mask(view, found[1]):
-        return select_masked(view, *found)
-    return gather_points(view, *_expand_masks(parsed))
+    with array.session.get_lock():
+        if (found := _find_only_mask(view, parsed)) and _is_large_mask(view, found[1]):
+            return select_masked(view, *found)
+        return gather_points(view, *_expand_masks(parsed))
 
 
 @implements("Array.__setitem__")
@@ -68,8 +69,13 @@ def set_item(array: Array, key: Any, value: Any) -> None:
         return
     parsed = parse_key(key, array.shape)
     array.is_opened_variable = False
-    view = array.make_view(parsed.view)
+    # Another library may compute value in threads that need the lock.
     source = convert_value(value, array.dtype)
+    with array.session.get_lock():
+        _assign_elements(array.make_view(parsed.view), parsed, source)
+
+
+def _assign_elements(view: Array, parsed: ParsedKey, source: Input) -> None:
     if not parsed.indices:
         # The last step of `array[key] += x` assigns a view to itself.
         if isinstance(source, Array) and source.register is view.register and source.views == view.views:
@@ -88,10 +94,11 @@ def _assign_on_driver(array: Array, key: Any, value: Any) -> None:
     def gather(item: Any) -> Any:
         return item.compute()[()] if isinstance(item, Array) else item
 
-    values = array.compute()
-    values[tuple(map(gather, key)) if isinstance(key, tuple) else gather(key)] = gather(value)
-    with array.session.begin_launch("setitem") as launch:
-        write_expression(launch, array, make_literal(values))
+    with array.session.get_lock():
+        values = array.compute()
+        values[tuple(map(gather, key)) if isinstance(key, tuple) else gather(key)] = gather(value)
+        with array.session.begin_launch("setitem") as launch:
+            write_expression(launch, array, make_literal(values))
 
 
 @implements(np.take)

@@ -81,7 +81,7 @@ def launch_user_function(call: UserCall, dtypes: Sequence[Any] | None) -> list[A
             results = _launch_stage(call, kernel, predicted, exact_dtypes=True, wait=wait)
             break
         except DtypeMismatchError as error:
-            if _get_last_fault(session) is not last_fault:
+            if session.faults.has_error(error):
                 raise  # Only the mismatch of an earlier, deferred launch is recorded as a fault.
             if call.side_effects:
                 error.add_note("A function with side_effects=True is not run again: pass its result dtype.")

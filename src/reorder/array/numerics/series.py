@@ -29,7 +29,9 @@ def fill_forward(array: Array, axis: int, limit: int | None) -> Array:
         limit = None
     continuation = partial(_continue_fill, axis, limit)
     carry_dtypes = [array.dtype] if limit is None else [array.dtype, np.dtype(np.intp)]
-    if (deferred := defer_scan("ffill", continuation, array, axis, array.dtype, carry_dtypes)) is not None:
+    with array.session.get_lock():
+        deferred = defer_scan("ffill", continuation, array, axis, array.dtype, carry_dtypes)
+    if deferred is not None:
         return deferred
     check_task_size(array.session, "ffill", array.shape[axis] * array.itemsize)
     kernel, labels = pack_kernel(_fill_block, axis, limit), range(array.ndim)

@@ -60,7 +60,10 @@ def defer_scan(
     dtype: np.dtype[Any],
     carry_dtypes: Sequence[np.dtype[Any]],
 ) -> Array | None:
-    """Return the unevaluated result of kernel, which cannot fail, or None if a task takes whole lanes."""
+    """Return the unevaluated result of kernel, which cannot fail, or None if a task takes whole lanes.
+
+    The caller holds the session's lock.
+    """
     session, expression = array.session, array.get_expression()
     policy, max_bytes = MaterializationPolicy(session), get_state_limit(session.cluster_shape)
     if not should_defer_result(policy, array.size * dtype.itemsize, [expression]):

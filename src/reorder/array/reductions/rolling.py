@@ -36,8 +36,8 @@ def reduce_windows(array: Array, name: str, halos: Halos, min_count: int) -> Arr
 
     The result is NaN where the window has fewer than min_count elements that are inside array and not NaN.
     """
-    expression, tiles, axes = array.get_expression(), array.tiles, make_identity_axes(array.ndim)
     with array.session.begin_launch(f"rolling {name}") as launch:
+        expression, tiles, axes = array.get_expression(), array.tiles, make_identity_axes(array.ndim)
         operand_axes = tuple(AxisMap(axis, None, *halos.get(axis, (0, 0))) for axis in range(array.ndim))
         operands, outputs = [Operand(expression, operand_axes)], [OutputSpec(array.shape, array.dtype, axes)]
         kernel = pack_importable(WindowKernel(name, dict(halos), min_count))

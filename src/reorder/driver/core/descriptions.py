@@ -4,6 +4,7 @@ In format 2 a large payload, such as the source of a file, is a binding of its o
 recorded once however many arrays use it, and removed by the cut that removes its last user.
 """
 
+import logging
 import pickle
 import re
 import zlib
@@ -34,6 +35,7 @@ _REMOTE_PREFIX = b"@"
 _SOURCE_PATTERN = re.compile(rb"reorder\.(files\.(decoding|zarr_source)|xarray\.compat\.readers)")
 _PRIVATE_CLASS_PATTERN = re.compile(rb"xarray\.(backends|coding|core)\.|zarr\.core\.metadata\.")
 _LOADER_PREFIX = pickle.PROTO + b"\x05" + pickle.GLOBAL + b"reorder.files."
+_logger = logging.getLogger(__name__)
 
 
 class _Header(Struct, array_like=True):
@@ -55,6 +57,8 @@ class DescriptionTable:
     def __init__(self) -> None:
         self._payload_keys: dict[str, Collection[str]] = {}
         self._use_counts: Counter[str] = Counter()
+        self._dangling_keys: dict[str, None] = {}
+        """Of bindings to a removed version, which 0.3.0 could commit. The next cut drops them."""
 
     def decode_catalog(self, catalog: Catalog) -> dict[str, Value]:
         """Return the arrays of catalog by key. They refer to the instances in catalog.versions."""
@@ -63,9 +67,12 @@ class DescriptionTable:
             if key.startswith(PAYLOAD_KEY_PREFIX):
                 continue
             used_keys: set[str] = set()
-            values[key] = _decode_value(
-                binding, partial(_resolve_payload, catalog, payloads, used_keys), catalog
-            )
+            value = _decode_value(binding, partial(_resolve_payload, catalog, payloads, used_keys), catalog)
+            if value is None:
+                _logger.warning("The array %r from %s is dropped: its data was freed.", key, binding.label)
+                self._dangling_keys[key] = None
+            else:
+                values[key] = value
             self._record_uses(key, used_keys)
         return values
 
@@ -75,7 +82,7 @@ class DescriptionTable:
         """Return the catalog entries of the next cut. None removes an entry."""
         bindings: dict[str, Binding | None] = {}
         count_changes: Counter[str] = Counter()
-        for key, value in values.items():
+        for key, value in {**self._dangling_keys, **values}.items():
             payloads: dict[str, Payload] = {}
             bindings[key] = None if value is None else _encode_value(value, key in durable_keys, payloads)
             count_changes.subtract(self._payload_keys.get(key, ()))
@@ -90,6 +97,7 @@ class DescriptionTable:
 
     def commit_cut(self, values: Mapping[str, Value | None]) -> None:
         """Call this when the result of encode_cut for values has committed."""
+        values, self._dangling_keys = {**self._dangling_keys, **values}, {}
         for key, value in values.items():
             payloads: dict[str, Payload] = {}
             if value is not None and type(value.expression) is not Stored:
@@ -200,7 +208,8 @@ def _make_loader_call(function: bytes, data: bytes) -> bytes:
     return _LOADER_PREFIX + function + argument + pickle.TUPLE1 + pickle.REDUCE + pickle.STOP
 
 
-def _decode_value(binding: Binding, resolve_payload: partial[Payload], catalog: Catalog) -> Value:
+def _decode_value(binding: Binding, resolve_payload: partial[Payload], catalog: Catalog) -> Value | None:
+    """Return None if catalog lacks a version of binding."""
     description_format = msgpack.decode(binding.value, type=_Header).format
     if description_format == 1:
         _, expression, tiles, fields = msgpack.decode(
@@ -220,5 +229,7 @@ def _decode_value(binding: Binding, resolve_payload: partial[Payload], catalog: 
         )
     for leaf in iterate_leaves(expression):
         if type(leaf) is Stored:
+            if leaf.version.id not in catalog.versions:
+                return None
             leaf.version = catalog.versions[leaf.version.id]
     return Value(expression, tiles, origin, views)

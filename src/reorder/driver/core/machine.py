@@ -330,6 +330,9 @@ class DriverCore:
         committer, dispatcher = self.committer, self.window.dispatcher
         while True:
             while self._can_retire():
+                if not self.tables.can_bind_versions(oldest := self.window.complete[0]):
+                    oldest.abort_cause = ClusterError("the launch refers to a version that has been freed")
+                    break
                 for entry in self.window.pop_complete_entries():
                     self._retire_entry(entry)
             if (error := committer.advance(dispatcher, self._now)) is not None:

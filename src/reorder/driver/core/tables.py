@@ -140,6 +140,11 @@ class RenameTables:
     def is_live(self, version: Version) -> bool:
         return version in self._reference_counts
 
+    def can_bind_versions(self, entry: Entry) -> bool:
+        """Return whether each version in the writes of the oldest entry is live, or is one of its outputs."""
+        versions = {version for value in entry.writes.values() if value for version in value.versions}
+        return all(map(self.is_live, versions.difference(entry.get_output_versions())))
+
     def get_unreplicated_versions(self, ignored_keys: Container[str] = ()) -> list[Version]:
         """Return the versions that the holders must confirm before the retired table counts as committed."""
         versions: dict[Version, None] = {}

@@ -14,6 +14,12 @@ def is_in_deferred_block() -> bool:
     return any(block.is_active for block in _blocks.get())
 
 
+def add_sync_function(sync_function: Callable[[], None]) -> None:
+    """Have each active block of this thread call sync_function on exit."""
+    for block in _blocks.get():
+        block.sync_functions[sync_function] = None
+
+
 class _ExitDescriptor:
     """Gives each `with` statement its own exit function, whose finalization ends the block.
 
@@ -34,6 +40,8 @@ class DeferredBlock(ContextDecorator):
         """On entry, find_sync_function returns the sync point to call on exit."""
         self._find_sync_function = find_sync_function
         self._has_exited = False
+        self.sync_functions: dict[Callable[[], None], None] = {}
+        """That sync point, and those of the other clients that have made a launch in the block."""
         self.exit_reference: Callable[[], object] = lambda: True
 
     @property
@@ -44,13 +52,14 @@ class DeferredBlock(ContextDecorator):
         return type(self)(self._find_sync_function)
 
     def __enter__(self) -> None:
-        self._sync, self._has_exited = self._find_sync_function(), False
+        self.sync_functions, self._has_exited = {self._find_sync_function(): None}, False
         _blocks.set((*(block for block in _blocks.get() if block.is_active), self))
 
     def leave_block(self, error_type: type[BaseException] | None, *details: Any) -> None:
         self._has_exited = True
         _blocks.set(tuple(block for block in _blocks.get() if block.is_active))
         if error_type is None or issubclass(error_type, Exception):
-            self._sync()
+            for sync_function in self.sync_functions.copy():
+                sync_function()
 
     __exit__ = _ExitDescriptor()

@@ -163,7 +163,7 @@ class FaultHistory:
         steps: list[Step] = []
         if (latest := self._latest) is not None:
             steps += [*latest._retention.plan_release(), (latest._registers.clear,)]
-        steps += [(setitem, vars(error), _PRECEDES_FAULT_ATTRIBUTE, True) for error in _get_current_errors()]
+        steps += [(setitem, vars(error), _PRECEDES_FAULT_ATTRIBUTE, True) for error in get_current_errors()]
         return [
             *steps,
             (self._entries.append, (ref(fault), copy.copy(fault))),
@@ -199,7 +199,7 @@ class FaultHistory:
         """Raise ValueError if there is none, or if a later error, which the caller may mean, has none."""
         if self._latest is None:
             raise ValueError("the client has reported no fault")
-        for error in _get_current_errors():
+        for error in get_current_errors():
             if _find_fault(error) is not None:
                 break
             if _PRECEDES_FAULT_ATTRIBUTE not in vars(error) and not isinstance(error, _TYPING_ERRORS):
@@ -208,6 +208,10 @@ class FaultHistory:
                     "so it has no fault; client.get_faults() returns the faults of earlier errors"
                 )
         return self._latest
+
+    def has_error(self, error: BaseException) -> bool:
+        """Return whether error was reported. A wrong prediction of dtypes that can be corrected is not."""
+        return (fault := get_attached_fault(error)) is not None and fault._session is self._session
 
     def __len__(self) -> int:
         return len(self._entries)
@@ -267,7 +271,7 @@ def _is_wrapper_of_context(error: BaseException) -> bool:
     return last.tb_frame is handler_frame or any(item is context for item in last.tb_frame.f_locals.values())
 
 
-def _get_current_errors() -> list[BaseException]:
+def get_current_errors() -> list[BaseException]:
     """Return the error that is being handled, and the last uncaught one of an interactive session."""
     return [error for error in (sys.exception(), getattr(sys, "last_value", None)) if error is not None]
 

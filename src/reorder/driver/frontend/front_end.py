@@ -4,6 +4,7 @@ import os
 import secrets
 import time
 from _thread import RLock
+from abc import abstractmethod
 from collections.abc import Callable, Hashable, Sequence
 from functools import partial
 from typing import Any
@@ -25,7 +26,7 @@ from reorder.driver.frontend.admission import Admission
 from reorder.driver.frontend.arguments import capture_arguments
 from reorder.driver.frontend.batch import LogRecord, build_entry, count_bytes_per_copy, make_log_record
 from reorder.driver.frontend.block_policy import BlockPolicy, FunctionCost
-from reorder.driver.frontend.deferred import is_in_deferred_block
+from reorder.driver.frontend.deferred import add_sync_function, is_in_deferred_block
 from reorder.driver.frontend.faults import FaultHistory
 from reorder.driver.frontend.forwarding import Forwarder
 from reorder.driver.frontend.interrupts import add_tile_note
@@ -136,6 +137,9 @@ class FrontEnd:
     def wait_until(self, predicate: Callable[[], bool]) -> None:
         self.waiter.wait_until(predicate)
 
+    @abstractmethod
+    def leave_deferred_block(self) -> None: ...
+
     def allocate_serial(self) -> VersionSerial:
         self._serial += 1
         return VersionSerial(self._serial)
@@ -162,6 +166,14 @@ class FrontEnd:
     def check_open(self) -> None:
         if self.queue.is_closed:
             raise ClusterError("the client is closed")
+        self._check_process()
+
+    def get_lock(self) -> RLock:
+        """Return lock, or raise in a fork, where the thread that holds it may not exist."""
+        self._check_process()
+        return self.lock
+
+    def _check_process(self) -> None:
         if os.getpid() != self._pid and not self.queue.is_predicting:
             raise ClusterError(
                 f"the client belongs to process {self._pid}, and cannot be used in a fork of it"
@@ -200,6 +212,7 @@ class FrontEnd:
         if self._launch_reference() is not None:
             raise RuntimeError(f"operation={operation!r} began inside another launch")
         self.queue.prepare_operation()
+        self.waiter.delivery.raise_suppressed_error()
 
     def make_origin(self, operation: str) -> tuple[Origin, str]:
         """Begin an operation. Return the origin of the next launch, and the module of the user's line."""
@@ -224,6 +237,7 @@ class FrontEnd:
     def exit_launch(self, launch: Launch, error_type: type[BaseException] | None, *details: Any) -> None:
         if error_type is not None:
             return
+        add_sync_function(self.leave_deferred_block)
         for register, value in launch.writes:
             if register.session is not self:
                 raise ValueError("the array belongs to another client")

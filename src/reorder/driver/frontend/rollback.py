@@ -3,6 +3,7 @@
 from reorder.driver.call_site import find_user_line
 from reorder.driver.entry import Failure
 from reorder.driver.frontend.atomic import apply_steps
+from reorder.driver.frontend.error_delivery import ErrorDelivery
 from reorder.driver.frontend.fault_errors import build_error
 from reorder.driver.frontend.faults import FaultHistory, describe_launch
 from reorder.driver.frontend.registers import Retention
@@ -11,7 +12,9 @@ from reorder.driver.launch import Origin
 from reorder.primitives.kernel_results import DtypeMismatchError
 
 
-def roll_back(queue: LaunchQueue, history: FaultHistory, failure: Failure) -> BaseException:
+def roll_back(
+    queue: LaunchQueue, history: FaultHistory, delivery: ErrorDelivery, failure: Failure
+) -> BaseException:
     """Return the exception to raise. If this is interrupted early, failure stays pending."""
     queue.stop_runahead("fault")
     entry = failure.entry
@@ -43,12 +46,16 @@ def roll_back(queue: LaunchQueue, history: FaultHistory, failure: Failure) -> Ba
         steps.append((setattr, queue.registers, "retention", retention))
     queue.views.mark_changed(registers.values())
     queue.output_release.discard_outputs(next_origin.launch_index)
+    undoes_returned_launch = next_origin.launch_index <= queue.launch_count
     try:
         apply_steps(steps)
         queue.channel.wake()
         queue.backend.wait_until(lambda: True, queue.channel.settings.recovery_timeout)
         queue.output_release.release_outputs()
+        if undoes_returned_launch:
+            delivery.track_error(error)
     except KeyboardInterrupt as interrupt:
+        delivery.untrack_error(error)
         # The arrays may have been rolled back, and then no later sync point reports why.
         raise interrupt from error
     return error

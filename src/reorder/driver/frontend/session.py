@@ -122,6 +122,10 @@ class Session(FrontEnd):
                 self.enter_sync_point()
             self.waiter.wait_for_level(SyncLevel.OBSERVABLE, includes_batch)
 
+    def leave_deferred_block(self) -> None:
+        if not self.is_closed:
+            self.wait_until_observable()
+
     def start_commit(self) -> None:
         """Start to commit every launch so far, so that a later sync waits less."""
         self.check_open()
@@ -295,6 +299,7 @@ class Session(FrontEnd):
             if not wait and is_reachable:
                 self.cancel()
             with self.lock:
+                self.waiter.delivery.raise_suppressed_error()
                 if not self.is_closed and (is_reachable or (wait and self._has_pending_results())):
                     self.queue.prepare_operation()
                     includes_drops = keep_arrays or self.channel.saved_keys

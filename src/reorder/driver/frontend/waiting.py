@@ -7,6 +7,7 @@ from typing import Protocol
 from reorder.driver.channel import WAIT_SLICE_SECONDS
 from reorder.driver.core.requests import SyncLevel, SyncRequest
 from reorder.driver.entry import Entry, EntryState, Failure
+from reorder.driver.frontend.error_delivery import ErrorDelivery
 from reorder.driver.frontend.faults import FaultHistory
 from reorder.driver.frontend.rollback import roll_back
 from reorder.driver.frontend.submission import LaunchQueue
@@ -28,6 +29,7 @@ class Waiter:
         self._queue = queue
         self._history = history
         self.observer: WaitObserver | None = None
+        self.delivery = ErrorDelivery()
 
     def wait_until(
         self, predicate: Callable[[], bool], is_expected: Callable[[Failure], bool] | None = None
@@ -60,7 +62,7 @@ class Waiter:
         if channel.fatal_error is not None:
             raise ClusterError(*channel.fatal_error.args) from channel.fatal_error.__cause__
         if (failure := channel.failure) is not None and not (is_expected and is_expected(failure)):
-            raise break_reference_cycles(roll_back(self._queue, self._history, failure))
+            raise break_reference_cycles(roll_back(self._queue, self._history, self.delivery, failure))
 
     def wait_for_completion(self, entry: Entry) -> None:
         """Wait for the unconfirmed entry. In a runahead fork that starts meanwhile, return at once."""
@@ -98,15 +100,16 @@ class Waiter:
         try:
             channel.cancel_launches()
             self.wait_for_level(SyncLevel.OBSERVABLE)
-        except LaunchCancelledError:
-            pass
+        except LaunchCancelledError as error:
+            self.delivery.untrack_error(error)
         except (ClusterError, KeyboardInterrupt) as error:
             channel.withdraw_cancellation()
             failure = channel.inspect_core(lambda core: core.failure)
             if failure is None or not isinstance(failure.cause, LaunchCancelledError):
                 error.add_note("cancel() has cancelled no launch.")
                 raise
-            cancellation = break_reference_cycles(roll_back(queue, self._history, failure))
+            cancellation = break_reference_cycles(roll_back(queue, self._history, self.delivery, failure))
+            self.delivery.untrack_error(cancellation)
             if isinstance(error, KeyboardInterrupt):
                 raise error from cancellation
 

@@ -37,7 +37,7 @@ def reduce_dataset(
     with session.lock:
         session.wait_until_observable()
         try:
-            with DeferredBlock(lambda: session.wait_until_observable):
+            with DeferredBlock(lambda: session.leave_deferred_block):
                 return original(dataset, func, *args, **options)
         except KeyboardInterrupt:
             session.cancel()

@@ -1,0 +1,154 @@
+"""Calls on an array while another thread writes it."""
+
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+import xarray as xr
+import zarr
+
+import reorder as ro
+from reorder.array.indexing import storing
+from reorder.array.mapping import user_launch
+from reorder.files import streaming
+
+VALUES = np.random.default_rng(0).permutation(48).reshape(8, 6).astype(float)
+INCREMENT = 1000
+
+
+def make_dataset(array):
+    return xr.Dataset({"a": (("t", "x"), array), "b": (("t", "x"), array)})
+
+
+def publish_value(client, value):
+    client.publish("snapshot", value)
+    result = client.get_published("snapshot").compute()
+    client.unpublish("snapshot")
+    return result
+
+
+def write_zarr(array, store):
+    ro.to_zarr(array, store)
+    return zarr.open_array(store)[...]
+
+
+def write_dataset(array, path, engine, **options):
+    getattr(make_dataset(array), "to_zarr" if engine == "zarr" else "to_netcdf")(path, **options)
+    return xr.load_dataset(path, engine=engine)["a"].values
+
+
+def store_array(array):
+    array.store(target := np.empty(array.shape))
+    return target
+
+
+SNAPSHOT_FUNCTIONS = {
+    "compute": lambda client, x, path: x.compute(),
+    "compute_dataset": lambda client, x, path: make_dataset(x).compute()["b"].values,
+    "persist": lambda client, x, path: x.persist(),
+    "publish": lambda client, x, path: publish_value(client, x),
+    "publish_dataset": lambda client, x, path: publish_value(client, make_dataset(x))["a"].values,
+    "store": lambda client, x, path: store_array(x),
+    "to_zarr": lambda client, x, path: write_zarr(x, path),
+    "to_memory_store": lambda client, x, path: write_zarr(x, zarr.storage.MemoryStore()),
+    "to_netcdf": lambda client, x, path: write_dataset(x, path, "netcdf4"),
+    "to_encoded_zarr": lambda client, x, path: write_dataset(
+        x, path, "zarr", encoding={"a": {"dtype": "int32", "_FillValue": -1}}
+    ),
+}
+ARRAY_FUNCTIONS = {
+    "argsort": lambda x: np.argsort(x, axis=0),
+    "average": lambda x: np.average(x, weights=x),
+    "convolve": lambda x: np.convolve(x[0], x[1]),
+    "cov": np.cov,
+    "cumsum": lambda x: x.cumsum(axis=0),
+    "diff": lambda x: np.diff(x, axis=0),
+    "einsum": lambda x: np.einsum("ij,kj,kl->il", x, x, x),
+    "gather": lambda x: x[[5, 0, 3], [1, 1, 4]],
+    "gradient": lambda x: np.gradient(x, axis=0),
+    "histogram": lambda x: np.histogram(x, 5)[0],
+    "isin": lambda x: np.isin(x, x[:2]),
+    "matmul": lambda x: x @ x.T,
+    "median": np.median,
+    "pad": lambda x: np.pad(x, 1, mode="mean"),
+    "ptp": np.ptp,
+    "rolling": lambda x: make_dataset(x)["a"].rolling(t=3).mean().data,
+    "sort": lambda x: np.sort(x, axis=None),
+    "std": lambda x: x.std(axis=0),
+    "unique": np.unique,
+}
+
+
+@pytest.fixture
+def call_during_writes(client, monkeypatch):
+    """Another thread increments the array after each get_expression for which the caller lacks the lock."""
+    array, main_thread = ro.asarray(VALUES, chunks=(2, 3)), threading.current_thread()
+    get_expression, versions = ro.Array.get_expression, [VALUES]
+    monkeypatch.setattr(streaming, "MAX_SLAB_BYTES", 96)
+    monkeypatch.setattr(storing, "SLAB_BYTES", 96)
+
+    def increment_array():
+        np.add(array, INCREMENT, out=array)
+        client.sync()
+        versions.append(versions[-1] + INCREMENT)
+
+    def run_writer():
+        if threading.current_thread() is main_thread and not client.session.lock._is_owned():
+            pool.submit(increment_array).result()
+
+    def get_expression_then_write(self):
+        expression = get_expression(self)
+        run_writer()
+        return expression
+
+    def write_then_begin_launch(*args, begin_launch=client.session.begin_launch, **options):
+        run_writer()
+        return begin_launch(*args, **options)
+
+    def call_function(function):
+        with monkeypatch.context() as patch:
+            patch.setattr(ro.Array, "get_expression", get_expression_then_write)
+            patch.setattr(client.session, "begin_launch", write_then_begin_launch)
+            result = function(array)
+        return np.asarray(result), versions
+
+    with ThreadPoolExecutor(1) as pool:
+        yield call_function
+
+
+@pytest.mark.filterwarnings("ignore:Consolidated metadata")
+@pytest.mark.parametrize("name", SNAPSHOT_FUNCTIONS)
+def test_snapshot_has_one_version_of_the_array(client, call_during_writes, tmp_path, name):
+    result, versions = call_during_writes(lambda x: SNAPSHOT_FUNCTIONS[name](client, x, tmp_path / "output"))
+    assert any(np.array_equal(result, version) for version in versions)
+
+
+@pytest.mark.parametrize("name", ARRAY_FUNCTIONS)
+def test_function_reads_one_version_of_the_array(call_during_writes, name):
+    result, versions = call_during_writes(function := ARRAY_FUNCTIONS[name])
+    assert any(np.allclose(result, function(version), equal_nan=True) for version in versions)
+
+
+def test_binding_of_a_freed_version_is_not_committed(client):
+    array = ro.arange(8.0, chunks=4)
+    client.sync()
+    stale_value = (array.get_expression(), array.tiles)
+    array += 1
+    array.compute()
+    with pytest.raises(ro.ClusterError, match="has been freed"):
+        client.session.publish("stale", [stale_value])
+    assert client.get_published_names() == []
+    assert array.tolist() == list(range(1, 9))
+
+
+def test_error_of_another_thread_does_not_prevent_dtype_correction(client, monkeypatch):
+    array, predict_dtype = ro.arange(8.0, chunks=4), user_launch._predict_dtype
+
+    def fail_then_predict_dtype(dtypes):
+        with ThreadPoolExecutor(1) as pool:
+            assert pool.submit(ro.map_blocks, lambda tile: 1 // 0, array, dtype=float).exception()
+        return predict_dtype(dtypes)
+
+    monkeypatch.setattr(user_launch, "_predict_dtype", fail_then_predict_dtype)
+    assert array.map_blocks(lambda tile: tile > 6.5).tolist() == [False] * 7 + [True]
