@@ -308,8 +308,9 @@ class Checker:
 
     def check_statistics(self, event):
         self.statistics = values = event["values"]
-        # One launch may exceed the bound; it then runs alone. The largest has 10,000 tasks in each stage.
-        if values["window_peak_tasks"] > max(self.window["max_window_tasks"], 20_000):
+        # One launch may exceed the bound; it then runs alone. A mass failure has 10,000 tasks in each stage.
+        launch_task_count = 20_000 if self.report.counts["statement.mass_failure"] else 0
+        if values["window_peak_tasks"] > max(self.window["max_window_tasks"], launch_task_count):
             raise ViolationError("P7", f"window_peak_tasks exceeds {self.window}: {values}")
         # The launches of one statement may also run alone. Their outputs are at most four int64 arrays.
         if values["window_peak_bytes"] > max(

@@ -325,6 +325,7 @@ SCHEDULES = {
     "repair_sweep": Schedule(interrupt_repair),
     "predictions": Schedule(crash_during_runahead, "loop"),
     "small_window": Schedule(inject_single_failure, "burst", options=SMALL_WINDOW),
+    "small_task_window": Schedule(inject_single_failure, "burst", options={"max_window_tasks": 256}),
     "small_memory": Schedule(inject_single_failure, memory_limit=8 * 2**20),
     "deep_tree": Schedule(inject_single_failure, nodes=7, options={"fan_out": 2, "min_block_elements": 4096}),
     "commit_every_launch": Schedule(inject_single_failure, options={"commit_interval": 0}),

@@ -87,7 +87,8 @@ def test_property(name, shared_cluster, tmp_path, reached_names):
     with ro.connect(shared_cluster.address, min_block_elements=8):
         for seed, result in expected.items():
             try:
-                assert_same_result(compute_result(function(Draw(seed, tmp_path, is_reference=False))), result)
+                draw = Draw(seed, tmp_path, is_reference=False)
+                assert_same_result(compute_result(function(draw)), result, draw.tolerance)
             except Exception:
                 failures.append(f"seed={seed}: {traceback.format_exc(-4)}")
     assert not failures, "\n".join(failures)

@@ -22,10 +22,10 @@ def accept_old_epochs(machine_type):
 
 
 def commit_with_one_copy():
-    def replicate_on_primaries(context, copier):
+    def replicate_on_primaries(context, *args):
         primary_context = copy.copy(context)
         primary_context.get_blocks = lambda placement: (context.get_blocks(placement)[0], [])
-        return replication.Replicator(primary_context, copier)
+        return replication.Replicator(primary_context, *args)
 
     return patch.object(engine, "Replicator", replicate_on_primaries)
 

@@ -6,19 +6,25 @@ python -m tests.simulation.planted_bugs SEED_COUNT [NAME ...] prints how many se
 import sys
 
 from tests.simulation import driver_bugs, node_bugs, replay_bugs
+from tests.simulation.block_stores import Violation
 from tests.simulation.system import run_seed
 
 PLANTED_BUGS = driver_bugs.PLANTED_BUGS | node_bugs.PLANTED_BUGS | replay_bugs.PLANTED_BUGS
 
 
 def iterate_detections(plant_bug, seeds):
-    """Yield (seed, exception) for each seed that fails with the bug."""
+    """Yield (seed, exception) for each seed in which a check of the simulator rejects the bug.
+
+    Another exception shows only that the bug crashes the code, or that its patch no longer fits.
+    """
     for seed in seeds:
         try:
             with plant_bug():
                 run_seed(seed, PLANTED_BUGS[plant_bug])
-        except Exception as error:
+        except Violation as error:
             yield seed, error
+        except Exception:
+            continue
 
 
 def main():

@@ -9,6 +9,7 @@ import xarray as xr
 import zarr
 
 import reorder as ro
+from tests.xarray_properties.comparison import DOUBLE_TOLERANCE, SINGLE_TOLERANCE
 
 TIME_UNITS = ["s", "ms", "us", "ns"]
 NUMERIC_DTYPES = ["f8", "f8", "f4", "i8", "i2", "u1", "?"]
@@ -42,6 +43,7 @@ class Draw:
     def __init__(self, seed, directory, is_reference):
         self.rng = np.random.default_rng([0, seed])
         self.is_reference = is_reference
+        self.tolerance = DOUBLE_TOLERANCE
         self._layout_rng = np.random.default_rng([1, seed])
         self._paths = (directory / f"{is_reference}-{seed}-{index}" for index in count())
 
@@ -69,6 +71,9 @@ class Draw:
 
     def draw_values(self, shape, dtype, has_infinity=False):
         dtype = np.dtype(dtype)
+        # xarray promotes small integers to single precision.
+        if dtype.kind in "biuf" and np.can_cast(dtype, "f4"):
+            self.tolerance = SINGLE_TOLERANCE
         is_missing = self.rng.random(shape) < self.choose(0, 0.2, 0.7)
         if dtype.kind in "SU":
             words = np.array(["", "a", "oslo", "Rome 2", "reykjavik", "a b c d e f g"])
