@@ -179,3 +179,35 @@ def test_a_quasi_random_sequence_is_rejected_unless_each_tile_selects_its_part(c
         lambda tile: engine.reset().fast_forward(int(tile[0])).random(1)[0], indices, dtype=float
     )
     np.testing.assert_array_equal(points, engine.random(TILE_COUNT)[:, 0])
+
+
+def test_items_that_share_a_generator_draw_distinct_numbers(client):
+    generator = np.random.default_rng(0)
+
+    class Member:
+        def draw_noise(self):
+            return generator.random(50)
+
+    draws = ro.map(lambda member: member.draw_noise(), [Member(), Member()])
+    draws += ro.map(lambda item: item[1].random(50), [(0, generator), (1, generator)])
+    assert len(np.unique(draws)) == 200
+
+
+@pytest.mark.parametrize("name", SAMPLERS)
+def test_the_generator_of_an_item_continues_its_stream_in_the_next_call(client, name):
+    items, copies = ([SAMPLERS[name](seed) for seed in range(2)] for _ in range(2))
+    for _ in range(2):
+        assert ro.map(lambda draw: draw() + 0 * len(items), items) == [draw() for draw in copies]
+
+
+def test_a_seed_sequence_keeps_its_stream_and_spawns_distinct_children(client):
+    sequence = np.random.SeedSequence(1)
+
+    def spawn_seed(parent):
+        return parent.spawn(1)[0].generate_state(1, np.uint64)[0]
+
+    def draw_values(_, arguments=(sequence, spawn_seed)):
+        return np.random.default_rng(arguments[0]).random(), arguments[1](arguments[0])
+
+    draws, seeds = zip(*ro.map(draw_values, range(4)), *ro.map(draw_values, range(4)), strict=True)
+    assert (set(draws), len(set(seeds))) == ({np.random.default_rng(1).random()}, 8)

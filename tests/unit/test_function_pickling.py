@@ -131,3 +131,10 @@ def test_the_ufunc_inside_a_function_of_numba_is_pickled():
 def test_the_module_names_in_pickles_of_release_0_2_resolve(module, name):
     data = pickle.GLOBAL + f"reorder.primitives.{module}\n{name}\n".encode() + pickle.STOP
     assert pickle.loads(data) is getattr(importlib.import_module(f"reorder.user_code.{module}"), name)
+
+
+def test_bytecode_of_another_python_version_is_not_loaded(monkeypatch):
+    data = pack_object(scale_value).data
+    monkeypatch.setattr("reorder.user_code.code_loading.PYTHON_VERSION", (3, 99), raising=False)
+    with pytest.raises(RuntimeError, match=r"which Python 3\.99 cannot run"):
+        pickle.loads(data)

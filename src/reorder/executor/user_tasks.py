@@ -39,7 +39,6 @@ from reorder.protocol.messages import TaskProperties
 from reorder.user_code.cached_files import CachedFiles
 from reorder.user_code.classification import CodeManifest
 from reorder.user_code.client_settings import ClientSettings, decode_settings
-from reorder.user_code.code_loading import isolate_modules
 from reorder.user_code.file_reads import FileAccesses, FileReadDetector
 from reorder.user_code.import_seeds import preserve_global_generators
 from reorder.user_code.installed_code import compute_existence_digest
@@ -47,6 +46,7 @@ from reorder.user_code.library_settings import LibrarySettings
 from reorder.user_code.package_versions import check_package_versions
 from reorder.user_code.process_state import ProcessState
 from reorder.user_code.random_streams import bind_generators, collect_generators
+from reorder.user_code.task_scope import isolate_modules
 
 RERUN_SECONDS = 0.02
 RERUN_FRACTION = 0.02
@@ -264,6 +264,7 @@ class UserTaskMonitor:
             if assignable_modules is not None:
                 self._process_state.begin_task(assignable_modules)
             self._packages.assign_for_task(self._settings.task_assignments)
+            run.load_object_operands()
         return bind_generators(function, generators, run.get_current_tile), bool(generators)
 
     def _undo_task(self) -> None:

@@ -18,6 +18,7 @@ from types import MemberDescriptorType, TracebackType
 from typing import Any
 
 import cloudpickle
+from cloudpickle.cloudpickle import _DYNAMIC_CLASS_TRACKER_BY_ID, _make_skeleton_class, _make_skeleton_enum
 from msgspec import Struct, msgpack
 
 from reorder.errors import RemoteTaskError
@@ -264,6 +265,11 @@ class _Encoder:
         return data
 
 
+def _find_or_create_class(make_skeleton: Callable[..., type], *arguments: Any) -> type:
+    class_object: type | None = _DYNAMIC_CLASS_TRACKER_BY_ID.get(arguments[-2])
+    return make_skeleton(*arguments) if class_object is None else class_object
+
+
 class _ClassPreservingUnpickler(pickle.Unpickler):
     """Resolves a class that was sent by value to the driver's original, and leaves that original unchanged.
 
@@ -272,6 +278,9 @@ class _ClassPreservingUnpickler(pickle.Unpickler):
 
     def find_class(self, module_name: str, name: str) -> Any:
         value = super().find_class(module_name, name)
+        if value is _make_skeleton_class or value is _make_skeleton_enum:
+            # Creating a class, even an unused one, would run the hooks of its bases and its metaclass.
+            return partial(_find_or_create_class, value)
         if value is not cloudpickle.cloudpickle._class_setstate:
             return value
         return lambda cls, state: cls if cls in self._known_classes else value(cls, state)

@@ -3,7 +3,7 @@
 import mmap
 import re
 import traceback
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Container, Iterator, Sequence
 from functools import partial
 from math import prod
 from typing import Any, NamedTuple
@@ -16,11 +16,13 @@ from numpy.typing import NDArray
 from reorder.primitives.digests import compute_digest
 from reorder.primitives.expressions import (
     Expression,
+    Literal,
     Reader,
     evaluate_into,
     evaluate_region,
     evaluate_regions,
 )
+from reorder.primitives.expressions.traversal import iterate_leaves
 from reorder.primitives.kernel_results import store_values
 from reorder.primitives.layout import is_piecewise
 from reorder.primitives.stage import Axes, Stage, make_identity_axes, map_tile_ranges
@@ -297,10 +299,20 @@ class BlockRun:
         self.first_tile = progress[CURRENT_TILE] = stage.loop.get_first_tile(block)
         self._inputs: list[Any] | None = None
         self._read_error: Exception | None = None
+        self._object_indices = _list_object_operands(stage)
         try:
-            self._inputs = _get_inputs(stage, self._tile_ranges, reader)
+            self._inputs = _get_inputs(stage, self._tile_ranges, reader, self._object_indices)
         except Exception as error:
             self._read_error = error
+
+    def load_object_operands(self) -> None:
+        """Call this after the kernel is unpickled, so that the objects share its classes and globals."""
+        indices, self._object_indices = self._object_indices, []
+        if indices and self._inputs is not None:
+            skipped_indices = set(range(len(self._stage.operands))).difference(indices)
+            inputs = _get_inputs(self._stage, self._tile_ranges, self._reader, skipped_indices)
+            for index, values in zip(indices, inputs, strict=True):
+                self._inputs.insert(index, values)
 
     def get_current_tile(self) -> int:
         return self._progress[CURRENT_TILE]
@@ -311,6 +323,7 @@ class BlockRun:
         With on_failure, pass it each failing tile's exception instead, and continue. Return False if
         STOP_REQUESTED ended the run, in which case CURRENT_TILE is the first tile that has not run.
         """
+        self.load_object_operands()
         caller = _make_caller(self._stage, self._reader, kernel)
         error, self._read_error = self._read_error, None
         try:
@@ -491,11 +504,28 @@ def _call_with_copies(kernel: Any, *arguments: Any) -> Any:
     return kernel(*[item.copy() if isinstance(item, np.ndarray) else item for item in arguments])
 
 
-def _get_inputs(stage: Stage, tile_ranges: Region, reader: Reader) -> list[Any]:
+def _list_object_operands(stage: Stage) -> list[int]:
+    """Return the indices of the operands of a user's function that consist of pickled Python objects."""
+    return [
+        index
+        for index, operand in enumerate(stage.operands if stage.per_tile else ())
+        if operand.expression.dtype.hasobject
+        and get_user_manifest(stage)
+        and all(type(leaf) is Literal for leaf in iterate_leaves(operand.expression))
+    ]
+
+
+def _get_inputs(
+    stage: Stage, tile_ranges: Region, reader: Reader, skipped_indices: Container[int] = ()
+) -> list[Any]:
     """Return the arguments of the kernel for a box of tiles. Arrays are read-only."""
     if stage.kernel is None:
         return []
-    regions = [(item.expression, item.get_region(stage.loop, tile_ranges)) for item in stage.operands]
+    regions = [
+        (item.expression, item.get_region(stage.loop, tile_ranges))
+        for index, item in enumerate(stage.operands)
+        if index not in skipped_indices
+    ]
     if stage.lazy_operands:
         return [RegionReader(*item, reader) for item in regions]
     inputs = []

@@ -2,7 +2,8 @@
 
 import pickle
 import struct
-from collections.abc import Callable
+from collections.abc import Callable, Iterable, Sequence
+from functools import partial
 from typing import Any
 
 import cloudpickle
@@ -11,8 +12,16 @@ from numpy.typing import NDArray
 
 from reorder.primitives.exceptions import load_in_client
 from reorder.primitives.execution import send_result
-from reorder.primitives.payload import Payload
+from reorder.primitives.payload import Payload, pack_object, pack_watched_object
 from reorder.user_code.installed_code import record_named_files
+from reorder.user_code.item_pickling import (
+    PickledItem,
+    SharedObjects,
+    find_common_generators,
+    list_generator_states,
+    load_item,
+    pickle_item,
+)
 
 MAX_RESULT_BYTES = 64 << 20
 INDEX_BYTES = 8
@@ -21,6 +30,37 @@ MIN_SEPARATE_BUFFER_BYTES = 1 << 16
 BUFFER_ALIGNMENT = 64
 
 _LENGTH = struct.Struct("<Q")
+
+
+def pack_items(function: Callable[[Any], Any], items: Iterable[Any]) -> tuple[Payload, list[PickledItem]]:
+    """Return the kernel and the items. Both are pickled again if they turn out to have data in common."""
+    shared, values, pickled_items = SharedObjects(), [], []
+    for item in items:  # An iterator may change an item after it has yielded it.
+        values.append(item)
+        pickled_items.append(pickle_item(item, shared))
+    common_ids = find_common_generators(pickled_items)
+    # Pickling the kernel advances the generators that it reaches.
+    states = [
+        list_generator_states([generator for generator in item.generators if id(generator) not in common_ids])
+        for item in pickled_items
+    ]
+    watched_ids = {key: key in common_ids for item in pickled_items for key in item.mutable_objects}
+    kernel = pack_watched_object(partial(apply_to_item, function, tuple(shared.values)), watched_ids)
+    if not (forced_ids := {key for key, is_shared in watched_ids.items() if is_shared}):
+        return kernel, pickled_items
+    indices = [
+        index for index, item in enumerate(pickled_items) if not forced_ids.isdisjoint(item.mutable_objects)
+    ]
+    if not isinstance(items, Sequence):
+        indices = [index for index in indices if _is_unchanged(values[index], pickled_items[index], shared)]
+    shared.forced_ids = forced_ids
+    for index in indices:
+        pickled_items[index] = pickle_item(values[index], shared, states[index])
+    return pack_object(partial(apply_to_item, function, tuple(shared.values))), pickled_items
+
+
+def _is_unchanged(value: object, item: PickledItem, shared: SharedObjects) -> bool:
+    return bool(item.generators) or pickle_item(value, shared).data == item.data
 
 
 def encode_item(index: int, pickled_item: bytes) -> bytes:
@@ -59,13 +99,17 @@ def decode_result(data: bytes | memoryview) -> Any:
     return load_in_client(view[_LENGTH.size : pickle_stop], buffers)
 
 
-def apply_to_item(function: Callable[[Any], Any], encoded_item: NDArray[np.uint8]) -> NDArray[np.bool_]:
-    """Send the encoded (index of the item, result). A node keeps it under the name of the returned tile."""
+def apply_to_item(
+    function: Callable[[Any], Any], shared_values: Sequence[Any], encoded_item: NDArray[np.uint8]
+) -> NDArray[np.bool_]:
+    """Send the encoded (index of the item, result, states of its generators).
+
+    A node keeps that under the name of the returned tile.
+    """
     index = int.from_bytes(encoded_item.data[:INDEX_BYTES])
-    item = Payload(encoded_item[INDEX_BYTES:].tobytes())
-    if (manifest := item.get_manifest()) is not None:
-        record_named_files(manifest.named_paths)
-    data = encode_result((index, function(pickle.loads(item.data))))
+    item, generators, named_paths = load_item(encoded_item[INDEX_BYTES:].tobytes(), shared_values)
+    record_named_files(named_paths)
+    data = encode_result((index, function(item), [state for _, state in list_generator_states(generators)]))
     if len(data) > MAX_RESULT_BYTES:
         raise ValueError(
             f"the result of item {index} takes {len(data):,} bytes, above the limit of {MAX_RESULT_BYTES:,}; "

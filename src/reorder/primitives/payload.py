@@ -3,7 +3,7 @@
 import pickle
 import struct
 from collections.abc import Hashable
-from functools import lru_cache
+from functools import lru_cache, reduce
 from hashlib import blake2b
 from typing import Any
 
@@ -11,11 +11,12 @@ from msgspec import msgpack
 from msgspec.structs import replace
 
 from reorder.primitives.stored_names import register_stored_names
-from reorder.user_code.classification import CodeManifest
+from reorder.user_code.classification import CodeManifest, merge_manifests
 from reorder.user_code.code_pickling import pickle_with_modules
 from reorder.user_code.function_keys import make_function_key
 from reorder.user_code.number_arguments import bind_numbers, split_numbers
 from reorder.user_code.platform_patches import get_platform_watch
+from reorder.user_code.task_scope import get_task_scope
 
 MAX_INLINE_BYTES = 4096
 MAX_PACKED_FUNCTIONS = 256
@@ -49,7 +50,14 @@ class Payload:
         return _decode_manifest(self.data[_find_manifest_offset(self.data) : -_TRAILER.size])
 
     def load(self) -> Any:
-        """Return the object. It is shared between callers and must not be mutated."""
+        """Return the object. It is shared between callers and must not be mutated.
+
+        The task of a user's function gets its own copy of a result of pack_object.
+        """
+        if (scope := get_task_scope()) is not None and self.data.endswith(_MANIFEST_MARKER):
+            if self.data not in scope.loaded_objects:
+                scope.loaded_objects[self.data] = pickle.loads(self.data)
+            return scope.loaded_objects[self.data]
         return _load_small(self.data) if len(self.data) <= MAX_INLINE_BYTES else _load_large(self.data)
 
 
@@ -76,6 +84,13 @@ def pack_object(value: object) -> Payload:
     """Capture any object, including a lambda or a function of a notebook or of the user's own modules."""
     key = make_function_key(value)
     return _check_patches(_pickle_object(value) if key is None else _pack_cached(key, value))
+
+
+def pack_watched_object(value: object, watched_ids: dict[int, bool]) -> Payload:
+    """Like pack_object for a value that is not stateless. watched_ids is as in pickle_with_modules."""
+    if not watched_ids:
+        return pack_object(value)
+    return _append_manifest(*pickle_with_modules(value, watched_ids=watched_ids))
 
 
 def pack_kernel(kernel: object) -> Payload:
@@ -120,7 +135,7 @@ def _pack_cached(key: Hashable, value: object) -> Payload:
             _packed_functions.clear()
         payload = _pickle_object(value)
         # The key does not cover a module that travels as source.
-        if (manifest := payload.get_manifest()) and not manifest.sources:
+        if (manifest := payload.get_manifest()) and not (manifest.sources or manifest.has_indirect_values):
             _packed_functions[key] = payload
     return payload
 
@@ -130,16 +145,19 @@ def _pickle_object(value: object) -> Payload:
 
 
 def add_libraries(kernel: Payload, arguments: list[Payload]) -> Payload:
-    """Return kernel with a manifest that covers the installed code of the arguments that it will unpickle."""
+    """Return kernel with a manifest that covers the code of the arguments that it will unpickle."""
     trailers = {item.data[_find_manifest_offset(item.data) :] for item in arguments}
-    manifests = [item for data in trailers if (item := Payload(data).get_manifest()) and item.library_names]
+    manifests = [
+        item
+        for data in sorted(trailers)
+        if (item := Payload(data).get_manifest())
+        and (item.library_names or item.has_user_code or item.is_irreproducible)
+    ]
     if not manifests or (manifest := kernel.get_manifest()) is None:
         return kernel
-    manifests.append(manifest)
-    module_names = tuple(sorted({name for item in manifests for name in item.library_modules}))
-    names = tuple(sorted({name for item in manifests for name in item.library_names}))
-    manifest = replace(manifest, is_stateless=False, library_modules=module_names, library_names=names)
-    return _append_manifest(kernel.data[: _find_manifest_offset(kernel.data)], manifest)
+    return _append_manifest(
+        kernel.data[: _find_manifest_offset(kernel.data)], reduce(merge_manifests, manifests, manifest)
+    )
 
 
 def _append_manifest(data: bytes, manifest: CodeManifest) -> Payload:

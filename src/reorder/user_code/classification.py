@@ -10,12 +10,13 @@ from collections.abc import Callable, Iterable
 from functools import cache, wraps
 from importlib import metadata
 from types import CodeType, FunctionType, ModuleType
-from typing import ParamSpec, TypeVar
+from typing import Any, ParamSpec, TypeVar
 
 from msgspec import Struct
+from msgspec.structs import astuple, replace
 from xxhash import xxh3_64
 
-from reorder.user_code.code_facts import analyze_code
+from reorder.user_code.code_facts import CodeFacts, analyze_code
 from reorder.user_code.package_scope import STATELESS_PACKAGES, is_inspected_module
 from reorder.user_code.purity import is_stateless
 from reorder.user_code.random_streams import is_global_generator
@@ -29,6 +30,7 @@ from reorder.user_code.user_modules import (
     get_package_name,
     is_installed_module,
     is_installed_path,
+    is_user_code,
     is_user_module,
 )
 
@@ -45,13 +47,17 @@ _IRREPRODUCIBLE_NAMES = frozenset(
 _SEEDING_NAMES = frozenset(["default_rng", "Generator", "Random", "RandomState", "seed"])
 _MUTATION_NAMES = frozenset(["setattr", "vars", "__dict__", "modules"])
 _RUNTIME_PACKAGES = frozenset(["__main__", "builtins", "cloudpickle", "reorder"])
-_EXTENSIBLE_CLASSES = {"pandas": ("DataFrame", "Series"), "xarray": ("DataArray", "Dataset", "Variable")}
+_EXTENSIBLE_CLASSES = {
+    "pandas": ("DataFrame", "Index", "Series"),
+    "xarray": ("DataArray", "DataTree", "Dataset", "Variable"),
+}
 """Programs and libraries give them methods and accessors, which a function can call on an argument."""
 _OPENING_NAMES = frozenset(
     f"{verb}_{noun}"
     for verb in ("load", "open")
     for noun in ("dataarray", "dataset", "datatree", "groups", "mfdataset")
 )
+_PICKLE_MODULES = frozenset(["_pickle", "cloudpickle", "dill", "joblib", "pickle", "torch"])
 _POSSIBLE_PATH = re.compile(r"[^\0\n\ud800-\udc7f\udd00-\udfff]{1,4095}")
 
 
@@ -88,11 +94,24 @@ class CodeManifest(Struct, frozen=True, array_like=True, gc=False):
     can_change_settings: bool = False
     has_copied_class: bool = False
     """Both are unused, and keep the positions that they have in stored manifests."""
+    has_indirect_values: bool = False
+    """Its pickle holds values that its bytecode does not name, which make_function_key does not cover."""
 
     @property
     def packages(self) -> set[str]:
         """The third-party packages of library_modules."""
         return set(map(get_package_name, self.library_modules)) - sys.stdlib_module_names
+
+
+def merge_manifests(first: CodeManifest, second: CodeManifest) -> CodeManifest:
+    """Return the manifest of a task that runs the code of both."""
+
+    def merge_fields(left: Any, right: Any) -> Any:
+        if type(left) is tuple:
+            return tuple(sorted({*left, *right}))
+        return xxh3_64(f"{left} {right}".encode()).intdigest() if type(left) is int else left | right
+
+    return replace(CodeManifest(*map(merge_fields, astuple(first), astuple(second))), is_stateless=False)
 
 
 def declare_irreproducible(function: Callable[_Parameters, _Result]) -> Callable[_Parameters, _Result]:
@@ -114,6 +133,21 @@ def _find_attributes(class_object: type, names: set[str]) -> set[str]:
     return {name for name in found if not name.startswith("__")}
 
 
+def list_extensible_classes() -> list[tuple[str, type]]:
+    """Return the imported classes of _EXTENSIBLE_CLASSES, each after the name of its package."""
+    return [
+        (package_name, class_object)
+        for package_name, class_names in _EXTENSIBLE_CLASSES.items()
+        for class_object in map(getattr(sys.modules.get(package_name), "__dict__", {}).get, class_names)
+        if class_object
+    ]
+
+
+def get_accessor(attribute: object) -> Any:
+    """Return the class or function that register_dataarray_accessor or the like has stored in attribute."""
+    return getattr(attribute, "__dict__", {}).get("_accessor")
+
+
 @cache
 def _list_engines() -> tuple[metadata.EntryPoint, ...]:
     return tuple(metadata.entry_points(group="xarray.backends"))
@@ -127,6 +161,7 @@ class Classifier:
         """The globals, attributes and imported names of all code that is not part of the runtime."""
         self.internal_strings: set[str] = set()
         """Strings of the pickle that the code does not use."""
+        self.has_indirect_values = False
         self._hasher = xxh3_64()
         self._paths: dict[str, None] = {}
         self._identifiers: dict[str, None] = {}
@@ -144,6 +179,33 @@ class Classifier:
                 self._paths[text] = None
         elif text.isidentifier() and text.isascii():
             self._identifiers[text] = None
+
+    def list_strings(self) -> list[str]:
+        """Return the strings of the pickle that could be names."""
+        return [text for text in (*self._identifiers, *self._paths) if text not in self.internal_strings]
+
+    def list_named_paths(self) -> tuple[bytes, ...]:
+        paths = [
+            text
+            for text in self._paths
+            if text not in self.internal_strings and text not in sys.modules and text.strip("./")
+        ]
+        return tuple(map(os.fsencode, paths[:MAX_NAMED_PATHS]))
+
+    def list_user_accessors(self) -> list[object]:
+        namespaces = [vars(class_object) for _, class_object in list_extensible_classes()]
+        accessors = [
+            get_accessor(item[name]) for item in namespaces for name in sorted(item.keys() & self.names)
+        ]
+        return list(filter(is_user_code, accessors))
+
+    def can_unpickle(self, facts: CodeFacts) -> bool:
+        """Return whether the code of facts may load a pickle, which names its classes itself."""
+        if "read_pickle" in facts.names or "shelve" in facts.names or b"allow_pickle" in facts.data:
+            return True
+        return not facts.names.isdisjoint(["load", "loads", "Unpickler"]) and not _PICKLE_MODULES.isdisjoint(
+            map(get_package_name, self._defining_module_names.union(self._module_names))
+        )
 
     def record_generator(self, generator: object) -> None:
         """Every distribution of SciPy holds a global generator, whose real use an executor detects."""
@@ -198,11 +260,6 @@ class Classifier:
             for engine in _list_engines():
                 if engine.name in self._identifiers and is_inspected_module(engine.module):
                     self.record_definition(engine.module, engine.attr or "")
-        paths = [
-            text
-            for text in self._paths
-            if text not in self.internal_strings and text not in sys.modules and text.strip("./")
-        ]
         can_assign = self._has_attribute_store or not self.names.isdisjoint(_MUTATION_NAMES)
         packages = set(map(get_package_name, self._defining_module_names.union(self._module_names)))
         library_modules, platform_globals = self._list_library_uses()
@@ -211,7 +268,7 @@ class Classifier:
             self._hasher.intdigest(),
             self._has_user_code or has_user_modules,
             self._is_irreproducible or not self.names.isdisjoint(_IRREPRODUCIBLE_NAMES),
-            tuple(map(os.fsencode, paths[:MAX_NAMED_PATHS])),
+            self.list_named_paths(),
             tuple(self._module_names) if can_assign else (),
             sources,
             bool(sources) or (self._has_uninstalled_code and not packages <= STATELESS_PACKAGES),
@@ -223,6 +280,7 @@ class Classifier:
             platform_globals,
             tuple(sorted(self.names | self._defined_names)) if has_third_party else (),
             not self.names.isdisjoint(ENVIRONMENT_NAMES),
+            has_indirect_values=self.has_indirect_values,
         )
 
     def _list_named_variables(self) -> tuple[str, ...]:
@@ -234,14 +292,12 @@ class Classifier:
     def _record_class_attributes(self) -> list[tuple[str, str]]:
         """Return the platform_globals in _EXTENSIBLE_CLASSES, and record the accessors among them."""
         attributes = []
-        for package_name, class_names in _EXTENSIBLE_CLASSES.items():
-            namespace = getattr(sys.modules.get(package_name), "__dict__", {})
-            for class_object in filter(None, map(namespace.get, class_names)):
-                for name in _find_attributes(class_object, self.names):
-                    attributes.append((package_name, f"{class_object.__name__}.{name}"))
-                    accessor = getattr(vars(class_object).get(name), "_accessor", None)
-                    if isinstance(accessor, type) and is_inspected_module(accessor.__module__):
-                        self.record_definition(accessor.__module__, accessor.__qualname__)
+        for package_name, class_object in list_extensible_classes():
+            for name in _find_attributes(class_object, self.names):
+                attributes.append((package_name, f"{class_object.__name__}.{name}"))
+                accessor = get_accessor(vars(class_object).get(name))
+                if isinstance(accessor, type) and is_inspected_module(accessor.__module__):
+                    self.record_definition(accessor.__module__, accessor.__qualname__)
         return attributes
 
     def _list_library_uses(self) -> tuple[tuple[str, ...], tuple[tuple[str, str], ...]]:

@@ -10,7 +10,9 @@ from typing import Any, NamedTuple
 
 from reorder.user_code.user_modules import iterate_code
 
-_GLOBAL_OPERATIONS = frozenset(["LOAD_GLOBAL", "STORE_GLOBAL", "DELETE_GLOBAL", "LOAD_NAME"])
+_GLOBAL_OPERATIONS = frozenset(
+    ["LOAD_GLOBAL", "STORE_GLOBAL", "DELETE_GLOBAL", "LOAD_NAME", "LOAD_FROM_DICT_OR_GLOBALS"]
+)
 _FUNCTION_ATTRIBUTES = (
     "__name__",
     "__qualname__",
@@ -51,6 +53,17 @@ def analyze_code(code: CodeType, _filename: str) -> CodeFacts:
     )
 
 
+def read_annotations(owner: Any) -> Any:
+    """From Python 3.14 on, annotations are evaluated on demand, and may name what does not exist."""
+    if sys.version_info >= (3, 14):
+        import annotationlib
+
+        with suppress(Exception):
+            return owner.__annotations__
+        return annotationlib.get_annotations(owner, format=annotationlib.Format.STRING)
+    return owner.__annotations__
+
+
 def get_function_state(function: FunctionType, facts: CodeFacts) -> tuple[Any, ...]:
     """Return the attributes, globals, cell contents and used submodules of function.
 
@@ -70,7 +83,8 @@ def get_function_state(function: FunctionType, facts: CodeFacts) -> tuple[Any, .
     attributes = {
         name: value
         for name in _FUNCTION_ATTRIBUTES
-        if (value := getattr(function, name)) and (name not in defaults or value != defaults[name])
+        if (value := read_annotations(function) if name == "__annotations__" else getattr(function, name))
+        and (name not in defaults or value != defaults[name])
     }
     modules = [item for item in (*global_values.values(), *cell_values.values()) if type(item) is ModuleType]
     submodules: list[ModuleType] = []

@@ -9,7 +9,6 @@ import gc
 import io
 import os
 import pickle
-import re
 import sys
 import threading
 from functools import lru_cache
@@ -17,7 +16,7 @@ from importlib import import_module
 from pathlib import PurePath
 from pkgutil import resolve_name
 from types import BuiltinFunctionType, FunctionType, ModuleType
-from typing import Any, TypeVar
+from typing import Any, NamedTuple, TypeVar
 
 import cloudpickle
 import numpy as np
@@ -26,20 +25,44 @@ from cloudpickle.cloudpickle import (
     _class_setstate,
     _decompose_typevar,
     _dynamic_class_reduce,
-    _make_skeleton_class,
     _make_typevar,
     _should_pickle_by_reference,
 )
 
-from reorder.user_code import code_loading
+from reorder.user_code import class_loading, code_loading
 from reorder.user_code.captures import check_capturable
+from reorder.user_code.class_pickling import describe_class, list_class_assignments, list_methods
 from reorder.user_code.classification import Classifier, CodeManifest
 from reorder.user_code.code_facts import CodeFacts, analyze_code, get_function_state
-from reorder.user_code.module_state import MAX_MODULE_STATE_BYTES, capture_modules, restore_modules
+from reorder.user_code.computed_names import (
+    IMPORTING_NAMES,
+    list_class_names,
+    list_imported_user_modules,
+    looks_up_globals,
+    select_script_globals,
+)
+from reorder.user_code.module_state import (
+    MAX_MODULE_STATE_BYTES,
+    capture_modules,
+    get_module_object,
+    locate_module_objects,
+    restore_modules,
+)
 from reorder.user_code.object_graph import CACHED_FUNCTION_TYPE
-from reorder.user_code.random_streams import GENERATOR_TYPES, reduce_generator, reduce_seed_sequence
+from reorder.user_code.random_streams import (
+    GENERATOR_TYPES,
+    draw_sequence_seed,
+    reduce_generator,
+    set_sequence_seed,
+)
+from reorder.user_code.reductions import (
+    PickledCall,
+    get_module_attributes,
+    list_function_arguments,
+    reduce_dispatcher,
+    reduce_standard_object,
+)
 from reorder.user_code.user_modules import (
-    ModuleSource,
     collect_sources,
     find_imported_names,
     get_filename,
@@ -48,24 +71,24 @@ from reorder.user_code.user_modules import (
     is_installed_path,
     is_user_code,
     is_user_module,
-    read_source,
 )
 
 _REFLECTION_NAMES = frozenset(["getattr", "hasattr", "attrgetter", "methodcaller", "dir", "vars", "__dict__"])
-_GLOBAL_REFLECTION_NAMES = frozenset(
-    ["globals", "eval", "exec", "modules", "import_module", "__import__", "__subclasses__"]
-)
 LOCK_CONSTRUCTORS = {type(threading.Lock()): threading.Lock, type(threading.RLock()): threading.RLock}
 _NAMED_CALLABLE_TYPES = (FunctionType, BuiltinFunctionType, np.ufunc, type(np.mean))
-_MODULE_ATTRIBUTES = ("__name__", "__package__", "__file__")
-_REGISTERING_DECORATOR = re.compile(r"^@[\w.]*register", re.MULTILINE)
-
-
-@lru_cache(maxsize=256)
-def _find_registering_source(filename: str, _spec_id: int) -> ModuleSource | None:
-    """Return the source if a top-level decorator registers something. A reload changes _spec_id."""
-    source = read_source(filename)
-    return source if source and _REGISTERING_DECORATOR.search(source.text) else None
+_IMPORT_ATTRIBUTES = frozenset(
+    [
+        "__builtins__",
+        "__cached__",
+        "__getattr__",
+        "__loader__",
+        "__path__",
+        "__spec__",
+        "__file__",
+        "__package__",
+    ]
+)
+_METADATA_ATTRIBUTES = ("__name__", "__all__", "__version__")
 
 
 @lru_cache(maxsize=64)
@@ -75,13 +98,7 @@ def _list_installed_imports(name: str, _spec_id: int, _global_count: int) -> str
     return " ".join(item.__name__ for item in modules if not is_user_module(item.__name__))
 
 
-def _looks_up_globals(facts: CodeFacts) -> bool:
-    """A query of pandas or xarray names a global with "@"."""
-    has_query = "query" in facts.names and any("@" in text for text in facts.strings)
-    return has_query or not facts.names.isdisjoint(_GLOBAL_REFLECTION_NAMES)
-
-
-def _is_numba_object(value: object) -> bool:
+def is_numba_object(value: object) -> bool:
     return str(type(value).__module__).startswith("numba.") and callable(value)
 
 
@@ -90,7 +107,7 @@ def _find_numba_owner(ufunc: np.ufunc) -> object:
     """Return the function that Numba has compiled to ufunc, or None. Only that function can be pickled."""
     if "numba" not in sys.modules or getattr(np, ufunc.__name__, None) is ufunc:
         return None
-    candidates = filter(_is_numba_object, gc.get_objects())
+    candidates = filter(is_numba_object, gc.get_objects())
     return next((item for item in candidates if getattr(item, "__dict__", {}).get("ufunc") is ufunc), None)
 
 
@@ -104,21 +121,18 @@ def _find_replaced_name(function: Any) -> str | None:
     return f"{module_name}:{qualified_name}" if is_replaced and is_installed_module(module_name) else None
 
 
-class _Call:
-    """Pickles as a call of function."""
+class _PendingClassState(NamedTuple):
+    """Pickles as the assignments that complete a class. They depend on what has been pickled until then."""
 
-    def __init__(self, function: Any, *arguments: Any) -> None:
-        self._reduction = (function, arguments)
-
-    def __reduce__(self) -> tuple[Any, ...]:
-        return self._reduction
+    class_object: type
+    attributes: dict[str, Any]
 
 
 class _PendingAttributes:
     """Pickles as the assignment of the module attributes that the code pickled so far can reach."""
 
 
-class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
+class CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
     def __init__(self, captures_modules: bool, is_nested: bool = False, renews_locks: bool = False) -> None:
         self._buffer = io.BytesIO()
         super().__init__(self._buffer)
@@ -130,15 +144,29 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         """Modules whose attributes the code can access, as opposed to only using them as globals."""
         self._definitions: list[tuple[ModuleType, str]] = []
         self._saved_attributes: set[tuple[ModuleType, str]] = set()
-        self._module_references: dict[ModuleType, _Call] = {}
-        self._namespaces: dict[int, dict[str, Any]] = {}
+        self._module_references: dict[ModuleType, PickledCall] = {}
+        self._namespaces: dict[int, object] = {}
         self._classifier = Classifier()
+        self._visited_classes: set[type] = set()
         self._copied_classes: set[type] = set()
         self._variables: list[tuple[str, str, Any]] = []
         """The qualified name of each function, with the name and value of each variable that it captures."""
+        self._copied_functions: dict[FunctionType, CodeFacts] = {}
+        self._deferred_methods: set[FunctionType] = set()
+        """They are pickled without their state, which their class sets."""
+        self._cells: dict[int, PickledCall] = {}
+        self._seed_sequences: list[np.random.SeedSequence] = []
+        self._saved_keys: set[object] = set()
+        """Of what _list_indirect_values has returned, and the names of the modules that were restored."""
+        self._module_objects: dict[int, tuple[str, str, int]] = {}
+        self.watched_ids: dict[int, bool] = {}
+        """The value becomes True once the object with that id is pickled."""
 
     def pickle_value(self, value: object) -> tuple[bytes, CodeManifest]:
-        self.dump(_Call(code_loading.select_value, value, _PendingAttributes()))
+        call = PickledCall(code_loading.select_value, value, _PendingAttributes())
+        if self.user_module_names:
+            call = PickledCall(code_loading.select_last, _PendingAttributes(), call)
+        self.dump(call)
         if "__subclasses__" in self._classifier.names:
             self._check_subclasses()
         sources = {} if self._captures_modules else collect_sources(self.user_module_names)
@@ -159,7 +187,7 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         """Add a note to the error of pickle_value that names a captured variable which cannot be pickled."""
         for function_name, name, value in reversed(self._variables):
             try:
-                _CodePickler(self._captures_modules).pickle_value(value)
+                CodePickler(self._captures_modules).pickle_value(value)
             except Exception:
                 error.add_note(
                     f"{function_name} captures the whole variable {name!r} of type {type(value).__name__}. "
@@ -167,13 +195,20 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
                 )
                 return
 
-    def persistent_id(self, value: object) -> None:
+    def persistent_id(self, value: Any) -> int | None:
         """The only hook that sees strings."""
         if type(value) is str:
             self._classifier.record_string(value)
+        elif id(value) in self.watched_ids:
+            self.watched_ids[id(value)] = True
+        return None
 
     def reducer_override(self, value: Any) -> Any:
         value_type = type(value)
+        if value_type is PickledCall:
+            return value.__reduce__()
+        if value_type is _PendingClassState:
+            return self._reduce_class_state(*value)
         if value_type in _NAMED_CALLABLE_TYPES and (name := _find_replaced_name(value)):
             # A task unpickles this before the replacement is assigned.
             self._classifier.record_definition(*name.split(":"))
@@ -185,6 +220,8 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         if issubclass(value_type, ModuleType):
             return self._reduce_module(value)
         check_capturable(value)
+        if id(value) in self._module_objects:
+            return get_module_object, self._module_objects[id(value)]
         if value_type is _PendingAttributes:
             return self._reduce_pending_attributes()
         if value_type is CACHED_FUNCTION_TYPE and self._is_cache_captured(value):
@@ -198,7 +235,7 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
             return _make_typevar, _decompose_typevar(value)
         if value_type is np.ufunc and (owner := _find_numba_owner(value)) is not None:
             return getattr, (owner, "ufunc")
-        if _is_numba_object(value) and not self._is_nested:
+        if is_numba_object(value) and not self._is_nested:
             return self._reduce_compiled_function(value)
         if issubclass(value_type, PurePath):
             return value_type, (os.fspath(value),)
@@ -206,18 +243,27 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
             self._classifier.record_definition(value.__self__.__name__)
         elif value_type in (CACHED_FUNCTION_TYPE, type(np.mean)):
             self._classifier.record_definition(value.__module__, value.__qualname__)
-        elif issubclass(value_type, GENERATOR_TYPES):
-            self._classifier.record_generator(value)
-            return reduce_generator(value)
-        elif value_type is np.random.SeedSequence and "spawn" in self._classifier.names:
-            self._classifier.record_generator(value)
-            return reduce_seed_sequence(value)
+        elif issubclass(value_type, GENERATOR_TYPES) or value_type is np.random.SeedSequence:
+            return self._reduce_generator(value)
         elif (xarray := sys.modules.get("xarray")) and issubclass(
             value_type, xarray.Variable | xarray.Dataset
         ):
             # The first read creates these dictionaries, which in a task would count as a change of state.
             _ = value.attrs, value.encoding
-        return NotImplemented
+        elif self._has_unvisited_class(value):
+            # The class may refer to value, whose state would then be set twice.
+            return code_loading.select_last, (value_type, value)
+        return reduce_standard_object(value)
+
+    def _has_unvisited_class(self, value: object) -> bool:
+        return type(value) not in self._visited_classes and is_user_code(type(value))
+
+    def _reduce_generator(self, generator: Any) -> Any:
+        if type(generator) is np.random.SeedSequence:
+            self._seed_sequences.append(generator)
+            return NotImplemented
+        self._classifier.record_generator(generator)
+        return reduce_generator(generator)
 
     def _is_captured(self, definition: Any) -> bool:
         """Return whether a function or class belongs to a module that is captured by value."""
@@ -235,24 +281,42 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         is_local = function.__module__ == "__main__" or "<locals>" in function.__qualname__
         return is_local or self._is_captured(function)
 
+    def _is_copied(self, function: FunctionType) -> bool:
+        is_replacement = is_user_code(function) and is_installed_module(function.__module__)
+        return self._is_captured(function) or is_replacement or not _should_pickle_by_reference(function)
+
     def _reduce_function(self, function: FunctionType) -> Any:
-        if function.__globals__ is vars(code_loading):
+        if function.__globals__ is vars(code_loading) or function.__globals__ is vars(class_loading):
             return NotImplemented
         self._classifier.record_declarations(function)
-        is_replacement = is_user_code(function) and is_installed_module(function.__module__)
-        if not (self._is_captured(function) or is_replacement) and _should_pickle_by_reference(function):
+        if not self._is_copied(function):
             self._classifier.record_definition(function.__module__, function.__qualname__)
             return NotImplemented
-        facts = analyze_code(function.__code__, function.__code__.co_filename)
+        if reduction := reduce_dispatcher(function):
+            return reduction
+        facts = self._copied_functions[function] = analyze_code(
+            function.__code__, function.__code__.co_filename
+        )
         if self._classifier.record_code(function.__code__):
             self._record_imports(function)
-        arguments = (facts.data, self._get_namespace(function, facts))
-        _, global_values, cell_values, _ = state = get_function_state(function, facts)
-        cells = {function.__code__.co_freevars[index]: value for index, value in cell_values.items()}
+        arguments = list_function_arguments(function, self._get_namespace(function, facts), self._cells)
+        if function in self._deferred_methods:
+            return code_loading.create_function, arguments
+        state = self._get_function_state(function)
+        return code_loading.create_function, arguments, state, None, None, code_loading.set_function_state
+
+    def _get_function_state(self, function: FunctionType) -> tuple[Any, ...]:
+        code = function.__code__
+        _, global_values, cell_values, _ = state = get_function_state(
+            function, analyze_code(code, code.co_filename)
+        )
+        if type(self._get_namespace(function, analyze_code(code, code.co_filename))) is ModuleType:
+            global_values.clear()  # The module travels as source.
+        cells = {code.co_freevars[index]: value for index, value in cell_values.items()}
         self._variables += [
             (function.__qualname__, name, value) for name, value in (global_values | cells).items()
         ]
-        return code_loading.create_function, arguments, state, None, None, code_loading.set_function_state
+        return state
 
     def _reduce_compiled_function(self, function: Any) -> Any:
         """Numba pickles by value even what an installed module defines, and the copy is compiled again."""
@@ -260,7 +324,7 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         if module and vars(module).get(name) is function and is_installed_path(get_filename(module)):
             self._classifier.record_definition(function.__module__, name)
             return getattr, (module, name)
-        pickler = _CodePickler(self._captures_modules, is_nested=True)
+        pickler = CodePickler(self._captures_modules, is_nested=True)
         try:
             data, manifest = pickler.pickle_value(function)
         finally:
@@ -275,15 +339,18 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         if module is not None and vars(module) is namespace and is_user_module(module.__name__):
             self.user_module_names[module.__name__] = None
             if self._captures_modules:
-                if _looks_up_globals(facts):
+                if looks_up_globals(facts):
                     raise pickle.PicklingError(f"{function.__qualname__} looks up globals by computed names")
                 return self._get_module_reference(module)
-        return self._namespaces.setdefault(id(namespace), self._get_module_attributes(namespace))
+            if not self._is_nested:
+                return module
+        attributes = self._get_module_attributes(namespace)
+        is_main = namespace is vars(sys.modules["__main__"])
+        reference = PickledCall(code_loading.create_main_namespace, attributes) if is_main else attributes
+        return self._namespaces.setdefault(id(namespace), reference)
 
     def _get_module_attributes(self, namespace: dict[str, Any]) -> dict[str, Any]:
-        attributes = {name: namespace[name] for name in _MODULE_ATTRIBUTES if name in namespace}
-        if "__path__" in namespace:
-            attributes["__path__"] = list(namespace["__path__"])
+        attributes = get_module_attributes(namespace)
         self._classifier.internal_strings.update(
             [str(attributes.get("__file__")), *attributes.get("__path__", ())]
         )
@@ -297,6 +364,7 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         self._classifier.record_modules(name for name in imported_names if name not in self.user_module_names)
 
     def _reduce_class(self, class_object: type) -> Any:
+        self._visited_classes.add(class_object)
         reduction = (_dynamic_class_reduce if self._is_captured(class_object) else _class_reduce)(
             class_object
         )
@@ -304,10 +372,31 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
             self._classifier.record_definition(class_object.__module__, class_object.__qualname__)
         if reduction is NotImplemented or reduction[-1] is not _class_setstate:
             return reduction
-        code_loading.protect_class(class_object)
+        class_loading.protect_class(class_object)
         self._copied_classes.add(class_object)
-        constructor = code_loading.create_class if reduction[0] is _make_skeleton_class else reduction[0]
-        return constructor, *reduction[1:-1], code_loading.set_class_state
+        constructor, arguments, attributes = describe_class(class_object, reduction)
+        state = (
+            _PendingClassState(class_object, attributes),
+            [name for name in attributes if not (name[0] == name[-1] == "_")],
+        )
+        return constructor, arguments, state, None, None, class_loading.finish_class
+
+    def _reduce_class_state(self, class_object: type, attributes: dict[str, Any]) -> Any:
+        method_states = {
+            method: self._get_function_state(method)
+            for attribute in attributes.values()
+            for method in list_methods(attribute)
+            if not (
+                method in self._copied_functions
+                or method in self._deferred_methods
+                or reduce_dispatcher(method)
+            )
+            and self._is_copied(method)
+        }
+        self._deferred_methods.update(method_states)
+        return code_loading.select_last, tuple(
+            list_class_assignments(class_object, attributes, method_states)
+        )
 
     def _reduce_module(self, module: ModuleType) -> Any:
         if sys.modules.get(module.__name__) is not module or not is_user_module(module.__name__):
@@ -319,14 +408,16 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         self._exposed_modules[module] = None
         return code_loading.select_value, (self._get_module_reference(module), None)
 
-    def _get_module_reference(self, module: ModuleType) -> _Call:
+    def _get_module_reference(self, module: ModuleType) -> PickledCall:
         """Return the one object that pickles as the rebuilt module."""
         if module not in self._module_references:
             namespace = vars(module)
             attributes = self._get_module_attributes(namespace)
             installed_imports = _list_installed_imports(module.__name__, id(module.__spec__), len(namespace))
             self._classifier.internal_strings.add(installed_imports)
-            self._module_references[module] = _Call(code_loading.create_module, attributes, installed_imports)
+            self._module_references[module] = PickledCall(
+                code_loading.create_module, attributes, installed_imports
+            )
             # Pickling a function by name, as multiprocessing does, imports its top-level package.
             if is_user_module(package_name := module.__name__.partition(".")[0]):
                 self._definitions.append((sys.modules[package_name], "__name__"))
@@ -334,41 +425,75 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
 
     def _reduce_pending_attributes(self) -> Any:
         """Pickling these attributes can reach more, which the next _PendingAttributes covers."""
-        if not self._captures_modules:
-            return self._reduce_module_states()
-        if any("__getattr__" in vars(module) and module.__spec__ for module in self._exposed_modules):
+        indirect_values = self._list_indirect_values()
+        attributes = self._list_pending_attributes() if self._captures_modules else []
+        if attributes or indirect_values:
+            assignment = PickledCall(code_loading.set_module_attributes, attributes)
+            return code_loading.select_last, (indirect_values, assignment, _PendingAttributes())
+        sources = () if self._captures_modules or self._is_nested else collect_sources(self.user_module_names)
+        if not (names := [name for name in sources if name not in self._saved_keys]):
+            return code_loading.select_last, (None,)
+        self._saved_keys.update(names)
+        self._module_objects |= locate_module_objects(names)
+        self.watched_ids.update(dict.fromkeys(self.watched_ids.keys() & self._module_objects.keys(), True))
+        return restore_modules, (capture_modules(names),)
+
+    def _list_pending_attributes(self) -> list[tuple[PickledCall, str, Any]]:
+        if any(map(code_loading.has_computed_attributes, self._exposed_modules)):
             raise pickle.PicklingError("a module computes its attributes")
-        is_reflective = not self._classifier.names.isdisjoint(_REFLECTION_NAMES)
+        names = self._classifier.names - _IMPORT_ATTRIBUTES
+        is_reflective = not names.isdisjoint(_REFLECTION_NAMES)
         reachable = self._definitions + [
             (module, name)
             for module in self._exposed_modules
-            for name in [
-                "__name__",
-                *sorted(vars(module) if is_reflective else self._classifier.names & vars(module).keys()),
-            ]
-            if name == "__name__" or not name.startswith("__")
+            for name in list(vars(module))
+            if name in names or name in _METADATA_ATTRIBUTES or (is_reflective and not name.startswith("__"))
         ]
         pending = [item for item in dict.fromkeys(reachable) if item not in self._saved_attributes]
         self._saved_attributes.update(pending)
-        attributes = [
-            (self._get_module_reference(module), name, vars(module)[name]) for module, name in pending
-        ]
-        if attributes:
-            return code_loading.set_module_attributes, (attributes, _PendingAttributes())
-        registrations = [
-            _Call(code_loading.run_registrations, module.__name__, module.__package__, source)
-            for module in self._module_references
-            if (source := _find_registering_source(get_filename(module), id(module.__spec__)))
-        ]
-        return code_loading.set_module_attributes, ([], *registrations)
+        return [(self._get_module_reference(module), name, vars(module)[name]) for module, name in pending]
 
-    def _reduce_module_states(self) -> Any:
-        names = () if self._is_nested else collect_sources(self.user_module_names)
-        return restore_modules, (capture_modules(names),)
+    def _list_indirect_values(self) -> list[object]:
+        """Return what the code pickled so far can reach without naming it as a global or attribute."""
+        classifier = self._classifier
+        values: dict[object, object] = {id(item): item for item in classifier.list_user_accessors()}
+        while self._seed_sequences and "spawn" in classifier.names:
+            classifier.record_generator(sequence := self._seed_sequences.pop())
+            values[id(sequence)] = PickledCall(set_sequence_seed, sequence, draw_sequence_seed(sequence))
+        module_names = []
+        if not classifier.names.isdisjoint(IMPORTING_NAMES):
+            module_names = list(filter(is_user_module, classifier.list_strings()))
+            self._exposed_modules.update({sys.modules[name]: None for name in module_names})
+        for function, facts in self._copied_functions.items():
+            namespace = function.__globals__
+            if (
+                id(namespace) in self._namespaces
+                and looks_up_globals(facts)
+                and not is_installed_module(namespace.get("__name__"))
+            ):
+                names = select_script_globals(namespace, facts, classifier.list_strings())
+                values[function, *names] = PickledCall(
+                    code_loading.add_script_globals,
+                    self._namespaces[id(namespace)],
+                    {name: namespace[name] for name in names},
+                    " ".join(namespace if "globals" in facts.global_names else ()).encode(),
+                )
+            for name in list_imported_user_modules(namespace) if classifier.can_unpickle(facts) else ():
+                module_names.append(name)
+                self._definitions += [
+                    (sys.modules[name], item) for item in list_class_names(sys.modules[name])
+                ]
+        new_values = [value for key, value in values.items() if key not in self._saved_keys]
+        self._saved_keys.update(values)
+        classifier.has_indirect_values |= bool(values or module_names)
+        self.user_module_names.update(dict.fromkeys(module_names))
+        return new_values
 
 
-def _pickle_with_sources(value: object) -> tuple[bytes, CodeManifest]:
-    pickler = _CodePickler(captures_modules=False)
+def _pickle_with_sources(value: object, first_pickler: CodePickler) -> tuple[bytes, CodeManifest]:
+    pickler = CodePickler(captures_modules=False)
+    pickler.watched_ids = first_pickler.watched_ids
+    pickler.user_module_names = dict(first_pickler.user_module_names)
     try:
         return pickler.pickle_value(value)
     except Exception as error:
@@ -376,9 +501,15 @@ def _pickle_with_sources(value: object) -> tuple[bytes, CodeManifest]:
         raise
 
 
-def pickle_with_modules(value: object, renews_locks: bool = False) -> tuple[bytes, CodeManifest]:
-    """With renews_locks, a lock is unpickled as a new one, as that of a user's module always is."""
-    pickler = _CodePickler(captures_modules=True, renews_locks=renews_locks)
+def pickle_with_modules(
+    value: object, renews_locks: bool = False, watched_ids: dict[int, bool] | None = None
+) -> tuple[bytes, CodeManifest]:
+    """With renews_locks, a lock is unpickled as a new one, as that of a user's module always is.
+
+    The entry of watched_ids for the id of each pickled object, if it has one, becomes True.
+    """
+    pickler = CodePickler(captures_modules=True, renews_locks=renews_locks)
+    pickler.watched_ids = watched_ids or {}
     try:
         data, manifest = pickler.pickle_value(value)
         if len(data) <= MAX_MODULE_STATE_BYTES or not pickler.user_module_names:
@@ -387,6 +518,6 @@ def pickle_with_modules(value: object, renews_locks: bool = False) -> tuple[byte
         if not pickler.user_module_names:
             pickler.name_unpicklable_variable(error)
             raise
-        return _pickle_with_sources(value)
-    smaller = _pickle_with_sources(value)
+        return _pickle_with_sources(value, pickler)
+    smaller = _pickle_with_sources(value, pickler)
     return smaller if len(data) - len(smaller[0]) > MAX_MODULE_STATE_BYTES else (data, manifest)

@@ -8,6 +8,7 @@ from typing import Any
 import numpy as np
 from cloudpickle.cloudpickle import _should_pickle_by_reference
 
+from reorder.user_code.classification import list_extensible_classes
 from reorder.user_code.code_facts import analyze_code, get_function_state
 from reorder.user_code.purity import list_runtime_members
 from reorder.user_code.user_modules import find_imported_names, is_user_module
@@ -28,7 +29,7 @@ def make_function_key(value: object) -> Hashable | None:
         key: Hashable = _KeyBuilder().make_key(value)
     except _NoKeyError:
         return None
-    return key
+    return key, *[len(vars(class_object)) for _, class_object in list_extensible_classes()]
 
 
 class _KeyBuilder:
@@ -53,7 +54,7 @@ class _KeyBuilder:
         if value_type is tuple:
             return value_type, *map(self.make_key, value)
         if value_type is ModuleType and value.__spec__ is not None and not is_user_module(value.__name__):
-            return value_type, value
+            return value_type, value, len(vars(value))  # A manifest lists only the attributes that exist.
         if value_type is BuiltinFunctionType and isinstance(value.__self__, ModuleType):
             return value_type, value
         if (members := list_runtime_members(value)) is not None:
@@ -83,4 +84,17 @@ class _KeyBuilder:
         annotations = repr(attributes.pop("__annotations__", None))
         state = self.make_key((*attributes.values(), *global_values.values(), *cell_values.values()))
         module = (namespace.get("__name__"), id(namespace), id(namespace.get("__spec__")), is_global)
-        return facts.data, module, *attributes, *global_values, *cell_values, *submodules, annotations, state
+        indices = self._mutable_indices
+        cells = tuple([indices.setdefault(id(cell), len(indices)) for cell in function.__closure__ or ()])
+        modules = tuple([(item, len(vars(item))) for item in submodules])
+        return (
+            facts.data,
+            module,
+            *attributes,
+            *global_values,
+            *cell_values,
+            cells,
+            modules,
+            annotations,
+            state,
+        )

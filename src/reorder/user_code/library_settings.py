@@ -4,7 +4,6 @@ The client sends the options that differ from their defaults. An executor applie
 afterwards undoes them together with the task's own changes.
 """
 
-import pickle
 import sys
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
@@ -12,6 +11,8 @@ from contextvars import Context
 from enum import Enum
 from functools import reduce
 from typing import Any, NamedTuple
+
+from reorder.user_code.code_loading import load_separately
 
 Options = dict[str, Any]
 """A value that is a dictionary is a group of options."""
@@ -193,7 +194,7 @@ class LibrarySettings:
     def _apply_pending_changes(self) -> None:
         for name in [name for name in self._pending_changes if name in sys.modules]:
             if (data := self._pending_changes.pop(name, None)) is not None:
-                _apply_changes(name, pickle.loads(data))
+                _apply_changes(name, load_separately(data))
 
     def _find_undoing_changes(self) -> dict[str, Changes]:
         return {

@@ -4,26 +4,52 @@ The driver pickles each global, class attribute and function body by itself. The
 pickles the same items, and replaces those that differ. Equal items keep their identity, as a sentinel must.
 """
 
+import io
+import os
 import pickle
 import re
 import sys
 import threading
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
+from contextlib import suppress
 from contextvars import ContextVar
+from functools import cached_property, partial, reduce
 from importlib import import_module
 from types import FunctionType, ModuleType
 from typing import Any, NamedTuple
 
 import cloudpickle
+from cloudpickle.cloudpickle import _should_pickle_by_reference
 from xxhash import xxh3_128_intdigest
 
-from reorder.user_code.code_loading import is_task_running
-from reorder.user_code.random_streams import pickle_with_streams
-from reorder.user_code.user_modules import INSTALLED_ATTRIBUTE, is_user_module
+from reorder.user_code.captures import check_capturable
+from reorder.user_code.code_facts import analyze_code, get_function_state
+from reorder.user_code.code_loading import create_function, set_function_state
+from reorder.user_code.object_graph import CACHED_FUNCTION_TYPE
+from reorder.user_code.random_streams import GENERATOR_TYPES, reduce_generator
+from reorder.user_code.reductions import (
+    PickledCall,
+    get_module_attributes,
+    list_function_arguments,
+    reduce_writable_file,
+    register_implementations,
+)
+from reorder.user_code.task_scope import get_task_scope
+from reorder.user_code.user_modules import INSTALLED_ATTRIBUTE, is_user_code, is_user_module
 
 MAX_MODULE_STATE_BYTES = 32 << 20
 MAX_DESCRIBED_DEPTH = 3
 _FUNCTION_PARTS = ("__code__", "__defaults__", "__kwdefaults__")
+_PATH_ATTRIBUTES = ("filepath", "filename", "name")
+"""An open file is compared by its path."""
+_WRAPPER_ATTRIBUTES: dict[type, tuple[str, ...]] = {
+    CACHED_FUNCTION_TYPE: ("__wrapped__",),
+    cached_property: ("func",),
+    classmethod: ("__func__",),
+    property: ("fget", "fset", "fdel"),
+    staticmethod: ("__func__",),
+}
+_CELL_PREFIX = "<cell>"
 _ABSENT = object()
 _RESERVED_ATTRIBUTE = re.compile(r"__\w+__|_[^_]\w*_|_abc_impl|_is_protocol|_is_runtime_protocol")
 """The attributes that the interpreter, enum, abc and typing give a class."""
@@ -40,28 +66,100 @@ ModuleState = dict[tuple[str, ...], ItemState]
 """By path of attribute names."""
 
 
-def capture_modules(names: Iterable[str]) -> dict[str, ModuleState]:
+class _StatePickler(cloudpickle.Pickler):  # type: ignore[misc]
+    """Unlike cloudpickle, it keeps the shared cells of closures, and the globals of module_names."""
+
+    def __init__(self, file: io.BytesIO, module_names: Collection[str], draws_seeds: bool) -> None:
+        super().__init__(file)
+        self._module_names, self._draws_seeds = module_names, draws_seeds
+        self._cells: dict[int, PickledCall] = {}
+        self._namespaces: dict[int, dict[str, Any]] = {}
+
+    def reducer_override(self, value: Any) -> Any:
+        check_capturable(value)
+        if self._draws_seeds and issubclass(type(value), GENERATOR_TYPES):
+            return reduce_generator(value)
+        if type(value) is FunctionType and not _should_pickle_by_reference(value):
+            return self._reduce_function(value)
+        if (reduction := reduce_writable_file(value)) is not NotImplemented:
+            return reduction
+        return super().reducer_override(value)
+
+    def _reduce_function(self, function: FunctionType) -> tuple[Any, ...]:
+        facts, namespace = (
+            analyze_code(function.__code__, function.__code__.co_filename),
+            function.__globals__,
+        )
+        state, name = get_function_state(function, facts), namespace.get("__name__", "")
+        owner: object = self._namespaces.setdefault(id(namespace), get_module_attributes(namespace))
+        if name in self._module_names and vars(sys.modules[name]) is namespace:
+            owner = PickledCall(import_module, name)
+            state[1].clear()
+        return (
+            create_function,
+            list_function_arguments(function, owner, self._cells),
+            state,
+            None,
+            None,
+            set_function_state,
+        )
+
+
+def _pickle_state(module_names: Collection[str], draws_seeds: bool, value: object) -> bytes:
+    _StatePickler(buffer := io.BytesIO(), module_names, draws_seeds).dump(value)
+    return buffer.getvalue()
+
+
+def capture_modules(names: Collection[str]) -> dict[str, ModuleState]:
+    dump = partial(_pickle_state, names, True)
     return {
-        name: {
-            path: _capture_item(value, pickle_with_streams) for path, value in _list_items(sys.modules[name])
-        }
+        name: {path: _capture_item(value, dump) for path, value in _list_items(sys.modules[name])}
         for name in names
     }
 
 
+def locate_module_objects(names: Iterable[str]) -> dict[int, tuple[str, str, int]]:
+    """Return by id the arguments of get_module_object, for each object whose copy would not be equal."""
+    return {
+        id(item): (module_name, name, index)
+        for module_name in names
+        for name, value in list(vars(sys.modules[module_name]).items())
+        for index, item in enumerate(_list_elements(value))
+        if _is_compared_by_identity(type(item))
+    }
+
+
+def _is_compared_by_identity(value_type: Any) -> bool:
+    return value_type is object or (
+        value_type.__eq__ is object.__eq__ and is_user_code(value_type) and not issubclass(value_type, type)
+    )
+
+
+def get_module_object(module_name: str, name: str, index: int) -> Any:
+    return _list_elements(getattr(import_module(module_name), name))[index]
+
+
+def _list_elements(value: Any) -> list[Any]:
+    elements = (
+        [*value, *value.values()] if type(value) is dict else value if type(value) in (list, tuple) else ()
+    )
+    return [value, *elements]
+
+
 def restore_modules(states: dict[str, ModuleState]) -> None:
-    if not is_task_running():
+    if get_task_scope() is None:
         return
     for module, state in zip(list(map(import_module, states)), states.values(), strict=True):
         for path, expected in state.items():
             if (owner := _find_owner(module, path)) is None:
                 continue
             name = path[-1]
-            value = getattr(owner, name, None) if name in _FUNCTION_PARTS else vars(owner).get(name, _ABSENT)
+            value = _get_member(owner, name)
             # An item with a random generator pickles differently here, so it is always replaced.
             if (
                 value is not _ABSENT
-                and _capture_item(value, cloudpickle.dumps).fingerprint == expected.fingerprint
+                and _capture_item(value, partial(_pickle_state, states, False)).fingerprint
+                == expected.fingerprint
             ):
                 continue
             if expected.data is None:
@@ -72,12 +170,15 @@ def restore_modules(states: dict[str, ModuleState]) -> None:
                     "the module to let each executor import its own copy"
                 )
             _assign_item(owner, name, pickle.loads(expected.data))
+        # The client has deleted these, or the file has gained them since its import.
+        for path in [path for path, _ in _list_items(module) if path not in state]:
+            if isinstance(owner := _find_owner(module, path), ModuleType | type) and path[-1] in vars(owner):
+                delattr(owner, path[-1])
 
 
 def _assign_item(owner: Any, name: str, value: Any) -> None:
     if name == "registry" and type(owner) is FunctionType and hasattr(owner, "dispatch"):
-        for argument_type, function in value.items():  # Of functools.singledispatch.
-            vars(owner)["register"](argument_type, function)
+        register_implementations(owner, value)
     else:
         setattr(owner, name, value)
 
@@ -96,6 +197,11 @@ def _list_contents(value: object) -> list[Any]:
     """Return what the user can have changed inside an object. A library's own fields differ by process."""
     if isinstance(value, ContextVar):
         return [value.get(None)]
+    for name in () if is_user_module(type(value).__module__) else _PATH_ATTRIBUTES:
+        with suppress(Exception):
+            path = getattr(value, name)
+            if isinstance(path := path() if name == "filepath" else path, str) and os.path.isfile(path):
+                return [] if type(value).__module__ == "tempfile" else [os.path.abspath(path)]
     if isinstance(value, threading.local) or is_user_module(type(value).__module__):
         value = getattr(value, "__dict__", {})
     if isinstance(value, dict):
@@ -103,30 +209,52 @@ def _list_contents(value: object) -> list[Any]:
     return list(value) if isinstance(value, list | tuple) else []
 
 
+def _get_member(owner: Any, name: str) -> Any:
+    if name.startswith(_CELL_PREFIX):
+        return _read_cells(owner).get(name, _ABSENT)
+    if name in _FUNCTION_PARTS or name in _WRAPPER_ATTRIBUTES.get(type(owner), ()):
+        return getattr(owner, name, None)
+    return getattr(owner, "__dict__", {}).get(name, _ABSENT)
+
+
+def _read_cells(function: object) -> dict[str, Any]:
+    values = {}
+    if type(function) is FunctionType:
+        for name, cell in zip(function.__code__.co_freevars, function.__closure__ or (), strict=True):
+            with suppress(ValueError):  # The cell is empty.
+                values[_CELL_PREFIX + name] = cell.cell_contents
+    return values
+
+
 def _find_owner(module: ModuleType, path: tuple[str, ...]) -> Any:
-    owner: Any = module
-    for name in path[:-1]:
-        owner = getattr(owner, "__dict__", {}).get(name)
-    return owner
+    owner = reduce(_get_member, path[:-1], module)
+    return None if owner is _ABSENT else owner
 
 
 def _list_items(module: ModuleType) -> Iterator[tuple[tuple[str, ...], Any]]:
     """Yield the globals, each followed by its parts if it is a function or class that module defines."""
     for name, value in list(vars(module).items()):
-        if name.startswith("__") or isinstance(value, ModuleType):
-            continue
-        yield (name,), value
-        yield from _list_function_parts((name,), value, module)
-        if isinstance(value, type | FunctionType) and value.__module__ == module.__name__:
-            for attribute, member in list(vars(value).items()):
-                if not _RESERVED_ATTRIBUTE.fullmatch(attribute):
-                    yield (name, attribute), member
-                yield from _list_function_parts((name, attribute), member, module)
+        if not (name.startswith("__") or isinstance(value, ModuleType)):
+            yield (name,), value
+            yield from _list_parts((name,), value, module, ())
 
 
-def _list_function_parts(
-    path: tuple[str, ...], value: object, module: ModuleType
-) -> list[tuple[tuple[str, ...], Any]]:
-    if type(value) is not FunctionType or value.__globals__ is not vars(module):
-        return []
-    return [((*path, name), getattr(value, name)) for name in _FUNCTION_PARTS]
+def _list_parts(
+    path: tuple[str, ...], value: Any, module: ModuleType, ancestor_ids: tuple[int, ...]
+) -> Iterator[tuple[tuple[str, ...], Any]]:
+    """Yield what the pickle of value only names: the code of functions, and the attributes of classes."""
+    if id(value) in ancestor_ids:
+        return
+    members = {name: getattr(value, name) for name in _WRAPPER_ATTRIBUTES.get(type(value), ())}
+    if type(value) is FunctionType:
+        members = _read_cells(value)
+        for name in _FUNCTION_PARTS if value.__globals__ is vars(module) else ():
+            yield (*path, name), getattr(value, name)
+    is_definition = isinstance(value, type | FunctionType) and value.__module__ == module.__name__
+    if is_definition and not (isinstance(value, type) and path[-1].startswith(_CELL_PREFIX)):
+        members |= vars(value)
+        for name, member in list(vars(value).items()):
+            if not _RESERVED_ATTRIBUTE.fullmatch(name):
+                yield (*path, name), member
+    for name, member in members.items():
+        yield from _list_parts((*path, name), member, module, (*ancestor_ids, id(value)))

@@ -10,7 +10,7 @@ from operator import call, itemgetter
 from types import CodeType, FunctionType, MethodType, ModuleType
 from typing import Any, NamedTuple
 
-from reorder.user_code.classification import CodeManifest
+from reorder.user_code.classification import CodeManifest, get_accessor
 from reorder.user_code.object_graph import get_attribute_dictionary
 from reorder.user_code.package_code import find_literal_constants
 from reorder.user_code.package_scope import (
@@ -105,11 +105,10 @@ class PlatformWatch:
             self.tables.append((owner_path[0], name))
         if type(value) is dict and len(value) <= MAX_REGISTRY_LENGTH and owner_path[0].startswith("scipy."):
             self._pending += filter(callable, list(value.values()))
-        accessor = (
-            get_attribute_dictionary(value).get("_accessor")
-            if owner_path[0] in ("pandas", "xarray")
-            else None
-        )
+        accessor = get_accessor(value) if owner_path[0] in ("pandas", "xarray") else None
+        if is_user_code(accessor):
+            self._watch_member(namespace, name)
+            self.patches.append(Patch(owner_path, name, value))
         if isinstance(accessor, type) and is_inspected_module(accessor.__module__):
             # An executor imports the owner of an assignment, which registers the accessor.
             self._watch_member(namespace, name)

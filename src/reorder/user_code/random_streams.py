@@ -4,7 +4,6 @@ Pickling a generator draws a seed from it, so a seeded program gets the same val
 launches get different ones. An executor combines that seed with the index of each tile.
 """
 
-import io
 import pickle
 import random
 from collections.abc import Callable, Iterator
@@ -14,10 +13,7 @@ from functools import partial
 from operator import attrgetter
 from typing import Any
 
-import cloudpickle
 import numpy as np
-
-from reorder.user_code.captures import check_capturable
 
 GENERATOR_TYPES = (np.random.RandomState, np.random.BitGenerator, random.Random)
 """The state of an np.random.Generator is that of its BitGenerator."""
@@ -42,10 +38,22 @@ def reduce_generator(generator: Any) -> Any:
     return constructor, arguments, (state, _draw_seed(generator)), None, None, set_generator_state
 
 
-def reduce_seed_sequence(sequence: np.random.SeedSequence) -> Any:
-    """Like reduce_generator, for a function that spawns children of sequence."""
-    seed = int.from_bytes(sequence.spawn(1)[0].generate_state(4).tobytes())
-    return np.random.SeedSequence, (seed,), (None, seed), None, None, set_generator_state
+def draw_sequence_seed(sequence: np.random.SeedSequence) -> int:
+    """Return the argument of set_sequence_seed for one launch, and advance sequence."""
+    return int.from_bytes(sequence.spawn(1)[0].generate_state(4).tobytes())
+
+
+def set_sequence_seed(sequence: np.random.SeedSequence, seed: int) -> None:
+    """Let sequence spawn other children for each seed and tile. The last item of its key is the tile."""
+    _set_spawn_key(sequence, (*sequence.spawn_key, seed, 0))
+    _loaded_generators.get([]).append((sequence, seed))
+
+
+def _set_spawn_key(sequence: np.random.SeedSequence, key: tuple[int, ...]) -> None:
+    """The pool stays, so that a generator of sequence itself has the same stream as in the client."""
+    pool = sequence.pool
+    np.random.SeedSequence.__init__(sequence, sequence.entropy, spawn_key=key, pool_size=sequence.pool_size)
+    sequence.pool[:] = pool
 
 
 def _draw_seed(generator: Any) -> int:
@@ -66,20 +74,6 @@ def set_generator_state(generator: Any, state_and_seed: tuple[Any, int]) -> None
     if state is not None:
         generator.__setstate__(state)
     _loaded_generators.get([]).append((generator, seed))
-
-
-class _StreamPickler(cloudpickle.Pickler):  # type: ignore[misc]
-    def reducer_override(self, value: Any) -> Any:
-        check_capturable(value)
-        if issubclass(type(value), GENERATOR_TYPES):
-            return reduce_generator(value)
-        return super().reducer_override(value)
-
-
-def pickle_with_streams(value: object) -> bytes:
-    """Like cloudpickle.dumps, but with reduce_generator."""
-    _StreamPickler(buffer := io.BytesIO()).dump(value)
-    return buffer.getvalue()
 
 
 @contextmanager
@@ -118,7 +112,7 @@ def _seed_and_call(
         elif isinstance(generator, random.Random):
             generator.seed(seed << 64 | tile_index)
         elif isinstance(generator, np.random.SeedSequence):
-            np.random.SeedSequence.__init__(generator, seed, spawn_key=(tile_index,))
+            _set_spawn_key(generator, (*generator.spawn_key[:-1], tile_index))
         else:
             # Unlike an assignment to state, this also gives Generator.spawn other children.
             generator.__init__(np.random.SeedSequence(seed, spawn_key=(tile_index,)))

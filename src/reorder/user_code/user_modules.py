@@ -19,6 +19,13 @@ INSTALLED_ATTRIBUTE = "__reorder_installed__"
 ENVIRONMENT_NAMES = frozenset(["environ", "getenv"])
 PACKAGE_DIRECTORY = os.path.dirname(os.path.dirname(__file__)) + os.sep
 STANDARD_LIBRARY_DIRECTORY = sysconfig.get_path("stdlib") + os.sep
+_INSTALLED_DIRECTORIES = (
+    PACKAGE_DIRECTORY,
+    STANDARD_LIBRARY_DIRECTORY,
+    os.path.dirname(dis.__file__) + os.sep,
+    os.path.dirname(os.__file__) + os.sep,
+)
+"""The standard library can be imported through a link or from a zip file."""
 
 
 class ModuleSource(NamedTuple):
@@ -36,7 +43,7 @@ def is_third_party_path(path: str) -> bool:
 
 
 def is_installed_path(path: str) -> bool:
-    return is_third_party_path(path) or path.startswith((PACKAGE_DIRECTORY, STANDARD_LIBRARY_DIRECTORY))
+    return is_third_party_path(path) or path.startswith(_INSTALLED_DIRECTORIES)
 
 
 def is_user_module(name: object) -> bool:
@@ -44,7 +51,7 @@ def is_user_module(name: object) -> bool:
     if not isinstance(name, str) or name not in sys.modules:
         return False
     package_name = name.partition(".")[0]
-    if package_name in sys.stdlib_module_names or package_name in ("__main__", "__mp_main__"):
+    if package_name in ("__main__", "__mp_main__"):
         return False
     namespace = getattr(sys.modules[name], "__dict__", {})
     if namespace.get(INSTALLED_ATTRIBUTE):

@@ -1,0 +1,63 @@
+"""Finds the globals that a function can use without naming them in its bytecode."""
+
+import re
+from collections.abc import Iterable
+from types import ModuleType, NoneType
+from typing import Any, NoReturn
+
+from reorder.user_code.code_facts import CodeFacts
+from reorder.user_code.user_modules import is_user_module
+
+IMPORTING_NAMES = frozenset(["modules", "import_module", "__import__"])
+_GLOBAL_REFLECTION_NAMES = IMPORTING_NAMES | {"globals", "eval", "exec", "__subclasses__"}
+_IDENTIFIER = re.compile(r"\w+")
+
+
+class UnsentGlobal:
+    """Stands for a global of the script, so that globals() has the client's keys. Any use of it raises."""
+
+    def __init__(self, name: str) -> None:
+        self._name = name
+
+    def __getattribute__(self, *arguments: Any, **keywords: Any) -> NoReturn:
+        raise RuntimeError(
+            f"the function looked up the global {object.__getattribute__(self, '_name')!r} by a computed "
+            "name, so its value was not sent. Name it in the function, or pass it as an argument"
+        )
+
+    __bool__ = __call__ = __eq__ = __getitem__ = __hash__ = __repr__ = __getattribute__
+
+
+def looks_up_globals(facts: CodeFacts) -> bool:
+    """A query of pandas or xarray names a global with "@"."""
+    has_query = "query" in facts.names and any("@" in text for text in facts.strings)
+    return has_query or not facts.names.isdisjoint(_GLOBAL_REFLECTION_NAMES)
+
+
+def select_script_globals(namespace: dict[str, Any], facts: CodeFacts, strings: Iterable[str]) -> list[str]:
+    """Return the globals that strings mention, and all numbers if the code of facts calls globals()."""
+    words = {word for text in (*facts.strings, *strings) for word in _IDENTIFIER.findall(text)}
+    number_types = (NoneType, bool, int, float) if "globals" in facts.global_names else ()
+    return [
+        name
+        for name, value in list(namespace.items())
+        if (name in words or type(value) in number_types) and not name.startswith("__")
+    ]
+
+
+def list_imported_user_modules(namespace: dict[str, Any]) -> list[str]:
+    """Return the user's modules among that of namespace, its globals, and those that define its classes."""
+    names = [namespace.get("__name__")] + [
+        value.__name__ if type(value) is ModuleType else value.__module__
+        for value in list(namespace.values())
+        if type(value) is ModuleType or issubclass(type(value), type)
+    ]
+    return [str(name) for name in dict.fromkeys(names) if is_user_module(name)]
+
+
+def list_class_names(module: ModuleType) -> list[str]:
+    return [
+        name
+        for name, value in list(vars(module).items())
+        if issubclass(type(value), type) and value.__module__ == module.__name__
+    ]

@@ -1,0 +1,125 @@
+"""Pickles the items of reorder.map so that they form one object graph with its function.
+
+Each item has a pickle of its own, which refers by index to the objects that travel with the function: all
+code, the objects that the function reaches too, and the generators that several items hold.
+"""
+
+import io
+import pickle
+import random
+import sys
+from collections import Counter
+from collections.abc import Sequence
+from types import BuiltinFunctionType, ModuleType
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from reorder.user_code.code_pickling import CodePickler, is_numba_object
+from reorder.user_code.object_graph import CACHED_FUNCTION_TYPE, SCALAR_TYPES, is_code
+from reorder.user_code.random_streams import is_global_generator, reduce_generator
+from reorder.user_code.user_modules import get_package_name, is_user_code
+
+_PICKLING_PACKAGES = sys.stdlib_module_names | {"cloudpickle", "numpy", "reorder"}
+"""An item names their definitions itself, so that a retry with other types of data has the same kernel."""
+
+
+class SharedObjects:
+    def __init__(self) -> None:
+        self.values: list[Any] = []
+        self.forced_ids: set[int] = set()
+        """Of the objects that are shared although they are no code."""
+        self._indices: dict[int, int] = {}
+
+    def find_index(self, value: Any) -> int | None:
+        """Return None for a value that belongs in the pickle of an item."""
+        if id(value) not in self._indices:
+            if not (id(value) in self.forced_ids or _is_shared_code(value)):
+                return None
+            self._indices[id(value)] = len(self.values)
+            self.values.append(value)
+        return self._indices[id(value)]
+
+
+def _is_shared_code(value: Any) -> bool:
+    if issubclass(type(value), ModuleType) or type(value) in (CACHED_FUNCTION_TYPE, np.ufunc):
+        return True
+    if not is_code(value):
+        return is_numba_object(value)
+    module = sys.modules.get(value.__module__)
+    is_named = getattr(module, "__dict__", {}).get(value.__qualname__) is value
+    return not is_named or is_user_code(value) or get_package_name(value.__module__) not in _PICKLING_PACKAGES
+
+
+class PickledItem(NamedTuple):
+    data: bytes
+    generators: list[Any]
+    """Those that no other item holds. They keep their own streams, and the task returns their states."""
+    mutable_objects: dict[int, Any]
+    """By id."""
+
+
+class _ItemPickler(CodePickler):
+    def __init__(self, shared: SharedObjects) -> None:
+        self._shared = shared
+        self._generators: list[Any] = []
+        self._mutable_objects: dict[int, Any] = {}
+        super().__init__(captures_modules=True, renews_locks=True)
+
+    def pickle_item(self, item: object, states: list[tuple[Any, Any]] | None) -> PickledItem:
+        self.dump(item)
+        states = list_generator_states(self._generators) if states is None else states
+        mutable_objects = dict(self._mutable_objects)
+        self.dump((states, self._classifier.list_named_paths()))
+        return PickledItem(self._buffer.getvalue(), [generator for generator, _ in states], mutable_objects)
+
+    def persistent_id(self, value: Any) -> int | None:
+        if type(value) in SCALAR_TYPES or type(value) is tuple:
+            return super().persistent_id(value)
+        index = self._shared.find_index(value)
+        if index is None and not (is_code(value) or issubclass(type(value), BuiltinFunctionType | np.dtype)):
+            self._mutable_objects[id(value)] = value
+        return index
+
+    def _reduce_generator(self, generator: Any) -> Any:
+        if is_global_generator(generator) or isinstance(generator, random.SystemRandom):
+            return reduce_generator(generator)
+        self._generators.append(generator)
+        return NotImplemented
+
+    def _has_unvisited_class(self, value: object) -> bool:
+        return False
+
+
+def pickle_item(
+    item: object, shared: SharedObjects, states: list[tuple[Any, Any]] | None = None
+) -> PickledItem:
+    """states is the result of list_generator_states for the item's own generators, by default all of them."""
+    return _ItemPickler(shared).pickle_item(item, states)
+
+
+def list_generator_states(generators: Sequence[Any]) -> list[tuple[Any, Any]]:
+    return [(generator, generator.__reduce__()[2]) for generator in generators]
+
+
+def find_common_generators(items: Sequence[PickledItem]) -> set[int]:
+    """Return the ids of the generators that several of items hold."""
+    counts = Counter(id(generator) for item in items for generator in item.generators)
+    return {key for key, count in counts.items() if count > 1}
+
+
+class _ItemUnpickler(pickle.Unpickler):
+    shared_values: Sequence[Any]
+
+    def persistent_load(self, index: int) -> Any:
+        return self.shared_values[index]
+
+
+def load_item(data: bytes, shared_values: Sequence[Any]) -> tuple[Any, list[Any], tuple[bytes, ...]]:
+    """Return the item, its own generators, and its strings that could name a file."""
+    unpickler = _ItemUnpickler(io.BytesIO(data))
+    unpickler.shared_values = shared_values
+    item, (states, named_paths) = unpickler.load(), unpickler.load()
+    for generator, state in states:
+        generator.__setstate__(state)
+    return item, [generator for generator, _ in states], named_paths

@@ -1,0 +1,120 @@
+"""Pickle reductions for the objects that cloudpickle rejects, or whose copy would silently lose writes.
+
+Stored array descriptions can name the public functions and classes of this module.
+"""
+
+import io
+import typing
+from collections.abc import Callable
+from functools import cached_property, partial, singledispatch
+from types import FunctionType
+from typing import Any, NoReturn
+
+import numpy as np
+from cloudpickle.cloudpickle import _file_reduce
+from numpy.typing import NDArray
+
+from reorder.user_code.code_facts import analyze_code
+from reorder.user_code.code_loading import PYTHON_VERSION, create_cell
+from reorder.user_code.user_modules import is_installed_module
+
+_DISPATCHER_CODE = singledispatch(print).__code__  # type: ignore[attr-defined]
+_TYPE_ALIAS_TYPE: Any = getattr(typing, "TypeAliasType", None)
+"""None before Python 3.12."""
+
+
+class PickledCall:
+    """Pickles as a call of function."""
+
+    def __init__(self, function: Any, *arguments: Any) -> None:
+        self._reduction = (function, arguments)
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return self._reduction
+
+
+def list_function_arguments(
+    function: FunctionType, owner: object, cells: dict[int, PickledCall]
+) -> tuple[Any, ...]:
+    """Return the arguments of create_function. cells has the cells of one pickle, by id."""
+    closure = [cells.setdefault(id(cell), PickledCall(create_cell)) for cell in function.__closure__ or ()]
+    return (
+        analyze_code(function.__code__, function.__code__.co_filename).data,
+        owner,
+        tuple(closure),
+        PYTHON_VERSION,
+    )
+
+
+def get_module_attributes(namespace: dict[str, Any]) -> dict[str, Any]:
+    attributes: dict[str, Any] = {
+        name: namespace[name] for name in ("__name__", "__package__", "__file__") if name in namespace
+    }
+    if "__path__" in namespace:
+        attributes["__path__"] = list(namespace["__path__"])
+    return attributes
+
+
+class ReadOnlyTextFile(io.StringIO):
+    """The copy of a text file that the client has opened for reading and writing."""
+
+    def __init__(self, name: str, text: str, position: int) -> None:
+        super().__init__(text)
+        self.name = name
+        self.seek(position)
+
+    def write(self, *arguments: Any) -> NoReturn:
+        raise io.UnsupportedOperation(
+            f"the function has captured a copy of the open file {self.name!r}, so a write would be lost. "
+            "Open the file inside the function"
+        )
+
+    truncate = write
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return type(self), (self.name, self.getvalue(), self.tell())
+
+
+def make_read_only(values: NDArray[Any]) -> NDArray[Any]:
+    values.flags.writeable = False
+    return values
+
+
+def _is_file_mapping(values: Any) -> bool:
+    """Return whether a write to values reaches the file of an np.memmap."""
+    while isinstance(values.base, np.ndarray):
+        values = values.base
+    return isinstance(values, np.memmap) and values.mode in ("r+", "w+")
+
+
+def reduce_writable_file(value: Any) -> Any:
+    """Return the reduction to a read-only copy if a write to value reaches a file, or NotImplemented."""
+    if issubclass(type(value), np.ndarray) and _is_file_mapping(value):
+        return make_read_only, (value.copy("K"),)
+    if type(value) is io.TextIOWrapper and "+" in getattr(value, "mode", ""):
+        (copy,) = _file_reduce(value)[1]
+        return ReadOnlyTextFile, (copy.name, copy.getvalue(), copy.tell())
+    return NotImplemented
+
+
+def reduce_standard_object(value: Any) -> Any:
+    """Return NotImplemented for a value that needs no special reduction."""
+    if type(value) is cached_property:
+        return cached_property, (value.func,), {"attrname": value.attrname}
+    if type(value) is _TYPE_ALIAS_TYPE and not is_installed_module(value.__module__):
+        alias_type: Any = type(value)
+        return partial(alias_type, type_params=value.__type_params__), (value.__name__, value.__value__)
+    return reduce_writable_file(value)
+
+
+def reduce_dispatcher(function: FunctionType) -> tuple[Any, ...] | None:
+    """Return None unless function is a result of functools.singledispatch."""
+    if function.__code__ is not _DISPATCHER_CODE:
+        return None
+    registry = dict(vars(function)["registry"])
+    return singledispatch, (vars(function)["__wrapped__"],), registry, None, None, register_implementations
+
+
+def register_implementations(dispatcher: Any, registry: dict[type, Callable[..., Any]]) -> None:
+    for argument_type, function in registry.items():
+        dispatcher.register(argument_type, function)

@@ -1,0 +1,156 @@
+"""Programs that define `function` and `ITEMS`, for which ro.map must equal the list comprehension."""
+
+HEADER = "import abc, collections, dataclasses, enum, functools, importlib, pickle, sqlite3, typing\n"
+FEATURES = {
+    "shared nonlocal": """
+        def create_function():
+            total = 0
+            def add_value(value):
+                nonlocal total
+                total += value
+            def function(item):
+                nonlocal total
+                total = 0
+                add_value(item)
+                return total
+            return function
+        function, ITEMS = create_function(), [1, 2]
+    """,
+    "dataclass keys": """
+        @dataclasses.dataclass(frozen=True)
+        class Region:
+            name: str
+            def get_weight(self):
+                return WEIGHTS.get(self, 1) + (self in WET)
+        WEIGHTS, WET = {Region("ocean"): 2}, {Region("ocean")}
+        function, ITEMS = (lambda item: item.get_weight()), [Region("ocean"), Region("land")]
+    """,
+    "setstate": """
+        DIVISORS = {"percent": 100}
+        class Calibration(list):
+            scale = 1
+            def is_default(self):
+                return self is DEFAULT
+            def __getstate__(self):
+                return {"percent": 50}
+            def __setstate__(self, state):
+                self.scale = state["percent"] / DIVISORS["percent"]
+        DEFAULT = Calibration([7])
+        DEFAULT.scale = 0.5
+        function, ITEMS = (lambda item: (DEFAULT.scale, list(DEFAULT), DEFAULT.is_default())), [0]
+    """,
+    "subclass registry": """
+        REGISTRY = []
+        class Forcing:
+            def __init_subclass__(cls, *, watts):
+                cls.watts = watts
+                REGISTRY.append(cls)
+        class Solar(Forcing, watts=2):
+            pass
+        function, ITEMS = (lambda item: [forcing.watts for forcing in REGISTRY]), [0]
+    """,
+    "metaclass registry": """
+        REGISTRY = []
+        class RegisteredType(abc.ABCMeta):
+            def __init__(cls, *arguments):
+                super().__init__(*arguments)
+                REGISTRY.append(cls)
+        class Solar(metaclass=RegisteredType):
+            pass
+        function, ITEMS = (lambda item: len(REGISTRY)), [0]
+    """,
+    "registered result": """
+        REGISTRY = {}
+        class Scheme:
+            def __init_subclass__(cls):
+                REGISTRY[cls.__name__] = cls
+            def __eq__(self, other):
+                return type(self) is type(other) is REGISTRY["Penman"]
+        class Penman(Scheme):
+            pass
+        function, ITEMS = (lambda item: Penman()), [0]
+    """,
+    "global of an item": """
+        FORCING = 0
+        class Member:
+            def get_forcing(self):
+                return FORCING
+        def function(item):
+            global FORCING
+            FORCING = 4
+            forcing = item.get_forcing()
+            FORCING = 0
+            return forcing
+        ITEMS = [Member(), Member()]
+    """,
+    "identity of items": """
+        class Member:
+            pass
+        ITEMS = [Member(), Member(), object()]
+        WEIGHTS, BASELINE = {ITEMS[1]: 2}, ITEMS[2]
+        function = lambda item: item is BASELINE or WEIGHTS.get(item, 1)
+    """,
+    "enum": """
+        class Gas(enum.Enum):
+            METHANE = CH4 = (16, 28)
+            OZONE = (48, 0)
+            def __init__(self, molar_mass, potential):
+                self.potential = potential
+        function, ITEMS = (lambda item: (item.potential, item is Gas["CH4"], item)), list(Gas)
+    """,
+    "slots": """
+        @dataclasses.dataclass(slots=True)
+        class Result:
+            mean: float
+        function, ITEMS = (lambda item: Result(item.mean + 1)), [Result(1)]
+    """,
+    "attribute order": """
+        class Parameters:
+            slope: list = [2]
+            offset: int = 1
+            class Soil(typing.NamedTuple):
+                depth: int = 3
+        def function(item):
+            names = [name for name in vars(Parameters) if name[0] != "_"]
+            return names, list(typing.get_type_hints(Parameters)), Parameters.Soil.__qualname__, item
+        ITEMS = [Parameters.Soil()]
+    """,
+    "descriptors": """
+        Value = typing.TypeVar("Value")
+        class Base(abc.ABC, typing.Generic[Value]):
+            @abc.abstractmethod
+            def get_area(self):
+                return 2
+        class Cell(Base[int]):
+            def get_area(self):
+                return super().get_area() + self.get_margin()
+            @staticmethod
+            def get_margin():
+                return MARGINS[0]
+            @functools.cached_property
+            def volume(self):
+                return 3 * self.get_area()
+        MARGINS = [1]
+        function, ITEMS = (lambda item: Cell().volume), [0]
+    """,
+    "singledispatch": """
+        @functools.singledispatch
+        def function(item):
+            return "other"
+        @function.register
+        def describe_float(item: float):
+            return "float"
+        ITEMS = [1, 1.0]
+    """,
+    "globals": """
+        CORRECTION, TABLE, OFFSET_1 = 2, [3], 4
+        def function(item):
+            offset = globals().get(f"OFFSET_{item}")
+            return globals().get("CORRECTION"), "TABLE" in globals(), eval("TABLE[0]"), offset
+        ITEMS = [1, 2]
+    """,
+    "closures as items": """
+        SCALE = 3
+        function, ITEMS = (lambda item: item()), [lambda index=index: SCALE * index for index in range(3)]
+    """,
+}

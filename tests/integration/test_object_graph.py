@@ -1,0 +1,245 @@
+"""A task loads one copy of the user's objects, with the structure that they have in the client."""
+
+import importlib
+import os
+import pickle
+import sys
+import textwrap
+from types import ModuleType
+from unittest.mock import patch
+
+import numpy as np
+import pytest
+import xarray as xr
+
+import reorder as ro
+from reorder.user_code import client_settings
+from tests.integration.language_features import FEATURES, HEADER
+from tests.integration.test_user_modules import write_module as write_module
+
+LOCATIONS = ["script", "module", "source"]
+UNPICKLABLE_GLOBAL = """
+DATABASE, call_function = sqlite3.connect(":memory:"), function
+function = lambda item: DATABASE and call_function(item)
+"""
+
+
+@pytest.fixture
+def define_program(write_module, monkeypatch):
+    """Return a function that executes source as the script, a module, or a module that travels as source."""
+
+    def execute_source(source, location):
+        source = HEADER + textwrap.dedent(source) + (UNPICKLABLE_GLOBAL if location == "source" else "")
+        if location != "script":
+            sys.modules.pop("own_program", None)
+            return write_module("own_program", source)
+        monkeypatch.setitem(sys.modules, "__main__", module := ModuleType("__main__"))
+        exec(source, vars(module))
+        return module
+
+    return execute_source
+
+
+@pytest.mark.parametrize("location", LOCATIONS)
+@pytest.mark.parametrize("feature", FEATURES)
+def test_map_equals_the_list_comprehension(client, define_program, feature, location):
+    module = define_program(FEATURES[feature], location)
+    for _ in range(2):
+        assert ro.map(module.function, module.ITEMS * 6) == [
+            module.function(item) for item in module.ITEMS * 6
+        ]
+
+
+def test_a_class_attribute_of_another_launch_is_removed(client):
+    class BaseModel:
+        scale = 1
+
+    class Model(BaseModel):
+        pass
+
+    for _ in range(3):
+        with patch.object(Model, "scale", 2):
+            assert set(ro.map(lambda _: Model.scale, range(12))) == {2}
+        assert set(ro.map(lambda _: Model.scale, range(12))) == {1}
+
+
+def test_a_global_of_the_script_with_a_computed_name_raises_if_it_was_not_sent(client, define_program):
+    module = define_program(
+        "TABLE_1 = [2]\nfunction = lambda item: globals().get(f'TABLE_{item}', [1])[0]", "script"
+    )
+    with pytest.raises(RuntimeError, match="'TABLE_1' by a computed name"):
+        ro.map(module.function, [1])
+
+
+def test_an_iterator_may_change_the_item_that_it_has_yielded(client):
+    settings = {}
+
+    def iterate_items():
+        for settings["year"] in range(3):
+            yield settings
+
+    assert ro.map(lambda item: item["year"] + len(settings), iterate_items()) == [1, 2, 3]
+
+
+def test_a_method_of_an_item_sees_an_inherited_variable(client, monkeypatch):
+    class Member:
+        def get_scenario(self):
+            return os.environ.get("OWN_SCENARIO")
+
+    monkeypatch.setitem(client_settings._read_initial_variables(), b"OWN_SCENARIO", b"ssp585")
+    monkeypatch.setenv("OWN_SCENARIO", "ssp585")
+    assert ro.map(lambda member: member.get_scenario(), [Member()]) == ["ssp585"]
+
+
+def test_each_task_has_its_own_objects_of_an_operand(client):
+    generator = np.random.default_rng(0)
+
+    class Model:
+        storage = 1
+
+        def add_rainfall(self):
+            self.storage += 100
+            return self.storage + generator.random()
+
+    def call_models():
+        operands = ro.arange(12, chunks=1), models
+        options = {"output_dtypes": float, "vectorize": True}
+        return ro.apply_gufunc(
+            lambda _, model: model.add_rainfall(), "(),()->()", *operands, **options
+        ).compute()
+
+    models = np.array([Model() for _ in range(12)])
+    values = np.concatenate([call_models(), call_models()])
+    assert set(values.astype(int)) == {101} and len(set(values)) == 24
+
+
+def test_a_task_that_unpickles_or_imports_sees_assigned_globals(client, write_module):
+    source = """
+        import pickle
+        SCALE = 1
+        class Model:
+            def get_scale(self):
+                return SCALE
+        def load_scale(data):
+            return pickle.loads(data).get_scale()
+    """
+    module = write_module("own_hydrology", source)
+    for module.SCALE in (2, 3):
+        assert ro.map(module.load_scale, [pickle.dumps(module.Model())]) == [module.SCALE]
+        assert ro.map(lambda _: importlib.import_module("own_hydrology").SCALE, [0]) == [module.SCALE]
+
+
+def test_tasks_do_not_execute_the_top_level_of_a_module(client, write_module, tmp_path):
+    source = """
+        import dataclasses, functools, pathlib
+        pathlib.Path(__file__).with_name("run.log").write_text("")
+        Member, Result = (dataclasses.make_dataclass(name, []) for name in ("Member", "Result"))
+        Member.__module__ = Result.__module__ = __name__
+        @functools.singledispatch
+        def run_member(member):
+            return Result()
+        @run_member.register
+        def run_number(member: float):
+            return None
+    """
+    module = write_module("own_ensemble", source)
+    (tmp_path / "run.log").write_text("calibrated")
+    assert ro.map(module.run_member, [module.Member()] * 2) == [module.Result()] * 2
+    assert (tmp_path / "run.log").read_text() == "calibrated"
+
+
+def test_a_package_has_its_version_and_its_data(client, write_module, tmp_path):
+    source = """
+        from importlib import resources
+        __version__ = "2.0"
+        def read_table():
+            return resources.files("own_gases").joinpath("table.txt").read_text()
+    """
+    write_module("own_gases.__init__", source, is_imported=False)
+    (tmp_path / "own_gases/table.txt").write_text("28")
+    package = importlib.import_module("own_gases")
+    assert ro.map(lambda _: (package.__version__, package.read_table()), [0]) == [("2.0", "28")]
+
+
+def test_an_accessor_of_the_script_reaches_the_retry(client, define_program):
+    def count_values(length):
+        return xr.DataArray(np.zeros(length)).own_count
+
+    with pytest.raises(AttributeError):
+        ro.map(count_values, [2])
+    define_program(
+        "import xarray\nxarray.register_dataarray_accessor('own_count')(lambda array: array.size)", "script"
+    )
+    try:
+        assert ro.map(count_values, [2]) == [2]
+    finally:
+        del xr.DataArray.own_count
+
+
+def test_a_function_added_to_numpy_reaches_the_retry(client, monkeypatch):
+    def integrate_series(series):
+        return np.own_trapezoid(series)
+
+    with pytest.raises(AttributeError):
+        ro.map(integrate_series, [[1, 2]])
+    monkeypatch.setattr(np, "own_trapezoid", lambda series: np.trapezoid(series), raising=False)
+    assert ro.map(integrate_series, [[1, 2]]) == [1.5]
+
+
+def test_a_module_may_have_the_name_of_one_in_the_standard_library(client, write_module):
+    with patch.dict(sys.modules):
+        sys.modules.pop("colorsys", None)
+        module = write_module("colorsys", "def rgb_to_hsv(*values): return 'own'")
+        assert ro.map(lambda value: module.rgb_to_hsv(value, 0, 0), [1]) == ["own"]
+
+
+def test_an_edit_of_a_source_module_applies_only_after_a_reload(client, write_module):
+    source = """
+        import functools
+        NUMBERS = (0 for _ in range(9))
+        def forward_call(function):
+            return lambda: function()
+        @functools.lru_cache
+        def get_cached(): return {0}
+        @forward_call
+        @forward_call
+        def get_decorated(): return {0}
+        class Base:
+            def get_inherited(self): return 1
+        class Physics(Base):
+            @staticmethod
+            def get_static(): return {0}
+            class Soil:
+                def get_nested(self): return {0}
+            {1}
+        def list_values(_):
+            functions = get_cached, get_decorated, Physics.get_static, Physics.Soil().get_nested
+            return NUMBERS and [function() for function in (*functions, Physics().get_inherited)]
+    """
+    module = write_module("own_physics", source.format(1, ""))
+    write_module("own_physics", source.format(2, "def get_inherited(self): return 2"), is_imported=False)
+    assert ro.map(module.list_values, [0]) == [[1] * 5]
+
+
+def test_a_replaced_open_file_of_a_source_module_raises(client, write_module, tmp_path):
+    for name in ("old", "new"):
+        (tmp_path / name).write_text(name)
+    module = write_module(
+        "own_grids", f"GRID = open('{tmp_path}/old', 'rb')\nread_grid = lambda _: GRID.peek()"
+    )
+    with module.GRID, open(tmp_path / "new", "rb") as new_grid:
+        assert ro.map(module.read_grid, [0]) == [b"old"]
+        module.GRID = new_grid
+        with pytest.raises(RuntimeError, match=r"own_grids\.GRID differs"):
+            ro.map(module.read_grid, [0])
+
+
+def test_a_captured_memmap_or_text_file_can_be_read_but_not_written(client, tmp_path):
+    values = np.asarray(np.memmap(tmp_path / "values", float, "w+", shape=2))
+    assert ro.map(lambda index: values[index], [0]) == [0]
+    with pytest.raises(ValueError, match="read-only"):
+        ro.map(lambda value: values.fill(value), [1], side_effects=True)
+    with open(tmp_path / "log", "w+") as file:
+        assert ro.map(lambda _: file.read(), [0]) == [""]
+        with pytest.raises(OSError, match="a write would be lost"):
+            ro.map(lambda text: print(text, file=file), ["line"], side_effects=True)
