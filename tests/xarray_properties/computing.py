@@ -169,6 +169,7 @@ def decode_times(draw):
     "NumpyIndexingAdapter._vindex_get",
     "PandasIndexingAdapter._vindex_get",
     "Variable._broadcast_indexes_outer",
+    "computation._calc_idxminmax",
     seed_count=20,
 )
 def index_by_extremes(draw):

@@ -7,6 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from reorder.primitives.casts import copy_checked
+from reorder.primitives.masks import convert_unmasked
 
 
 class DtypeMismatchError(TypeError):
@@ -37,9 +38,22 @@ def store_values(result: Any, outputs: Sequence[NDArray[Any]], exact_dtypes: boo
 
 
 def _convert_result(value: Any) -> NDArray[Any]:
-    if type(value) is not np.ndarray and getattr(value, "mask", None) is not None and np.ma.is_masked(value):
-        raise TypeError(
-            "the function returned masked elements, which an array cannot hold; use .filled(np.nan)"
-        )
     # Tiles are dense. A sparse array refuses np.asarray, or becomes one Python object.
-    return np.asarray(value.todense() if hasattr(value, "todense") else value)
+    return convert_unmasked(value.todense() if hasattr(value, "todense") else value)
+
+
+def cast_result(result: Any, dtype: np.dtype[Any]) -> Any:
+    """Return the result of a function for one element or lane in the declared dtype, as copy_checked casts.
+
+    As in np.vectorize, a result such as None or a date string is converted, and any value is a truth value.
+    """
+    if dtype.hasobject:
+        return result
+    values = convert_unmasked(result, dtype if dtype.names else None)
+    if values.dtype == dtype:
+        return values
+    kinds = {values.dtype.kind, dtype.kind}
+    if not any(kinds <= set(family) for family in ("iufc", "mM", "SU")):
+        return np.asarray(result, dtype)
+    copy_checked(output := np.empty(values.shape, dtype), values)
+    return output

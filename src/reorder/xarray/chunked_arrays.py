@@ -50,7 +50,7 @@ def create_from_array(data: Any, chunks: Any) -> Any:
             "data again while the client is connected, or call .compute() on it first"
         )
     if data.dtype.hasobject:
-        return np.asarray(data)
+        return np.array(data)
     try:
         session = get_session()
     except ClusterError:

@@ -29,6 +29,7 @@ from reorder.primitives.expressions import (
     get_nbytes,
     has_source,
 )
+from reorder.primitives.masks import convert_unmasked
 from reorder.primitives.payload import Payload, pack_importable, pack_object
 from reorder.primitives.recomputation import discard_values
 from reorder.primitives.stage import Operand, make_identity_axes
@@ -80,16 +81,7 @@ def convert_input(value: Any, dtype: Any = None) -> Input:
         return value
     if isinstance(value, list | tuple) and contains_array(value):
         return np.stack([convert_input(item, dtype) for item in value])
-    if isinstance(value, np.ma.MaskedArray) and _masks_values(value):
-        raise TypeError("an Array cannot hold masked elements other than NaN; use .filled(np.nan)")
-    return np.asarray(value, dtype)
-
-
-def _masks_values(array: np.ma.MaskedArray[Any, Any]) -> bool:
-    """NumPy drops a mask, and xarray fills it with NaN. They agree only if it covers nothing but NaN."""
-    if array.dtype.kind not in "fcmM":
-        return bool(np.ma.is_masked(array))
-    return not np.isnan(array.data[np.ma.getmaskarray(array)]).all()
+    return convert_unmasked(value, dtype)
 
 
 def contains_array(values: Sequence[Any]) -> bool:
@@ -123,11 +115,15 @@ def load_input(launch: Launch, value: Input, tiles: Grid | None = None) -> Tiled
     if value.nbytes <= MAX_LITERAL_BYTES or value.dtype.hasobject:
         return Tiled(make_literal(value), tiles or make_single_tile(value.shape))
     tiles = tiles or normalize_chunks("auto", value.shape, value.dtype)
+    return Tiled(_upload_values(launch, value, tiles), tiles)
+
+
+def _upload_values(launch: Launch, value: NDArray[Any], tiles: Grid) -> Expression:
     if 0 in value.strides and not get_policy(launch).should_store_result(value.nbytes):
         distinct = value[tuple([slice(None if stride else 1) for stride in value.strides])]
         if distinct.size < value.size:  # As xarray's weights are, value is broadcast to the shape of a file.
-            return Tiled(broadcast_expression(load_input(launch, distinct).expression, value.shape), tiles)
-    return Tiled(launch.upload(value, tiles), tiles)
+            return broadcast_expression(load_input(launch, distinct).expression, value.shape)
+    return launch.upload(value, tiles)
 
 
 def create_array(launch: Launch, expression: Expression, tiles: Grid) -> Array:
@@ -226,7 +222,7 @@ def upload_array(session: Session, operation: str, values: NDArray[Any], tiles: 
     if tiles is None:
         tiles = normalize_chunks("auto", values.shape, values.dtype)
     with session.begin_launch(operation) as launch:
-        expression = make_literal(values) if values.dtype.hasobject else launch.upload(values, tiles)
+        expression = make_literal(values) if values.dtype.hasobject else _upload_values(launch, values, tiles)
         return create_array(launch, expression, tiles)
 
 

@@ -1,8 +1,11 @@
 """Calls of NumPy ufuncs: type resolution, safety, out=, where= and several outputs."""
 
 import operator
+import sys
 from collections.abc import Callable, Sequence
-from functools import lru_cache
+from datetime import datetime, timedelta
+from functools import lru_cache, partial
+from importlib import import_module
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -38,6 +41,8 @@ from reorder.primitives.payload import Payload, pack_object
 
 _COMPARISONS: dict[np.ufunc, Callable[[Any, Any], Any]] = {np.equal: operator.eq, np.not_equal: operator.ne}
 
+SpecialErrors = tuple[tuple[str, str], ...]
+
 
 class UfuncPlan(NamedTuple):
     function: Payload
@@ -55,7 +60,11 @@ def _make_probe(dtype: Any) -> Any:
 
 @lru_cache(maxsize=4096)
 def plan_ufunc(
-    ufunc: np.ufunc, inputs: tuple[Any, ...], outputs: tuple[Any, ...], options: tuple[tuple[str, Any], ...]
+    ufunc: np.ufunc,
+    inputs: tuple[Any, ...],
+    outputs: tuple[Any, ...],
+    options: tuple[tuple[str, Any], ...],
+    special_errors: SpecialErrors = (),
 ) -> UfuncPlan:
     keywords = dict(options)
     probes = list(map(_make_probe, inputs))
@@ -80,15 +89,47 @@ def plan_ufunc(
     if getattr(np, ufunc.__name__, None) is ufunc:
         function = pack_kernel(ufunc, **keywords)
     else:
-        function = pack_object(lambda *values: ufunc(*values, **keywords))
+        function = _pack_ufunc_call(lambda *values: ufunc(*values, **keywords), special_errors)
     return UfuncPlan(function, dtypes, is_safe, int in inputs)
+
+
+def _convert_pandas_time(value: Any, operands: Sequence[Any]) -> Any:
+    """Return a Timestamp, Timedelta or NaT as the NumPy scalar that pandas combines with an ndarray."""
+    if not isinstance(value, datetime | timedelta) or not hasattr(value, "to_numpy"):
+        return value
+    kinds = {operand.dtype.kind for operand in operands if isinstance(operand, Array)}
+    if "O" in kinds or getattr(value, "tzinfo", None) is not None:
+        return value
+    scalar = value.to_numpy()
+    return np.timedelta64("NaT", "ns") if np.isnat(scalar) and "m" in kinds else scalar
+
+
+def _capture_special_errors(ufunc: np.ufunc) -> SpecialErrors:
+    """Return the items of scipy.special.geterr() that differ from the default, unless ufunc is NumPy's."""
+    if getattr(np, ufunc.__name__, None) is ufunc or "scipy.special" not in sys.modules:
+        return ()
+    items = sys.modules["scipy.special"].geterr().items()
+    return tuple((name, mode) for name, mode in items if mode != "ignore" and name != "memory")
+
+
+def _pack_ufunc_call(function: Callable[..., Any], special_errors: SpecialErrors) -> Payload:
+    return pack_object(
+        partial(_call_with_special_errors, function, special_errors) if special_errors else function
+    )
+
+
+def _call_with_special_errors(
+    function: Callable[..., Any], special_errors: SpecialErrors, *values: Any
+) -> Any:
+    with import_module("scipy.special").errstate(**dict(special_errors)):
+        return function(*values)
 
 
 @implements("ufunc.__call__")
 def apply_ufunc(
     ufunc: np.ufunc, *inputs: Any, out: tuple[Any, ...] = (), where: Any = True, **options: Any
 ) -> Any:
-    values = list(map(convert_operand, inputs))
+    values = [convert_operand(_convert_pandas_time(value, inputs)) for value in inputs]
     for target in out:
         if target is not None:
             check_writeable(target)
@@ -106,6 +147,7 @@ def apply_ufunc(
         tuple(types),
         tuple([None if target is None else target.dtype for target in out]) if out else (),
         tuple(options.items()),
+        _capture_special_errors(ufunc),
     )
     is_safe = plan.is_safe
     if plan.checks_scalars and any(type(value) is int and not 0 <= value < 128 for value in values):
@@ -170,7 +212,9 @@ def _apply_general_ufunc(
             (Tiled(broadcast_expression(load_operand(launch, value, shape, tiles), shape), tiles), labels)
             for value in operands
         ]
-        kernel = pack_object(lambda *blocks: _call_masked_ufunc(*arguments, *blocks))
+        kernel = _pack_ufunc_call(
+            lambda *blocks: _call_masked_ufunc(*arguments, *blocks), _capture_special_errors(ufunc)
+        )
         results = add_blockwise(
             launch, kernel, inputs, [(labels, value.dtype) for value in initial], tiles=tiles
         )

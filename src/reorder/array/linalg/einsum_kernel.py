@@ -37,10 +37,16 @@ def evaluate_einsum(
         result, optimize = _sum_in_runs(subscripts, output, dtype, blocks, sizes).astype(dtype), False
     else:
         result = _call_einsum(subscripts, output, dtype, blocks, optimize)
-    if not optimize and len(blocks) > 1 and dtype.kind in "fc" and np.isinf(result).any():
-        # Only the optimized form calls ufuncs, which report an overflow.
+    if not optimize and len(blocks) > 1 and dtype.kind in "fc" and _may_have_condition(result):
+        # Only the optimized form calls ufuncs, which report floating-point conditions.
         _call_einsum(subscripts, output, dtype, blocks, optimize=True)
     return result
+
+
+def _may_have_condition(result: NDArray[Any]) -> bool:
+    modes = np.geterr()
+    is_suspect = np.isinf(result) if modes["invalid"] == "ignore" else ~np.isfinite(result)
+    return modes["under"] != "ignore" or bool(is_suspect.any())
 
 
 def _count_matrix_sizes(

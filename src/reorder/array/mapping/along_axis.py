@@ -13,6 +13,8 @@ from reorder.array.core.blockwise import apply_blockwise
 from reorder.array.core.creation import asarray
 from reorder.array.core.dispatch import implements
 from reorder.primitives.execution import TaskContext
+from reorder.primitives.kernel_results import cast_result
+from reorder.primitives.masks import convert_unmasked
 from reorder.primitives.payload import pack_object
 
 
@@ -22,7 +24,12 @@ def _apply_to_lanes(
     (output,) = context.outputs
     for index in np.ndindex(*tile.shape[:axis], *tile.shape[axis + 1 :]):
         key = (*index[:axis], ..., *index[axis:])
-        output[key] = function(tile[key])
+        result = function(tile[key])
+        output[key] = result if output.dtype.hasobject else convert_unmasked(result, output.dtype)
+
+
+def _call_and_cast(function: Callable[..., Any], dtype: np.dtype[Any], lane: NDArray[Any]) -> Any:
+    return cast_result(function(lane), dtype)
 
 
 def apply_along_axis(
@@ -52,6 +59,8 @@ def _launch_lanes(function: Callable[..., Any], axis: int, arr: Array, dtype: An
     axis = normalize_axis_index(axis, arr.ndim)
     if 0 in arr.shape[:axis] + arr.shape[axis + 1 :]:
         raise ValueError(f"apply_along_axis requires at least one lane, but shape={arr.shape}")
+    if dtype is not None:
+        function = partial(_call_and_cast, function, np.dtype(dtype))
     kernel = pack_object(partial(_apply_to_lanes, function, axis))
     if dtype is None or shape is None:
         first = np.asarray(

@@ -13,6 +13,8 @@ from reorder.array.core.dispatch import implements
 from reorder.array.core.lowering import Tiled, convert_input
 from reorder.array.manipulation.shapes import moveaxis
 from reorder.array.mapping.user_launch import UserCall, launch_user_function
+from reorder.primitives.kernel_results import cast_result
+from reorder.primitives.masks import convert_unmasked
 from reorder.primitives.stage import AxisMap, Operand, make_identity_axes
 
 _ARGUMENTS = r"\((?:\w+(?:,\w+)*,?)?\)(?:,\((?:\w+(?:,\w+)*,?)?\))*"
@@ -169,23 +171,43 @@ def _call_with_objects(function: Callable[..., Any], indices: Sequence[int], *ti
     return function(*[tile[()] if index in indices else tile for index, tile in enumerate(tiles)])
 
 
+def call_with_scalars(function: Callable[..., Any], indices: Sequence[int], *values: Any) -> Any:
+    """Pass the NumPy scalars and 0-dimensional arrays at indices as Python scalars."""
+    return function(
+        *[
+            value.item()
+            if index in indices and isinstance(value, np.ndarray | np.generic) and not value.ndim
+            else value
+            for index, value in enumerate(values)
+        ]
+    )
+
+
 def _call_vectorized(function: Callable[..., Any], signature: str, dtypes: Any, *tiles: Any) -> Any:
-    if dtypes is not None and not any(dtype.kind in "SU" for dtype in dtypes):
-        return np.vectorize(function, otypes=dtypes, signature=signature)(*tiles)
-    # np.vectorize would cast every result to the dtype, or the string width, of the first in the tile.
+    # np.vectorize would cast every result unchecked, to dtypes or to the dtype of the first in the tile.
     columns: list[list[Any]] = [[] for _ in _parse_signature(signature)[1]]
+    dtypes = dtypes or [None] * len(columns)
 
     def record_results(*values: Any) -> Any:
         results = function(*values)
-        for column, result in zip(columns, results if len(columns) > 1 else [results], strict=True):
-            column.append(np.array(result))
+        for column, dtype, result in zip(
+            columns, dtypes, results if len(columns) > 1 else [results], strict=True
+        ):
+            if dtype is None or not dtype.hasobject:
+                column.append(
+                    np.array(
+                        cast_result(result, dtype)
+                        if dtype is not None and dtype.itemsize
+                        else convert_unmasked(result)
+                    )
+                )
         return results
 
     outputs = np.vectorize(record_results, otypes=[object] * len(columns), signature=signature)(*tiles)
     arrays = [
-        np.array(column, dtype).reshape(output.shape)
+        np.array(output if dtype is not None and dtype.hasobject else column, dtype).reshape(output.shape)
         for column, dtype, output in zip(
-            columns, dtypes or [None] * len(columns), outputs if len(columns) > 1 else [outputs], strict=True
+            columns, dtypes, outputs if len(columns) > 1 else [outputs], strict=True
         )
     ]
     return tuple(arrays) if len(arrays) > 1 else arrays[0]

@@ -50,17 +50,15 @@ class CovarianceReducer:
         valid = find_valid(values, find_valid(extra, True, skips_nan=True), skips_nan=True)
         count = count_valid(values.shape, axes, valid)
         divisor = np.maximum(count, 1)
-        means, deviations, shifts = [], [], []
+        means, deviations = [], []
         for operand in (values, extra):
             center = (sum_axes(zero_invalid(operand, valid), axes, self.dtype) / divisor).astype(self.dtype)
-            deviations.append(zero_invalid(operand - center, valid))
-            # The shift corrects the rounding of center.
-            shifts.append(sum_axes(deviations[-1], axes) / divisor)
-            means.append(center + shifts[-1])
-        products = [
-            sum_axes(deviations[left] * deviations[right], axes) - count * shifts[left] * shifts[right]
-            for left, right in self.pairs
-        ]
+            deviation = zero_invalid(operand - center, valid)
+            # The shift corrects the rounding of center, so the deviations of a constant series are exactly 0.
+            shift = sum_axes(deviation, axes, np.float64) / divisor
+            deviations.append(zero_invalid(deviation - shift.astype(self.dtype), valid))
+            means.append(center + shift)
+        products = [sum_axes(deviations[left] * deviations[right], axes) for left, right in self.pairs]
         return count, *means, *[product.astype(self.dtype) for product in products]
 
     def add_layer(self, totals: Sequence[NDArray[Any]], *layers: NDArray[Any]) -> None:
@@ -82,6 +80,8 @@ class CovarianceReducer:
         count = sum_axes(counts, axes)
         fractions = counts / np.maximum(count, 1)
         means = [sum_axes(part * fractions, axes) for part in part_means]
+        for part, mean in zip(part_means, means, strict=True):
+            mean += sum_axes((part - mean) * fractions, axes)
         shifts = [part - mean for part, mean in zip(part_means, means, strict=True)]
         products = [
             sum_axes(part + counts * shifts[left] * shifts[right], axes)

@@ -103,7 +103,7 @@ def choose_reducer(
     if result_dtype.kind not in "fc" or (dtype.kind == "c" and options.get("dtype") is not None):
         return None
     if function in _MEAN_FUNCTIONS:
-        return MeanReducer(accumulator, skips_nan)
+        return MeanReducer(accumulator, skips_nan, tracks_constants=dtype.kind == accumulator.kind == "f")
     if function in _VARIANCE_FUNCTIONS:
         accumulator = np.promote_types(accumulator, dtype)
         return VarianceReducer(accumulator, skips_nan, options.get("ddof", 0), name.endswith("std"))

@@ -219,7 +219,11 @@ class _CodeKernel(NamedTuple):
             return (total,)
         total, count = _sum_by_index(values, indices, length), np.bincount(indices, minlength=length)
         if isinstance(reducer, MeanReducer):
-            return total, count
+            return (
+                (total, count, _find_constants_by_index(values, indices, length))
+                if reducer.tracks_constants
+                else (total, count)
+            )
         center = total / np.maximum(count, 1)
         deviations = values - center[indices]
         return (
@@ -236,6 +240,13 @@ def _keep_axes(slices: Sequence[slice], reduced_axes: AxisTuple) -> tuple[slice,
 
 def _sum_by_index(values: NDArray[Any], indices: NDArray[np.intp], length: int) -> NDArray[np.float64]:
     return np.bincount(indices, values, length).astype(float, copy=False)
+
+
+def _find_constants_by_index(values: NDArray[Any], indices: NDArray[np.intp], length: int) -> NDArray[Any]:
+    constants = np.full(length, np.nan, values.dtype.type)
+    constants[indices] = values
+    constants[indices[constants[indices] != values]] = np.nan
+    return constants
 
 
 def _get_identity(ufunc: np.ufunc, dtype: np.dtype[Any]) -> Any:

@@ -100,7 +100,8 @@ def count_valid(shape: tuple[int, ...], axes: AxisTuple, valid: Any) -> NDArray[
     count = prod([shape[axis] for axis in axes])
     if valid is True:
         return np.full([1 if axis in axes else length for axis, length in enumerate(shape)], count)
-    return sum_axes(np.asarray(valid).view(np.uint8), axes, np.min_scalar_type(count)).astype(np.intp)
+    ones = np.asarray(np.asarray(valid).view(np.uint8) != 0)  # True can be any nonzero byte.
+    return sum_axes(ones.view(np.uint8), axes, np.min_scalar_type(count)).astype(np.intp)
 
 
 def _sum_whole_series(values: NDArray[Any], axes: AxisTuple, dtype: np.dtype[Any]) -> State | None:
@@ -163,34 +164,74 @@ class UfuncReducer:
 
 @dataclass(frozen=True)
 class MeanReducer:
-    """State: (sum, count)."""
+    """State: (sum, count), and with tracks_constants the value that all elements have, or else NaN."""
 
     count_index: ClassVar[int] = 1
     dtype: np.dtype[Any]
     skips_nan: bool
+    tracks_constants: bool = False
+    """The variance of a constant series is 0, so a rounded mean makes its standardized values infinite."""
 
     def reduce(self, axes: AxisTuple, region: Region, values: NDArray[Any], extra: Any = True) -> State:
+        state = self._sum_values(axes, values, extra)
+        return (*state, _find_constants(values, axes, extra, state[1])) if self.tracks_constants else state
+
+    def _sum_values(self, axes: AxisTuple, values: NDArray[Any], extra: Any) -> State:
         if self.skips_nan and extra is True and (state := _sum_whole_series(values, axes, self.dtype)):
             return state
         valid = find_valid(values, extra, self.skips_nan)
         return sum_axes(zero_invalid(values, valid), axes, self.dtype), count_valid(values.shape, axes, valid)
 
     def add_layer(self, totals: Sequence[NDArray[Any]], values: NDArray[Any]) -> None:
-        total, count = totals
         valid = find_valid(values, True, self.skips_nan)
-        total += zero_invalid(values, valid)
-        count += valid
+        self.add_state(totals, (zero_invalid(values, valid), valid, values))
+
+    def add_state(self, totals: Sequence[NDArray[Any]], state: State) -> None:
+        total, count = totals[:2]
+        if self.tracks_constants:
+            np.copyto(totals[2], np.nan, where=np.logical_and(totals[2] != state[2], state[1]))
+            if not count.all():
+                np.copyto(totals[2], state[2], where=count == 0)
+        total += state[0]
+        count += state[1]
 
     def merge(self, axes: AxisTuple, state: State) -> State:
-        return tuple([sum_axes(part, axes) for part in state])
+        sums = tuple([sum_axes(part, axes) for part in state[:2]])
+        if not self.tracks_constants:
+            return sums
+        return *sums, _find_equal_extrema(np.minimum, np.maximum, state[2], axes, state[1] > 0)
 
     def finish(self, state: State) -> NDArray[Any]:
-        total, count = state
-        if count.all():
-            return total / count
-        warnings.warn("Mean of empty slice", RuntimeWarning, stacklevel=1)
-        with np.errstate(invalid="ignore" if self.skips_nan else None):
-            return total / count
+        total, count = state[:2]
+        if is_empty := not count.all():
+            warnings.warn("Mean of empty slice", RuntimeWarning, stacklevel=1)
+        with np.errstate(invalid="ignore" if self.skips_nan and is_empty else None):
+            mean = total / count
+        return (
+            np.where(np.isfinite(mean) & (abs(state[2]) > 0), state[2], mean)
+            if self.tracks_constants
+            else mean
+        )
+
+
+def _find_constants(values: NDArray[Any], axes: AxisTuple, mask: Any, count: NDArray[Any]) -> NDArray[Any]:
+    """Return the value of each series whose elements other than NaN are equal, and NaN for any other."""
+    if mask is True:
+        first, last = (
+            values[tuple([end if axis in axes else slice(None) for axis in range(values.ndim)])]
+            for end in (slice(1), slice(-1, None))
+        )
+        if ((first < last) | (first > last) | (count == 0)).all():
+            return np.full(count.shape, np.nan, values.dtype.type)
+    return _find_equal_extrema(np.fmin, np.fmax, values, axes, mask)
+
+
+def _find_equal_extrema(
+    minimum: np.ufunc, maximum: np.ufunc, values: NDArray[Any], axes: AxisTuple, mask: Any
+) -> NDArray[Any]:
+    low = minimum.reduce(values, axes, keepdims=True, initial=np.inf, where=mask)
+    high = maximum.reduce(values, axes, keepdims=True, initial=-np.inf, where=mask)
+    return np.where(low == high, low, np.nan)
 
 
 @dataclass(frozen=True)
@@ -347,7 +388,10 @@ class ArgReducer:
 
 def fold_state(reducer: Reducer, axis: int, totals: Sequence[NDArray[Any]], state: State) -> None:
     """Merge state into totals, in place. Both have length 1 along axis."""
-    if isinstance(reducer, UfuncReducer | MeanReducer | WeightedMeanReducer):
+    if isinstance(reducer, MeanReducer):
+        reducer.add_state(totals, state)
+        return
+    if isinstance(reducer, UfuncReducer | WeightedMeanReducer):
         ufunc = reducer.ufunc if isinstance(reducer, UfuncReducer) else np.add
         for total, part in zip(totals, state, strict=True):
             ufunc(total, part, out=total)

@@ -90,7 +90,7 @@ class WindowKernel(NamedTuple):
             counts = _slide(np.add, counts, axis, sum(halo) + 1)
         np.copyto(padded, np.nan, where=counts < self.min_count)
         if self.name == "mean":
-            np.divide(padded, counts, out=output, dtype=output.dtype)
+            np.divide(padded, counts, out=output, dtype=output.dtype.type)
         else:
             output[...] = padded
 

@@ -16,6 +16,7 @@ from reorder.array.core.lazy_results import add_or_defer_stage, make_tile_calls
 from reorder.array.core.lowering import create_array, pack_kernel
 from reorder.array.core.materialization import MaterializationPolicy
 from reorder.array.sorting.columnsort import (
+    choose_sort_kind,
     defer_columnsort,
     get_greatest_value,
     make_record_dtype,
@@ -111,7 +112,7 @@ def _count_ranks(lane: Array, tiles: Grid, splitters: NDArray[Any]) -> NDArray[n
 
 
 def _count_tile_ranks(splitters: NDArray[Any], context: TaskContext, values: NDArray[Any]) -> None:
-    ordered = np.sort(values)
+    ordered = np.sort(values, kind=choose_sort_kind(values.dtype))
     less_counts = ordered.searchsorted(splitters)
     context.outputs[0][0] = less_counts, ordered.searchsorted(splitters, "right") - less_counts
 
@@ -129,7 +130,7 @@ def _select_bucket(
     indices = np.flatnonzero(is_candidate)
     span = slice(offset := offsets[context.tile_index[0]], offset + len(output))
     if output.dtype.names is None:
-        output[...] = np.sort(values[indices])[span]
+        output[...] = np.sort(values[indices], kind=choose_sort_kind(values.dtype))[span]
     else:
         indices = indices[np.argsort(values[indices], kind="stable")[span]]
         output["value"], output["index"] = values[indices], indices + context.region[0][0]

@@ -40,13 +40,18 @@ def differs_ignoring_nan(first: NDArray[Any], second: NDArray[Any]) -> Any:
     return (first != second) & ((first == first) | (second == second))
 
 
+def choose_sort_kind(dtype: np.dtype[Any]) -> Any:
+    """With AVX-512, NumPy's default sort misorders float16 values that include NaN."""
+    return "stable" if dtype.char == "e" else None
+
+
 def _sort_in_place(values: NDArray[Any], indices: NDArray[Any] | None = None) -> None:
     """Sort a vector, and carry indices along, which end up increasing among equal values."""
     if indices is None:
-        values.sort()
+        values.sort(kind=choose_sort_kind(values.dtype))
         return
     # An unstable sort followed by an integer sort is vectorized, and several times faster than np.lexsort.
-    order = np.argsort(values)
+    order = np.argsort(values, kind=choose_sort_kind(values.dtype))
     values[...], indices[...] = values.take(order), indices.take(order)
     if values.dtype.kind == "f":
         zeros = slice(values.searchsorted(0), values.searchsorted(0, "right"))

@@ -19,7 +19,7 @@ from reorder.array.core.safety import are_numeric
 from reorder.array.elementwise.functions import apply_numpy_elementwise
 from reorder.array.manipulation.shapes import moveaxis
 from reorder.array.sorting.buckets import defer_long_sort
-from reorder.array.sorting.columnsort import SORTABLE_KINDS, store_columnsort
+from reorder.array.sorting.columnsort import SORTABLE_KINDS, choose_sort_kind, store_columnsort
 from reorder.primitives.strips import CACHE_STRIP_ELEMENTS, iterate_strips
 
 MAX_COMPARED_EDGES = 32
@@ -38,6 +38,8 @@ def _sort_along_axis(function: Callable[..., Any], array: Array, axis: int | Non
         result = _sort_long_lanes(reverse(lanes.reshape(-1, length)), function is np.argsort, is_stable)
         result = result if function is np.argsort else reverse(result)
         return moveaxis(result.reshape(lanes.shape), -1, axis)
+    if choose_sort_kind(array.dtype) == "stable":
+        options.update(kind=None, stable=True)
     kernel = pack_kernel(function, axis=axis, **options)
     return apply_to_axes(function.__name__, kernel, array, [axis], array.shape, dtype, fallible=False)
 
@@ -124,15 +126,18 @@ def look_up_keys(operation: str, function: Callable[..., Any], keys: Any, tables
     """Launch function(keys, *tables), which is elementwise in keys and sees each table whole."""
     values: list[Input] = [convert_input(keys), *map(convert_input, tables)]
     check_task_size(find_session(values), operation, sum(table.nbytes for table in values[1:]))
-    # A built-in function checks its arguments on no keys, so only a table on the nodes can still be invalid.
+    # A built-in function checks its arguments on any key, so only a table on the nodes can still be invalid.
     probes = [
         np.zeros(np.minimum(table.shape, 1), table.dtype) if isinstance(table, Array) else table
         for table in values[1:]
     ]
-    dtype = function(np.empty(0, values[0].dtype), *probes).dtype
     fallible = any(isinstance(table, Array) for table in values[1:]) or not are_numeric(
         value.dtype for value in values
     )
+    # np.interp rejects an empty table only if there is a key.
+    key_count = 0 if fallible else min(1, values[0].size)
+    with np.errstate(all="ignore"):
+        dtype = function(np.zeros(key_count, values[0].dtype), *probes).dtype
     inputs = [(value, [(index, axis) for axis in range(value.ndim)]) for index, value in enumerate(values)]
     return apply_blockwise(
         operation, pack_kernel(function), inputs, [(inputs[0][1], dtype)], fallible=fallible

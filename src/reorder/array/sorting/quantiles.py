@@ -20,7 +20,7 @@ from reorder.array.core.materialization import MaterializationPolicy
 from reorder.array.core.weights import align_weights
 from reorder.array.elementwise.functions import store_output
 from reorder.array.manipulation.shapes import expand_dims, moveaxis
-from reorder.array.sorting.columnsort import SORTABLE_KINDS
+from reorder.array.sorting.columnsort import SORTABLE_KINDS, choose_sort_kind
 from reorder.array.sorting.functions import sort
 from reorder.array.sorting.radix_select import (
     MAX_SELECTED_LANES,
@@ -85,7 +85,7 @@ def _estimate_block(estimator: _Estimator, axes: tuple[int, ...], block: NDArray
     length = prod(block.shape[axis] for axis in axes)
     moved = np.moveaxis(block, axes, range(-len(axes), 0))
     lanes = np.array(moved, order="C").reshape(-1, length)
-    lanes.sort()
+    lanes.sort(kind=choose_sort_kind(lanes.dtype))
     counts = np.full(len(lanes), length)
     if block.dtype.kind in _NAN_KINDS and np.isnan(lanes[:, -1]).any():
         counts -= np.count_nonzero(np.isnan(lanes), axis=1)

@@ -61,9 +61,16 @@ def _apply_to_tiles(
         return [create_array(launch, result, (*units, ((width, 1),))) for result in results]
 
 
+def _widen_float16(values: NDArray[Any]) -> NDArray[Any]:
+    """np.unique takes no sort kind. See columnsort.choose_sort_kind."""
+    return values.astype(np.float32) if values.dtype.char == "e" else values
+
+
 def _count_distinct(equal_nan: bool, context: TaskContext, values: NDArray[Any]) -> None:
     # Without return_counts, NumPy hashes integers, which is many times slower.
-    context.outputs[0][...] = len(np.unique(values, return_counts=True, equal_nan=equal_nan)[0])
+    context.outputs[0][...] = len(
+        np.unique(_widen_float16(values), return_counts=True, equal_nan=equal_nan)[0]
+    )
 
 
 def _list_distinct(
@@ -71,7 +78,9 @@ def _list_distinct(
 ) -> None:
     """Unused elements of a row have the count 0."""
     return_index: Any = len(context.outputs) == 3
-    distinct, *indices, counts = np.unique(values, return_index, return_counts=True, equal_nan=equal_nan)
+    distinct, *indices, counts = np.unique(
+        _widen_float16(values), return_index, return_counts=True, equal_nan=equal_nan
+    )
     if indices:
         offsets = zip(np.unravel_index(indices[0], values.shape), context.region, strict=True)
         indices = [np.ravel_multi_index([offset + start for offset, (start, _) in offsets], shape)]

@@ -55,8 +55,9 @@ def capture_arguments(frame: FrameType) -> list[PassedArray]:
     if (arguments := variables.get(_CACHE_KEY)) is None:
         count = code.co_argcount + code.co_kwonlyargcount
         count += (code.co_flags & (inspect.CO_VARARGS | inspect.CO_VARKEYWORDS)).bit_count()
+        start = int(code.co_name == "__init__")  # The instance has no attributes yet.
         arguments = [
-            item for name in code.co_varnames[:count] for item in find_arrays(variables.get(name), 3)
+            item for name in code.co_varnames[start:count] for item in find_arrays(variables.get(name), 3)
         ]
         variables[_CACHE_KEY] = arguments
     return cast(list[PassedArray], arguments)

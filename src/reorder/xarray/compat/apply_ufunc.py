@@ -1,10 +1,12 @@
 """Lets apply_ufunc(dask="parallelized") take split core dimensions, and operands of other libraries."""
 
 import importlib
+from functools import partial
 from typing import Any
 
 import numpy as np
 
+from reorder.array.mapping.gufunc import call_with_scalars
 from reorder.xarray.compat.patching import Original, Patch
 from reorder.xarray.foreign_operands import compute_foreign_operands, is_foreign_array
 from reorder.xarray.objects import is_distributed
@@ -26,7 +28,16 @@ def apply_to_variables(original: Original, func: Any, *args: Any, **options: Any
             item.kind if item.kind in "SU" else item for item in map(np.dtype, dtypes)
         ]
     options["dask_gufunc_kwargs"] = {"allow_rechunk": True, **(options.get("dask_gufunc_kwargs") or {})}
+    if indices := _find_scalar_arguments(args, options):
+        func = partial(call_with_scalars, func, indices)
     return original(func, *operands, **options)
+
+
+def _find_scalar_arguments(args: tuple[Any, ...], options: dict[str, Any]) -> list[int]:
+    """Return the indices of the arguments that the function gets as Python scalars if no array is chunked."""
+    if options.get("vectorize"):
+        return [] if options["signature"].all_core_dims else list(range(len(args)))
+    return [index for index, item in enumerate(args) if type(item) in (bool, int, float, complex, str, bytes)]
 
 
 PATCHES = [

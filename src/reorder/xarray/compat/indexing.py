@@ -4,12 +4,14 @@ from typing import Any
 
 import numpy as np
 import xarray as xr
+from xarray.computation import computation
 from xarray.core import indexing
 from xarray.core.nputils import NumpyVIndexAdapter
 
 from reorder.array.core.array import Array
 from reorder.array.core.creation import asarray
 from reorder.xarray.compat.patching import Original, Patch
+from reorder.xarray.objects import is_distributed
 
 
 def index_points(original: Original, adapter: Any, indexer: Any) -> Any:
@@ -32,7 +34,19 @@ def convert_scalar_indexers(original: Original, variable: Any, key: Any) -> Any:
     )
 
 
+def find_extreme_labels(original: Original, *, array: Any, **options: Any) -> Any:
+    """In newer releases, idxmax of NumPy data promotes the labels only if a series is all NaN."""
+    result = original(array=array, **options)
+    if not is_distributed(array) or not array.size or result.dtype == (labels := array[result.name]).dtype:
+        return result
+    probe = xr.DataArray(np.zeros(1, array.dtype), {labels.name: labels.values[:1]}, labels.dims)
+    if original(array=probe, **options).dtype == result.dtype or not array.count(labels.dims).all():
+        return result
+    return original(array=array, **{**options, "fill_value": labels.values[0]})
+
+
 PATCHES = [
+    Patch(computation, "_calc_idxminmax", find_extreme_labels),
     Patch(xr.Variable, "_broadcast_indexes_outer", convert_scalar_indexers),
     Patch(indexing.NumpyIndexingAdapter, "_vindex_get", index_points),
     Patch(indexing.PandasIndexingAdapter, "_vindex_get", index_points),

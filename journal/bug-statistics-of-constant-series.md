@@ -1,0 +1,11 @@
+# Statistics of constant series were infinite
+
+- **Found by:** public reports; client leads
+- **Symptom:** `corr_of_constant_series_is_infinite`, `regression_slope_of_constant_series_is_infinite`,
+  `standardized_anomaly_of_constant_series_is_infinite`.
+- **Cause:** The variance cancelled to exactly 0, while the mean and the cross product kept a rounding residue.
+- **Fix:** The state of a mean also holds the value that all its elements share, which replaces the quotient. The
+  covariance refines its means before it multiplies deviations.
+- **Failed attempts:** None. Sums in `float64` were rejected, because they leave the bug for `float64` data.
+- **Cost:** One more value per partial mean, and two more passes over a strip that may have a constant series.
+- **Test:** `tests/integration/test_constant_series.py`.

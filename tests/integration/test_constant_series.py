@@ -1,0 +1,44 @@
+"""The mean of a constant series is exact, and its covariances are 0."""
+
+import numpy as np
+import pytest
+import xarray as xr
+from numpy.testing import assert_allclose, assert_array_equal
+
+import reorder as ro
+
+pytestmark = pytest.mark.filterwarnings("ignore::RuntimeWarning")
+CONSTANT_COUNT = 5
+
+
+@pytest.fixture(params=range(8))
+def field(request, client, tmp_path):
+    """The first series along x are constant. The others differ from a constant in one element, or in all."""
+    seed = request.param
+    generator = np.random.default_rng(seed)
+    values = np.tile([-1.8, 271.35, 273.15, 0.1, 35.2, 7.7, 7.7], (240, 3, 1))
+    values[generator.integers(1, 239), :, -2] = 100
+    values[..., -1] += generator.normal(size=(240, 3))
+    values[generator.random(values.shape) < 0.1 * (seed >= 4)] = np.nan
+    array = ro.asarray(values, "f4" if seed % 2 else "f8", chunks=([1, 7, 100][seed % 3], 2, 7))
+    if seed // 2 % 2:
+        xr.Dataset({"t": (("time", "y", "x"), array)}).to_zarr(tmp_path / "data", consolidated=False)
+        array = ro.from_zarr(tmp_path / "data/t")
+    return xr.DataArray(array, {"month": ("time", np.arange(240) % 12)}, ("time", "y", "x"))
+
+
+@pytest.mark.long_except("1", "2")
+def test_mean_is_exact(field):
+    for group_steps in (lambda data: data, lambda data: data.groupby("month")):
+        actual, loaded = group_steps(field).mean("time").values, group_steps(field.compute())
+        assert_array_equal(actual[..., :CONSTANT_COUNT], loaded.max("time").values[..., :CONSTANT_COUNT])
+        assert_allclose(actual, loaded.mean("time").values, rtol=1e-4)
+
+
+@pytest.mark.long_except("1", "2")
+def test_covariance_is_zero(field):
+    index = xr.DataArray(np.random.default_rng(0).normal(20, 1, 240).astype(field.dtype), dims="time")
+    covariance = xr.cov(field, index, "time").values
+    assert not covariance[:, :CONSTANT_COUNT].any()
+    assert_allclose(covariance, xr.cov(field.compute(), index, "time").values, atol=1e-4)
+    assert np.isnan(xr.corr(field, index, "time").values[:, :CONSTANT_COUNT]).all()

@@ -1,0 +1,160 @@
+"""Results depend on values, and not on their representation or on the route by which they arrive."""
+
+import netCDF4
+import numpy as np
+import pandas as pd
+import pytest
+import scipy.special
+import xarray as xr
+from numpy.testing import assert_allclose, assert_array_equal
+
+import reorder as ro
+
+VALUES = np.array([[280.0, 281.0, 282.0], [282.0, -999.0, 284.0]])
+
+
+def mask_values(values):
+    return np.ma.masked_where(~(values > 0), values)
+
+
+MASK_ROUTES = {
+    "list": lambda values: ro.asarray([mask_values(row) for row in values]),
+    "nested_list": lambda values: ro.asarray([(mask_values(values),)])[0, 0],
+    "result": lambda values: ro.map_blocks(mask_values, ro.asarray(values)),
+    "result_list": lambda values: ro.map_blocks(lambda tile: [*map(mask_values, tile)], ro.asarray(values)),
+    "lanes": lambda values: np.apply_along_axis(mask_values, 1, ro.asarray(values)),
+    "vectorized": lambda values: ro.apply_gufunc(mask_values, "(t)->(t)", ro.asarray(values), vectorize=True),
+}
+
+
+@pytest.mark.parametrize("route", MASK_ROUTES)
+def test_mask_may_cover_only_nan(client, route):
+    with pytest.raises(TypeError, match="masked elements"):
+        MASK_ROUTES[route](VALUES)
+    filled = mask_values(VALUES).filled(np.nan)
+    assert_array_equal(MASK_ROUTES[route](filled).compute(), filled)
+
+
+def test_mask_of_a_netcdf_variable_is_not_dropped(client, tmp_path):
+    with netCDF4.Dataset(tmp_path / "data.nc", "w") as file:
+        file.createDimension("x", 3)
+        variable = file.createVariable("t", "f8", ("x",), fill_value=-999.0)
+        variable[:2] = 280
+        with pytest.raises(TypeError, match="masked elements"):
+            ro.asarray(variable)
+        variable[2] = 280
+        assert ro.asarray(variable).tolist() == [280] * 3
+
+
+def apply_vectorized(function, array, dtype):
+    return ro.apply_gufunc(function, "(t)->()", array, output_dtypes=dtype, vectorize=True)
+
+
+def apply_to_lanes(function, array, dtype):
+    return ro.apply_along_axis(function, 1, array, dtype=dtype, shape=())
+
+
+@pytest.mark.parametrize("apply_function", [apply_vectorized, apply_to_lanes])
+def test_result_of_each_lane_is_cast_with_checks(client, apply_function):
+    array = ro.full((4, 400), 100, chunks=(2, -1))
+    with pytest.raises(OverflowError):
+        apply_function(np.sum, array, np.int16)
+    with pytest.raises(TypeError):
+        apply_function(lambda lane: np.nan, array, np.int16)
+    assert apply_function(np.mean, array, np.int16).tolist() == [100] * 4
+    assert np.isnan(apply_function(lambda lane: None, array, float)).all()
+
+
+@pytest.mark.parametrize("vectorize", [False, True])
+@pytest.mark.parametrize("operands", [(np.float32(1e20), 1e20), (np.True_, True), (np.uint8(20), np.int8(1))])
+def test_apply_ufunc_passes_the_scalar_types_of_unchunked_xarray(client, operands, vectorize):
+    data = xr.DataArray(np.full(4, operands[0]), dims="x")
+    options = {"dask": "parallelized", "vectorize": vectorize, "output_dtypes": [float]}
+    expected, actual = (
+        xr.apply_ufunc(lambda a, b: (a == b) + 2.0 * (a + a == 2), item, operands[1], **options)
+        for item in (data, data.chunk(2))
+    )
+    assert_array_equal(actual.values, expected.values)
+
+
+def test_true_counts_once_whatever_its_byte(client):
+    mask = np.array([[0, 255, 2], [1, 0, 128]], np.uint8).view(bool)
+    array = ro.asarray(mask, chunks=(1, 3))
+    assert array.sum(axis=1).tolist() == [2, 2]
+    assert np.count_nonzero(array) == 4
+    assert ro.asarray(VALUES).mean(where=array) == VALUES.mean(where=mask)
+
+
+@pytest.mark.parametrize("scalar", [pd.Timestamp("1970-01-02"), pd.Timedelta("1D"), pd.NaT])
+def test_pandas_scalar_is_a_time(client, scalar):
+    values = np.arange(4).astype(f"{scalar.to_numpy().dtype.kind}8[D]")
+    values = values.astype(f"{values.dtype.kind}8[ns]")
+    for function in (
+        lambda x: x == scalar,
+        lambda x: scalar != x,
+        lambda x: x > scalar,
+    ):
+        assert_array_equal(function(ro.asarray(values, chunks=2)).compute(), function(values))
+
+
+@pytest.mark.parametrize("dtype", ["M8[D]", "m8[D]"])
+def test_variable_accepts_days(client, dtype):
+    values = np.arange(4).astype(dtype)
+    assert_array_equal(xr.Variable("x", ro.asarray(values)).values, values)
+    assert_array_equal(xr.Dataset({"date": ("x", ro.asarray(values))})["date"].values, values)
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("chunks", [60_001, -1])
+def test_float16_with_nan_is_sorted(client, chunks):
+    for generator in map(np.random.default_rng, range(6)):
+        values = generator.integers(-5, 5, 240_004).astype(np.float16)
+        values[generator.random(values.size) < 0.3] = np.nan
+        array, expected = ro.asarray(values, chunks=chunks), np.sort(values, kind="stable")
+        assert_array_equal(np.sort(array).compute(), expected)
+        assert_array_equal(np.unique(array).compute(), np.unique(values.astype(float)))
+        assert np.nanmedian(array) == np.nanmedian(values.astype(float))
+
+
+@pytest.mark.parametrize(("condition", "factors"), [("invalid", (np.inf, 0.0)), ("under", (1e-200, 1e-200))])
+def test_small_matrix_product_reports_its_condition(client, condition, factors):
+    left, right = (ro.asarray(np.full((4, 4), factor)) for factor in factors)
+    with np.errstate(**{condition: "raise"}), pytest.raises(FloatingPointError):
+        left @ right
+
+
+@pytest.mark.parametrize("where", [True, np.ones(4, bool)])
+def test_scipy_ufunc_follows_its_error_state(client, where):
+    array = ro.arange(4.0, chunks=2)
+    with scipy.special.errstate(singular="raise"), pytest.raises(scipy.special.SpecialFunctionError):
+        scipy.special.gammaln(array, out=array, where=where)
+    assert array.tolist() == [0, 1, 2, 3]
+    assert scipy.special.gammaln(array, out=array, where=where)[0] == np.inf
+
+
+def test_rolling_mean_accepts_big_endian_values(client):
+    data = xr.DataArray(VALUES.astype(">f4"), dims=("x", "t"))
+    assert_allclose(data.chunk(t=2).rolling(t=2).mean().values[:, 1:], (VALUES[:, 1:] + VALUES[:, :-1]) / 2)
+
+
+def test_empty_interpolation_table_raises_at_the_call(client):
+    with pytest.raises(ValueError, match="empty"):
+        np.interp(ro.arange(4.0), [], [])
+
+
+@pytest.mark.parametrize("has_empty_series", [False, True])
+def test_idxmax_has_the_labels_of_unchunked_xarray(client, has_empty_series):
+    values = np.where([[has_empty_series], [False]], np.nan, VALUES)
+    data = xr.DataArray(values, {"cell": 2**60 + np.arange(3)}, ("time", "cell"))
+    assert_array_equal(data.chunk(cell=2).idxmax("cell").values, data.idxmax("cell").values, strict=True)
+
+
+def test_chunk_copies_python_objects(client):
+    data = xr.DataArray(np.array(["a", None]), dims="x")
+    data.chunk(1)[0] = "b"
+    assert data.values[0] == "a"
+
+
+def test_broadcast_that_does_not_fit_is_uploaded_once(client):
+    array = ro.asarray(np.broadcast_to(VALUES, (10**11, 2, 3)), chunks=(10**6, 2, 3))
+    assert_array_equal(array[-1].compute(), VALUES)
