@@ -100,6 +100,13 @@ def test_strings_are_not_truncated_to_a_stored_or_inherited_width(tmp_path):
     assert_refused(renamed, tmp_path / "b.nc", "Trondheim")
 
 
+@pytest.mark.parametrize("zarr_format", [2, 3])
+def test_transposed_strings_of_variable_length_keep_their_positions(tmp_path, zarr_format):
+    values = np.array([["a", "b"], ["c", "d"]], np.dtypes.StringDType())
+    xr.Dataset({"v": (("x", "y"), values.T)}).to_zarr(tmp_path, zarr_format=zarr_format)
+    assert zarr.open_array(tmp_path / "v")[:].tolist() == values.T.tolist()
+
+
 @pytest.mark.parametrize("value", [40_000, np.nan, 0.5])
 def test_dask_to_zarr_checks_the_cast_to_an_existing_array(tmp_path, value):
     target = zarr.create_array(tmp_path, shape=(4,), chunks=(2,), dtype="int16")

@@ -24,7 +24,7 @@ def make_storage_error(name: Any, value: Any, description: str) -> ValueError:
     )
 
 
-def _check_kinds(name: Any, dtype: np.dtype[Any], stored_dtype: np.dtype[Any]) -> None:
+def check_kinds(name: Any, dtype: np.dtype[Any], stored_dtype: np.dtype[Any]) -> None:
     if not any(dtype.kind in kinds and stored_dtype.kind in kinds for kinds in _CONVERTIBLE_KINDS):
         raise ValueError(f"variable {name!r} has dtype={dtype}, but the store has dtype={stored_dtype}")
 
@@ -33,7 +33,7 @@ def check_round_trip(
     name: Any, expected: NDArray[Any], actual: NDArray[Any], description: str, tolerance: Tolerance = _EXACT
 ) -> None:
     """Raise unless actual, which was decoded from the format in description, is expected after rounding."""
-    _check_kinds(name, expected.dtype, actual.dtype)
+    check_kinds(name, expected.dtype, actual.dtype)
     if {expected.dtype.kind, actual.dtype.kind} & {*"OUT"}:
         expected, actual = (item.astype(object).astype(str) for item in (expected, actual))
     with np.errstate(all="ignore"):
@@ -57,7 +57,7 @@ def cast_values(name: Any, dtype: np.dtype[Any], values: NDArray[Any]) -> NDArra
     """Return values as dtype, or raise if that changes one by more than floating-point rounding."""
     if (values := np.asarray(values)).dtype == dtype:
         return values
-    _check_kinds(name, values.dtype, dtype)
+    check_kinds(name, values.dtype, dtype)
     with np.errstate(all="ignore"):
         stored = (values.real if dtype.kind in "biuf" else values).astype(dtype)
     check_round_trip(name, values, stored, f"dtype={dtype}")

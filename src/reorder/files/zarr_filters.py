@@ -52,20 +52,24 @@ def find_codec_tolerance(array: zarr.Array[Any]) -> Tolerance | None:
 
 
 class VerifiedArray:
-    """Reads each assignment to array back."""
+    """Assigns to array, and reads the values back unless tolerance is None."""
 
-    def __init__(self, array: zarr.Array[Any], tolerance: Tolerance) -> None:
+    def __init__(self, array: zarr.Array[Any], tolerance: Tolerance | None) -> None:
         self._array = array
         self._tolerance = tolerance
         self.shape = array.shape
 
     def __setitem__(self, key: Any, values: Any) -> None:
-        self._array[key] = values
-        actual = np.asarray(self._array[key])
-        check_round_trip(self._array.path, np.asarray(values), actual, "its Zarr filters", self._tolerance)
+        # The codecs of variable-length strings would store the elements in their order in memory.
+        self._array[key] = values = np.asarray(values, order="C")
+        if self._tolerance is not None:
+            actual = np.asarray(self._array[key])
+            check_round_trip(self._array.path, values, actual, "its Zarr filters", self._tolerance)
 
 
 def verify_assignments(target: Any) -> Any:
-    """Return target, in a VerifiedArray if it is a Zarr array with lossy codecs."""
-    tolerance = find_codec_tolerance(target) if isinstance(target, zarr.Array) else None
-    return target if tolerance is None else VerifiedArray(target, tolerance)
+    """Return target, in a VerifiedArray if it is a Zarr array whose codecs could change values."""
+    if not isinstance(target, zarr.Array):
+        return target
+    tolerance = find_codec_tolerance(target)
+    return VerifiedArray(target, tolerance) if tolerance is not None or target.dtype.hasobject else target

@@ -1,5 +1,7 @@
 """The chunked arrays that a call of to_zarr or to_netcdf has to write, and the result of compute=False."""
 
+import importlib
+import threading
 import uuid
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
@@ -9,6 +11,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 from xarray.namedarray.parallelcompat import get_chunked_array_type
+from xarray.namedarray.utils import is_duck_dask_array
 
 from reorder.array.core.array import Array
 from reorder.array.core.lowering import create_array, evaluate_array
@@ -17,6 +20,8 @@ from reorder.files.zarr_filters import verify_assignments
 from reorder.primitives.expressions import has_source, make_map
 from reorder.primitives.payload import pack_object
 from reorder.protocol.version import encode_dtype
+
+_DASK_MODULE = "reorder.xarray.dask_writes"
 
 
 class ArrayWrite(NamedTuple):
@@ -66,20 +71,45 @@ def map_elements(
             return (evaluate_array if is_stored else create_array)(launch, expression, array.tiles)
 
 
-def write_through_client(writes: Sequence[ArrayWrite], options: dict[str, Any] | None = None) -> None:
-    """Assign each array to its target. options are for another library's chunk manager."""
+def write_through_client(
+    writes: Sequence[ArrayWrite], options: dict[str, Any] | None = None, allows_workers: bool = False
+) -> None:
+    """Assign each array to its target. options are for another library's chunk manager.
+
+    With allows_workers, the processes of Dask's scheduler may assign the blocks that they compute.
+    """
     writes = [write._replace(target=verify_assignments(write.target)) for write in writes]
     for write in writes:
         if isinstance(write.array, Array):
             stream_array(write.array, write.target, write.get_starts())
-    if other_writes := [write for write in writes if not isinstance(write.array, Array)]:
+    other_writes = [write for write in writes if not isinstance(write.array, Array)]
+    if dask_writes := [write for write in other_writes if is_duck_dask_array(write.array)]:
+        importlib.import_module(_DASK_MODULE).store_dask_arrays(dask_writes, options or {}, allows_workers)
+    if other_writes := [write for write in other_writes if not is_duck_dask_array(write.array)]:
         arrays, targets, regions = map(list, zip(*other_writes, strict=True))
         manager: Any = get_chunked_array_type(*arrays)
         manager.store(arrays, targets, regions=regions, **{"lock": None, **(options or {})})
 
 
+def detach_from_files(array: Any, replaced_paths: Sequence[str]) -> Any:
+    """Return array with values that outlast replaced_paths. WriteBarrier does that for an Array."""
+    if not replaced_paths or isinstance(array, Array) or not is_duck_dask_array(array):
+        return array
+    return importlib.import_module(_DASK_MODULE).load_if_dependent(array, replaced_paths)
+
+
+def _refuse_remote_write() -> None:
+    raise RuntimeError(
+        "the result of compute=False cannot be computed in another process; call its compute method, or pass "
+        "it directly to dask.compute"
+    )
+
+
 class PendingWrite:
     """The result of compute=False. It is also a Dask collection, so that dask.compute performs the write."""
+
+    _lock = threading.RLock()
+    """Dask's threads would run conflicting transactions on one target."""
 
     def __init__(self, write: Callable[[], None]) -> None:
         self._write = write
@@ -87,7 +117,12 @@ class PendingWrite:
 
     def compute(self, **scheduler_options: Any) -> None:
         """Write, as one atomic update, the values that the arrays had when this object was created."""
-        self._write()
+        with self._lock:
+            self._write()
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        """Another process has neither the checks nor the live arrays of the client."""
+        return type(self), (_refuse_remote_write,), {"_key": self._key}
 
     def __dask_graph__(self) -> dict[str, None]:
         return {self._key: None}

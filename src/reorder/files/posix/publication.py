@@ -3,6 +3,8 @@
 A writer locks its target by renaming its staging directory to the target's lock path, which fails while that
 is occupied. It records the plan there, applies it and removes the lock. Whoever finds an abandoned lock
 renames the directory in it, which stops the earlier owner, and completes a partly applied plan.
+
+An update of several targets locks all of them, and has one plan in the first lock, to which the others link.
 """
 
 import errno
@@ -23,6 +25,7 @@ from reorder.files.posix.filesystem import remove_tree
 LOCK_SUFFIX = "publishing"
 _PLAN_NAME = "plan.json"
 _PLAN_FORMAT = 1
+_LEADER_LINK_NAME = "leader"
 _POLL_SECONDS = 0.005
 
 Rename = tuple[str | None, str]
@@ -73,8 +76,23 @@ def is_locked(lock_path: str) -> bool:
     return False
 
 
-def wait_for_lock(lock_path: str) -> None:
-    """Return once no update is being published, after completing one that was abandoned."""
+def join_publication(leader_directory: str, directory: str) -> str:
+    """Link the owner's directories in two locks. Return the path by which the plan must name directory."""
+    link = os.path.join(leader_directory, os.path.basename(directory))
+    os.symlink(os.path.relpath(directory, leader_directory), link)
+    os.symlink(
+        os.path.relpath(os.path.dirname(leader_directory), directory), Path(directory, _LEADER_LINK_NAME)
+    )
+    for path in (Path(directory), *Path(directory).parents[:2]):
+        sync_path(path)
+    return link
+
+
+def wait_for_lock(lock_path: str, requires_plan: bool = False) -> None:
+    """Return once no update is being published, after completing one that was abandoned.
+
+    With requires_plan, a writer that may still be waiting for other locks does not count.
+    """
     while os.path.isdir(lock_path):
         with suppress(FileNotFoundError):
             if not (owners := os.listdir(lock_path)):
@@ -82,6 +100,8 @@ def wait_for_lock(lock_path: str) -> None:
             directory = os.path.join(lock_path, owners[0])
             if not is_owner_name(directory):
                 raise FileExistsError(f"{directory} is not the directory of a write; remove it")
+            if requires_plan and _PLAN_NAME not in os.listdir(directory):
+                return
             if is_abandoned(directory, LOCK_IDLE_TIMEOUT):
                 # The plan of another user would be applied with the permissions of this one.
                 if (user_id := os.lstat(directory).st_uid) != os.geteuid():
@@ -143,6 +163,8 @@ def _sync_destinations(directory: str, plan: list[PlanStep]) -> None:
 
 def release_lock(directory: str) -> None:
     """Take over directory, which is in a lock, complete its plan if that has begun, and free the lock."""
+    if (link := Path(directory, _LEADER_LINK_NAME)).is_symlink():
+        wait_for_lock(os.path.normpath(Path(directory, link.readlink())), requires_plan=True)
     lock_path, owner_name = os.path.dirname(directory), make_owner_name()
     os.rename(directory, directory := os.path.join(lock_path, owner_name))
     plan_path = Path(directory, _PLAN_NAME)

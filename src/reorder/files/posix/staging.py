@@ -29,6 +29,7 @@ from reorder.files.posix.publication import (
     acquire_lock,
     is_abandoned,
     is_locked,
+    join_publication,
     publish_renames,
     release_lock,
     wait_for_lock,
@@ -126,6 +127,14 @@ class Attempt:
         writers are excluded, and may raise to leave the target unchanged. They include the writers of
         the directories above the target, and of those in node_paths, which are relative to it.
         """
+        if steps := self._lock_and_plan(replaced, validate, node_paths):
+            publish_renames(self._directory, steps)
+        if self._target_identity is None:
+            sync_ancestors(self.target)
+
+    def _lock_and_plan(
+        self, replaced: Collection[str], validate: Callable[[], None] | None, node_paths: Collection[str]
+    ) -> list[Rename]:
         if not os.path.isdir(self.temporary_directory):
             raise FileNotFoundError(f"the staging directory of {self.target} was removed during the write")
         for path in replaced:
@@ -142,10 +151,7 @@ class Attempt:
         for source, destination in steps:
             if source and os.path.exists(destination) and os.path.isdir(source) == os.path.isdir(destination):
                 copy_permissions(destination, source)
-        if steps:
-            publish_renames(self._directory, steps)
-        if self._target_identity is None:
-            sync_ancestors(self.target)
+        return steps
 
     def _exclude_writers(self, node_paths: Collection[str]) -> None:
         """Each writer takes its lock before it looks for the other's, and the inner one yields."""
@@ -209,6 +215,28 @@ class Attempt:
         with suppress(FileNotFoundError):
             release_lock(os.path.join(self._lock_path, self._owner_name))
         _remove_staging_directory(self._staging_directory)
+
+
+def publish_files(attempts: Collection[Attempt]) -> None:
+    """Replace the target of each attempt, as one update. An attempt without a staged file removes it."""
+    if not attempts:
+        return
+    leader, *followers = sorted(attempts, key=lambda attempt: attempt.target)
+    try:
+        steps = leader._lock_and_plan(("",), None, ())
+        for attempt in followers:
+            os.utime(leader._directory)
+            for source, destination in attempt._lock_and_plan(("",), None, ()):
+                link = join_publication(leader._directory, attempt._directory)
+                steps.append((source and os.path.join(link, os.path.basename(source)), destination))
+        leader._check_destinations([step for step in steps if step[0] is None])
+        if steps:
+            publish_renames(leader._directory, steps)
+    finally:
+        leader.close()
+    for attempt in attempts:
+        if attempt._target_identity is None:
+            sync_ancestors(attempt.target)
 
 
 def _prepare_new_directory(directory: str) -> None:

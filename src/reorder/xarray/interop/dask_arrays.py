@@ -18,7 +18,6 @@ import reorder
 from reorder.array.core.array import Array
 from reorder.xarray.compat.patching import Original, Patch, patch_importers
 from reorder.xarray.foreign_operands import compute_foreign_operands, is_foreign_array, list_operands
-from reorder.xarray.interop import dask_evaluation
 from reorder.xarray.interop.dask_functions import call_equivalent
 from reorder.xarray.interop.sparse_weights import contract_with_sparse, is_sparse_dask_array
 
@@ -90,8 +89,7 @@ def _make_replacement(namespaces: tuple[ModuleType, ...], name: str) -> Original
 
 def list_patches() -> list[Patch]:
     return PATCHES + patch_importers(
-        dask_evaluation.PATCHES
-        + [
+        [
             Patch(module, name, _make_replacement(namespaces, name))
             for module, namespaces in _NAMESPACES
             for name, function in vars(module).items()

@@ -8,10 +8,12 @@ from typing import Any
 import dask
 import dask.base
 import xarray as xr
+from dask.delayed import delayed
 
 from reorder.array.core.array import Array
-from reorder.xarray.compat.patching import Original, Patch
+from reorder.xarray.compat.patching import Original, Patch, patch_importers
 from reorder.xarray.objects import is_distributed
+from reorder.xarray.storing import PendingWrite
 
 
 def evaluate_collections(method_name: str, original: Original, *args: Any, **options: Any) -> Any:
@@ -29,11 +31,21 @@ def _map_distributed(function: Callable[[Any], Any], value: Any, traverses: bool
         return type(value)([_map_distributed(function, item, True) for item in value])
     if traverses and type(value) is dict:
         return {key: _map_distributed(function, item, True) for key, item in value.items()}
-    return value
+    return perform_pending_write(value)
 
 
-PATCHES = [
-    Patch(module, name, partial(evaluate_collections, name))
-    for module in (dask, dask.base)
-    for name in ("compute", "persist")
-]
+def perform_pending_write(value: Any) -> Any:
+    """Perform the result of compute=False in the client, and return a finished collection in its place."""
+    if not isinstance(value, PendingWrite):
+        return value
+    value.compute()
+    return delayed(None)
+
+
+_REPLACEMENTS = {name: partial(evaluate_collections, name) for name in ("compute", "persist")}
+
+
+def list_patches() -> list[Patch]:
+    return patch_importers(
+        [Patch(module, *item) for module in (dask, dask.base) for item in _REPLACEMENTS.items()]
+    )

@@ -15,11 +15,12 @@ import numpy as np
 import xarray as xr
 from numpy.typing import NDArray
 from xarray import conventions
+from xarray.backends.common import ensure_dtype_not_object
 from xarray.backends.netcdf3 import _nc3_dtype_coercions
 from xarray.coding.times import _numpy_dtype_to_netcdf_timeunit
 from xarray.core.common import contains_cftime_datetimes
 
-from reorder.files.value_checks import cast_values, make_storage_error
+from reorder.files.value_checks import cast_values, check_kinds, make_storage_error
 from reorder.xarray.storing import map_elements
 
 _PACKING_KEYS = ("scale_factor", "add_offset", "_Unsigned")
@@ -36,7 +37,6 @@ _CALENDAR_ALIASES = {
 }
 
 VALUE_ATTRIBUTES = (*_PACKING_KEYS, *_FILL_KEYS, "dtype")
-DECODING_ATTRIBUTES = (*VALUE_ATTRIBUTES, *_TIME_KEYS, "_Encoding")
 
 _encode_unchecked = getattr(conventions.encode_cf_variable, "__wrapped__", conventions.encode_cf_variable)
 
@@ -47,6 +47,12 @@ def holds_times(variable: xr.Variable) -> bool:
 
 def normalize_calendar(calendar: str) -> str:
     return _CALENDAR_ALIASES.get(calendar.lower(), calendar.lower())
+
+
+def describe_decoding(attributes: Mapping[Any, Any]) -> dict[str, str]:
+    """Return the attributes that decoding uses, in a form that storing and loading them does not change."""
+    keys = (*VALUE_ATTRIBUTES, *_TIME_KEYS, "_Encoding", "_ARRAY_DIMENSIONS")
+    return {key: str(np.ravel(attributes.get(key, ())).tolist()) for key in keys}
 
 
 def _is_inherited(variable: xr.Variable) -> bool:
@@ -65,13 +71,16 @@ def _can_lose_values(variable: xr.Variable) -> bool:
 
 def encode_variable(variable: xr.Variable, name: Hashable, coders: Any = None) -> xr.Variable:
     """Like xarray's encode_cf_variable. The tasks that write a chunked variable encode and check it."""
+    is_numeric = np.dtype(variable.encoding.get("dtype", object)).kind in "biufc"
+    if variable.dtype.kind == "O" and is_numeric and not holds_times(variable):
+        variable = ensure_dtype_not_object(variable.to_base_variable().compute(), name)
     if not variable.size or not _can_lose_values(variable):
         return _encode_unchecked(_cast_strings(variable, name), name=name, coders=coders)
     if variable.chunks is None:
         with np.errstate(invalid="ignore", over="ignore"):
             encoded = _encode_unchecked(variable, name=name, coders=coders)
         attributes = _get_encoding_attributes(variable, encoded)
-        _check_values(name, variable.values, encoded.values, attributes, _is_inherited(variable))
+        check_values(name, variable.values, encoded.values, attributes, _is_inherited(variable))
         return encoded
     encoder, template = _make_encoder(variable, name, coders)
     # For NetCDF 3, xarray computes with these results, in launches that only a file makes fallible.
@@ -82,9 +91,10 @@ def encode_variable(variable: xr.Variable, name: Hashable, coders: Any = None) -
 
 def _cast_strings(variable: xr.Variable, name: Hashable) -> xr.Variable:
     """Apply an encoded dtype of fixed width, to which xarray would truncate. S1 means a character array."""
-    if variable.dtype.kind not in "OSUT":
+    if variable.dtype.kind not in "OSUT" or not variable.size or holds_times(variable):
         return variable
     dtype = np.dtype(variable.encoding.get("dtype", variable.dtype))
+    check_kinds(name, variable.dtype, dtype)
     if dtype.kind not in "SU" or not dtype.itemsize or dtype in (variable.dtype, "S1"):
         return variable
     cast = partial(cast_values, name, dtype)
@@ -122,7 +132,7 @@ class BlockEncoder:
             stored = _encode_unchecked(variable, name=self.name, coders=self.coders).values.astype(
                 self.dtype, copy=False
             )
-        _check_values(self.name, flat_values, stored, self.attributes, self.is_inherited)
+        check_values(self.name, flat_values, stored, self.attributes, self.is_inherited)
         return stored.reshape(np.shape(values))
 
 
@@ -158,7 +168,7 @@ def _get_encoding_attributes(variable: xr.Variable, encoded: xr.Variable) -> dic
     return {key: encoded.attrs[key] for key in (*keys, *_FILL_KEYS) if key in encoded.attrs}
 
 
-def _check_values(
+def check_values(
     name: Hashable,
     values: NDArray[Any],
     stored: NDArray[Any],
@@ -166,12 +176,19 @@ def _check_values(
     is_inherited: bool,
 ) -> None:
     if stored.dtype.kind not in "biufc":
+        check_kinds(name, values.dtype, stored.dtype)
         return
     is_time, is_missing = values.dtype.kind in "mMO", np.asarray(values != values)
     fill_values = [item for key in _FILL_KEYS if key in attributes for item in np.ravel(attributes[key])]
     is_stored_missing = np.isnan(stored) if stored.dtype.kind in "fc" else is_time & (stored == _NAT_INTEGER)
     for fill_value in fill_values:
         is_stored_missing = is_stored_missing | (stored == fill_value)
+    if (
+        is_time
+        and normalize_calendar(attributes.get("calendar", "standard")) != "standard"
+        and is_missing.any()
+    ):
+        raise make_storage_error(name, "NaT", f"calendar={attributes['calendar']!r}")
     if "_Unsigned" in attributes and stored.dtype.kind in "iu":
         stored = stored.astype(f"{'u' if attributes['_Unsigned'] == 'true' else 'i'}{stored.itemsize}")
     if attributes.get("dtype") == "bool":

@@ -2,30 +2,33 @@
 
 import os
 import shutil
-from collections.abc import Callable, Sequence
-from contextlib import ExitStack
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import ExitStack, closing, contextmanager
 from dataclasses import dataclass
 from functools import partial
 from typing import Any, NamedTuple
 
 import numpy as np
-import xarray as xr
+from xarray.backends import writers
 
 from reorder.array.core.array import Array
 from reorder.durability import sync_path
+from reorder.errors import SourceChangedError
+from reorder.files.guarded_file import GuardedFile
 from reorder.files.hdf5_chunks import has_known_filters
-from reorder.files.locations import is_remote_url, join_key, resolve_path
+from reorder.files.locations import is_remote_url, resolve_path
 from reorder.files.netcdf_sinks import VariableWrite, write_variables
 from reorder.files.posix.filesystem import exclude_hdf5_writers
-from reorder.files.posix.staging import Attempt, begin_attempt
+from reorder.files.posix.staging import Attempt, begin_attempt, publish_files
 from reorder.files.sessions import WriteBarrier
 from reorder.xarray.compat.patching import Original
-from reorder.xarray.compat.writing.encoding import holds_times
-from reorder.xarray.compat.writing.groups import Tree, copy_arrays, get_groups, get_sessions
-from reorder.xarray.compat.writing.update_checks import TreeUpdate, check_coordinates, decode_shared_variables
+from reorder.xarray.compat.writing.encoding import describe_decoding
+from reorder.xarray.compat.writing.groups import Tree, copy_arrays, get_sessions
+from reorder.xarray.compat.writing.netcdf_updates import prepare_update
 from reorder.xarray.storing import (
     ArrayWrite,
     PendingWrite,
+    detach_from_files,
     handle_writes,
     write_handler,
     write_through_client,
@@ -35,15 +38,6 @@ MIN_TASK_WRITE_BYTES = 1 << 20
 """A smaller variable passes through the client."""
 
 _CHUNKED_ENCODINGS = ("chunksizes", "zlib", "compression", "fletcher32")
-_DECODING_OPTIONS = (
-    "mask_and_scale",
-    "decode_times",
-    "decode_timedelta",
-    "concat_characters",
-    "decode_coords",
-)
-_FIXED_ENCODINGS = ("dtype", "_FillValue")
-_INHERITED_ENCODINGS = ("scale_factor", "add_offset", "missing_value", "_Unsigned")
 
 
 class NetcdfWrite(NamedTuple):
@@ -118,122 +112,170 @@ def create_variable(
         store.ds.set_fill_on()
 
 
+def create_filled_variable(
+    original: Original, store: Any, name: Any, variable: Any, /, *args: Any, **options: Any
+) -> Any:
+    """SciPy would publish an unwritten variable with uninitialized memory, or without its records."""
+    is_new = name not in store.ds.variables
+    target, data = original(store, name, variable, *args, **options)
+    if is_new and write_handler.get() is not None and variable.chunks is not None:
+        fill_value = variable.attrs.get("_FillValue", np.zeros((), variable.dtype))
+        target[...] = np.broadcast_to(np.asarray(fill_value, variable.dtype), variable.shape)
+    return target, data
+
+
 def is_path(target: Any) -> bool:
     """Return False for a file object, for None and for the URLs of the NetCDF library."""
     return isinstance(target, str | os.PathLike) and not is_remote_url(target) and "#mode=" not in str(target)
 
 
-def write_netcdf_files(writes: Sequence[NetcdfWrite], is_computed: bool) -> PendingWrite | None:
-    """Perform writes in order. Without is_computed the chunked variables are only created."""
-    writes = [item._replace(path=resolve_path(item.path)) for item in writes]
-    barrier = WriteBarrier(
-        [session for item in writes for session in get_sessions(item.data)], is_transaction=True
-    )
+@contextmanager
+def _stage_files(
+    paths: Sequence[str], barrier: WriteBarrier
+) -> Iterator[Callable[[str], TaskWriteCollector]]:
+    """Yield the function that begins a write to the staged file of a path. Publish all files at the end."""
+    attempts: dict[str, Attempt] = {}
+    task_writes: dict[Attempt, list[VariableWrite]] = {}
+
+    def begin_write(path: str) -> TaskWriteCollector:
+        if (attempt := attempts[path]) in task_writes:
+            write_variables({attempt: task_writes.pop(attempt)})
+        return TaskWriteCollector(attempt, task_writes)
+
     with ExitStack() as stack:
         stack.callback(barrier.check_held_launches)
-        attempts: dict[str, Attempt] = {}
-        for path in dict.fromkeys(item.path for item in writes):
+        for path in dict.fromkeys(paths):
             if os.path.exists(path) and not os.path.isfile(path):
                 raise FileExistsError(f"{path} exists and is not a regular file, so it is not overwritten")
             stack.enter_context(exclude_hdf5_writers(path))
             attempts[path] = stack.enter_context(begin_attempt(path))
         barrier.protect_readers([path for path in attempts if os.path.exists(path)])
-        task_writes: dict[Attempt, list[VariableWrite]] = {}
-        for item in writes:
-            if (attempt := attempts[item.path]) in task_writes:
-                write_variables({attempt: task_writes.pop(attempt)})
-            with handle_writes(
-                TaskWriteCollector(attempt, task_writes) if is_computed else lambda arrays: None
-            ):
-                _stage_file(item, attempt.staged_path)
+        yield begin_write
         write_variables(task_writes)
         for attempt in attempts.values():
             sync_path(attempt.staged_path)
         barrier.commit_launches()
-        for attempt in attempts.values():
-            attempt.publish()
+        publish_files(attempts.values())
+
+
+def write_netcdf_files(writes: Sequence[NetcdfWrite], is_computed: bool) -> PendingWrite | None:
+    """Perform writes in order. Without is_computed the chunked variables are only created."""
+    writes = list(map(_resolve_write, writes))
+    barrier = WriteBarrier(
+        [session for item in writes for session in get_sessions(item.data)], is_transaction=True
+    )
+    replaced_paths = [
+        item.path for item in writes if item.options["mode"] == "w" and os.path.exists(item.path)
+    ]
+    deferred_files = []
+    with _stage_files([item.path for item in writes], barrier) as begin_write:
+        for item in writes:
+            collector = begin_write(item.path)
+            deferred_files.append(deferred := _DeferredFile(item.path, item.options, []))
+            with handle_writes(collector if is_computed else partial(deferred.add_writes, replaced_paths)):
+                _stage_file(
+                    item if is_computed else item._replace(data=copy_arrays(item.data)), collector.attempt
+                )
     if is_computed:
         return None
-    updates = [
-        item._replace(data=copy_arrays(item.data), options={**item.options, "mode": "a"}) for item in writes
-    ]
-    return PendingWrite(partial(_write_deferred, updates))
+    return PendingWrite(partial(_write_deferred, [file for file in deferred_files if file.variables]))
 
 
-def _write_deferred(writes: Sequence[NetcdfWrite]) -> None:
-    write_netcdf_files(writes, is_computed=True)
+def _resolve_write(item: NetcdfWrite) -> NetcdfWrite:
+    path = resolve_path(item.path)
+    engine = item.options.get("engine") or writers.get_default_netcdf_write_engine(
+        path, item.options.get("format")
+    )
+    return item._replace(path=path, options={**item.options, "engine": engine})
 
 
-def _stage_file(item: NetcdfWrite, staged_path: str) -> None:
-    if item.options.get("mode", "w") != "w":
-        if not os.path.exists(staged_path) and os.path.exists(item.path):
-            shutil.copyfile(item.path, staged_path)
-        if os.path.exists(staged_path):
-            item = _prepare_update(item, staged_path)
-    item.write(item.data, staged_path, **item.options)
+def _copy_target(attempt: Attempt) -> None:
+    if not os.path.exists(attempt.staged_path) and os.path.exists(attempt.target):
+        shutil.copyfile(attempt.target, attempt.staged_path)
 
 
-def _zero_times(stored: xr.Dataset, dataset: xr.Dataset) -> xr.Dataset:
-    """Replace the stored times that dataset overwrites. Those that were never written cannot be decoded."""
-    names = [
-        name for name, item in dataset.data_vars.items() if name in stored and holds_times(item.variable)
-    ]
-    variables = {name: stored.variables[name] for name in names}
-    return stored.assign(
-        {
-            name: item.copy(data=np.broadcast_to(np.zeros((), item.dtype), item.shape))
-            for name, item in variables.items()
+@contextmanager
+def _open_staged_file(path: str, options: dict[str, Any]) -> Iterator[tuple[Any, dict[str, Any]]]:
+    """Yield the target and the options for xarray."""
+    if options["engine"] != "h5netcdf":
+        yield path, options
+        return
+    is_update = options["mode"] != "w" and os.path.exists(path)
+    with GuardedFile(path, "r+" if is_update else "w+") as file:
+        yield file, options if is_update else {**options, "mode": "w"}
+
+
+def _stage_file(item: NetcdfWrite, attempt: Attempt) -> None:
+    data, options = item.data, item.options
+    if options["mode"] != "w":
+        _copy_target(attempt)
+        if os.path.exists(attempt.staged_path):
+            data, options = prepare_update(data, attempt.staged_path, options)
+    with _open_staged_file(attempt.staged_path, options) as (target, options):
+        item.write(data, target, **options)
+
+
+def _describe_format(store: Any, name: str) -> list[Any]:
+    """Return what the encoded values of a variable depend on."""
+    variable = store.open_store_variable(name, store.ds.variables[name])
+    attributes = describe_decoding(variable.attrs)
+    if "since" not in attributes["units"] and "dtype" not in variable.attrs:
+        del attributes["units"]
+    return [variable.dims, variable.dtype.newbyteorder("="), attributes]
+
+
+class _DeferredVariable(NamedTuple):
+    """An ArrayWrite that outlives the store in which its target was created."""
+
+    array: Any
+    target_type: Any
+    group: str | None
+    name: str
+    created_shape: tuple[int, ...]
+    """An unlimited dimension has length 0 until one of its variables is written."""
+    stored_format: list[Any]
+
+    def reopen_target(self, root: Any, path: str) -> ArrayWrite:
+        store = root if self.group is None else root.get_child_store(self.group)
+        if self.name in store.ds.variables and _describe_format(store, self.name) == self.stored_format:
+            target = self.target_type(self.name, store)
+            lengths = zip(target.shape, self.created_shape, self.array.shape, strict=True)
+            if all(length in expected for length, *expected in lengths):
+                return ArrayWrite(self.array, target, None)
+        raise SourceChangedError(f"{self.name!r} in {path} was replaced after the call with compute=False")
+
+
+class _DeferredFile(NamedTuple):
+    path: str
+    options: dict[str, Any]
+    variables: list[_DeferredVariable]
+
+    def add_writes(self, replaced_paths: Sequence[str], writes: list[ArrayWrite]) -> None:
+        for array, target, _ in writes:
+            store, name = target.datastore, target.variable_name
+            group, stored_format = getattr(store, "_group", None), _describe_format(store, name)
+            array = detach_from_files(array, replaced_paths)
+            self.variables.append(
+                _DeferredVariable(array, type(target), group, name, target.shape, stored_format)
+            )
+
+    def write_values(self, collector: TaskWriteCollector) -> None:
+        _copy_target(collector.attempt)
+        options = {
+            key: self.options.get(key) for key in ("engine", "format", "invalid_netcdf", "auto_complex")
         }
+        with (
+            _open_staged_file(collector.attempt.staged_path, {**options, "mode": "a"}) as (target, options),
+            closing(writers.get_writable_netcdf_store(target, autoclose=False, **options)) as root,
+        ):
+            collector([variable.reopen_target(root, self.path) for variable in self.variables])
+
+
+def _write_deferred(files: Sequence[_DeferredFile]) -> None:
+    arrays = [variable.array for file in files for variable in file.variables]
+    barrier = WriteBarrier(
+        [array.session for array in arrays if isinstance(array, Array)], is_transaction=True
     )
-
-
-def _prepare_update(item: NetcdfWrite, path: str) -> NetcdfWrite:
-    """Check the update, and give the existing variables their stored dtypes and packing."""
-    encoding, is_tree = dict(item.options.get("encoding") or {}), isinstance(item.data, xr.DataTree)
-    data, root = item.data.copy(deep=False), (item.options.get("group") or "").strip("/")
-    engine = item.options.get("engine") or "netcdf4"
-    open_options: dict[str, Any] = {"engine": engine, "create_default_indexes": False}
-    # open_groups ignores decode_cf.
-    open_options |= dict.fromkeys(_DECODING_OPTIONS, False)
-    stored_groups = (
-        {"/": xr.open_dataset(path, **open_options)}
-        if engine == "scipy"
-        else xr.open_groups(path, **open_options)
-    )
-    with ExitStack() as stack:
-        for stored in stored_groups.values():
-            stack.enter_context(stored)
-        groups = {key.strip("/"): stored for key, stored in stored_groups.items()}
-        update = TreeUpdate(
-            {join_key(root, group): dataset for group, dataset in get_groups(data).items()},
-            groups.__getitem__,
-            lambda parent: [key for key in groups if key and os.path.dirname(key) == parent],
-        )
-        for key, dataset in update.datasets.items():
-            if key not in groups:
-                continue
-            decoded = decode_shared_variables(dataset, _zero_times(groups[key], dataset))
-            check_coordinates(update, key, decoded)
-            if is_tree and f"/{key}" in encoding:
-                encoding[f"/{key}"] = dict(encoding[f"/{key}"])
-            given = encoding.get(f"/{key}", {}) if is_tree else encoding
-            for name, stored_variable in decoded.items():
-                variable = dataset.variables[name]
-                variable.encoding = _inherit_encoding(variable, stored_variable.encoding, given.pop(name, {}))
-    return item._replace(data=data, options={**item.options, "encoding": encoding})
-
-
-def _inherit_encoding(variable: xr.Variable, old: dict[Any, Any], given: dict[Any, Any]) -> dict[Any, Any]:
-    """Return the encoding in which variable replaces one with the encoding old."""
-    if variable.dtype.kind not in "iuf" and not holds_times(variable):
-        is_character_array = variable.dtype.kind in "OSUT" and old.get("dtype") == "S1"
-        own = {key: value for key, value in (given or variable.encoding).items() if key != "dtype"}
-        return {**own, "dtype": "S1"} if is_character_array else own
-    keys = set(_INHERITED_ENCODINGS) - variable.attrs.keys()
-    if not variable.attrs.keys().isdisjoint(packing_keys := {"scale_factor", "add_offset"}):
-        keys -= packing_keys
-    if holds_times(variable):
-        keys |= {"units"} if variable.dtype.hasobject and not variable.chunks else {"units", "calendar"}
-    encoding = {key: old[key] for key in keys & (old.keys() - variable.attrs.keys())} | given
-    encoding |= {key: old.get(key) for key in _FIXED_ENCODINGS if key not in variable.attrs}
-    return encoding if "dtype" in given and given["dtype"] == old["dtype"] else {**encoding, "source": None}
+    with _stage_files([file.path for file in files], barrier) as begin_write:
+        for file in files:
+            file.write_values(begin_write(file.path))

@@ -16,6 +16,7 @@ from reorder.xarray.compat.writing.encoding import encode_variable
 from reorder.xarray.compat.writing.groups import get_sessions
 from reorder.xarray.compat.writing.netcdf_writer import (
     NetcdfWrite,
+    create_filled_variable,
     create_variable,
     is_path,
     write_netcdf_files,
@@ -120,6 +121,11 @@ def add_verified_write(original: Original, writer: Any, source: Any, target: Any
     original(writer, source, verify_assignments(target) if is_assigned else target, region)
 
 
+def get_writing_scheduler(original: Original, *args: Any, **options: Any) -> Any:
+    """The client assigns all blocks of a NetCDF file, so xarray must not hand it over to Dask's workers."""
+    return original(*args, **options) if write_handler.get() is None else "threaded"
+
+
 def defer_close(original: Original, write: Any, store: Any, /) -> Any:
     if not isinstance(write, PendingWrite):
         return original(write, store)
@@ -139,6 +145,8 @@ PATCHES = [
     Patch(xr, "save_mfdataset", stage_netcdf_files),
     Patch(writers, "delayed_close_after_writes", defer_close),
     Patch(xr.backends.NetCDF4DataStore, "prepare_variable", create_variable),
+    Patch(xr.backends.ScipyDataStore, "prepare_variable", create_filled_variable),
+    Patch(writers, "get_dask_scheduler", get_writing_scheduler),
     Patch(ArrayWriter, "sync", pass_writes),
     Patch(ArrayWriter, "add", add_verified_write),
     Patch(AbstractWritableDataStore, "encode", encode_for_store),
@@ -146,4 +154,4 @@ PATCHES = [
 ]
 PRIVATE_ATTRIBUTES = [
     f"xarray.backends.common:ArrayWriter.{name}" for name in ("sources", "targets", "regions")
-]
+] + [f"xarray.backends:{name}._group" for name in ("NetCDF4DataStore", "H5NetCDFStore")]

@@ -1,47 +1,110 @@
-"""Stages rioxarray's to_raster, so that a failure leaves the old file."""
+"""Stages and checks rioxarray's to_raster, so that a failure leaves the old files."""
 
 import os
 import shutil
 import sys
-from contextlib import suppress
+from contextlib import ExitStack, suppress
+from contextvars import ContextVar
+from functools import partial
 from pathlib import Path
 from typing import Any
 
-from reorder.files.locations import resolve_path
-from reorder.files.posix.filesystem import sync_tree
-from reorder.files.posix.staging import begin_attempt
+from reorder.durability import sync_path
+from reorder.files.locations import is_remote_url, resolve_path
+from reorder.files.posix.staging import begin_attempt, publish_files
 from reorder.files.sessions import WriteBarrier
 from reorder.xarray.compat.patching import Original, Patch
+from reorder.xarray.compat.writing.raster_checks import RasterCheck
+from reorder.xarray.foreign_operands import is_foreign_array
+from reorder.xarray.storing import PendingWrite
 
 _SIDECAR_SUFFIXES = (".aux.xml", ".msk", ".ovr")
 """GDAL removes these files when it replaces their raster."""
 
+_current_check: ContextVar[RasterCheck | None] = ContextVar("reorder_raster_check", default=None)
+
 
 def write_raster(original: Original, self: Any, raster_path: Any, **options: Any) -> Any:
-    is_local = isinstance(raster_path, str | os.PathLike) and ":" not in os.fspath(raster_path)
-    is_in_place = not options.get("compute", True)
-    if not is_local or is_in_place or not Path(raster_path).parent.is_dir() or Path(raster_path).is_dir():
-        return original(self, raster_path, **options)
-    with begin_attempt(target := resolve_path(raster_path)) as attempt:
+    data = self._obj.copy(deep=False)
+    vars(data.rio).update(
+        vars(self), _obj=data
+    )  # The accessor holds settings, such as the spatial dimensions.
+    self = data.rio
+    for band_key, key in (("scales", "scale_factor"), ("offsets", "add_offset")):
+        if key not in data.encoding:
+            # For a Dataset, rioxarray records the packing of each variable, and writes unpacked values.
+            data.encoding.pop(band_key, None)
+    is_written_by_dask = bool(options.get("lock") and data.chunks and is_foreign_array(data.data))
+    if not options.get("compute", True) and is_written_by_dask:
+        data.data = data.data.copy()
+        raster_path = _find_local_path(raster_path) or raster_path
+        return PendingWrite(
+            partial(write_raster, original, self, raster_path, **{**options, "compute": True})
+        )
+    nodata = self.nodata if self.encoded_nodata is None else self.encoded_nodata
+    check = RasterCheck(data.name, nodata, options, is_written_by_dask)
+    with ExitStack() as stack:
+        stack.callback(_current_check.reset, _current_check.set(check))
+        if (path := _find_local_path(raster_path)) is None:
+            return original(self, raster_path, **options)
+        _stage_raster(partial(original, self, **options), path, check)
+    return None
+
+
+def _find_local_path(raster_path: Any) -> Path | None:
+    """Return None for a file object, a virtual file system, and a path for which GDAL raises."""
+    if not isinstance(raster_path, str | os.PathLike):
+        return None
+    if is_remote_url(name := os.fspath(raster_path)) or name.startswith("/vsi"):
+        return None
+    path = Path(name.removeprefix("file://"))
+    return Path(resolve_path(path.parent), path.name) if path.parent.is_dir() and not path.is_dir() else None
+
+
+def _stage_raster(write: Original, path: Path, check: RasterCheck) -> None:
+    barrier, target = WriteBarrier(), Path(resolve_path(path))
+    with ExitStack() as stack:
+        attempts = {target: (attempt := stack.enter_context(begin_attempt(str(target))))}
         # The name selects the driver, and the names of the sidecar files.
-        new_path = Path(attempt.temporary_directory, Path(raster_path).name)
-        if "append_subdataset" in map(str.lower, options):
+        new_path = Path(attempt.temporary_directory, path.name)
+        if "append_subdataset" in map(str.lower, check.options):
             for suffix in ("", *_SIDECAR_SUFFIXES):
                 with suppress(FileNotFoundError):
-                    shutil.copyfile(os.fspath(raster_path) + suffix, f"{new_path}{suffix}")
-        result = original(self, new_path, **options)
-        sync_tree(attempt.temporary_directory)
-        (barrier := WriteBarrier()).protect_readers([target])
+                    shutil.copyfile(f"{path}{suffix}", f"{new_path}{suffix}")
+        write(new_path)
+        check.check_files(new_path, sys.modules["rasterio"].open)
+        sync_path(new_path.rename(attempt.staged_path))
+        for destination, source in _plan_sidecars(new_path, {path, target}).items():
+            if destination not in attempts:
+                attempts[destination] = stack.enter_context(begin_attempt(str(destination)))
+                if source is not None:
+                    sync_path(shutil.copyfile(source, attempts[destination].staged_path))
+        barrier.protect_readers(list(map(str, attempts)))
         barrier.commit_launches()
-        new_path.rename(attempt.staged_path)
-        attempt.publish()
-        for suffix in _SIDECAR_SUFFIXES:
-            Path(os.fspath(raster_path) + suffix).unlink(missing_ok=True)
-        for sidecar in Path(attempt.temporary_directory).iterdir():
-            sidecar.replace(Path(target).with_name(sidecar.name))
-    return result
+        publish_files(attempts.values())
+
+
+def _plan_sidecars(new_path: Path, paths: set[Path]) -> dict[Path, Path | None]:
+    """Return the source of each sidecar file, or None to remove it. A symbolic link has its own."""
+    old_files = [Path(f"{path}{suffix}") for path in paths for suffix in _SIDECAR_SUFFIXES]
+    sources: dict[Path, Path | None] = dict.fromkeys(filter(Path.exists, old_files))
+    for source in new_path.parent.iterdir():
+        for path in paths:
+            has_full_name = source.name.startswith(new_path.name + ".")
+            old, new = (new_path.name, path.name) if has_full_name else (new_path.stem, path.stem)
+            sources[path.with_name(source.name.replace(old, new, 1))] = source
+    return sources
+
+
+def encode_window(original: Original, variable: Any, /, *args: Any, **options: Any) -> Any:
+    check = _current_check.get()
+    return original(variable, *args, **options) if check is None else check.encode_window(variable)
 
 
 def list_patches() -> list[Patch]:
-    module = sys.modules.get("rioxarray.raster_array")
-    return [Patch(module.RasterArray, "to_raster", write_raster)] if module else []
+    if (module := sys.modules.get("rioxarray.raster_array")) is None:
+        return []
+    return [
+        Patch(module.RasterArray, "to_raster", write_raster),
+        Patch(sys.modules["rioxarray"].raster_writer, "encode_cf_variable", encode_window),
+    ]

@@ -49,23 +49,28 @@ def _merge_attributes(store: Any, old: _Attributes, new: _Attributes) -> _Attrib
     """Return the attributes of an updated NetCDF variable. Only SciPy can replace a _FillValue."""
     is_scipy = isinstance(store, xr.backends.ScipyDataStore)
     merged = {**old, **{key: value for key, value in new.items() if is_scipy or key != "_FillValue"}}
-    return {key: _decode_text(value) for key, value in merged.items()}
+    return {key: _decode_attribute(value) for key, value in merged.items()}
 
 
-def _decode_text(value: Any) -> Any:
+def _decode_attribute(value: Any) -> Any:
+    """Undo the encoding of NetCDF 3, which has bytes for strings and arrays for scalars."""
+    if isinstance(value, np.ndarray) and value.size == 1:
+        return value.flat[0]
     return value.decode(errors="replace") if isinstance(value, bytes) else value
 
 
 def _get_time_units(attributes: Mapping[Hashable, _Attributes]) -> dict[Hashable, dict[str, str]]:
     """Return the units and any calendar of each variable of dates. Bounds inherit them from their owner."""
-    owners = {str(_decode_text(item["bounds"])): item for item in attributes.values() if "bounds" in item}
+    owners = {
+        str(_decode_attribute(item["bounds"])): item for item in attributes.values() if "bounds" in item
+    }
     time_units = {}
     for name, own in attributes.items():
         merged = {**owners.get(str(name), {}), **own}
-        if "since" in (units := str(_decode_text(merged.get("units")))):
+        if "since" in (units := str(_decode_attribute(merged.get("units")))):
             time_units[name] = {"units": units}
             if "calendar" in merged:
-                time_units[name]["calendar"] = normalize_calendar(str(_decode_text(merged["calendar"])))
+                time_units[name]["calendar"] = normalize_calendar(str(_decode_attribute(merged["calendar"])))
     return time_units
 
 
@@ -97,7 +102,7 @@ def _resize_characters(name: Hashable, variable: xr.Variable, stored: xr.Variabl
 def _get_value_attributes(attributes: _Attributes) -> dict[str, Any]:
     """Return the attributes that change numbers when they are decoded. A fill value of NaN does not."""
     keys = (*VALUE_ATTRIBUTES, "units") if "dtype" in attributes else VALUE_ATTRIBUTES
-    values = {key: _decode_text(attributes.get(key)) for key in keys}
+    values = {key: _decode_attribute(attributes.get(key)) for key in keys}
     return {key: value for key, value in values.items() if value is not None and np.any(value == value)}
 
 

@@ -11,10 +11,12 @@ from zarr.storage import LocalStore, MemoryStore, StorePath
 from reorder.array.core.array import Array
 from reorder.errors import SourceChangedError
 from reorder.files.locations import Location, join_key, resolve_location
+from reorder.files.object_store.clients import make_client
 from reorder.files.sessions import WriteBarrier
 from reorder.files.zarr_opening import holds_same_chunks
 from reorder.files.zarr_options import choose_storage_options
 from reorder.files.zarr_transaction import ZarrTransaction, begin_transaction, check_writable
+from reorder.xarray.compat.writing.encoding import describe_decoding
 from reorder.xarray.compat.writing.groups import (
     Tree,
     copy_arrays,
@@ -23,7 +25,13 @@ from reorder.xarray.compat.writing.groups import (
     get_sessions,
 )
 from reorder.xarray.compat.writing.update_checks import TreeUpdate, check_zarr_update
-from reorder.xarray.storing import ArrayWrite, PendingWrite, handle_writes, write_through_client
+from reorder.xarray.storing import (
+    ArrayWrite,
+    PendingWrite,
+    detach_from_files,
+    handle_writes,
+    write_through_client,
+)
 
 
 def write_zarr(write: Callable[..., Any], data: Tree, store: Any, options: dict[str, Any]) -> Any:
@@ -40,6 +48,9 @@ def write_zarr(write: Callable[..., Any], data: Tree, store: Any, options: dict[
         # A task writes whole files, and concurrent writers of one file are detected.
         options.update(safe_chunks=False, align_chunks=False)
         data = _choose_missing_chunks(data, options)
+    elif not options.get("safe_chunks", True):
+        # Blocks that share a stored chunk would overwrite each other's part of it.
+        store_options = {"lock": True, **(store_options or {})}
     writes: list[ArrayWrite] = []
     with begin_transaction(location, barrier) as transaction:
         _check_target(transaction, data, group, options)
@@ -51,7 +62,10 @@ def write_zarr(write: Callable[..., Any], data: Tree, store: Any, options: dict[
             )
         metadata = zarr.open_group(transaction.store, mode="r", path=group, use_consolidated=False).metadata
         if is_computed:
-            _add_writes(transaction, writes, store_options)
+            _add_writes(transaction, location, writes, store_options)
+        elif not transaction.is_new:
+            replaced_paths = list(map(transaction.get_path, transaction.store.replaced_prefixes))
+            writes = [item._replace(array=detach_from_files(item.array, replaced_paths)) for item in writes]
         transaction.commit()
     if not is_computed:
         deferred_writes = [_DeferredWrite.capture(item) for item in writes]
@@ -140,7 +154,10 @@ def _list_child_groups(transaction: ZarrTransaction, path: str) -> list[str]:
 
 
 def _add_writes(
-    transaction: ZarrTransaction, writes: Sequence[ArrayWrite], store_options: dict[str, Any] | None
+    transaction: ZarrTransaction,
+    location: Location,
+    writes: Sequence[ArrayWrite],
+    store_options: dict[str, Any] | None,
 ) -> None:
     other_writes = [write for write in writes if not isinstance(write.array, Array)]
     for write in writes:
@@ -149,7 +166,14 @@ def _add_writes(
         else:
             transaction.declare_write(write.target, write.get_starts(), write.array.shape)
     if other_writes:
-        transaction.add_client_write(partial(write_through_client, other_writes, store_options))
+        # What another process reads of the target is not validated, and its memory stores are its own.
+        is_shared = isinstance(location, str) or make_client(location).is_writable_by_tasks
+        allows_workers = is_shared and all(
+            transaction.store.is_replaced(item.target.path) for item in other_writes
+        )
+        transaction.add_client_write(
+            partial(write_through_client, other_writes, store_options, allows_workers)
+        )
 
 
 class _DeferredWrite(NamedTuple):
@@ -171,17 +195,12 @@ class _DeferredWrite(NamedTuple):
 
     def reopen(self, transaction: ZarrTransaction) -> ArrayWrite:
         target = zarr.open_array(transaction.store, path=self.path, mode="r+").with_config(self.config)
-        if not holds_same_chunks(target.metadata, self.metadata) or _get_encoding(
-            target.metadata
-        ) != _get_encoding(self.metadata):
+        decoding, expected = (describe_decoding(item.attributes) for item in (target.metadata, self.metadata))
+        if decoding != expected or not holds_same_chunks(target.metadata, self.metadata):
             raise SourceChangedError(
                 f"{transaction.get_path(self.path)} was replaced after the call with compute=False"
             )
         return ArrayWrite(self.array, target, self.region)
-
-
-def _get_encoding(metadata: Any) -> list[str]:
-    return [str(metadata.attributes.get(key)) for key in ("scale_factor", "add_offset", "units", "calendar")]
 
 
 def _write_deferred(
@@ -189,5 +208,5 @@ def _write_deferred(
 ) -> None:
     barrier = WriteBarrier(write.array.session for write in writes if isinstance(write.array, Array))
     with begin_transaction(location, barrier) as transaction:
-        _add_writes(transaction, [write.reopen(transaction) for write in writes], store_options)
+        _add_writes(transaction, location, [write.reopen(transaction) for write in writes], store_options)
         transaction.commit()

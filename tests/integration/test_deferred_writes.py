@@ -1,0 +1,97 @@
+"""compute=False, and writes of Dask data, keep the guarantees of a plain write."""
+
+import pickle
+
+import dask
+import netCDF4
+import numpy as np
+import pytest
+import xarray as xr
+
+from reorder.errors import SourceChangedError
+from reorder.xarray.storing import PendingWrite
+from tests.integration.test_file_updates import PACKING, make_dataset, pytestmark  # noqa: F401
+from tests.integration.test_stored_values import make_vector, write_file
+
+
+def test_second_update_writes_only_the_chunked_variables(tmp_path):
+    dataset = make_dataset().chunk().assign(step=("y", np.zeros(3)))
+    pending = dataset.to_netcdf(path := tmp_path / "a.nc", compute=False)
+    dataset["step"] += 1
+    with netCDF4.Dataset(path, "a") as file:
+        file["t"].units = "degC"
+    pending.compute()
+    stored = xr.load_dataset(path)
+    xr.testing.assert_equal(stored.t, make_dataset().t)
+    assert (stored.t.units, stored.step.values.tolist()) == ("degC", [0, 0, 0])
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        {"encoding": {"t": {"missing_value": 1e20}}},
+        {"unlimited_dims": ["time"]},
+        {"unlimited_dims": ["time"], "engine": "scipy"},
+        {"mode": "a"},
+    ],
+)
+def test_second_update_accepts_the_file_of_the_first(tmp_path, options):
+    make_dataset().rename(t="u").to_netcdf(path := tmp_path / "a.nc")
+    dataset = make_dataset().drop_vars("time").assign_coords(depth=("y", [5.0, 6.0, 7.0]))
+    dataset.chunk(time=2).to_netcdf(path, compute=False, **options).compute()
+    xr.testing.assert_equal(xr.load_dataset(path, drop_variables="time").t, dataset.t)
+
+
+@pytest.mark.parametrize("name", ["a.nc", "a.zarr"])
+def test_second_update_refuses_a_variable_with_another_fill_value(tmp_path, name):
+    dataset, path = make_vector([1, np.nan, -2]).chunk(), tmp_path / name
+    pending = write_file(dataset, path, compute=False, encoding={"v": {"dtype": "int16", "_FillValue": -1}})
+    write_file(xr.zeros_like(dataset), path, mode="w", encoding={"v": {"dtype": "int16", "_FillValue": -2}})
+    with pytest.raises(SourceChangedError, match="compute=False"):
+        pending.compute()
+
+
+@pytest.mark.parametrize("name", ["a.nc", "a.zarr"])
+def test_dask_data_survives_the_replacement_of_its_source(tmp_path, name):
+    write_file(make_dataset(), path := tmp_path / name)
+    with xr.open_dataset(path, chunks={}, chunked_array_type="dask") as opened:
+        pending = write_file(opened + 1, path, mode="w", compute=False)
+    pending.compute()
+    xr.testing.assert_equal(xr.load_dataset(path), make_dataset() + 1)
+
+
+def test_dask_template_from_another_group_is_not_computed(tmp_path):
+    for group in "ab":
+        make_dataset().to_zarr(tmp_path, group=group)
+    template = xr.open_zarr(tmp_path, group="a", chunked_array_type="dask")
+    template.t.data = template.t.data.map_blocks(lambda block: 1 / 0, meta=np.empty((0, 0)))
+    pending = template.to_zarr(tmp_path, group="b", mode="w", compute=False)
+    with pytest.raises(ZeroDivisionError):
+        pending.compute()
+
+
+def test_dask_compute_performs_the_writes_in_order_before_it_calls_the_scheduler():
+    events = []
+
+    def run_graph(*args, **options):
+        events.append("scheduler")
+        return dask.get(*args, **options)
+
+    writes = [PendingWrite(lambda index=index: events.append(index)) for index in range(3)]
+    assert dask.compute(writes, scheduler=run_graph) == ([None] * 3,)
+    assert events == [0, 1, 2, "scheduler"]
+
+
+def test_copy_in_another_process_refuses_to_write(tmp_path):
+    pending = make_dataset().chunk(chunked_array_type="dask").to_netcdf(tmp_path / "a.nc", compute=False)
+    with pytest.raises(RuntimeError, match="another process"):
+        pickle.loads(pickle.dumps(pending)).compute()
+
+
+@pytest.mark.long
+def test_blocks_of_worker_processes_keep_the_rest_of_a_chunk(tmp_path):
+    make_vector(np.ones(8)).chunk(x=4).to_zarr(url := f"memory://{tmp_path}")
+    update = make_vector(np.arange(5.0)).chunk(x=(3, 2), chunked_array_type="dask")
+    with dask.config.set(scheduler="processes", num_workers=1):
+        update.to_zarr(url, mode="a", region={"x": slice(1, 6)})
+    assert xr.open_zarr(url).v.values.tolist() == [1, 0, 1, 2, 3, 4, 1, 1]

@@ -1,0 +1,92 @@
+"""rio.to_raster publishes a complete raster with its sidecar files, or changes nothing."""
+
+import threading
+
+import dask
+import numpy as np
+import pytest
+import xarray as xr
+
+from tests.integration.test_file_updates import read_files
+from tests.integration.test_write_failures import interrupt_after_first_rename
+
+rioxarray = pytest.importorskip("rioxarray")
+
+pytestmark = [pytest.mark.usefixtures("client"), pytest.mark.filterwarnings("ignore")]
+
+PACKING = {"dtype": "int16", "scale_factor": 0.25, "_FillValue": -9999}
+
+
+def make_raster(value, dtype="uint8", origin=0):
+    coordinates = {"y": np.arange(40)[::-1] + 0.5, "x": np.arange(40) + 0.5 + origin}
+    return xr.DataArray(np.full((40, 40), value, dtype), coordinates, ("y", "x")).rio.write_crs(3857)
+
+
+def read_value_and_origin(path):
+    with rioxarray.open_rasterio(path, mask_and_scale=True) as raster:
+        assert raster.rio.crs
+        return raster.values[0, -1, -1], raster.rio.bounds()[0]
+
+
+@pytest.mark.parametrize("name", ["a.tif", "2020-01-01T06:00.tif"])
+@pytest.mark.parametrize(
+    ("value", "encoding", "options"),
+    [(1e4, PACKING, {}), (300, {}, {"dtype": "uint8"}), (np.nan, {}, {"dtype": "int16"})],
+)
+def test_value_that_does_not_fit_is_refused(tmp_path, name, value, encoding, options):
+    valid, invalid = make_raster(7, "f8"), make_raster(value, "f8")
+    valid.encoding = invalid.encoding = encoding
+    valid.chunk().rio.to_raster(tmp_path / name, **options)
+    for raster in (invalid, invalid.chunk(), invalid.chunk(chunked_array_type="dask")):
+        with pytest.raises(ValueError, match="cannot be stored"):
+            raster.rio.to_raster(tmp_path / name, lock=threading.Lock(), **options)
+    assert read_value_and_origin(tmp_path / name) == (7, 0)
+
+
+def test_packed_variables_of_a_dataset_keep_their_values(tmp_path):
+    (raster := make_raster(7, "f8")).encoding.update(PACKING)
+    xr.Dataset({"u": raster, "v": raster}).rio.to_raster(tmp_path / "a.tif")
+    assert read_value_and_origin(tmp_path / "a.tif") == (7, 0)
+
+
+@pytest.mark.parametrize("is_truncated", [False, True])
+def test_damage_that_gdal_does_not_report_is_detected(tmp_path, monkeypatch, is_truncated):
+    make_raster(1).rio.to_raster(path := tmp_path / "a.tif")
+    old_files, write_raster = read_files(tmp_path), rioxarray.raster_writer.RasterioWriter.to_raster
+
+    def write_and_damage(writer, **options):
+        write_raster(writer, **options)
+        data = writer.raster_path.read_bytes()
+        writer.raster_path.write_bytes(
+            data[:-800] if is_truncated else data.replace(b"\2" * 800, bytes(800), 1)
+        )
+
+    monkeypatch.setattr(rioxarray.raster_writer.RasterioWriter, "to_raster", write_and_damage)
+    with pytest.raises(OSError):
+        make_raster(2).rio.to_raster(path)
+    assert read_files(tmp_path) == old_files
+
+
+def test_deferred_write_keeps_the_old_file_until_it_is_computed(tmp_path):
+    make_raster(1).rio.to_raster(path := tmp_path / "a.tif")
+    raster = make_raster(2).chunk(y=10, chunked_array_type="dask")
+    pending = raster.rio.to_raster(path, lock=threading.Lock(), compute=False)
+    assert read_value_and_origin(path) == (1, 0)
+    dask.compute(pending)
+    assert read_value_and_origin(path) == (2, 0)
+
+
+@pytest.mark.parametrize(("suffix", "driver"), [(".png", "PNG"), (".img", "ENVI")])
+def test_link_and_its_target_both_get_the_sidecar_files(tmp_path, suffix, driver):
+    (tmp_path / "archive").mkdir()
+    make_raster(1).rio.to_raster(target := tmp_path / f"archive/2020{suffix}", driver=driver)
+    (link := tmp_path / f"latest{suffix}").symlink_to(target)
+    make_raster(2, "uint16", origin=100).rio.to_raster(link, driver=driver)
+    assert read_value_and_origin(link) == read_value_and_origin(target) == (2, 100)
+
+
+def test_interrupt_does_not_separate_a_raster_from_its_sidecar_file(tmp_path):
+    make_raster(1).rio.to_raster(path := tmp_path / "a.png")
+    with interrupt_after_first_rename():
+        make_raster(2, origin=100).rio.to_raster(path)
+    assert read_value_and_origin(path) == (2, 100)
