@@ -2,13 +2,13 @@
 
 **Found by:** connector test; connector leads
 
-**Symptom:** A store that was moved into place, or a server without times, gave new values (`http_replaced_store_is_not_detected`, `http_change_with_etag_only_is_not_detected`).
+**Symptom:** A store that was moved into place, or a server without times, gave new values (`http_replaced_store_is_not_detected`, `http_change_with_etag_only_is_not_detected`). A removed chunk read as the fill value (`removed_http_chunk_reads_as_fill_value`).
 
 **Cause:** Versions were compared by order, and a missing time was 0.
 
-**Fix:** The metadata's version must be equal, unless its time shows a later append. Without times, opening requests the ETag of every chunk.
+**Fix:** The metadata's version must be equal, unless its time shows a later append. Without times, opening requests the ETag of every chunk. Otherwise it asks which of the first 256 chunks exist.
 
-**Failed attempts:** None.
+**Still open:** The removal of a later chunk. HTTP has no listing, and Zarr omits chunks of fill values, so only one request per chunk at opening can tell. That would be millions of requests to a public archive. The test has an expected failure for it.
 
 **Cost:** One more request per read, and one per chunk at opening for a server without times.
 

@@ -156,8 +156,11 @@ def serve_directory(directory, has_times=True):
                 name, value = "ETag", str(os.stat(self.translate_path(self.path)).st_mtime_ns)
             super().send_header(name, value)
 
+    class FileServer(http.server.ThreadingHTTPServer):
+        request_queue_size = 128
+
     handler = functools.partial(FileHandler, directory=directory)
-    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), handler) as server:
+    with FileServer(("127.0.0.1", 0), handler) as server:
         threading.Thread(target=server.serve_forever, daemon=True).start()
         yield f"http://127.0.0.1:{server.server_port}"
         server.shutdown()
@@ -200,3 +203,67 @@ def test_selection_is_read_from_a_store_that_refuses_its_range(tmp_path, is_http
     with serve_directory(tmp_path) as url:
         array = ro.from_zarr(url if is_http else repository.readonly_session("main").store, "t")
         np.testing.assert_array_equal(array[3].compute(), values[3])
+
+
+@pytest.mark.long
+@pytest.mark.parametrize(
+    "index", [1, pytest.param(299, marks=pytest.mark.xfail(strict=True, reason="only 256 chunks are probed"))]
+)
+def test_chunk_that_is_removed_from_a_server_is_detected(tmp_path, index):
+    zarr.create_array(tmp_path, data=np.ones(300), chunks=(1,))
+    with serve_directory(tmp_path) as url:
+        array = ro.from_zarr(url)
+        (tmp_path / f"c/{index}").unlink()
+        with pytest.raises(SourceChangedError, match=f"c/{index} was removed"):
+            array[index].item()
+
+
+class DirectoryStore(zarr.storage.WrapperStore):
+    async def get(self, key, prototype, byte_range=None):
+        return await zarr.storage.LocalStore("".join(self.path_parts)).get(key, prototype, byte_range)
+
+
+@pytest.mark.long
+@pytest.mark.parametrize(
+    "is_path_known", [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="no versions"))]
+)
+def test_changed_chunk_of_a_custom_store_is_detected(tmp_path, is_path_known):
+
+    stored = zarr.create_array(path := str(tmp_path / "array"), data=np.ones(4), chunks=(2,))
+    store = DirectoryStore(zarr.storage.MemoryStore(read_only=True))
+    store.path_parts = [path] if is_path_known else [path[:-1], path[-1]]
+    array = ro.from_zarr(store)
+    assert array.sum().item() == 4
+    stored[2:] = 2
+    with pytest.raises(SourceChangedError, match="c/1 was modified"):
+        array.compute()
+
+
+@pytest.mark.long
+@pytest.mark.parametrize(
+    "is_opened_first", [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, raises=OSError))]
+)
+def test_repository_with_a_relative_path_is_read_from_another_directory(
+    tmp_path, monkeypatch, is_opened_first
+):
+    icechunk = pytest.importorskip("icechunk")
+    monkeypatch.chdir(tmp_path)
+    repository = icechunk.Repository.create(icechunk.local_filesystem_storage("repository"))
+    zarr.create_array((session := repository.writable_session("main")).store, name="t", data=np.ones(4))
+    session.commit("Add an array")
+    array = ro.from_zarr(store := repository.readonly_session("main").store, "t")
+    monkeypatch.chdir("repository")
+    assert (array if is_opened_first else ro.from_zarr(store, "t")).sum().item() == 4
+
+
+@pytest.mark.long
+@pytest.mark.xfail(strict=True, reason="a large archive on a server is examined only when it is chunked")
+def test_changed_chunk_of_a_large_archive_is_detected_after_an_opening_without_chunks(tmp_path):
+    options = {"shape": (30_000,), "chunks": (1,), "dtype": float, "dimension_names": ["x"]}
+    stored = zarr.create_array(tmp_path, name="t", **options)
+    zarr.consolidate_metadata(tmp_path)
+    with serve_directory(tmp_path) as url:
+        opened = xr.open_zarr(url, chunks=None)
+        stored[0] = 1
+        with contextlib.suppress(SourceChangedError):
+            assert opened.t[:2].chunk().sum().item() == 0

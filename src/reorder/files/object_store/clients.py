@@ -3,6 +3,7 @@
 import os
 import pickle
 import posixpath
+import re
 from collections.abc import Iterator
 from contextlib import contextmanager
 from contextvars import ContextVar
@@ -26,6 +27,10 @@ _FSSPEC_CLIENTS: dict[str, type[FsspecClient]] = {
 
 _FSSPEC_SCHEMES = {"azure": "abfs", "gcs": "gs"}
 """A write finds the readers of its target by URL, so obstore must give the same one as fsspec."""
+_RELATIVE_REPOSITORY_PATTERN = re.compile(
+    rb"file_system_object_store_provider\xa4path([\xa1-\xbf]|\xd9.)[^/]"
+)
+"""Matches the MessagePack of an Icechunk session, which has no public way to ask for its storage."""
 _shared_forks: ContextVar[dict[int, Any]] = ContextVar("reorder_shared_forks")
 """By the id of an Icechunk store."""
 
@@ -96,7 +101,8 @@ class ObstoreClient(StoreClient):
         return {item["path"].removeprefix(prefix).lstrip("/"): make_object_info(item) for item in entries}
 
     async def read_version(self, key: str) -> str:
-        return make_object_info(await self.store.store.head_async(key)).version
+        with _translate_obstore_errors():
+            return make_object_info(await self.store.store.head_async(key)).version
 
     async def read_modification_time(self, key: str) -> float | None:
         return float((await self.store.store.head_async(key))["last_modified"].timestamp())
@@ -155,6 +161,9 @@ class IcechunkClient(StoreClient):
     @property
     def is_readable_by_tasks(self) -> bool:
         return self.fork_session() is not None
+
+    def has_relative_path(self) -> bool:
+        return _RELATIVE_REPOSITORY_PATTERN.search(pickle.dumps(self.fork_session().store)) is not None
 
     def list_virtual_files(self) -> set[str]:
         """Return the URLs of the files that hold virtual chunks. A snapshot does not fix their contents."""

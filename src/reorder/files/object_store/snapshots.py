@@ -5,7 +5,9 @@ import time
 from collections.abc import Collection, Iterable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import nullcontext, suppress
+from contextvars import copy_context
 from dataclasses import dataclass
+from itertools import islice
 from typing import Self
 from urllib.parse import unquote
 
@@ -27,6 +29,8 @@ from reorder.primitives.public_pickles import remove_credentials
 from reorder.primitives.source_io import read_counter
 
 MAX_BYTES_IN_FLIGHT = 128 << 20
+MAX_PROBED_CHUNKS = 256
+"""Without a listing, opening takes one request per chunk to learn which exist."""
 
 
 class StoredObject:
@@ -101,6 +105,8 @@ class ObjectSnapshot:
     """By the results of client.find_local_file."""
     metadata_version: str | None = None
     """Without versions, this detects an array that was written before the opening and moved in after it."""
+    present_names: frozenset[str] = frozenset()
+    """Without versions, the chunks that are known to have existed at the opening."""
 
     @property
     def paths(self) -> tuple[str, ...]:
@@ -117,7 +123,9 @@ class ObjectSnapshot:
             self.identity.check_read() if self.identity else nullcontext(),
             ThreadPoolExecutor(self.concurrency) as pool,
         ):
-            for _ in pool.map(self._read_file, reads):
+            # The context collects the files that the store opens.
+            context = copy_context()
+            for _ in pool.map(lambda read: context.copy().run(self._read_file, read), reads):
                 pass
         if self.metadata_version is not None:
             self._check_metadata_version()
@@ -147,7 +155,9 @@ class ObjectSnapshot:
                 raise self._make_change_error(name, "created, or was missing from the listing,")
             read(file)
         except AbsentObjectError:
-            if expected_version is not None:
+            if name in self.present_names:
+                self._check_modification_time(name)
+            if expected_version is not None or name in self.present_names:
                 raise self._make_change_error(name, "removed") from None
             read(None)
         except RequestError as carrier:
@@ -241,6 +251,12 @@ def _read_opening_time(client: StoreClient, metadata_key: str) -> float:
     return server_time or 0.0
 
 
+def _probe_objects(client: StoreClient, prefix: str, names: Iterable[str]) -> dict[str, ObjectInfo]:
+    names_by_key = {join_key(prefix, name): name for name in names}
+    versions = wait_for(read_versions(client, names_by_key))
+    return {names_by_key[key]: ObjectInfo(None, version) for key, version in versions.items()}
+
+
 def take_object_snapshot(
     client: StoreClient,
     prefix: str,
@@ -249,21 +265,26 @@ def take_object_snapshot(
     listing: PrefetchedListing | None = None,
     chunk_names: Iterable[str] = (),
 ) -> ObjectSnapshot:
-    """chunk_names are requested one by one from a store that has versions, but no listing and no times."""
+    """chunk_names are requested one by one from a store without a listing: all of them if it has no times."""
     opening_time, path = 0.0, client.get_url(prefix)
     concurrency = max(2, min(MAX_CONCURRENT_REQUESTS, MAX_BYTES_IN_FLIGHT // max(1, file_bytes)))
     if isinstance(client, IcechunkClient):
         urls = client.list_virtual_files()
+        has_relative_path = client.has_relative_path()
         identity = (
-            identify_reader([unquote(url) for url in urls if url.startswith("file://")]) if urls else None
+            identify_reader([unquote(url) for url in urls if url.startswith("file://")])
+            if urls or has_relative_path
+            else None
         )
+        if identity is not None and has_relative_path:
+            identity = identity._replace(directory=os.getcwd())
         # No write changes the chunks in the repository, so the path matches that of no target.
         client, path = StoreClient(client.fork_session().store), path.replace("://", "-snapshot://", 1)
         return ObjectSnapshot(
             client, prefix, path, None, concurrency, metadata_name, opening_time, identity=identity
         )
     objects: dict[str, ObjectInfo] = {}
-    versions = None
+    versions, present_names = None, frozenset[str]()
     with suppress(NotImplementedError, PermissionError):
         objects = (listing and listing.wait_for_objects()) or {}
         if metadata_name not in objects and client.store.supports_listing:
@@ -273,9 +294,13 @@ def take_object_snapshot(
     if metadata_name not in objects:
         metadata_version = wait_for(read_versions(client, [metadata_key])).get(metadata_key)
         if metadata_version and not wait_for(client.read_modification_time(metadata_key)):
-            names = {join_key(prefix, name): name for name in (metadata_name, *chunk_names)}
-            found_versions, metadata_version = wait_for(read_versions(client, names)), None
-            objects = {names[key]: ObjectInfo(None, version) for key, version in found_versions.items()}
+            objects, metadata_version = _probe_objects(client, prefix, [metadata_name, *chunk_names]), None
+        elif metadata_version:
+            # Such a service refuses the request for an absent chunk at a read too.
+            with suppress(PermissionError):
+                present_names = frozenset(
+                    _probe_objects(client, prefix, islice(chunk_names, MAX_PROBED_CHUNKS))
+                )
     if metadata_name in objects:
         rows = ((_hash_text(name), _hash_text(info.version)) for name, info in objects.items())
         table = np.fromiter(rows, (np.uint64, 2), len(objects))
@@ -303,4 +328,5 @@ def take_object_snapshot(
         identity,
         fingerprints,
         metadata_version,
+        present_names,
     )
