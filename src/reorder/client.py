@@ -22,7 +22,7 @@ from reorder.driver.frontend.arguments import PassedArray, list_passed_arrays
 from reorder.driver.frontend.deferred import DeferredBlock
 from reorder.driver.frontend.faults import Fault
 from reorder.driver.frontend.inventory import ArrayRecord, list_arrays
-from reorder.driver.frontend.process_exit import close_at_exit
+from reorder.driver.frontend.process_exit import close_at_exit, is_notebook_kernel
 from reorder.driver.frontend.session import Session, activate_session, get_session
 from reorder.driver.frontend.views import decode_views
 from reorder.driver.launch import Register
@@ -52,10 +52,10 @@ def _describe_array(array: Array) -> list[PassedArray]:
     return [PassedArray(array.shape, array.get_expression(), array.register.key)]
 
 
-def _create_arrays(register: Register) -> list[Array]:
-    """Return the arrays through which the program last held register."""
+def _create_arrays(register: Register, views: bytes) -> list[Array]:
+    """Return the arrays of register that views describes, as in Value.views."""
     base, arrays = Array.from_register(register), []
-    for chain in decode_views(register.get_value().views):
+    for chain in decode_views(views):
         array = base
         for fields in chain:
             view = _VIEW_TYPES[len(fields)](*fields)
@@ -80,6 +80,10 @@ class Client:
     def __init__(self, address: str | os.PathLike[str] | None, settings: Settings) -> None:
         self.cluster: LocalCluster | None = None
         """The embedded cluster, if connect was called without an address."""
+        self._pid = os.getpid()
+        self._is_reused = False
+        self._owning_blocks: list[bool] = []
+        """For each open `with` block, whether leaving it closes the client."""
         with ExitStack() as resources:
             if address is None:
                 self.cluster = resources.enter_context(LocalCluster())
@@ -87,13 +91,11 @@ class Client:
             self.address = os.path.expanduser(address)
             self._connection = read_connection_file(Path(self.address))
             backend = ThreadBackend(self._connection, settings)
-            try:
-                self.session = Session(backend, _create_arrays)
-            except BaseException:
-                backend.close()
-                raise
-            activate_session(self.session)
+            resources.callback(backend.close)
+            backend.start_thread()
+            self.session = Session(backend, _create_arrays)
             resources.callback(self.session.close)
+            activate_session(self.session)
             if settings.runahead:
                 self.session.runahead = RunaheadController(self.session)
             self._apply_settings(settings)
@@ -104,10 +106,6 @@ class Client:
             _open_clients.append(self)
             resources.callback(_open_clients.remove, self)
             self._resources = resources.pop_all()
-        self._pid = os.getpid()
-        self._is_reused = False
-        self._owning_blocks: list[bool] = []
-        """For each open `with` block, whether leaving it closes the client."""
         atexit.register(self._close_at_exit)
         if orphan_count := len(self.session.registers.orphans):
             _logger.warning(
@@ -239,6 +237,7 @@ class Client:
                 self.session.close(wait, keep_arrays and self.cluster is None)
 
     def _close_at_exit(self) -> None:
+        self.session.queue.has_program_ended = True
         close_at_exit(self._close)
 
     def __enter__(self) -> Self:
@@ -254,7 +253,8 @@ class Client:
     ) -> None:
         is_interrupted = isinstance(error, KeyboardInterrupt)
         if not self._owning_blocks or self._owning_blocks.pop():
-            self._close(wait=not is_interrupted, keep_arrays=False)
+            # A kernel is interrupted before it is restarted.
+            self._close(wait=not is_interrupted, keep_arrays=is_interrupted and is_notebook_kernel())
         elif not is_interrupted and not self.session.is_closed:
             self.sync()
 

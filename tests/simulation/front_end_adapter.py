@@ -22,7 +22,7 @@ def draw_constants(random):
 
 
 def open_session(backend):
-    session = session_module.Session(backend, lambda item: [ro.Array.from_register(item)], FrontEndLock())
+    session = session_module.Session(backend, lambda item, _: [ro.Array.from_register(item)], FrontEndLock())
     session_module.activate_session(session)
     return session
 

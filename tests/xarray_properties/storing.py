@@ -68,6 +68,21 @@ def write_derived_variable(draw):
     return opened, derived, is_equal
 
 
+@register_property("Coordinates.update", "Dataset.update", "DataTree.update", "Dataset.__setitem__")
+def write_after_update(draw):
+    dataset = open_drawn_dataset(draw)
+    dataset = dataset.load() if draw.is_reference else dataset
+    tree = xr.DataTree(dataset.copy(deep=draw.is_reference))
+    for data in (dataset, tree):
+        variable = data["t"]
+        data["doubled"] = variable * 2
+        data.coords["level"] = 1
+        variable[0] = 5
+    dataset = dataset[["t", "doubled"]]
+    dataset[{"y": draw.choose(0, slice(1), [0])}] = 7
+    return dataset, tree.to_dataset()
+
+
 @register_property()
 def write_result_of_chunk(draw):
     data = draw.distribute(draw.draw_dataset(["f8"]))

@@ -1,6 +1,7 @@
 """The driver's I/O shell: runs the state machine on its own thread, beside the user's program."""
 
 import asyncio
+import logging
 import secrets
 import threading
 import time
@@ -21,6 +22,7 @@ from reorder.transport.credentials import ConnectionInfo
 from reorder.transport.endpoint import Endpoint
 
 TICK_INTERVAL = 0.05
+_logger = logging.getLogger(__name__)
 
 
 class Backend(Protocol):
@@ -48,8 +50,12 @@ class ThreadBackend:
         self._waiters: list[tuple[Callable[[], bool], threading.Lock]] = []
         self._is_advance_scheduled = False
         self._thread = threading.Thread(target=self._loop.run_forever, name="reorder-driver", daemon=True)
+        self._connection, self._settings = connection, settings
+
+    def start_thread(self) -> None:
+        """Begin to attach. Call close afterwards, also if this is interrupted."""
         self._thread.start()
-        asyncio.run_coroutine_threadsafe(self._start(connection, settings), self._loop).result()
+        asyncio.run_coroutine_threadsafe(self._start(self._connection, self._settings), self._loop).result()
 
     async def _start(self, connection: ConnectionInfo, settings: Settings) -> None:
         identity = DriverIdentity(f"driver-{secrets.token_hex(8)}", get_software_versions())
@@ -92,12 +98,16 @@ class ThreadBackend:
         return time.monotonic()
 
     def close(self) -> None:
+        if not self._thread.is_alive():
+            return
         asyncio.run_coroutine_threadsafe(self._detach(), self._loop).result()
         self._loop.call_soon_threadsafe(self._loop.stop)
         self._thread.join()
         self._loop.close()
 
     async def _detach(self) -> None:
+        if not hasattr(self, "core"):
+            return
         self.core.link.detach()
         await asyncio.sleep(0.002)
         self._endpoint.close()
@@ -139,6 +149,7 @@ class ThreadBackend:
     def _handle_loop_error(self, loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
         """An exception here is a bug. The state machine stops, and the waiting call reports it."""
         if self.core.fatal_error is None:
+            _logger.error("Internal error in the driver", exc_info=context.get("exception"))
             self.core.fatal_error = ClusterError(f"internal error in the driver: {context['message']}")
             self.core.fatal_error.__cause__ = context.get("exception")
 

@@ -62,6 +62,8 @@ class Value(Struct, eq=False, gc=False):
     """The launch that created the register."""
     views: bytes = b""
     """If the program holds only views of the register, their encoding. See frontend.views."""
+    is_written: bool = False
+    """The program has assigned to the register. Unlike a flag of an array, this is rolled back."""
     versions: tuple[Version, ...] = ()
     """Derived from expression, once per occurrence."""
     is_recomputed: bool = False
@@ -82,6 +84,8 @@ class Register:
         "__weakref__",
         "discard_reason",
         "fallback",
+        "has_copies",
+        "has_untracked_array",
         "key",
         "release_index",
         "session",
@@ -96,6 +100,10 @@ class Register:
         self.discard_reason = "the launch that would have created it did not complete"
         self.fallback: Register | None = None
         """The unwritten register that this one copies. It has the value if the copy is rolled back."""
+        self.has_copies = False
+        """It is the fallback of another register, so no lazy copy may write it."""
+        self.has_untracked_array = False
+        """The array that created it may be alive, and is not in view_references."""
         self.view_references: dict[int, Any] | None = None
         self.release_index = 0
         """The number of launches before the latest death of an array in view_references."""
@@ -148,7 +156,9 @@ class LaunchSink(Protocol):
 
 def create_register(session: LaunchSink) -> Register:
     """Return a register with a new key. It has a value once a launch has written it."""
-    return Register(session, f"array/{session.allocate_serial()}", None)
+    register = Register(session, f"array/{session.allocate_serial()}", None)
+    register.has_untracked_array = True
+    return register
 
 
 class LaunchProperties(NamedTuple):
@@ -319,7 +329,12 @@ class Launch:
         self.writes.append((register, Value(expression, tiles, self.origin)))
         return register
 
-    def assign(self, register: Register, expression: Expression) -> None:
-        """Replace the value of register with an expression of the same shape and dtype."""
+    def assign(self, register: Register, expression: Expression, is_write: bool = False) -> None:
+        """Replace the value of register with an expression of the same shape and dtype.
+
+        Without is_write, expression is another form of the same elements.
+        """
         old = register.get_value()
-        self.writes.append((register, Value(expression, old.tiles, old.origin, old.views)))
+        self.writes.append(
+            (register, Value(expression, old.tiles, old.origin, old.views, is_write or old.is_written))
+        )

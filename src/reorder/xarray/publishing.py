@@ -2,8 +2,13 @@
 
 import io
 import pickle
+import sys
+import warnings
 from collections.abc import Sequence
+from contextlib import suppress
+from datetime import timedelta, timezone
 from typing import Any
+from zoneinfo import ZoneInfo
 
 import cloudpickle
 import xarray as xr
@@ -13,6 +18,8 @@ from reorder.files.object_store.credentials import is_store_or_file_system
 from reorder.primitives.public_pickles import remove_credentials
 from reorder.xarray.objects import get_variables, is_distributed
 from reorder.xarray.stored_objects import reduce_object
+
+_PORTABLE_PACKAGES = sys.stdlib_module_names | {"cftime", "numpy", "pandas", "pyarrow", "reorder", "xarray"}
 
 
 class _ArrayPickler(cloudpickle.Pickler):  # type: ignore[misc]
@@ -41,6 +48,27 @@ class _ArrayUnpickler(pickle.Unpickler):
         return self.arrays[index]
 
 
+class _OmittedObject(xr.Index):
+    """Takes the place of any class or function in a pickle, and ignores its arguments and its state."""
+
+    def __init__(self, *args: Any, **options: Any) -> None:
+        pass
+
+    __call__ = __setitem__ = __setstate__ = append = extend = __init__
+
+
+class _PortableUnpickler(_ArrayUnpickler):
+    def find_class(self, module_name: str, name: str) -> Any:
+        if module_name == "pytz":  # pandas 3 does not install it.
+            return lambda key="UTC", *details: (
+                timezone(timedelta(minutes=key)) if name == "FixedOffset" else ZoneInfo(key)
+            )
+        if module_name.partition(".")[0] in _PORTABLE_PACKAGES:
+            with suppress(ImportError, AttributeError):
+                return super().find_class(module_name, name)
+        return _OmittedObject
+
+
 def split_object(data: object) -> tuple[bytes, list[Array]]:
     """Variables that are not distributed are loaded, so that the pickle depends on no file."""
     if not isinstance(data, xr.DataArray | xr.Dataset | xr.DataTree):
@@ -54,6 +82,10 @@ def split_object(data: object) -> tuple[bytes, list[Array]]:
             _clean_encoding(variable.encoding)
             if not is_distributed(variable):
                 variable.load()
+    return _dump_object(data)
+
+
+def _dump_object(data: object) -> tuple[bytes, list[Array]]:
     buffer = io.BytesIO()
     pickler = _ArrayPickler(buffer)
     pickler.arrays = []
@@ -67,6 +99,39 @@ def _clean_encoding(encoding: dict[Any, Any]) -> None:
 
 
 def join_object(pickled: bytes, arrays: Sequence[Array]) -> Any:
-    unpickler = _ArrayUnpickler(io.BytesIO(pickled))
+    """After an upgrade, omit the attributes, encodings and indexes whose classes may have changed."""
+    try:
+        return _load_object(_ArrayUnpickler, pickled, arrays)
+    except Exception as error:
+        data = _load_object(_PortableUnpickler, pickled, arrays)
+        omitted_names: list[str] = []
+        if isinstance(data, xr.DataTree):
+            data = data.map_over_datasets(lambda dataset: _remove_omitted(dataset.copy(), omitted_names))
+        else:
+            data = _remove_omitted(data, omitted_names)
+        if _has_omitted_object(data):
+            raise
+        message = f"the published object is loaded without {', '.join(omitted_names)}, because of {error!r}"
+        warnings.warn(message, RuntimeWarning, stacklevel=3)
+        return data
+
+
+def _load_object(unpickler_type: type[_ArrayUnpickler], pickled: bytes, arrays: Sequence[Array]) -> Any:
+    unpickler = unpickler_type(io.BytesIO(pickled))
     unpickler.arrays = arrays
     return unpickler.load()
+
+
+def _has_omitted_object(value: object) -> bool:
+    return _OmittedObject.__name__.encode() in _dump_object(value)[0]
+
+
+def _remove_omitted(data: Any, omitted_names: list[str]) -> Any:
+    indexed_names = [name for name, index in data.xindexes.items() if _has_omitted_object(index)]
+    omitted_names += [f"the index of {name!r}" for name in indexed_names]
+    for item in (data, *get_variables(data).values()):
+        for label, entries in (("attrs", item.attrs), ("encoding", item.encoding)):
+            for key in [key for key, value in entries.items() if _has_omitted_object(value)]:
+                omitted_names.append(f"{label}[{key!r}]")
+                del entries[key]
+    return data.drop_indexes(indexed_names)

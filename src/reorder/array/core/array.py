@@ -66,13 +66,13 @@ class Array(NDArrayOperatorsMixin):
 
     __slots__ = (
         "__weakref__",
+        "_dtype",
+        "_is_opened",
         "_register_tiles",
+        "_shape",
         "_tiles",
-        "dtype",
         "is_lazy_copy",
-        "is_opened_variable",
         "register",
-        "shape",
         "views",
         "writeable",
     )
@@ -80,13 +80,12 @@ class Array(NDArrayOperatorsMixin):
 
     def __init__(self, register: Register, shape: Shape, dtype: np.dtype[Any], tiles: Grid) -> None:
         self.register = register
-        self.shape = shape
-        self.dtype = dtype
+        self._shape = shape
+        self._dtype = dtype
         self.views: tuple[ViewStep, ...] = ()
         """The steps from the register's value to this array."""
         self.writeable = True
-        self.is_opened_variable = False
-        """xarray opened it and nothing has written to it, so its selections and transposes are copies."""
+        self._is_opened = False
         self.is_lazy_copy = False
         """It takes a register of its own before it is written, if another array has the same."""
         self._register_tiles = tiles
@@ -96,6 +95,23 @@ class Array(NDArrayOperatorsMixin):
     def from_register(cls, register: Register) -> Self:
         value = register.get_value()
         return cls(register, value.expression.shape, value.expression.dtype, value.tiles)
+
+    @property
+    def shape(self) -> Shape:
+        return self._shape
+
+    @property
+    def dtype(self) -> np.dtype[Any]:
+        return self._dtype
+
+    @property
+    def is_opened_variable(self) -> bool:
+        """xarray opened it and nothing has written to it, so its selections and transposes are copies."""
+        return self._is_opened and not ((value := self.register.value) is not None and value.is_written)
+
+    @is_opened_variable.setter
+    def is_opened_variable(self, is_opened: bool) -> None:
+        self._is_opened = is_opened
 
     def get_expression(self) -> Expression:
         """Return the current value. It is valid until the array or an alias is assigned to or dropped.
@@ -132,12 +148,13 @@ class Array(NDArrayOperatorsMixin):
         if not self.is_lazy_copy:
             return
         shared = self.register
-        if sum(reference() is not None for reference in list((shared.view_references or {}).values())) > 1:
+        references = list((shared.view_references or {}).values())
+        if shared.has_copies or sum(reference() is not None for reference in references) > 1:
             with self.session.begin_launch("copy") as launch:
                 value = shared.get_value()
                 register = launch.create_register(value.expression, value.tiles)
-            register.fallback, self.register = shared, register
-        self.is_lazy_copy = self.is_opened_variable = False
+            shared.has_copies, register.fallback, self.register = True, shared, register
+        self.is_lazy_copy = False
 
     @property  # type: ignore[misc]
     def __class__(self) -> type:

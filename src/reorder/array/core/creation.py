@@ -79,13 +79,16 @@ def copy_array(a: Array, order: str = "K", subok: bool = False) -> Array:
     """Return a copy, which shares the blocks of a until either is written."""
     with a.session.begin_launch("copy") as launch:
         result = copy_expression(launch, a.get_expression(), a.tiles)
-    result.is_opened_variable = a.is_opened_variable
     return apply_order(result, order)
 
 
 def detach_selection(view: Array) -> Array:
     """Return view, or a copy if it selects from a variable that xarray opened, as in xarray and in Dask."""
-    return copy_array(view) if view.is_opened_variable and view.writeable else view
+    if not (view.is_opened_variable and view.writeable):
+        return view
+    result = copy_array(view)
+    result.is_opened_variable = True
+    return result
 
 
 @implements("Array.persist")

@@ -126,19 +126,18 @@ def write_deferred(launch: Launch, target: Array, value: Expression) -> None:
     if get_policy(launch).is_oversized(result):
         _store_assignment(launch, target, result, None)
     else:
-        target.is_opened_variable = False
-        launch.assign(target.register, result)
+        launch.assign(target.register, result, is_write=True)
 
 
 def _store_assignment(launch: Launch, target: Array, result: Expression, region: Region | None) -> None:
-    target.is_opened_variable, current = False, target.register.get_value()
+    current = target.register.get_value()
     if target.views or type(result) is not Stored:
         shares_blocks = region is not None and type(current.expression) is Stored
         unstored = None if shares_blocks else keep_unstored(launch, result, current.tiles)
         result = unstored or store_expression(
             launch, result, current.tiles, written_region=region, base=current.expression
         )
-    launch.assign(target.register, result)
+    launch.assign(target.register, result, is_write=True)
 
 
 def prepare_patch(launch: Launch, patch: Expression, tiles: Grid) -> Expression:

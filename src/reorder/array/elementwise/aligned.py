@@ -63,6 +63,4 @@ def try_aligned_launch(
         return None
     if out is None:
         return Array(register, first.shape, dtype, tiles)
-    result: Array = out
-    result.is_opened_variable = False
-    return result
+    return out  # type: ignore[no-any-return]

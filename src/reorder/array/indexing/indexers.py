@@ -39,6 +39,7 @@ class PointIndexer:
         return view[key]
 
     def __setitem__(self, key: Any, value: Any) -> None:
+        self._array.unshare_register()
         view, key = self._move_point_axes(key)
         view[key] = value
 

@@ -49,9 +49,21 @@ def _expand_masks(parsed: ParsedKey) -> tuple[dict[int, Input], int, dict[int, i
     return indices, parsed.result_axis, names
 
 
+def _is_integer_scalar(index: Any) -> bool:
+    return isinstance(index, Array) and not index.ndim and index.dtype.kind in "iu"
+
+
 @implements("Array.__getitem__")
 def get_item(array: Array, key: Any) -> Array:
     parsed = parse_key(key, array.shape)
+    if 0 < len(parsed.indices) < len(parsed.view.shape) and all(
+        map(_is_integer_scalar, parsed.indices.values())
+    ):
+        # In NumPy such an index is a scalar, so the result is a view.
+        entries = key if isinstance(key, tuple) else (key,)
+        parsed = parse_key(
+            tuple(int(item) if _is_integer_scalar(item) else item for item in entries), array.shape
+        )
     view = array.make_view(parsed.view)
     if not parsed.indices:
         return copy_array(view) if parsed.is_scalar else detach_selection(view)
@@ -68,11 +80,12 @@ def set_item(array: Array, key: Any, value: Any) -> None:
         _assign_on_driver(array, key, value)
         return
     parsed = parse_key(key, array.shape)
-    array.is_opened_variable = False
     # Another library may compute value in threads that need the lock.
     source = convert_value(value, array.dtype)
     with array.session.get_lock():
-        _assign_elements(array.make_view(parsed.view), parsed, source)
+        view = array.make_view(parsed.view)
+        view.is_opened_variable = view.is_lazy_copy = False
+        _assign_elements(view, parsed, source)
 
 
 def _assign_elements(view: Array, parsed: ParsedKey, source: Input) -> None:

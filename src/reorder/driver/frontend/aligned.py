@@ -90,7 +90,7 @@ def launch_aligned_map(
             target, value = create_register(session), Value(Stored(version), tiles, origin)
         else:
             old = target.get_value()
-            value = Value(Stored(version), tiles, old.origin, old.views)
+            value = Value(Stored(version), tiles, old.origin, old.views, is_written=True)
         stage_record = StageRecord(stage, origin, caller.environment, caller.warning_state, tuple(inputs))
         record = LogRecord(origin, (stage_record,), ((target.key, value),), None, load)
         session.admission.admit_launch(origin, record)

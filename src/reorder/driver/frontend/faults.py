@@ -5,7 +5,7 @@ import dis
 import linecache
 import sys
 from collections import deque
-from collections.abc import Callable, Hashable, Iterable, Iterator
+from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
 from operator import setitem
 from textwrap import shorten
@@ -31,14 +31,16 @@ _PRECEDES_FAULT_ATTRIBUTE = "__reorder_precedes_fault__"
 _TYPING_ERRORS = (NameError, SyntaxError, AttributeError)
 """A mistyped line between an error and the call of get_fault does not hide that error's fault."""
 
-ArrayFactory = Callable[[Register], list[Any]]
+ArrayFactory = Callable[[Register, bytes], list[Any]]
 """Returns the arrays through which the program held a register: its base, or views of it."""
 
 
 class FaultSession(Protocol):
     """The part of a session that a Fault uses."""
 
-    def create_arrays(self, register: Register) -> list[Any]: ...
+    def create_arrays(self, register: Register, views: bytes) -> list[Any]: ...
+
+    def get_client_rank(self, register: Register) -> int: ...
 
     def collect_drops(self) -> None: ...
 
@@ -73,6 +75,8 @@ class Fault:
     _session: FaultSession | None = None
     _inputs: tuple[NDArray[Any], ...] | None = None
     _registers: dict[str, ref[Register]] = field(default_factory=dict)
+    _views: dict[str, bytes] = field(default_factory=dict)
+    """Value.views at the rollback point, by register key."""
     _retention: Retention = field(default_factory=lambda: Retention([], {}))
     _has_offered_arrays: bool = False
 
@@ -88,7 +92,7 @@ class Fault:
     def arrays(self) -> dict[str, Any]:
         """The arrays live at the rollback point, by their creating "filename:lineno", oldest first."""
         self._has_offered_arrays = True
-        return label_registers(self._get_registers(), self._session.create_arrays) if self._session else {}
+        return label_registers(self._get_registers(), self._session, self._views) if self._session else {}
 
     def _get_registers(self) -> list[Register]:
         registers = {key: reference() for key, reference in self._registers.items()}
@@ -224,14 +228,17 @@ class FaultHistory:
         return (reference() or summary for reference, summary in list(self._entries))
 
 
-def label_registers(registers: list[Register], create_arrays: ArrayFactory) -> dict[str, Any]:
+def label_registers(
+    registers: list[Register], session: FaultSession, views: Mapping[str, bytes]
+) -> dict[str, Any]:
     """Key arrays by their creating line. Further arrays from one line get the suffixes #2, #3 and so on."""
     values = [(register, register.value) for register in registers if register.value is not None]
     arrays: dict[str, Any] = {}
     counts: dict[str, int] = {}
-    for register, value in sorted(values, key=lambda item: item[1].origin.launch_index):
+    values.sort(key=lambda item: (session.get_client_rank(item[0]), item[1].origin.launch_index))
+    for register, value in values:
         label = value.origin.label
-        for array in create_arrays(register):
+        for array in session.create_arrays(register, views.get(register.key, value.views)):
             counts[label] = counts.get(label, 0) + 1
             arrays[label if counts[label] == 1 else f"{label}#{counts[label]}"] = array
     return arrays

@@ -68,6 +68,10 @@ class FrontEnd:
         self._temporary_serial = self._serial + (1 << SERIAL_BITS)
         inherited = self.channel.get_committed_values()
         self._inherited_versions = {version for value in inherited.values() for version in value.versions}
+        client_ids = dict.fromkeys(
+            map(_get_client_id, inherited)
+        )  # The catalog keeps keys in order of creation.
+        self._client_ranks = {client_id: rank for rank, client_id in enumerate(client_ids)}
         self.use_queue(LaunchQueue(backend, self.channel, lock, RegisterFile(self, inherited)))
         backend.post_timer(0, self.queue.poll_changes)
 
@@ -151,6 +155,10 @@ class FrontEnd:
 
     def track_view(self, register: Register, parent: Any, view: Any) -> None:
         self.queue.views.track_view(register, parent, view)
+
+    def get_client_rank(self, register: Register) -> int:
+        """Return a number that orders the clients by time, for the one that created register."""
+        return self._client_ranks.get(_get_client_id(register.key), len(self._client_ranks))
 
     def get_function_cost(self, key: Hashable) -> FunctionCost:
         return self._block_policy.get_cost(key, self.queue.is_predicting)
@@ -338,6 +346,11 @@ class FrontEnd:
                 self.waiter.wait_for_level(SyncLevel.OBSERVABLE)
         finally:
             entry.return_time = time.time()
+
+
+def _get_client_id(register_key: str) -> int | None:
+    serial = register_key.removeprefix("array/")
+    return int(serial) >> SERIAL_BITS if serial.isdecimal() else None
 
 
 def _call_error_handler(entry: Entry, caller: CallerState) -> None:

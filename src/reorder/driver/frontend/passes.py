@@ -109,7 +109,13 @@ class PassPlanner:
             launch.writes = [
                 (
                     register,
-                    Value(self.replace_joined(value.expression), value.tiles, value.origin, value.views),
+                    Value(
+                        self.replace_joined(value.expression),
+                        value.tiles,
+                        value.origin,
+                        value.views,
+                        value.is_written,
+                    ),
                 )
                 for register, value in launch.writes
             ]

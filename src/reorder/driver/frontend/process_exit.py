@@ -7,10 +7,14 @@ from collections.abc import Callable
 from reorder.confinement.interpreter import get_ipython_shell
 
 
+def is_notebook_kernel() -> bool:
+    return hasattr(get_ipython_shell(), "kernel")
+
+
 def close_at_exit(close: Callable[[bool, bool], None]) -> None:
     """Call close(wait, keep_arrays) as the way in which the program ended requires."""
     # A kernel cannot tell a restart from a shutdown, and is killed if it takes more than a few seconds.
-    is_kernel = hasattr(get_ipython_shell(), "kernel")
+    is_kernel = is_notebook_kernel()
     is_script = not hasattr(sys, "ps1")
     is_interrupted = is_script and isinstance(getattr(sys, "last_value", None), KeyboardInterrupt)
     try:

@@ -42,6 +42,7 @@ def roll_back(
         watched_keys = registers.keys() - history.get_unheld_keys() if is_array_discarded else set()
         watched_keys -= {*queue.registers.published, *(item.key for item in pinned)}
         retention = Retention(pinned, {key: failure.table[key] for key in watched_keys})
+        fault._views = {key: value.views for key, value in failure.table.items()}
         steps += history.plan_append(fault, registers.values(), retention)
         steps.append((setattr, queue.registers, "retention", retention))
     queue.views.mark_changed(registers.values())

@@ -162,9 +162,9 @@ class Session(FrontEnd):
             raise
         return find_cancellation()
 
-    def create_arrays(self, register: Register) -> list[Any]:
+    def create_arrays(self, register: Register, views: bytes) -> list[Any]:
         """Return arrays for a register that the program no longer holds, and track how long it keeps them."""
-        arrays = self._create_arrays(register)
+        arrays = self._create_arrays(register, views)
         for array in arrays:
             self.queue.views.track_array(register, array)
         return arrays
@@ -256,7 +256,7 @@ class Session(FrontEnd):
             self.check_open()
             if self.channel.has_withheld_drops:
                 self._restore_withheld_arrays()
-            arrays = label_registers(list(self.registers.orphans.values()), self.create_arrays)
+            arrays = label_registers(list(self.registers.orphans.values()), self, {})
             self.registers.orphans.clear()
             return arrays
 

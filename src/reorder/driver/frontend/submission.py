@@ -6,7 +6,7 @@ apply_steps. The only state that spans calls is an unconfirmed entry, which any 
 
 import time
 from _thread import RLock
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Container, Iterable, Sequence
 from typing import Any, Protocol
 
 from reorder.driver.backend import Backend
@@ -67,6 +67,8 @@ class LaunchQueue:
         self.is_predicting = False
         """True in the runahead fork."""
         self.is_closed = False
+        self.has_program_ended = False
+        self._is_timer_flushing = False
         self.launch_count = 0
         self.last_fallible_index = 0
         self.last_fused_entry: Entry | None = None
@@ -104,12 +106,18 @@ class LaunchQueue:
         return [(self.batch.append, make_write_record(key, None)), self.registers.plan_removal(key)]
 
     def log_drops(self) -> None:
-        dropped = self.registers.dropped
-        while dropped:
-            if self.registers.is_current(dropped[0]):
-                key = dropped[0].key
+        dropped, index = self.registers.dropped, 0
+        while index < len(dropped):
+            if (key := dropped[index].key) in self._get_postponed_keys():
+                index += 1
+                continue
+            if self.registers.is_current(dropped[index]):
                 apply_steps(self.registers.plan_retention(key, self.launch_count) or self.plan_drop(key))
-            dropped.popleft()
+            del dropped[index]
+
+    def _get_postponed_keys(self) -> Container[str]:
+        """Their drops wait for a call, because IPython and sys.exit release variables before atexit."""
+        return self.channel.saved_keys if self._is_timer_flushing or self.has_program_ended else ()
 
     def prepare_operation(self) -> None:
         """Catch up with what happened since the last operation. No launch may be in progress."""
@@ -117,7 +125,7 @@ class LaunchQueue:
             self.withdraw_entry()
         if self.views.has_changes:
             self.views.record_deaths(self.launch_count)
-            for register, value in self.views.iterate_changes():
+            for register, value in self.views.iterate_changes(self._get_postponed_keys()):
                 record = make_write_record(register.key, value)
                 apply_steps([(self.batch.append, record), *self.registers.plan_write(register, value)])
 
@@ -303,10 +311,12 @@ class LaunchQueue:
     def _try_flush(self) -> bool:
         if self.backend.get_time() < self._hold_deadline or not self.lock.acquire(blocking=False):
             return False
+        self._is_timer_flushing = True
         try:
             if not self.is_closed:
                 self.prepare_operation()
                 self.flush_batch()
         finally:
+            self._is_timer_flushing = False
             self.lock.release()
         return True

@@ -5,7 +5,7 @@ the array that created the register lives, it is the only root, and nothing is r
 """
 
 from collections import deque
-from collections.abc import Iterable, Iterator
+from collections.abc import Container, Iterable, Iterator
 from typing import Any
 from weakref import getweakrefs, ref
 
@@ -45,14 +45,21 @@ class ViewTracker:
 
     def track_view(self, register: Register, parent: Any, view: Any) -> None:
         """Any thread may call this without the session's lock."""
-        self._add_reference(register, view, self.track_array(register, parent))
+        self._add_reference(register, view, self._track_parent(register, parent))
 
-    def track_array(self, register: Register, array: Any) -> _ArrayReference:
+    def track_array(self, register: Register, array: Any) -> None:
+        """Track a new array that was derived from no other."""
+        self._add_reference(register, array, None)
+        self.mark_changed([register])
+
+    def _track_parent(self, register: Register, array: Any) -> _ArrayReference:
         for reference in getweakrefs(array):
-            if type(reference) is _ArrayReference:
+            if type(reference) is _ArrayReference and reference.register() is register:
                 reference.find_live_ancestor()
                 return reference
-        return self._add_reference(register, array, None)
+        reference = self._add_reference(register, array, None)
+        register.has_untracked_array = False
+        return reference
 
     def _add_reference(
         self, register: Register, array: Any, parent: _ArrayReference | None
@@ -78,16 +85,26 @@ class ViewTracker:
                     self._changed[register.key] = reference.register
             self.dead_arrays.popleft()
 
-    def iterate_changes(self) -> Iterator[tuple[Register, Value]]:
+    def iterate_changes(self, postponed_keys: Container[str]) -> Iterator[tuple[Register, Value]]:
         """Yield each register whose roots differ from the recorded ones, with its new value.
 
         A change stays pending until the caller asks for the next.
         """
         for key, register_reference in list(self._changed.items()):
-            if (register := register_reference()) is not None and (value := register.value) is not None:
+            if key in postponed_keys:
+                continue
+            register = register_reference()
+            if (
+                register is not None
+                and not register.has_untracked_array
+                and (value := register.value) is not None
+            ):
                 views = _encode_roots(list((register.view_references or {}).values()))
                 if views is not None and views != value.views:
-                    yield register, Value(value.expression, value.tiles, value.origin, views)
+                    yield (
+                        register,
+                        Value(value.expression, value.tiles, value.origin, views, value.is_written),
+                    )
             del self._changed[key]
 
 

@@ -4,8 +4,10 @@ xarray gives a shallow copy, a renamed or a merged variable the same array. Each
 instead, which shares the register until it is written.
 """
 
+from collections.abc import Mapping
 from typing import Any
 
+import xarray as xr
 from xarray.core import duck_array_ops, variable
 from xarray.structure import concat, merge
 
@@ -26,7 +28,25 @@ def compare_without_reading(original: Original, first: Any, second: Any, /) -> A
     return original(first, second)
 
 
+def update_in_place(original: Original, data: Any, other: Any) -> None:
+    """update builds every Variable again. Those that it does not assign must keep their Arrays."""
+    other = other if isinstance(other, Mapping) else dict(other)
+    arrays = {name: item._data for name, item in data.variables.items() if name not in other}
+    original(data, other)
+    for name, item in data.variables.items():
+        old, new = arrays.get(name), item._data
+        if (
+            type(old) is Array
+            and type(new) is Array
+            and old.register is new.register
+            and old.views == new.views
+        ):
+            item._data = old
+
+
+PRIVATE_ATTRIBUTES = ["xarray:Variable._data"]
 PATCHES = [
+    *[Patch(owner, "update", update_in_place) for owner in (xr.Coordinates, xr.Dataset, xr.DataTree)],
     Patch(variable, "as_compatible_data", share_until_written),
     *[
         Patch(module, "lazy_array_equiv", compare_without_reading)

@@ -1,6 +1,7 @@
 """Runs the reductions of a dataset's variables concurrently. Each would wait for its read."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
+from functools import reduce
 from typing import Any
 
 import numpy as np
@@ -8,9 +9,12 @@ import xarray as xr
 from xarray.core import duck_array_ops
 
 from reorder.array.core.array import Array
+from reorder.array.core.lowering import create_snapshot
+from reorder.array.core.writing import check_writeable
 from reorder.driver.frontend.deferred import DeferredBlock
 from reorder.primitives.expressions import has_source
 from reorder.xarray.compat.patching import Original, Patch
+from reorder.xarray.foreign_operands import is_foreign_array
 
 _REDUCTIONS = [
     getattr(duck_array_ops, name)
@@ -44,5 +48,34 @@ def reduce_dataset(
             raise
 
 
-PATCHES = [Patch(xr.Dataset, "reduce", reduce_dataset)]
-PRIVATE_ATTRIBUTES = ["xarray:Variable._data"]
+def assign_selection(original: Original, dataset: Any, key: Any, value: Any) -> None:
+    """Assign to copies of the Arrays, and write all of them in one launch, so an error changes none."""
+    arrays = (
+        {name: item.variable._data for name, item in dataset.items() if type(item.variable._data) is Array}
+        if isinstance(key, Mapping)
+        else {}
+    )
+    sessions = {array.session for array in arrays.values()}
+    if len(sessions) != 1 or len(dataset) < 2:
+        original(dataset, key, value)
+        return
+    values = dataset._setitem_check(key, value)
+    for name, array in arrays.items():
+        check_writeable(array)
+        if is_foreign_array(values[name].variable._data):
+            values[name].load()  # Its threads may need the lock.
+    with (session := sessions.pop()).get_lock():
+        bases = {array.register: Array.from_register(array.register) for array in arrays.values()}
+        copies = {register: create_snapshot(base) for register, base in bases.items()}
+        for name, array in arrays.items():
+            view = reduce(Array.make_view, array.views, copies[array.register])
+            dataset[name].copy(deep=False, data=view)[key] = values[name]
+        for name in dataset.keys() - arrays.keys():
+            dataset[name][key] = values[name]
+        with session.begin_launch("setitem") as launch:
+            for register, copy in copies.items():
+                launch.assign(register, copy.get_expression(), is_write=True)
+
+
+PATCHES = [Patch(xr.Dataset, "reduce", reduce_dataset), Patch(xr.Dataset, "__setitem__", assign_selection)]
+PRIVATE_ATTRIBUTES = ["xarray:Dataset._setitem_check", "xarray:Variable._data"]

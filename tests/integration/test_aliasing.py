@@ -1,0 +1,117 @@
+"""Which arrays a write reaches, also after an error."""
+
+from contextlib import suppress
+
+import numpy as np
+import pytest
+import xarray as xr
+from numpy.testing import assert_array_equal
+
+import reorder as ro
+from tests.support import mark_long_seeds
+
+VALUES = np.arange(24.0).reshape(6, 4)
+DERIVATIONS = [
+    lambda data: data.rename("derived"),
+    lambda data: data.copy(deep=False),
+    lambda data: data.copy(),
+    lambda data: data[::-1],
+    lambda data: data.T,
+    lambda data: data.chunk(),
+]
+
+
+@pytest.fixture
+def open_dataset(client, tmp_path):
+    xr.Dataset(dict.fromkeys("tu", (("time", "x"), VALUES))).to_netcdf(tmp_path / "data.nc")
+    return lambda: xr.open_dataset(tmp_path / "data.nc", chunks={"time": 2})
+
+
+def fail_in_write(data):
+    with pytest.raises(IndexError):
+        data.data[ro.asarray([0, 99])] = -1
+
+
+def discard_write(data):
+    with pytest.raises(ZeroDivisionError), ro.deferred():
+        ro.zeros(4).map_blocks(lambda tile: 1 // 0, dtype=float)
+        data[0] = -1
+
+
+@pytest.mark.parametrize("seed", mark_long_seeds(range(12), 2))
+def test_program_with_failed_writes_equals_the_program_without_them(open_dataset, seed):
+    def run_program(failing_functions):
+        generator, variables = np.random.default_rng(seed), [open_dataset()["t"]] * 4
+        for step in range(24):
+            source, target, action = generator.integers([4, 4, len(DERIVATIONS) + 3])
+            if action < 2:
+                failing_functions[action](variables[source])
+            elif action == 2:
+                variables[source][target] = 100 + step
+            else:
+                variables[target] = DERIVATIONS[action - 3](variables[source])
+        for index, variable in enumerate(variables):
+            variable[index, index] = 200 + index
+        return [variable.values.tolist() for variable in variables]
+
+    assert run_program([fail_in_write, discard_write]) == run_program([id, id])
+
+
+def test_copy_stays_independent_after_a_discarded_write(open_dataset):
+    dataset = open_dataset()
+    discard_write(copy := dataset["t"].copy(deep=False))
+    copy = copy.data.reshape(-1)
+    dataset["t"][...] = 0
+    assert_array_equal(copy.compute(), VALUES.ravel())
+
+
+@pytest.mark.parametrize("convert_dataset", [xr.Dataset.copy, xr.DataTree])
+def test_write_reaches_the_dataset_after_another_variable_is_assigned(open_dataset, convert_dataset):
+    data = convert_dataset(open_dataset())
+    variable = data["t"]
+    data["weights"] = data["u"] * 2
+    variable[0] = -1
+    assert data["t"].values[0, 0] == -1
+
+
+def test_selection_of_a_deep_copy_is_an_alias(open_dataset):
+    opened = open_dataset()["t"]
+    copy = opened.copy()
+    copy.isel(time=0)[:] = -1
+    assert (opened.values[0, 0], copy.values[0, 0]) == (0, -1)
+
+
+@pytest.mark.parametrize("file_count", [1, 2])
+def test_selection_of_combined_files_is_a_copy(open_dataset, tmp_path, file_count):
+    opened = xr.open_mfdataset([tmp_path / "data.nc"] * file_count, combine="nested", concat_dim="time")["t"]
+    opened.isel(time=0)[:] = -1
+    assert opened.values[0, 0] == 0
+
+
+def test_vindex_writes_an_opened_variable(open_dataset):
+    opened = open_dataset()["t"]
+    opened.data.vindex[[0], [0]] = -1
+    assert opened.values[0, 0] == -1
+
+
+def test_distributed_scalar_index_gives_a_view(client):
+    array = ro.asarray(VALUES, chunks=2)
+    array[array[:, 0].argmax()][1] = -1
+    assert array.compute()[-1, 1] == -1
+
+
+@pytest.mark.parametrize(("name", "value"), [("shape", (4, 6)), ("dtype", np.dtype(int))])
+def test_metadata_is_read_only(client, name, value):
+    with pytest.raises(AttributeError, match=name):
+        setattr(ro.asarray(VALUES), name, value)
+
+
+def test_failed_assignment_to_a_dataset_changes_no_variable(any_mode_client, tmp_path):
+    source = xr.Dataset({name: ("x", np.ones(4)) for name in "tu"})
+    source.to_zarr(tmp_path / "source", consolidated=False)
+    (tmp_path / "source/u/c/0").write_bytes(b"damaged")
+    target = xr.Dataset({name: ("x", ro.asarray(np.zeros(8), chunks=2)) for name in "tu"})
+    with suppress(ro.CorruptSourceError, RuntimeError):
+        target[{"x": slice(4)}] = xr.open_zarr(tmp_path / "source", consolidated=False)
+        any_mode_client.sync()
+    assert not target.to_dataarray().values.any()
