@@ -2,6 +2,7 @@
 
 import dask.array
 import netCDF4
+import numcodecs
 import numpy as np
 import pytest
 import xarray as xr
@@ -105,6 +106,28 @@ def test_transposed_strings_of_variable_length_keep_their_positions(tmp_path, za
     values = np.array([["a", "b"], ["c", "d"]], np.dtypes.StringDType())
     xr.Dataset({"v": (("x", "y"), values.T)}).to_zarr(tmp_path, zarr_format=zarr_format)
     assert zarr.open_array(tmp_path / "v")[:].tolist() == values.T.tolist()
+
+
+@pytest.mark.parametrize("manager", [None, "reorder", "dask"])
+@pytest.mark.parametrize(
+    ("codec", "valid", "invalid"),
+    [
+        (numcodecs.FixedScaleOffset(0, 100, "f8", "i2"), 310.004, 400.0),
+        (numcodecs.FixedScaleOffset(0, 100, "f8", "i2"), 310.0, np.nan),
+        (numcodecs.AsType("f4", "f8"), 0.1, 1e300),
+        (numcodecs.Delta("i8", "i1"), 100, 1000),
+    ],
+)
+def test_values_must_survive_the_zarr_filters(tmp_path, manager, codec, valid, invalid):
+    def append_value(value):
+        update = make_vector([valid, value])
+        (update.chunk(chunked_array_type=manager) if manager else update).to_zarr(tmp_path, append_dim="x")
+
+    make_vector([valid] * 2).to_zarr(tmp_path, zarr_format=2, encoding={"v": {"filters": [codec]}})
+    with pytest.raises(ValueError, match="Zarr filters"):
+        append_value(invalid)
+    append_value(valid)
+    np.testing.assert_allclose(zarr.open_array(tmp_path / "v")[:], [valid] * 4, atol=0.005)
 
 
 @pytest.mark.parametrize("value", [40_000, np.nan, 0.5])

@@ -94,6 +94,8 @@ def write_result_of_chunk(draw):
 
 @register_property(
     "writers.to_zarr",
+    "AbstractWritableDataStore.encode",
+    "ArrayWriter.add",
     "ArrayWriter.sync",
     "conventions.encode_cf_variable",
     "zarr._get_open_params",
@@ -117,6 +119,7 @@ def round_trip_zarr(draw):
 
 @register_property(
     "writers.to_netcdf",
+    "writers.get_dask_scheduler",
     "NetCDF4DataStore.prepare_variable",
     "CachingFileManager.__init__",
 )
@@ -130,7 +133,23 @@ def round_trip_netcdf(draw):
     return open_file(draw, path)
 
 
-@register_property("open_raster", "write_raster", seed_count=3, required_module="rioxarray")
+@register_property("ScipyDataStore.prepare_variable", seed_count=3)
+def round_trip_classic_netcdf(draw):
+    draw.distribute(draw.draw_dataset(["f8", "i4"])).to_netcdf(path := draw.make_path(), engine="scipy")
+    return open_file(draw, path)
+
+
+@register_property("submit_collections", seed_count=1, required_module="distributed")
+def submit_deferred_write(draw):
+    from distributed import Client
+
+    data, path = draw.distribute(draw.draw_dataset(["f8", "i4"])), draw.make_path()
+    with Client(n_workers=1, threads_per_worker=1, host="127.0.0.1", dashboard_address=None) as client:
+        client.compute(data.to_zarr(path, consolidated=False, compute=False)).result()
+    return open_file(draw, path, engine="zarr", consolidated=False)
+
+
+@register_property("open_raster", "write_raster", "encode_window", seed_count=3, required_module="rioxarray")
 def round_trip_raster(draw):
     values, path = np.full((4, 3), draw.draw_integer(1, 20), "f4"), f"{draw.make_path()}.tif"
     raster = xr.DataArray(values, {"y": np.arange(4.0), "x": np.arange(3.0)}, ("y", "x"))

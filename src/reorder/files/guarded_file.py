@@ -34,10 +34,7 @@ class GuardedFile(io.FileIO):
         # The traceback of error refers to a buffer that HDF5 will free.
         self._error = self._error or OSError(error.errno, error.strerror, self.name)
 
-    def check_writes(self) -> None:
-        if self._error is not None:
-            raise self._error
-
     def __exit__(self, *exception: object) -> None:
         self.close()
-        self.check_writes()
+        if self._error is not None:
+            raise self._error

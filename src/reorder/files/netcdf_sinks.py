@@ -7,7 +7,8 @@ For a variable with chunks, tasks encode the chunks into shards, and the client 
 import os
 import shutil
 import tempfile
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
 from functools import partial
 from math import prod
 from pathlib import Path
@@ -15,7 +16,9 @@ from typing import Any, NamedTuple
 
 from reorder.array.core.array import Array
 from reorder.files.contiguous_sink import ContiguousSink, get_run_axis
+from reorder.files.guarded_file import GuardedFile
 from reorder.files.hdf5_chunks import find_codec, get_dataset
+from reorder.files.library_imports import import_library
 from reorder.files.posix.staging import Attempt, StagedFileWriter
 from reorder.files.task_results import run_staging_tasks
 from reorder.files.zarr_layout import ZarrLayout, iterate_cells, read_shard_index
@@ -117,10 +120,11 @@ class _StagedFile:
             path.unlink()
 
 
-def _open_for_update(path: str) -> Any:
-    import h5py  # See hdf5_chunks.HAS_H5PY.
-
-    return h5py.File(path, "r+", locking=False)
+@contextmanager
+def _open_for_update(path: str) -> Iterator[Any]:
+    h5py = import_library("h5py")  # See hdf5_chunks.HAS_H5PY.
+    with GuardedFile(path, "r+") as guarded_file, h5py.File(guarded_file, "r+") as file:
+        yield file
 
 
 def _get_suffix(data: memoryview, offset: int, length: int) -> memoryview:

@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 
 from reorder.files.hdf5_chunks import get_dataset
 from reorder.files.hdf5_sources import check_source_files
+from reorder.files.library_imports import import_library
 from reorder.files.netcdf_source import open_netcdf, read_variable
 from reorder.files.posix.fingerprints import FileFingerprint
 
@@ -61,7 +62,7 @@ class H5netcdfVariable:
         with self._open_dataset() as dataset:
             values = np.asarray(dataset[self.variable_path][slices])
         if self.fingerprint is not None:
-            with import_module("h5py").File(self.file, locking=self.options.get("locking")) as file:
+            with import_library("h5py").File(self.file, locking=self.options.get("locking")) as file:
                 check_source_files(
                     get_dataset(file, self.variable_path), self.fingerprint._replace(path=self.file)
                 )

@@ -34,6 +34,7 @@ from reorder.files.sessions import WriteBarrier
 from reorder.files.streaming import stream_array
 from reorder.files.task_results import Sink, run_staging_tasks
 from reorder.files.zarr_conflicts import PartlyWrittenFiles, StagedDimensions
+from reorder.files.zarr_filters import find_codec_tolerance
 from reorder.files.zarr_keys import METADATA_NAMES, NODE_METADATA_NAMES
 from reorder.files.zarr_layout import ZarrLayout, iterate_cells, make_selection
 from reorder.files.zarr_metadata import get_chunk_grid, get_file_grid, get_layout
@@ -167,7 +168,16 @@ class ZarrTransaction:
         origin = tuple(start for start, _ in aligned_region)
         # Only the files of a directory are published without being named by a result.
         receipt_prefix = "" if isinstance(writer, StagedFileWriter) else f"#{len(self._task_writes)}:"
-        sink = ZarrSink(writer, layout, origin, writes_empty_chunks, has_old_files, receipt_prefix)
+        sink = ZarrSink(
+            writer,
+            layout,
+            origin,
+            writes_empty_chunks,
+            has_old_files,
+            receipt_prefix,
+            find_codec_tolerance(target),
+            target.path,
+        )
         old_values = None if aligned_region == region else self._open_old_values(target, layout, region)
         self._task_writes.append(_TaskWrite(array, region, aligned_region, sink, old_values))
 

@@ -63,7 +63,7 @@ def map_elements(
     """Apply a function that may raise to a chunked array. is_operand says that launches use the result."""
     if not isinstance(array, Array):
         return get_chunked_array_type(array).map_blocks(function, array, dtype=dtype)
-    with array.session.lock:
+    with array.session.get_lock():
         operands = (array.get_expression(),)
         expression = make_map(array.shape, encode_dtype(dtype), operands, pack_object(function))
         is_stored = is_operand and not has_source(expression)

@@ -26,15 +26,15 @@ def sync_tree(path: str) -> None:
         for name in (*file_names, *subdirectory_names)
     ]
     # A journaling file system serves concurrent calls with one commit.
-    _call_in_threads(sync_path, [*paths, path])
+    call_in_threads(sync_path, [*paths, path])
 
 
 def remove_tree(path: str) -> None:
     """Remove what can be removed. Interrupted in the main thread, rmtree would close a descriptor twice."""
-    _call_in_threads(partial(shutil.rmtree, ignore_errors=True), [path])
+    call_in_threads(partial(shutil.rmtree, ignore_errors=True), [path])
 
 
-def _call_in_threads(function: Callable[[str], None], paths: list[str]) -> None:
+def call_in_threads(function: Callable[[str], object], paths: list[str]) -> None:
     """The locks are primitive, because KeyboardInterrupt can leave those of a Future or a Thread acquired."""
     errors: list[BaseException] = []
 

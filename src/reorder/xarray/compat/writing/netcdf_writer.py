@@ -16,6 +16,7 @@ from reorder.durability import sync_path
 from reorder.errors import SourceChangedError
 from reorder.files.guarded_file import GuardedFile
 from reorder.files.hdf5_chunks import has_known_filters
+from reorder.files.library_imports import import_library
 from reorder.files.locations import is_remote_url, resolve_path
 from reorder.files.netcdf_sinks import VariableWrite, write_variables
 from reorder.files.posix.filesystem import exclude_hdf5_writers
@@ -37,6 +38,7 @@ from reorder.xarray.storing import (
 MIN_TASK_WRITE_BYTES = 1 << 20
 """A smaller variable passes through the client."""
 
+_ENGINE_MODULES = {"netcdf4": "netCDF4", "h5netcdf": "h5py", "scipy": "scipy.io"}
 _CHUNKED_ENCODINGS = ("chunksizes", "zlib", "compression", "fletcher32")
 
 
@@ -186,6 +188,8 @@ def _resolve_write(item: NetcdfWrite) -> NetcdfWrite:
     engine = item.options.get("engine") or writers.get_default_netcdf_write_engine(
         path, item.options.get("format")
     )
+    if engine in _ENGINE_MODULES:
+        import_library(_ENGINE_MODULES[engine])
     return item._replace(path=path, options={**item.options, "engine": engine})
 
 
