@@ -3,11 +3,16 @@
 import calendar
 import decimal
 import locale
+import math
 import os
 import subprocess
 import sys
 import time
+import warnings
+from contextlib import nullcontext
+from unittest.mock import patch
 
+import dask
 import matplotlib
 import numpy as np
 import pandas as pd
@@ -123,3 +128,70 @@ def test_a_private_class_attribute_reaches_a_module_that_travels_as_source(clien
     module = write_module("own_formulas", source)
     module.Settings._scale, module.Settings._Settings__offset = 20, 300
     assert get_values(module.evaluate) == {321}
+
+
+def test_a_stateless_function_has_the_print_options(client):
+    def measure_text(tile):
+        return tile + len(f"{tile + 1 / 3}")
+
+    with np.printoptions(precision=2):
+        assert get_values(measure_text) == {len("[0.33]")}
+    assert get_values(measure_text) == {len("[0.33333333]")}
+
+
+@pytest.mark.parametrize(("action", "expected"), [("ignore", 0), ("always", 3)])
+def test_a_function_that_records_warnings_has_all_filters(client, action, expected):
+    def count_warnings(count):
+        with warnings.catch_warnings(record=True) as records:
+            for _ in range(count):
+                warnings.warn("no convergence", stacklevel=1)
+        return len(records)
+
+    with warnings.catch_warnings():
+        warnings.resetwarnings()
+        warnings.simplefilter(action)
+        assert ro.map(count_warnings, [3]) == [expected]
+
+
+def test_each_block_of_catch_warnings_records_the_warning_of_a_line(client):
+    for _ in range(2):
+        with warnings.catch_warnings(record=True, action="default") as records:
+            ro.map(warnings.warn, ["no convergence"])
+        assert [str(record.message) for record in records] == ["no convergence"]
+
+
+def test_a_filter_applies_to_the_warning_class_of_a_source_module(client, write_module):
+    source = """
+        import warnings
+        class DivergenceWarning(UserWarning): pass
+        def fit_value(value): warnings.warn("diverged", globals()["DivergenceWarning"])
+    """
+    module = write_module("own_fitting", source)
+    with (
+        warnings.catch_warnings(action="error", category=module.DivergenceWarning),
+        pytest.raises(module.DivergenceWarning),
+    ):
+        ro.map(module.fit_value, [0])
+
+
+@pytest.mark.long
+def test_a_named_option_of_dask_reaches_each_launch(client):
+    with dask.config.set({"project.scale": 3}):
+        for _ in range(3):
+            assert get_values(lambda tile: tile + dask.config.get("project.scale", 1)) == {3}
+
+
+@pytest.mark.long_except("numpy.pi*", "numpy.cbrt*")
+@pytest.mark.parametrize(
+    ("name", "value", "function"),
+    [
+        ("numpy.pi", 3.0, lambda tile: tile + np.pi),
+        ("math.e", 3.0, lambda tile: tile + math.e),
+        ("numpy.cbrt", np.sqrt, lambda tile: np.cbrt(tile + 64)),
+        ("scipy.special.erf", scipy.special.erfc, lambda tile: scipy.special.erf(tile)),
+    ],
+)
+def test_an_assigned_constant_or_installed_function_applies(client, name, value, function):
+    for context in (nullcontext(), patch(name, value), nullcontext()):
+        with context:
+            assert get_values(function) == {function(0.0)}

@@ -194,7 +194,22 @@ def test_the_package_of_an_engine_has_the_clients_state(install_module, root):
         xr.backends.refresh_engines()
         return tile + xr.open_dataset("levels", engine="levels").level.values[0]
 
+    def add_guessed_level(tile):
+        xr.backends.refresh_engines()
+        return tile + xr.open_dataset("a.levels").level.values[0]
+
     assert get_values(add_level) == {7}
+    module.LEVEL, module.Engine.guess_can_open = 8, lambda self, path: path == "a.levels"
+    assert get_values(add_guessed_level) == {8}
+
+
+def test_a_deleted_global_with_a_computed_name_is_deleted_in_tasks(install_module, monkeypatch):
+    monkeypatch.setattr(psutil.Process, "create_time", lambda self: float("inf"))  # The package is older.
+    module = install_module(
+        "legacy_scale", "SCALE = 5\ndef add(tile): return tile + globals().get('scale'.upper(), 1)"
+    )
+    del module.SCALE
+    assert get_values(module.add) == {1}
 
 
 def test_a_package_finds_the_programs_subclasses(install_module):

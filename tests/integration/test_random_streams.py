@@ -1,6 +1,7 @@
 """A generator that a function captures gives each tile and each launch a stream of its own."""
 
 import random
+import time
 from functools import partial
 
 import numpy as np
@@ -211,3 +212,28 @@ def test_a_seed_sequence_keeps_its_stream_and_spawns_distinct_children(client):
 
     draws, seeds = zip(*ro.map(draw_values, range(4)), *ro.map(draw_values, range(4)), strict=True)
     assert (set(draws), len(set(seeds))) == ({np.random.default_rng(1).random()}, 8)
+
+
+def draw_from_iterator(state):
+    generator = np.random.default_rng(0)
+    return next(state.setdefault("draws", (generator.random() for _ in range(99))))
+
+
+def draw_after_seeding(state):
+    if "seed" not in state:
+        np.random.seed(state.setdefault("seed", 0))
+    return np.random.random()
+
+
+def draw_from_kept_generator(state):
+    return state.setdefault("generator", np.random.default_rng(0)).random()
+
+
+@pytest.mark.parametrize(
+    ("draw", "length"),
+    [(draw_from_iterator, 0), (draw_after_seeding, 0), (draw_from_kept_generator, 200_000)],
+)
+def test_a_kept_stream_of_a_slow_or_large_function_is_rejected(client, draw, length):
+    state = {"climatology": np.zeros(length)}
+    with pytest.raises(RuntimeError, match="all blocks would draw the same numbers"):
+        draw_values(lambda tile: time.sleep(0.025) or tile + draw(state))

@@ -6,7 +6,7 @@ import re
 import sys
 import warnings
 from collections.abc import Iterable
-from functools import reduce
+from functools import cached_property, reduce
 from types import FrameType
 from typing import Any
 
@@ -75,6 +75,8 @@ class WarningState:
         """filters must be resolved for the caller's module and line."""
         self.filters = filters
         self._shown: set[tuple[str, str, str, int]] = set()
+        self._active_filters: object = None
+        """The list that warnings.filters was when _shown was filled. catch_warnings installs another."""
 
     def can_raise(self, category: type[Warning]) -> bool:
         """Return whether some warning of category, or of a subclass, would be raised as an exception."""
@@ -97,6 +99,8 @@ class WarningState:
     def show_warning(self, category_name: str, text: str, filename: str, lineno: int) -> None:
         category = _resolve_category(category_name)
         action = self.get_action(category, text)
+        if self._active_filters is not warnings.filters:
+            self._active_filters, self._shown = warnings.filters, set()
         occurrence = (category_name, text, filename, lineno)
         if action == "always" or (action != "ignore" and occurrence not in self._shown):
             self._shown.add(occurrence)
@@ -146,13 +150,21 @@ class CallerState:
         divide, over, under, invalid = ("warn" if mode in _HANDLER_MODES else mode for mode in error_modes)
         self.environment = Environment((divide, over, under, invalid), _pickle_filters(handled + resolved))
         """For a built-in operation, whose warnings count as issued by the calling line."""
-        self._function_filters = _pickle_filters(handled + filters)
+        self._filters = handled + filters
+        self._function_filters = _pickle_filters(self._filters)
+
+    @cached_property
+    def _all_function_filters(self) -> bytes:
+        """For a function that records its own warnings, and so depends on every action."""
+        return pack_object(self._filters).data
 
     def make_environment(self, stage: Stage, directory: bytes) -> Environment:
         """The warnings of a user's function have their own module and line."""
         filters = self._function_filters if stage.per_tile else self.environment.warning_filters
-        if (manifest := get_user_manifest(stage)) is None or manifest.is_stateless:
+        if (manifest := get_user_manifest(stage)) is None:
             return Environment(self.environment.error_state, filters, directory)
+        if ("warnings", "catch_warnings") in manifest.platform_globals:
+            filters = self._all_function_filters
         settings, packages = capture_settings(manifest), list_required_packages(manifest)
         return Environment(self.environment.error_state, filters, directory, settings, packages)
 

@@ -280,6 +280,9 @@ class Launch:
 
         Pass base and written_region if the one output equals base outside written_region.
         """
+        manifest = kernel.get_manifest() if kernel and per_tile else None
+        if manifest and manifest.has_untracked_file_access:
+            self.properties = self.properties._replace(is_synchronous=True)
         stage_outputs = []
         for shape, dtype, axes in outputs:
             if dtype.hasobject:

@@ -114,6 +114,11 @@ class OutputCapture:
         warnings.filters.extend(filters)  # type: ignore[attr-defined]
         warnings.showwarning = self._record_warning
 
+    def reload_filters(self, environment: Environment) -> None:
+        """Let the filters refer to the classes that the source modules of the running task define."""
+        warnings.resetwarnings()
+        warnings.filters.extend(_load_environment.__wrapped__(environment)[1])  # type: ignore[attr-defined]
+
     @contextmanager
     def separate_output(self, environment: Environment) -> Iterator[list[tuple[str, str]]]:
         """Run part of a task under the environment of another launch. On exit, the list has its records."""

@@ -34,7 +34,7 @@ from reorder.executor.reruns import (
 from reorder.primitives.execution import BlockRun, FailureHandler, get_user_manifest, tile_copies
 from reorder.primitives.recomputation import make_refusal
 from reorder.primitives.source_io import open_file_cache
-from reorder.primitives.stage import Stage
+from reorder.primitives.stage import Environment, Stage
 from reorder.protocol.messages import TaskProperties
 from reorder.user_code.cached_files import CachedFiles
 from reorder.user_code.classification import CodeManifest
@@ -173,8 +173,14 @@ class UserTaskMonitor:
         if manifest.is_stateless and self.is_confined and not _has_object_operand(stage):
             is_small = len(stage.kernel.data) <= MAX_CACHED_KERNEL_BYTES
             load = _load_stateless_function if is_small else _load_stateless_function.__wrapped__
-            return run.run_kernel(load(stage.kernel.data), on_failure)
+            if not request.environment.settings:
+                return run.run_kernel(load(stage.kernel.data), on_failure)
+            context, options = copy_context(), decode_settings(request.environment.settings).options
+            context.run(self._library_settings.apply_settings, options)
+            return context.run(run.run_kernel, load(stage.kernel.data), on_failure)
         self._library_state.record_task(request, manifest)
+        if request.is_predicted and manifest.has_untracked_file_access:
+            self.properties |= TaskProperties.READS_FILES
         self._settings = decode_settings(request.environment.settings)
         check_package_versions(self._settings.package_versions)
         open_file_cache.close_file()
@@ -184,7 +190,13 @@ class UserTaskMonitor:
             try:
                 # NumPy's print options and the precision of decimal are context variables.
                 is_complete = copy_context().run(
-                    self._run_and_classify, stage, stage.kernel.data, manifest, run, on_failure
+                    self._run_and_classify,
+                    request.environment,
+                    stage,
+                    stage.kernel.data,
+                    manifest,
+                    run,
+                    on_failure,
                 )
                 if not is_complete and run.get_current_tile() == run.first_tile:
                     return_time = 0.0  # No tile has run, so a file that the function names was not read.
@@ -195,6 +207,7 @@ class UserTaskMonitor:
 
     def _run_and_classify(
         self,
+        environment: Environment,
         stage: Stage,
         data: bytes,
         manifest: CodeManifest,
@@ -205,7 +218,7 @@ class UserTaskMonitor:
         code_record = get_function_record(manifest.code_digest)
         # The same code can change one argument and not another.
         record = get_function_record(xxh3_64_intdigest(data[:MAX_COMPARED_KERNEL_BYTES]))
-        is_suspect = manifest.is_irreproducible or not self._can_verify
+        is_suspect = manifest.is_irreproducible or manifest.has_untracked_file_access or not self._can_verify
         kernel, initial_state, checks_state = None, None, False
         try:
             self._process_state.set_variables(self._settings.variables, self._settings.unsent_variables)
@@ -214,19 +227,26 @@ class UserTaskMonitor:
                 manifest, data, self._settings.lasting_assignments, self._settings.task_assignments[0]
             )
             kernel, has_generators = self._load_function(data, run, manifest.assignable_modules)
+            if manifest.sources and environment.warning_filters:
+                self._capture.reload_filters(environment)
             is_suspect |= has_generators
             checks_state = not is_suspect and record.is_stateful is None
-            if checks_state and len(data) < MAX_COMPARED_KERNEL_BYTES:
+            is_sampled = stage.per_tile and stage.outputs and not run.first_tile
+            checks_streams = (
+                is_sampled and manifest.can_seed_generator and not code_record.has_checked_streams
+            )
+            if checks_streams or (checks_state and len(data) < MAX_COMPARED_KERNEL_BYTES):
                 initial_state = self._capture_state(kernel, manifest)
             start = time.perf_counter()
             is_complete = run.run_kernel(kernel, on_failure)
             self._packages.check_large_values()
             tile_seconds = (time.perf_counter() - start) / run.tile_count
             is_cheap = tile_seconds < RERUN_SECONDS or RERUN_FRACTION * run.tile_count >= 1
-            if not is_complete or on_failure:
+            if on_failure or not (is_complete or run.get_current_tile() != run.first_tile):
                 return is_complete
-            is_sampled = stage.per_tile and stage.outputs and not run.first_tile
-            if stage.digested:
+            if not is_complete:
+                is_cheap = False
+            elif stage.digested:
                 self._check_repeatable(stage, run, kernel)
             elif is_sampled and is_cheap and not is_suspect:
                 check_rerun(code_record, run, kernel, self._capture)
@@ -243,7 +263,7 @@ class UserTaskMonitor:
                     self._check_streams(data, run, manifest)
                     record.has_checked_streams = True
                 code_record.has_checked_streams = True
-            return True
+            return is_complete
         finally:
             self._undo_task()
             is_suspect |= self._process_state.finish_task()
@@ -277,8 +297,11 @@ class UserTaskMonitor:
         if not manifest.can_seed_generator or initial_state is None or manifest.can_keep_generator:
             return manifest.can_keep_generator
         state = self._capture_state(kernel, manifest)
-        has_changed = bool(manifest.sources) or state != initial_state
-        return state is not None and (has_pickled_generator(state) or (is_cheap and has_changed))
+        if state is None or (has_pickled_generator(state) and not has_pickled_generator(initial_state)):
+            return True
+        if state == initial_state:
+            return is_cheap and bool(manifest.sources)
+        return is_cheap or self._process_state.has_drawn()
 
     def _check_streams(self, data: bytes, run: BlockRun, manifest: CodeManifest) -> None:
         def reset_packages() -> None:
@@ -309,7 +332,9 @@ class UserTaskMonitor:
         self._cached_files.add_paths(
             accesses.library_paths - accesses.written_paths, manifest, accesses.start_time
         )
-        if return_time and (changed_path := accesses.find_changed_path(return_time)):
+        if return_time and (
+            changed_path := accesses.find_changed_path(return_time, self._settings.named_files)
+        ):
             raise SourceChangedError(
                 f"the function read {changed_path}, which changed after the launching line had returned. "
                 "Call sync() before changing a file that a deferred launch reads, and after a launch that "

@@ -352,9 +352,14 @@ class BlockRun:
         columns, targets = self._split_block(self._inputs)
         first_results = [next(target).copy() for target in targets]
         new_results = [np.zeros_like(values) for values in first_results]
+        current_tile = self.get_current_tile()
         self._progress[CURRENT_TILE], tile_range = next(iterate_tiles(self._stage, self._tile_ranges))
         caller = _make_caller(self._stage, self._reader, kernel)
-        caller.compute_box(tile_range, [next(column) for column in columns], new_results)
+        try:
+            caller.compute_box(tile_range, [next(column) for column in columns], new_results)
+        finally:
+            if self._progress[STOP_REQUESTED]:  # The node continues at this tile.
+                self._progress[CURRENT_TILE] = current_tile
         return first_results, new_results
 
     def _locate_failures(

@@ -31,6 +31,7 @@ from reorder.user_code.change_detection import ChangeDetector
 from reorder.user_code.classification import CodeManifest
 from reorder.user_code.code_pickling import LOCK_CONSTRUCTORS, pickle_with_modules
 from reorder.user_code.fresh_import import find_fresh_state
+from reorder.user_code.library_settings import LIBRARIES
 from reorder.user_code.object_graph import (
     CACHED_RESULT_KEY,
     IMMUTABLE_TYPES,
@@ -223,9 +224,9 @@ class _Scope:
             try:
                 assignment = _make_assignment(change, self._refer_to_counterparts(change.value))
                 pickler.dump(assignment)
-                sendable.append(
-                    (change, assignment, _Kind.CODE if type(change.value) is ContextVar else pickler.kind)
-                )
+                # An executor resets the options of a library, like a context variable, after each task.
+                is_reset = type(change.value) is ContextVar or change.site.module_name in LIBRARIES
+                sendable.append((change, assignment, _Kind.CODE if is_reset else pickler.kind))
             except _SizeLimitError:
                 expected = ExpectedValue(compute_deep_digest(change.value))
                 expectations.append(_make_assignment(change, expected))

@@ -20,6 +20,7 @@ from reorder.user_code.code_facts import CodeFacts, analyze_code
 from reorder.user_code.package_scope import STATELESS_PACKAGES, is_inspected_module
 from reorder.user_code.purity import is_stateless
 from reorder.user_code.random_streams import is_global_generator
+from reorder.user_code.untracked_access import OPENING_NAMES, UPDATE_MODES, has_untracked_file_access
 from reorder.user_code.user_modules import (
     ENVIRONMENT_NAMES,
     PACKAGE_DIRECTORY,
@@ -52,11 +53,6 @@ _EXTENSIBLE_CLASSES = {
     "xarray": ("DataArray", "DataTree", "Dataset", "Variable"),
 }
 """Programs and libraries give them methods and accessors, which a function can call on an argument."""
-_OPENING_NAMES = frozenset(
-    f"{verb}_{noun}"
-    for verb in ("load", "open")
-    for noun in ("dataarray", "dataset", "datatree", "groups", "mfdataset")
-)
 _PICKLE_MODULES = frozenset(["_pickle", "cloudpickle", "dill", "joblib", "pickle", "torch"])
 _POSSIBLE_PATH = re.compile(r"[^\0\n\ud800-\udc7f\udd00-\udfff]{1,4095}")
 
@@ -96,6 +92,8 @@ class CodeManifest(Struct, frozen=True, array_like=True, gc=False):
     """Both are unused, and keep the positions that they have in stored manifests."""
     has_indirect_values: bool = False
     """Its pickle holds values that its bytecode does not name, which make_function_key does not cover."""
+    has_untracked_file_access: bool = False
+    """As in untracked_access.py."""
 
     @property
     def packages(self) -> set[str]:
@@ -165,6 +163,7 @@ class Classifier:
         self._hasher = xxh3_64()
         self._paths: dict[str, None] = {}
         self._identifiers: dict[str, None] = {}
+        self._file_modes: set[str] = set()
         self._module_names: dict[str, None] = {}
         """The installed modules that the code holds as objects."""
         self._defining_module_names: set[str] = set()
@@ -179,6 +178,8 @@ class Classifier:
                 self._paths[text] = None
         elif text.isidentifier() and text.isascii():
             self._identifiers[text] = None
+        elif text in UPDATE_MODES:
+            self._file_modes.add(text)
 
     def list_strings(self) -> list[str]:
         """Return the strings of the pickle that could be names."""
@@ -256,9 +257,10 @@ class Classifier:
             self.record_code(code := compile_source(source))
             imported_names = find_imported_names(code, sys.modules[name].__package__)
             self.record_modules(item for item in imported_names if not is_user_module(item))
-        if not _OPENING_NAMES.isdisjoint(self.names | self._defined_names):
-            for engine in _list_engines():
-                if engine.name in self._identifiers and is_inspected_module(engine.module):
+        if not OPENING_NAMES.isdisjoint(self.names | self._defined_names):
+            engines = [engine for engine in _list_engines() if engine.name in self._identifiers]
+            for engine in engines or _list_engines():
+                if is_inspected_module(engine.module):
                     self.record_definition(engine.module, engine.attr or "")
         can_assign = self._has_attribute_store or not self.names.isdisjoint(_MUTATION_NAMES)
         packages = set(map(get_package_name, self._defining_module_names.union(self._module_names)))
@@ -281,6 +283,10 @@ class Classifier:
             tuple(sorted(self.names | self._defined_names)) if has_third_party else (),
             not self.names.isdisjoint(ENVIRONMENT_NAMES),
             has_indirect_values=self.has_indirect_values,
+            has_untracked_file_access=has_untracked_file_access(
+                set(map(get_package_name, library_modules)),
+                self.names | self._defined_names | self._file_modes,
+            ),
         )
 
     def _list_named_variables(self) -> tuple[str, ...]:

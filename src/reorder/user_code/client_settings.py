@@ -15,6 +15,7 @@ from msgspec import Struct, msgpack
 from reorder.user_code.assigned_globals import pickle_assigned_globals
 from reorder.user_code.classification import CodeManifest
 from reorder.user_code.code_pickling import pickle_with_modules
+from reorder.user_code.file_times import NamedFiles, capture_named_files
 from reorder.user_code.library_settings import (
     LIBRARIES,
     Options,
@@ -51,6 +52,7 @@ class ClientSettings(Struct, frozen=True, array_like=True, gc=False):
     """The names of the other variables, if the function reads any. It may compute one of these names."""
     package_versions: PackageVersions = ()
     """Of the packages that the function names."""
+    named_files: NamedFiles = NamedFiles()
 
 
 _NO_SETTINGS = ClientSettings()
@@ -84,6 +86,9 @@ def _read_initial_variables() -> dict[bytes, bytes]:
 
 def capture_settings(manifest: CodeManifest) -> bytes:
     """Return the encoded ClientSettings for a function at this moment. Equal settings give equal bytes."""
+    if manifest.is_stateless:  # It can still format an array.
+        data = _pickle_changes("numpy", LIBRARIES["numpy"].read_options(sys.modules["numpy"]))
+        return msgpack.encode(ClientSettings(options={"numpy": data})) if data else b""
     variables = record_changed_variables()
     assignments = pickle_assigned_globals(manifest)
     named = {name for name in map(os.fsencode, manifest.named_variables) if name in variables}
@@ -104,6 +109,7 @@ def capture_settings(manifest: CodeManifest) -> bytes:
         if manifest.reads_variables
         else (),
         find_package_versions(frozenset(manifest.packages)),
+        capture_named_files(manifest),
     )
     return b"" if settings == _NO_SETTINGS else msgpack.encode(settings)
 

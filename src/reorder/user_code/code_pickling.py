@@ -45,8 +45,10 @@ from reorder.user_code.module_state import (
     MAX_MODULE_STATE_BYTES,
     capture_modules,
     get_module_object,
+    list_tracking_ids,
     locate_module_objects,
     restore_modules,
+    set_tracking_ids,
 )
 from reorder.user_code.object_graph import CACHED_FUNCTION_TYPE
 from reorder.user_code.random_streams import (
@@ -75,7 +77,7 @@ from reorder.user_code.user_modules import (
 
 _REFLECTION_NAMES = frozenset(["getattr", "hasattr", "attrgetter", "methodcaller", "dir", "vars", "__dict__"])
 LOCK_CONSTRUCTORS = {type(threading.Lock()): threading.Lock, type(threading.RLock()): threading.RLock}
-_NAMED_CALLABLE_TYPES = (FunctionType, BuiltinFunctionType, np.ufunc, type(np.mean))
+NAMED_CALLABLE_TYPES = (FunctionType, BuiltinFunctionType, np.ufunc, type(np.mean))
 _IMPORT_ATTRIBUTES = frozenset(
     [
         "__builtins__",
@@ -209,7 +211,7 @@ class CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
             return value.__reduce__()
         if value_type is _PendingClassState:
             return self._reduce_class_state(*value)
-        if value_type in _NAMED_CALLABLE_TYPES and (name := _find_replaced_name(value)):
+        if value_type in NAMED_CALLABLE_TYPES and (name := _find_replaced_name(value)):
             # A task unpickles this before the replacement is assigned.
             self._classifier.record_definition(*name.split(":"))
             return resolve_name, (name,)
@@ -436,7 +438,11 @@ class CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         self._saved_keys.update(names)
         self._module_objects |= locate_module_objects(names)
         self.watched_ids.update(dict.fromkeys(self.watched_ids.keys() & self._module_objects.keys(), True))
-        return restore_modules, (capture_modules(names),)
+        restoration = PickledCall(restore_modules, capture_modules(names))
+        return code_loading.select_last, (
+            restoration,
+            PickledCall(set_tracking_ids, list_tracking_ids(names)),
+        )
 
     def _list_pending_attributes(self) -> list[tuple[PickledCall, str, Any]]:
         if any(map(code_loading.has_computed_attributes, self._exposed_modules)):

@@ -8,17 +8,21 @@ import importlib._bootstrap
 import os
 import posix
 import re
+import signal
+import stat
 import sys
 import time
 from collections.abc import Callable, Collection, Iterator
 from contextlib import AbstractContextManager, contextmanager, suppress
 from dataclasses import dataclass, field
 from functools import wraps
+from pathlib import Path
 from types import FrameType
 from typing import Any, NamedTuple
 
-from reorder.user_code.file_times import find_change_time, list_named_files
+from reorder.user_code.file_times import NamedFiles, find_change_time, list_named_files
 from reorder.user_code.polling import is_polling_for_file
+from reorder.user_code.task_scope import get_task_scope
 from reorder.user_code.user_modules import (
     get_package_name,
     is_installed_module,
@@ -45,7 +49,12 @@ _VOLATILE_OR_CODE_PATH = re.compile(r"^/(proc|sys|dev)/|/\.cache/|/__pycache__/|
 _TASK_MODULES = ("reorder.primitives.execution", "reorder.executor.user_tasks")
 """The frames above theirs belong to the executor."""
 
-_access = os.access
+_SOURCE_READERS = frozenset(["inspect", "linecache", "numba"])
+"""Formatting a warning and compiling a function read its source, on which no result depends."""
+_MEMORY_DEVICE_MAJOR = 1
+"""Of /dev/null, /dev/zero and /dev/urandom."""
+
+_access, _stat = os.access, os.stat
 
 
 class IoCounters(NamedTuple):
@@ -97,18 +106,25 @@ class FileAccesses:
     has_read: bool = False
     has_written: bool = False
 
-    def find_changed_path(self, return_time: float) -> str | None:
+    def find_changed_path(self, return_time: float, named_files: NamedFiles) -> str | None:
         """Return a file that was read, and that changed after return_time other than by the launch itself."""
+        changed_paths = named_files.list_changed_paths(return_time)
         for path, is_listed in self.read_paths.items():
             change_time = find_change_time(path, is_listed)
-            if change_time <= return_time or path in self.written_paths:
-                continue
-            is_launch_output = self.has_written and not (
-                os.path.isfile(path) and (path in self.preexisting_paths or change_time < self.start_time)
-            )
-            if not is_launch_output:
+            has_changed = change_time > return_time or path in changed_paths
+            if has_changed and not self._is_launch_output(path, change_time, path in changed_paths):
                 return path
         return None
+
+    def _is_launch_output(self, path: str, change_time: float, has_existed: bool) -> bool:
+        """Another task of the launch may have written where this one has."""
+        if path in self.written_paths or not self.has_written:
+            return path in self.written_paths
+        if os.path.isfile(path):
+            return path not in self.preexisting_paths and change_time >= self.start_time
+        directory = next(filter(Path.is_dir, Path(path, "_").parents))
+        is_related = any(Path(item).is_relative_to(directory) for item in self.written_paths)
+        return not has_existed and (is_related or not self.written_paths)
 
 
 class FileReadDetector:
@@ -227,6 +243,21 @@ class FileReadDetector:
             accesses.read_paths.setdefault(path, False)
             accesses.library_paths.add(path)
 
+    def _check_open(self, path: str, flags: int) -> None:
+        try:
+            status = _stat(path)
+        except OSError:
+            return
+        is_device = stat.S_ISCHR(status.st_mode) and os.major(status.st_rdev) != _MEMORY_DEVICE_MAJOR
+        if (is_device or stat.S_ISFIFO(status.st_mode)) and not self._can_write:
+            signal.raise_signal(signal.SIGSYS)  # A read consumes data, so the task stops as at any effect.
+        scope = get_task_scope()
+        if flags & os.O_TRUNC and stat.S_ISREG(status.st_mode) and scope and scope.executing_names:
+            raise RuntimeError(
+                f"module {scope.executing_names[-1]!r} travels as source, and its top level would truncate "
+                f"{path} again in each task. Open that file in a function or in another module"
+            )
+
     def _handle_audit_event(self, event: str, arguments: tuple[Any, ...]) -> None:
         if event not in _WATCHED_EVENTS or (accesses := self._accesses) is None:
             return
@@ -234,8 +265,11 @@ class FileReadDetector:
             if self._is_importing and event == "open" and not arguments[2] & os.O_ACCMODE:
                 self._record_import_read(accesses, arguments[0])
             return
+        if event == "open" and (opened_path := _make_absolute_path(arguments[0])):
+            self._check_open(opened_path, arguments[2])
         if event in _WRITE_EVENTS or (event == "open" and arguments[2] & (os.O_ACCMODE | os.O_CREAT)):
-            accesses.written_paths.update(filter(None, map(_make_absolute_path, arguments[:2])))
+            paths = arguments[: 1 if event == "open" else 2]
+            accesses.written_paths.update(filter(None, map(_make_absolute_path, paths)))
         elif event in _LISTING_EVENTS:
             directory = os.curdir if arguments[0] is None else arguments[0]
             # DirEntry.stat cannot be wrapped.
@@ -253,11 +287,11 @@ def _record_read(accesses: FileAccesses, argument: object, is_listed: bool) -> b
     path = _make_absolute_path(argument)
     if path is None or _is_system_path(path):
         return False
-    if path not in accesses.read_paths and _is_called_by_library():
+    if path not in accesses.read_paths and (libraries := _list_calling_libraries()):
         # Libraries look for configuration files, such as .numba_config.yaml, that rarely exist.
         if os.path.basename(path).startswith(".") and not _access(path, os.F_OK):
             return False
-        if path.endswith(".py"):  # Formatting a warning and compiling with Numba read the source.
+        if path.endswith(".py") and not libraries.isdisjoint(_SOURCE_READERS):
             return False
         accesses.library_paths.add(path)
     accesses.read_paths[path] = is_listed or accesses.read_paths.get(path, False)
@@ -273,14 +307,15 @@ def _is_system_path(path: str) -> bool:
     return (path + os.sep).startswith(prefixes) or "/__pycache__" in path or is_installed_path(path)
 
 
-def _is_called_by_library() -> bool:
+def _list_calling_libraries() -> set[str]:
     """NumPy and most of the standard library cache no file, and the user's modules end with the task."""
+    libraries = set()
     frame: FrameType | None = sys._getframe()
     while frame is not None and frame.f_globals.get("__name__") not in _TASK_MODULES:
         package_name = get_package_name(module_name := str(frame.f_globals.get("__name__")))
         is_standard = package_name in sys.stdlib_module_names or package_name in ("numpy", "reorder")
         is_third_party = not is_standard and is_installed_module(module_name)
         if is_third_party or package_name in ("inspect", "linecache"):
-            return True
+            libraries.add(package_name)
         frame = frame.f_back
-    return False
+    return libraries

@@ -5,11 +5,14 @@ line as one after it, and the driver delays the line until the files that its fu
 """
 
 import os
+import socket
 import stat
 import time
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from itertools import islice
+from pathlib import Path
+from typing import NamedTuple
 
 from reorder.user_code.classification import CodeManifest
 
@@ -17,8 +20,9 @@ TIMESTAMP_TOLERANCE = 0.02
 """Seconds by which a timestamp may precede the change: two kernel ticks, or the skew between hosts."""
 WHOLE_SECOND_TOLERANCE = 1.0 + TIMESTAMP_TOLERANCE
 MAX_LISTED_FILES = 1024
+MAX_LINK_DEPTH = 8
 
-_lstat, _stat = os.lstat, os.stat
+_lstat, _stat, _readlink = os.lstat, os.stat, os.readlink
 """Executors replace the attributes of os with versions that record the path."""
 
 
@@ -37,7 +41,7 @@ def read_file_signature(path: str) -> tuple[int, int] | None:
     return status.st_ino, status.st_ctime_ns
 
 
-def find_change_time(path: str, is_listed: bool = False) -> float:
+def find_change_time(path: str, is_listed: bool = False, link_depth: int = 0) -> float:
     """Return the latest time at which path can have come to refer to its present contents, or to none.
 
     The entries of a directory count as its contents only if is_listed.
@@ -47,18 +51,59 @@ def find_change_time(path: str, is_listed: bool = False) -> float:
     component = os.path.abspath(path)
     while True:
         try:
-            statuses = [_lstat(component), _stat(component)]
+            status = _lstat(component)
+            target = _readlink(component) if stat.S_ISLNK(status.st_mode) else None
         except OSError:
             is_removal_possible = True
         else:
-            for status in statuses:
-                # Renaming a directory changes only its ctime. Changing its entries sets both times.
-                is_renamed = status.st_ctime_ns != status.st_mtime_ns
-                if not stat.S_ISDIR(status.st_mode) or is_listed or is_removal_possible or is_renamed:
-                    change_time = max(change_time, get_latest_change_time(status))
+            has_entries = is_listed or is_removal_possible
+            # Renaming a directory changes only its ctime. Changing its entries sets both times.
+            is_renamed = status.st_ctime_ns != status.st_mtime_ns
+            if not stat.S_ISDIR(status.st_mode) or has_entries or is_renamed:
+                change_time = max(change_time, get_latest_change_time(status))
+            if target is not None and link_depth < MAX_LINK_DEPTH:
+                target = os.path.join(os.path.realpath(os.path.dirname(component)), target)
+                change_time = max(change_time, find_change_time(target, has_entries, link_depth + 1))
             is_listed = is_removal_possible = False
         if component == (component := os.path.dirname(component)):
             return change_time
+
+
+def _find_rename_time(path: str) -> float:
+    """Return the latest time at which a component of path can have been renamed, which changes its parent."""
+    try:
+        times = [get_latest_change_time(_stat(item)) for item in Path(os.path.realpath(path), "_").parents]
+    except OSError:
+        return 0.0
+    return max(map(min, times, times[1:]), default=0.0)
+
+
+class NamedFiles(NamedTuple):
+    """The regular files that a function names, as the client saw them at the launching line."""
+
+    host_name: str = ""
+    signatures: tuple[tuple[bytes, tuple[int, int]], ...] = ()
+    """The absolute path and the result of read_file_signature."""
+
+    def list_changed_paths(self, return_time: float) -> set[str]:
+        """On another host, a path with another inode may be a copy of the client's file."""
+        is_client_host = self.host_name == socket.gethostname()
+        return {
+            path
+            for name, expected in self.signatures
+            if (actual := read_file_signature(path := os.fsdecode(name))) != expected
+            and (
+                is_client_host
+                or (actual and actual[0] == expected[0])
+                or _find_rename_time(path) > return_time
+            )
+        }
+
+
+def capture_named_files(manifest: CodeManifest) -> NamedFiles:
+    paths = map(os.path.abspath, filter(os.path.isfile, manifest.named_paths))
+    signatures = tuple([(path, item) for path in paths if (item := read_file_signature(os.fsdecode(path)))])
+    return NamedFiles(socket.gethostname(), signatures) if signatures else NamedFiles()
 
 
 def list_named_files(named_paths: Iterable[str | bytes], includes_entries: bool) -> list[str]:

@@ -19,7 +19,11 @@ from types import FunctionType, ModuleType
 from typing import Any, NamedTuple
 
 import cloudpickle
-from cloudpickle.cloudpickle import _should_pickle_by_reference
+from cloudpickle.cloudpickle import (
+    _DYNAMIC_CLASS_TRACKER_BY_CLASS,
+    _get_or_create_tracker_id,
+    _should_pickle_by_reference,
+)
 from xxhash import xxh3_128_intdigest
 
 from reorder.user_code.captures import check_capturable
@@ -116,6 +120,23 @@ def capture_modules(names: Collection[str]) -> dict[str, ModuleState]:
         name: {path: _capture_item(value, dump) for path, value in _list_items(sys.modules[name])}
         for name in names
     }
+
+
+def list_tracking_ids(names: Iterable[str]) -> list[tuple[str, tuple[str, ...], str]]:
+    """Return the module name, the path and cloudpickle's id of each class that the modules define."""
+    return [
+        (name, path, _get_or_create_tracker_id(value))
+        for name in names
+        for path, value in _list_items(sys.modules[name])
+        if isinstance(value, type) and value.__module__ == name
+    ]
+
+
+def set_tracking_ids(tracking_ids: list[tuple[str, tuple[str, ...], str]]) -> None:
+    """An exception is pickled by value after its module is gone, and must resolve to the client's class."""
+    for name, path, tracking_id in tracking_ids if get_task_scope() else ():
+        if isinstance(class_object := reduce(_get_member, path, import_module(name)), type):
+            _DYNAMIC_CLASS_TRACKER_BY_CLASS.setdefault(class_object, tracking_id)
 
 
 def locate_module_objects(names: Iterable[str]) -> dict[int, tuple[str, str, int]]:

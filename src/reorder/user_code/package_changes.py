@@ -90,7 +90,9 @@ class PackageComparison:
             if name in reachable.globals:
                 module, names = sys.modules[name], reachable.globals[name]
                 members = read_module_members(module)
-                deleted_names = (descriptions.keys() & reachable.names).difference(members)
+                deleted_names = descriptions.keys() - members.keys()
+                if name not in reachable.reflected_modules:
+                    deleted_names &= reachable.names
                 self._compare_members(
                     (name,),
                     module,

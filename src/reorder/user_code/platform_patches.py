@@ -3,6 +3,7 @@
 The user's code and a changed literal are recognized without a fresh import. See journal/package-state.md.
 """
 
+import math
 import sys
 from collections import defaultdict
 from functools import lru_cache, partial
@@ -10,7 +11,10 @@ from operator import call, itemgetter
 from types import CodeType, FunctionType, MethodType, ModuleType
 from typing import Any, NamedTuple
 
+import numpy as np
+
 from reorder.user_code.classification import CodeManifest, get_accessor
+from reorder.user_code.code_pickling import NAMED_CALLABLE_TYPES
 from reorder.user_code.object_graph import get_attribute_dictionary
 from reorder.user_code.package_code import find_literal_constants
 from reorder.user_code.package_scope import (
@@ -27,6 +31,8 @@ MAX_REGISTRY_LENGTH = 32
 _FOLLOWED_STATELESS_PACKAGES = frozenset(["numpy", "pandas", "xarray"])
 _PROCESS_PACKAGES = frozenset(["__main__", "builtins", "logging", "sys", "threading", "warnings"])
 """Their hooks belong to one process."""
+_INITIAL_GLOBALS = {module.__name__: dict(vars(module)) for module in (np, math)}
+"""Stateless functions use these modules, whose constants come from compiled code."""
 
 
 class Patch(NamedTuple):
@@ -43,6 +49,20 @@ def _is_replacement(value: Any) -> bool:
         return _is_replacement(value.func if type(value) is partial else value.fget)
     is_mock = type(value).__module__ == "unittest.mock" and type(value).__name__.endswith("Mock")
     return is_mock or is_user_code(value) or (callable(value) and is_user_code(type(value)))
+
+
+def _is_reassigned(module_name: str, name: str, value: Any) -> bool:
+    """Return whether the program may have assigned a number or an installed function to a public global."""
+    if name.startswith("_") or get_package_name(module_name) in _PROCESS_PACKAGES:
+        return False
+    if module_name in _INITIAL_GLOBALS:
+        is_sendable = isinstance(value, (int, float, np.number, partial, type, *NAMED_CALLABLE_TYPES))
+        return is_sendable and value is not _INITIAL_GLOBALS[module_name].get(name)
+    if type(value) not in NAMED_CALLABLE_TYPES or value.__name__ == name:
+        return False
+    # It may also be the package's own alias, which is harmless to send.
+    owner = sys.modules.get(getattr(value, "__module__", module_name))
+    return getattr(owner, "__dict__", {}).get(value.__name__) is value
 
 
 @lru_cache(maxsize=65536)
@@ -74,6 +94,11 @@ class PlatformWatch:
             owner = sys.modules.get(module_name)
             owner = getattr(owner, class_names[0], None) if class_names else owner
             if owner is not None and key in (namespace := get_attribute_dictionary(owner)):
+                if module_name in _INITIAL_GLOBALS:
+                    self._watch_member(namespace, key)
+                value = namespace[key]
+                if not (class_names or _is_replacement(value)) and _is_reassigned(module_name, key, value):
+                    self.patches.append(Patch((module_name,), key, value))
                 self._add_member((module_name, *class_names), namespace, key)
             elif class_names and owner is not None:
                 self._class_namespaces.append(namespace)

@@ -54,6 +54,8 @@ class ReachableState:
         """The names and strings of all code that is reached."""
         self.globals = defaultdict[str, set[str]](set)
         """By the name of their module."""
+        self.reflected_modules: set[str] = set()
+        """Code computes the names of their globals."""
         self.functions: list[FunctionType] = []
         """Those of the inspected packages that are reached."""
         self._objects: list[tuple[Any, Members | None, Site]] = []
@@ -90,6 +92,8 @@ class ReachableState:
         if module_name not in self.globals:
             self._objects.append((module, read_module_members(module), site))
         known = self.globals[module_name]
+        if names is None:
+            self.reflected_modules.add(module_name)
         for name in sorted((set(namespace) if names is None else namespace.keys() & names) - known):
             known.add(name)
             if name not in ("__builtins__", "__loader__", "__spec__"):

@@ -23,6 +23,8 @@ class TaskScope(MetaPathFinder, Loader):
         """The classes that have been reset for this task. The value tells whether one is complete."""
         self.loaded_objects: dict[bytes, Any] = {}
         """By their pickles."""
+        self.executing_names: list[str] = []
+        """Of the modules whose top level is running."""
 
     def find_spec(self, name: str, path: object, target: object = None) -> ModuleSpec | None:
         if (source := self.sources.get(name)) is None:
@@ -33,7 +35,11 @@ class TaskScope(MetaPathFinder, Loader):
         return spec
 
     def exec_module(self, module: ModuleType) -> None:
-        execute_source(self.sources[module.__name__], vars(module))
+        self.executing_names.append(module.__name__)
+        try:
+            execute_source(self.sources[module.__name__], vars(module))
+        finally:
+            self.executing_names.pop()
 
 
 def execute_source(source: ModuleSource, namespace: dict[str, Any]) -> None:

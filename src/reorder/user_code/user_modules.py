@@ -56,7 +56,9 @@ def is_user_module(name: object) -> bool:
     namespace = getattr(sys.modules[name], "__dict__", {})
     if namespace.get(INSTALLED_ATTRIBUTE):
         return False
-    location = namespace.get("__file__") or next(iter(namespace.get("__path__") or ()), None)
+    # Iterating over the path of a namespace package would fail once its parent has left sys.modules.
+    path = getattr(namespace.get("__path__"), "_path", namespace.get("__path__"))
+    location = namespace.get("__file__") or next(iter(path or ()), None)
     return isinstance(location, str) and _is_user_location(name, location)
 
 
