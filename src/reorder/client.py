@@ -5,6 +5,7 @@ import importlib
 import logging
 import os
 from contextlib import ExitStack
+from functools import reduce
 from pathlib import Path
 from types import TracebackType
 from typing import TYPE_CHECKING, Any, Self
@@ -14,7 +15,7 @@ import numpy as np
 from reorder.array.core.array import Array
 from reorder.array.core.lowering import make_literal
 from reorder.array.core.reading import evaluate_on_driver
-from reorder.array.core.views import ComponentView, ReshapeView, StridedView
+from reorder.array.core.views import ComponentView, ReshapeView, StridedView, apply_view
 from reorder.deploy.local import LocalCluster
 from reorder.driver.backend import ThreadBackend
 from reorder.driver.frontend import faults, publication
@@ -33,7 +34,10 @@ from reorder.notebook.cleanup import install_cell_cleanup
 from reorder.notebook.progress import ProgressBar
 from reorder.notebook.summaries import render_session
 from reorder.notebook.tracebacks import configure_tracebacks
+from reorder.primitives.expressions import Expression, Source
+from reorder.primitives.payload import Payload
 from reorder.primitives.tiling import make_single_tile
+from reorder.protocol.version import encode_dtype
 from reorder.transport.credentials import read_connection_file
 
 if TYPE_CHECKING:
@@ -49,7 +53,13 @@ _VIEW_TYPES: dict[int, Any] = {len(kind._fields): kind for kind in (StridedView,
 def _describe_array(array: Array) -> list[PassedArray]:
     if array.register.value is None:
         return []
-    return [PassedArray(array.shape, array.get_expression(), array.register.key)]
+    steps = (step for view in array.views if type(view) is StridedView for row in view.steps for step in row)
+    passed = PassedArray(array.shape, array.get_expression(), array.register.key)
+    if any(step < 0 for step in steps):
+        dtype_code = encode_dtype(array.register.get_value().expression.dtype)
+        base: Expression = Source(array.register_shape, dtype_code, Payload(b""))
+        passed = passed._replace(reversed_view=reduce(apply_view, array.views, base))
+    return [passed]
 
 
 def _create_arrays(register: Register, views: bytes) -> list[Array]:

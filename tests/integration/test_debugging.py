@@ -1,6 +1,7 @@
 """The queries of a Fault: output, rerun_task and find_failures."""
 
 import os
+import sys
 import time
 import traceback
 import warnings
@@ -18,7 +19,7 @@ BAD_INDICES = [(1, 2), (5, 0), (7, 3)]
 
 def check_values(values):
     nan_count = int(np.isnan(values).sum())
-    print("checking", values.shape)
+    print("checking", np.shape(values))
     if nan_count:
         warnings.warn("about to fail", stacklevel=1)
         raise ValueError(f"found {nan_count} NaN")
@@ -152,3 +153,17 @@ def test_timeline_names_a_straggler(client):
     ]
     figure = plot_events([event._replace(summary=summary) for summary in summaries], 2)
     assert [text.get_text() for text in figure.axes[0].texts] == ["tile 4: 2 s, others 0.5 s"]
+
+
+def test_alternating_streams_are_not_truncated(client, capsys):
+    ro.map(lambda _: [print(1, file=stream) for stream in [sys.stdout, sys.stderr] * 300], [0])
+    assert capsys.readouterr() == ("1\n" * 300,) * 2
+
+
+def test_exception_carries_a_tile(client):
+    def reject_tile(tile):
+        raise ValueError(tile)
+
+    with pytest.raises(ValueError, match="1") as caught:
+        ro.ones(40_000, chunks=-1).map_blocks(reject_tile)
+    assert caught.value.args[0].sum() == 40_000

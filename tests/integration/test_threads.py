@@ -1,6 +1,7 @@
 """Calls on an array while another thread writes it."""
 
 import threading
+import weakref
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -11,7 +12,10 @@ import zarr
 import reorder as ro
 from reorder.array.indexing import storing
 from reorder.array.mapping import user_launch
+from reorder.driver.runahead.predictor import Predictor
 from reorder.files import streaming
+from tests.runahead_support import force_runahead
+from tests.support import wait_until
 
 VALUES = np.random.default_rng(0).permutation(48).reshape(8, 6).astype(float)
 INCREMENT = 1000
@@ -152,3 +156,24 @@ def test_error_of_another_thread_does_not_prevent_dtype_correction(client, monke
 
     monkeypatch.setattr(user_launch, "_predict_dtype", fail_then_predict_dtype)
     assert array.map_blocks(lambda tile: tile > 6.5).tolist() == [False] * 7 + [True]
+
+
+@pytest.mark.long
+def test_threads_of_forks_are_not_finalized_on_the_main_thread(client, monkeypatch):
+    """Their weak-reference callbacks would discard a KeyboardInterrupt."""
+    finalizing_threads, start_thread = [], Predictor.start_thread
+
+    def watch_and_start_thread(predictor):
+        weakref.finalize(predictor._thread, lambda: finalizing_threads.append(threading.current_thread()))
+        start_thread(predictor)
+
+    monkeypatch.setattr(Predictor, "start_thread", watch_and_start_thread)
+    force_runahead(client)
+    array = ro.zeros(4, chunks=1)
+
+    def fork_and_count_finalizers():
+        array.map_blocks(lambda tile: tile + 1, dtype=float).compute()
+        return len(finalizing_threads)
+
+    wait_until(fork_and_count_finalizers)
+    assert threading.main_thread() not in finalizing_threads

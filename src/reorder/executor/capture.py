@@ -18,8 +18,9 @@ from reorder.primitives.execution import CURRENT_TILE, LOGGED_TILE
 from reorder.primitives.stage import Environment
 
 MAX_RECORDS = 256
+"""Of warnings, whose text can be empty. MAX_CHARACTERS bounds the other records."""
 TRUNCATION_NOTICE = (
-    f"\n[task output truncated: the limit is {MAX_CHARACTERS} characters in {MAX_RECORDS} records]\n"
+    f"\n[task output truncated: the limit is {MAX_CHARACTERS} characters and {MAX_RECORDS} warnings]\n"
 )
 
 _DESCRIPTORS = {"stdout": 1, "stderr": 2}
@@ -221,7 +222,7 @@ class OutputCapture:
         if self._is_truncated:
             return
         if not (channel in _DESCRIPTORS and self._records and self._records[-1][0] == channel):
-            if len(self._records) == MAX_RECORDS:
+            if len(self._seen_warnings) > MAX_RECORDS:
                 self._is_truncated = True
                 return
             self._records.append((channel, []))

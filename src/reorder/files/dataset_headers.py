@@ -10,9 +10,9 @@ from typing import Any
 
 import xarray as xr
 
+from reorder.driver.frontend.result_collection import collect_results
 from reorder.driver.frontend.session import get_session
 from reorder.driver.launch import Launch
-from reorder.files.task_results import collect_results
 from reorder.primitives.execution import TaskContext, send_result
 from reorder.primitives.payload import pack_object
 

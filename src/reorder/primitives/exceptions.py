@@ -31,7 +31,6 @@ _MAX_FRAMES = 48
 _MAX_ITEMS = 64
 _MAX_TEXT_LENGTH = 8192
 _MAX_NAME_LENGTH = 256
-_MAX_VALUE_BYTES = 128 << 10
 _MAX_TOTAL_VALUE_BYTES = 384 << 10
 _MAX_BRIEF_BYTES = 2048
 
@@ -259,7 +258,7 @@ class _Encoder:
             data: bytes = cloudpickle.dumps(value)
         except BaseException:
             return None
-        if len(data) > min(_MAX_VALUE_BYTES, self._remaining_bytes):
+        if len(data) > self._remaining_bytes:
             return None
         self._remaining_bytes -= len(data)
         return data

@@ -9,6 +9,9 @@ from numpy.typing import NDArray
 from reorder.primitives.casts import copy_checked
 from reorder.primitives.masks import convert_unmasked
 
+BLOCK_ERROR_ATTRIBUTE = "__reorder_block_error__"
+"""Marks the exception of a block none of whose tiles fails alone."""
+
 
 class DtypeMismatchError(TypeError):
     """A kernel's result dtypes, which are args[1], differ from the predicted ones."""

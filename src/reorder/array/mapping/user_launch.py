@@ -15,6 +15,7 @@ from reorder.array.core.blockwise import (
 )
 from reorder.array.core.file_stages import StagePlan, launch_stage
 from reorder.array.core.lowering import Input, Tiled, create_array, find_session, load_input
+from reorder.array.mapping.object_results import gather_tile_results, send_tile_results
 from reorder.driver.frontend.faults import Fault
 from reorder.driver.frontend.session import Session
 from reorder.driver.launch import Launch, OutputSpec
@@ -74,9 +75,11 @@ def launch_user_function(call: UserCall, dtypes: Sequence[Any] | None) -> list[A
     )
     # Only the tiles of this launch are promoted, so that its dtypes do not depend on earlier launches.
     is_observed = is_mixed = False
+    function = call.kernel
     while True:
         if is_mixed:
-            kernel = pack_object(partial(_promote_results, call.kernel, predicted))
+            call = call._replace(kernel=partial(_promote_results, function, predicted))
+            kernel = pack_object(call.kernel)
         try:
             results = _launch_stage(call, kernel, predicted, exact_dtypes=True, wait=wait)
             break
@@ -148,15 +151,22 @@ def _launch_stage(
     }
     # Python objects can travel to the nodes as literals, but cannot be stored there.
     holds_objects = [value.dtype.hasobject for value in call.inputs if isinstance(value, Array)]
-    if any(dtype.hasobject for dtype in dtypes) or (holds_objects and all(holds_objects)):
-        operands = call.make_operands(list(map(gather_literal, call.inputs)))
-        arrays = run_stage_on_driver(session, call.tiles, kernel, operands, outputs, **options)
+    returns_objects = any(dtype.hasobject for dtype in dtypes)
+
+    def upload_results(arrays: Sequence[Input]) -> list[Array]:
         with session.begin_launch(call.operation) as launch:
             return [
                 create_array(launch, *load_input(launch, *item))
                 for item in zip(arrays, output_tiles, strict=True)
             ]
 
+    if any(holds_objects) and (returns_objects or all(holds_objects)):
+        operands = call.make_operands(list(map(gather_literal, call.inputs)))
+        return upload_results(run_stage_on_driver(session, call.tiles, kernel, operands, outputs, **options))
+    if returns_objects:
+        kernel = pack_object(
+            partial(send_tile_results, call.kernel, dtypes, call.takes_context, exact_dtypes)
+        )
     if objects := [item for value in call.inputs for item in _pack_objects(value)]:
         kernel = add_libraries(kernel, objects)
 
@@ -164,6 +174,10 @@ def _launch_stage(
         operands = call.make_operands([load_input(launch, value) for value in call.inputs])
         return call.tiles, operands, outputs, output_tiles
 
+    if returns_objects:
+        return upload_results(
+            gather_tile_results(session, call.operation, kernel, plan_stage, outputs, call.side_effects)
+        )
     begin_launch = partial(
         session.begin_launch, call.operation, fallible=True, side_effects=call.side_effects, wait=wait
     )

@@ -6,9 +6,9 @@ fault looks for the region of an argument that reads the same elements as the ta
 """
 
 import inspect
-from collections.abc import Hashable, Iterable, Iterator, Sequence
+from collections.abc import Container, Hashable, Iterable, Iterator, Mapping, Sequence
 from functools import singledispatch
-from itertools import chain, islice, permutations
+from itertools import chain, islice, permutations, product
 from types import FrameType
 from typing import Any, NamedTuple, cast
 
@@ -31,6 +31,8 @@ class PassedArray(NamedTuple):
     """None for a NumPy array."""
     register_key: str | None = None
     dimensions: tuple[Hashable, ...] | None = None
+    reversed_view: Expression | None = None
+    """If it is a view with a negative step: the same view of a placeholder for its register."""
 
 
 @singledispatch
@@ -64,30 +66,69 @@ def capture_arguments(frame: FrameType) -> list[PassedArray]:
 
 
 class RegionMatcher:
-    def __init__(self, temporaries: dict[Version, Expression]) -> None:
-        """temporaries are the versions that earlier stages of the launch stored, with their values."""
+    def __init__(
+        self,
+        temporaries: dict[Version, Expression],
+        uploads: Container[Version],
+        written_keys: Mapping[str | None, bool],
+    ) -> None:
+        """temporaries are the versions that earlier stages of the launch stored, with their values.
+
+        written_keys tells for each register that the launch writes whether the stage stores its whole value.
+        """
+        self._uploads = uploads
+        self._written_keys = written_keys
         self._temporaries = temporaries
 
     def find_region(
         self, operands: Sequence[tuple[Expression, Region]], arguments: Sequence[PassedArray]
     ) -> tuple[PassedArray, Region] | None:
-        """Return the argument behind the first operand that has one, and the operand's region of it."""
-        ambiguous = None
+        """Return the argument behind the first operand that has one, and the operand's region of it.
+
+        A copy from an earlier launch of the same call has no region, because its elements may have moved.
+        """
+        ambiguous, has_unknown_operand = None, False
         for expression, region in operands:
             nodes = self._list_nodes(expression, region)
             for argument in arguments:
                 matches = self._match_elements(nodes, argument)
+                if matches and has_unknown_operand and argument is not arguments[0]:
+                    return None
+                if len(set(matches)) > 1 and self._is_written_in_reverse(argument):
+                    return self._choose_written_region(argument, matches, region)
                 if len(set(matches)) > 1 and argument.dimensions is not None:
                     ambiguous = ambiguous or (argument, matches[0])
                 elif matches:
                     return argument, matches[0]
-            # The operand is a copy that an earlier launch of the same call made, or an upload.
-            for argument in () if ambiguous else arguments:
-                if argument.shape == expression.shape and argument.dimensions is None:
+            if ambiguous:
+                continue
+            if not all(
+                type(leaf) is Literal or (type(leaf) is Stored and leaf.version in self._uploads)
+                for leaf in iterate_leaves(expression)
+            ):
+                has_unknown_operand = True
+                continue
+            for argument in () if has_unknown_operand else arguments:
+                if argument.expression is not None:
+                    continue
+                if argument.shape == expression.shape:
                     return argument, region
                 if len(regions := set(_permute_region(expression.shape, region, argument.shape))) == 1:
                     return argument, regions.pop()
         return ambiguous
+
+    def _is_written_in_reverse(self, argument: PassedArray) -> bool:
+        """The tiles of such a launch are those of the register, and so are mirrored in the argument."""
+        return argument.reversed_view is not None and argument.register_key in self._written_keys
+
+    def _choose_written_region(
+        self, argument: PassedArray, candidates: list[Region], task_region: Region
+    ) -> tuple[PassedArray, Region] | None:
+        if (view := argument.reversed_view) is not None and self._written_keys[argument.register_key]:
+            for candidate in candidates:
+                if [part for _, part in self._get_leaf_regions(view, candidate)] == [task_region]:
+                    return argument, candidate
+        return None
 
     def _walk_regions(self, expression: Expression, region: Region) -> list[tuple[Expression, Region]]:
         nodes = [] if is_empty_region(region) else [(expression, region)]
@@ -129,12 +170,26 @@ class RegionMatcher:
         by_type = sorted(nodes, key=lambda item: type(item[0]) is not type(expression))
         for node, region in reversed(nodes) if is_constant else by_type:
             if candidates := list(_permute_region(node.shape, region, argument.shape)):
+                if self._is_written_in_reverse(argument):
+                    candidates = [
+                        item for part in candidates for item in _mirror_region(argument.shape, part)
+                    ]
                 leaves = self._get_leaf_regions(node, region)
                 if matches := [
                     item for item in candidates if self._get_leaf_regions(expression, item) <= leaves
                 ]:
                     break
         return matches
+
+
+def _mirror_region(shape: tuple[int, ...], region: Region) -> Iterator[Region]:
+    """Yield region under the reversal of each subset of the axes."""
+    return product(
+        *[
+            ((start, stop), (length - stop, length - start))
+            for length, (start, stop) in zip(shape, region, strict=True)
+        ]
+    )
 
 
 def _permute_region(

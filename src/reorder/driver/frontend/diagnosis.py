@@ -75,7 +75,7 @@ def find_failures(session: FrontEnd, launch: FailedLaunch) -> list[Fault]:
         )
     causes, final_cause = _collect_task_faults(session, entry)
     if final_cause is None:
-        return make_task_faults(entry, causes)
+        return make_task_faults(entry, causes, launch.written_keys)
     if final_cause.kind == FaultKind.EXTERNAL_EFFECT:
         raise RuntimeError(_EFFECTS_MESSAGE)
     error, fault = build_task_error(entry, final_cause)

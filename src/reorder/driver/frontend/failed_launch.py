@@ -40,6 +40,14 @@ class FailedLaunch:
             self._originals = plan.originals
         self.uploads: dict[Version, NDArray[Any]] = entry.uploads
         self.arguments: list[PassedArray] = entry.context or []
+        outputs = [output.version for output in self.stage.outputs]
+        self.written_keys: dict[str | None, bool] = {
+            key: type(value.expression) is Stored and value.expression.version in outputs
+            for key, value in entry.writes.items()
+            if value is not None
+        }
+        self.block_tiles: set[int] = set()
+        """The first tiles of the blocks that failed although none of their tiles fails alone."""
         self.has_effects = entry.runs_alone
         self._operands = self.records[-1].reported_operands or self.stage.operands
         self._temporaries = {
@@ -52,6 +60,13 @@ class FailedLaunch:
         return unravel_index(tile, get_chunk_counts(self.stage.loop.tiles))
 
     def get_tile_ranges(self, tile: int) -> Region:
+        if tile in self.block_tiles:
+            loop = self.stage.loop
+            return next(
+                loop.get_tile_ranges(block)
+                for block in range(loop.placement.block_count)
+                if loop.get_first_tile(block) == tile
+            )
         return tuple((index, index + 1) for index in self.get_tile_index(tile))
 
     def locate_tile(self, tile: int) -> tuple[PassedArray | None, Region | None]:
@@ -65,7 +80,9 @@ class FailedLaunch:
         ]
         if not self.arguments:
             return None, regions[0][1]
-        return RegionMatcher(self._temporaries).find_region(regions, self.arguments) or (None, None)
+        return RegionMatcher(self._temporaries, self.uploads, self.written_keys).find_region(
+            regions, self.arguments
+        ) or (None, None)
 
     def get_input_regions(self, tile: int) -> list[tuple[Expression, Region]]:
         tile_ranges = self.get_tile_ranges(tile)

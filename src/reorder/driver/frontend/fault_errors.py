@@ -15,7 +15,7 @@ from reorder.errors import (
     RecomputationError,
 )
 from reorder.primitives.exceptions import break_reference_cycles, decode_exception, decode_task_output
-from reorder.primitives.kernel_results import DtypeMismatchError
+from reorder.primitives.kernel_results import BLOCK_ERROR_ATTRIBUTE, DtypeMismatchError
 from reorder.protocol.messages import FaultKind, TaskFault
 
 _CLUSTER_ERRORS: dict[FaultKind, tuple[type[ClusterError], str]] = {
@@ -48,6 +48,7 @@ def build_error(failure: Failure, next_origin: Origin) -> tuple[BaseException, F
 
 def build_task_error(entry: Entry, cause: TaskFault) -> tuple[BaseException, Fault]:
     error, remote_traceback, output = _decode_cause(cause)
+    is_block_error = vars(error).pop(BLOCK_ERROR_ATTRIBUTE, False)
     has_returned = (entry.is_confirmed and not entry.is_deferred) or entry.retired_digest is not None
     if cause.kind == FaultKind.EXCEPTION and has_returned:
         task_error = error
@@ -66,11 +67,16 @@ def build_task_error(entry: Entry, cause: TaskFault) -> tuple[BaseException, Fau
     fault = make_fault(error, entry.origin or origin)
     fault.remote_traceback, fault.output = remote_traceback, output
     if origin == entry.origin:
-        locate_tile(fault, FailedLaunch(entry, stage_index), tile)
+        launch = FailedLaunch(entry, stage_index)
+        if is_block_error:
+            launch.block_tiles.add(tile)
+        locate_tile(fault, launch, tile)
     return error, fault
 
 
-def make_task_faults(entry: Entry, causes: list[TaskFault]) -> list[Fault]:
+def make_task_faults(
+    entry: Entry, causes: list[TaskFault], written_keys: dict[str | None, bool]
+) -> list[Fault]:
     """Return a Fault for each failed tile of the earliest failed stage of entry."""
     if not causes:
         return []
@@ -78,7 +84,9 @@ def make_task_faults(entry: Entry, causes: list[TaskFault]) -> list[Fault]:
     record = entry.records[stage_index]
     causes = [cause for cause in causes if is_same_stage(entry.records[cause.key[1]], record)]
     launches = {index: FailedLaunch(entry, index) for index in {cause.key[1] for cause in causes}}
-    origin = record.origin
+    for launch in launches.values():
+        launch.written_keys = written_keys
+    origin, block_details = record.origin, set()
     templates: dict[bytes, Fault] = {
         b"": Fault(
             origin.launch_index, *origin.call_site, "", "the node omitted the exception; use rerun_task"
@@ -90,10 +98,14 @@ def make_task_faults(entry: Entry, causes: list[TaskFault]) -> list[Fault]:
             error, remote_traceback, output = _decode_cause(cause)
             template = templates[cause.detail] = make_fault(break_reference_cycles(error), origin)
             template.remote_traceback, template.output = remote_traceback, output
+            if BLOCK_ERROR_ATTRIBUTE in vars(error):
+                block_details.add(cause.detail)
         # The array layer corrects a wrong prediction of dtypes itself.
         if templates[cause.detail].error_type == DtypeMismatchError.__name__:
             continue
         faults.append(copy.copy(templates[cause.detail]))
+        if cause.detail in block_details:
+            launches[cause.key[1]].block_tiles.add(tile)
         locate_tile(faults[-1], launches[cause.key[1]], tile)
     return faults
 

@@ -18,6 +18,7 @@ from reorder.driver.frontend.atomic import Step, apply_steps
 from reorder.driver.frontend.failed_launch import FailedLaunch
 from reorder.driver.frontend.registers import PUBLISHED_PREFIX, Retention
 from reorder.driver.launch import Origin, Register
+from reorder.errors import SourceChangedError
 from reorder.primitives.expressions import Expression
 from reorder.protocol.grid import Region, get_region_slices
 from reorder.user_code.user_modules import is_installed_module
@@ -121,6 +122,8 @@ class Fault:
         session, launch, _ = self._get_task()
         faults = session.find_failures(launch)
         for fault in faults:
+            if fault.error_type == SourceChangedError.__name__ != self.error_type:
+                raise SourceChangedError(f"find_failures cannot read an input of the launch: {fault.message}")
             fault._session = session
         return faults
 

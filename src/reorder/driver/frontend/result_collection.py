@@ -1,0 +1,35 @@
+"""Runs launches whose tasks send results to the client with execution.send_result."""
+
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from typing import Any, cast
+
+from reorder.driver.frontend.session import Session
+from reorder.driver.launch import Launch
+
+
+def collect_results(
+    session: Session,
+    operation: str,
+    run_launches: Callable[[Callable[..., Launch]], None],
+    is_staging: bool = False,
+) -> list[Any]:
+    """Call run_launches with the function that begins each launch, and return the results of all."""
+    release = session.queue.output_release
+
+    @contextmanager
+    def begin_launch(wait: bool = True, side_effects: bool = False) -> Iterator[Launch]:
+        with session.begin_launch(
+            operation, side_effects=side_effects, is_staging=is_staging, wait=True
+        ) as launch:
+            release.result_origin = launch.origin
+            yield launch
+        session.wait_until_observable()
+
+    with session.lock:
+        try:
+            release.results = []
+            run_launches(cast(Callable[..., Launch], begin_launch))
+            return release.results
+        finally:
+            release.result_origin, release.results = None, []

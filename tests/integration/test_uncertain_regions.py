@@ -1,0 +1,65 @@
+"""The region of a fault contains the failing element, or is None."""
+
+import numpy as np
+import pytest
+import xarray as xr
+import zarr
+
+import reorder as ro
+
+
+def check_tile(tile, *others):
+    if (tile < 0).any():
+        raise ValueError("negative element")
+    return tile
+
+
+def open_values(path, values, chunks):
+    zarr.create_array(path, data=values, chunks=chunks)
+    return ro.from_zarr(path)
+
+
+@pytest.mark.parametrize(("join", "key"), [("outer", slice(None, None, -1)), ("inner", slice(4, None))])
+def test_aligned_copy_has_no_wrong_indexers(client, join, key):
+    values = np.ones((8, 4))
+    values[6, 1] = -1
+    model = xr.DataArray(values, {"lat": -np.arange(8)}, ("lat", "lon"))
+    observed = xr.ones_like(model)[key].chunk(2)
+    with pytest.raises(ValueError, match="negative") as caught:
+        xr.apply_ufunc(check_tile, model.chunk(2), observed, join=join, dask="parallelized")
+    assert model.isel(ro.get_fault(caught.value).indexers or {}).min() == -1
+
+
+@pytest.mark.parametrize("step", [1, -1])
+@pytest.mark.parametrize("join", [np.concatenate, np.stack])
+def test_write_through_reversed_join_has_no_mirrored_region(client, tmp_path, join, step):
+    source = open_values(tmp_path / "source", np.arange(1, 9), (2,))
+    view = join([source, source[::step]])[::-1]
+    exponents = np.ones(view.shape, int)
+    exponents.flat[5] = -1
+    with pytest.raises(ValueError, match="negative") as caught:
+        view **= ro.asarray(exponents, chunks=view.chunks)
+    assert exponents[ro.get_fault(caught.value).tile_slices].min() == -1
+
+
+def test_find_failures_raises_after_its_source_is_overwritten(client, tmp_path):
+    source = open_values(tmp_path / "source", np.arange(-1, 7), (2,))
+    with pytest.raises(ValueError, match="negative") as caught:
+        source.map_blocks(check_tile)
+    ro.to_zarr(source + 0, tmp_path / "source", overwrite=True)
+    with pytest.raises(ro.SourceChangedError):
+        ro.get_fault(caught.value).find_failures()
+
+
+def test_function_with_object_results_fails_as_a_launch(client, capsys):
+    def format_tile(tile, block_info=None):
+        print(block_info[None]["dtype"])
+        return check_tile(tile).astype(str).astype(object)
+
+    array = ro.asarray([1, 2, -3], chunks=1)
+    with pytest.raises(ValueError, match="negative") as caught:
+        array.map_blocks(format_tile, dtype=object)
+    assert (ro.get_fault(caught.value).tile_index, capsys.readouterr().out) == ((2,), "")
+    array[2] = 3
+    assert array.map_blocks(format_tile, dtype=object).tolist() == ["1", "2", "3"]
+    assert capsys.readouterr().out == "object\n" * 3
