@@ -8,6 +8,7 @@ from unittest.mock import patch
 
 from reorder.driver.core.machine import DriverCore
 from reorder.driver.core.observation import ObservationTracker
+from reorder.executor.library_state import LibraryState
 from reorder.executor.user_tasks import UserTaskMonitor
 from reorder.user_code.process_state import ProcessState
 
@@ -19,6 +20,7 @@ def ignore_file_reads():
 
 
 def keep_executor_state():
+    patch.object(LibraryState, "record_squashes", lambda state, request: None).start()
     return patch.object(ProcessState, "finish_task", lambda state: False)
 
 

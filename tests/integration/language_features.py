@@ -1,6 +1,6 @@
 """Programs that define `function` and `ITEMS`, for which ro.map must equal the list comprehension."""
 
-HEADER = "import abc, collections, dataclasses, enum, functools, importlib, pickle, sqlite3, typing\n"
+HEADER = "import abc, collections, dataclasses, enum, functools, numpy as np, sqlite3, typing\n"
 FEATURES = {
     "shared nonlocal": """
         def create_function():
@@ -64,6 +64,8 @@ FEATURES = {
         class Scheme:
             def __init_subclass__(cls):
                 REGISTRY[cls.__name__] = cls
+            def __repr__(self):
+                return type(self).__name__
             def __eq__(self, other):
                 return type(self) is type(other) is REGISTRY["Penman"]
         class Penman(Scheme):
@@ -148,6 +150,44 @@ FEATURES = {
             offset = globals().get(f"OFFSET_{item}")
             return globals().get("CORRECTION"), "TABLE" in globals(), eval("TABLE[0]"), offset
         ITEMS = [1, 2]
+    """,
+    "set order": """
+        NAMES = {f"name_{index}" for index in range(20)}
+        class Model:
+            names = {"all": frozenset(NAMES)}
+        function = lambda item: (list(NAMES), list(Model.names["all"]), list(item), NAMES)
+        ITEMS = [set(NAMES)]
+    """,
+    "filled caches": """
+        OFFSET = 1
+        @functools.cache
+        def get_offset():
+            return OFFSET
+        @functools.lru_cache(typed=True)
+        def add_offset(value, scale=1):
+            return {"sum": scale * value + OFFSET}
+        def function(item):
+            return get_offset(), add_offset(1), add_offset(1.0, scale=2), add_offset(value=3)
+        function(0)
+        OFFSET, ITEMS = 2, [0]
+    """,
+    "nan identity": """
+        function, ITEMS = (lambda item, fill=np.nan: (fill is np.nan, item is np.nan)), [np.nan, float("nan")]
+    """,
+    "array attributes": """
+        class PackedField(np.ndarray):
+            scale = 1
+        FIELD, OCEAN = np.ones(2).view(PackedField), np.ma.masked_array([0], [True], hard_mask=True)
+        FIELD.scale = 2
+        function, ITEMS = (lambda item: (FIELD.scale, OCEAN.hardmask)), [0]
+    """,
+    "array views": """
+        PADDED = np.zeros((4, 3), order="F")
+        INTERIOR = PADDED[-2:0:-1, 1]
+        def function(item):
+            INTERIOR[:] = item, 2 * item
+            return PADDED.tolist()
+        ITEMS = [1]
     """,
     "closures as items": """
         SCALE = 3

@@ -9,6 +9,7 @@ from types import ModuleType
 from unittest.mock import patch
 
 import numpy as np
+import pandas as pd
 import pytest
 import xarray as xr
 
@@ -243,3 +244,21 @@ def test_a_captured_memmap_or_text_file_can_be_read_but_not_written(client, tmp_
         assert ro.map(lambda _: file.read(), [0]) == [""]
         with pytest.raises(OSError, match="a write would be lost"):
             ro.map(lambda text: print(text, file=file), ["line"], side_effects=True)
+
+
+def test_a_function_sees_the_command_line_and_the_attributes_of_a_table(client, monkeypatch):
+    table = pd.DataFrame({"offset": [1]})
+    table.units = "degC"
+    monkeypatch.setattr(sys, "argv", ["analysis", "--celsius"])
+    assert ro.map(lambda _: (sys.argv, table.units), [0]) == [(sys.argv, "degC")]
+
+
+@pytest.mark.skipif(sys.version_info < (3, 15), reason="it needs lazy imports and deferred annotations")
+def test_lazy_imports_and_deferred_annotations_are_sent(client, define_program):
+    source = """
+        lazy import colorsys
+        type Kelvin = float
+        def get_third() -> Kelvin: return colorsys.ONE_THIRD
+        def function(item: Missing): return get_third()
+    """
+    assert ro.map(define_program(source, "script").function, [0]) == [1 / 3]

@@ -11,6 +11,7 @@ import os
 import pickle
 import sys
 import threading
+from contextlib import suppress
 from functools import lru_cache
 from importlib import import_module
 from pathlib import PurePath
@@ -30,6 +31,7 @@ from cloudpickle.cloudpickle import (
 )
 
 from reorder.user_code import class_loading, code_loading
+from reorder.user_code.cache_entries import create_fillable_cache, fill_cache, read_cache_entries
 from reorder.user_code.captures import check_capturable
 from reorder.user_code.class_pickling import describe_class, list_class_assignments, list_methods
 from reorder.user_code.classification import Classifier, CodeManifest
@@ -59,11 +61,15 @@ from reorder.user_code.random_streams import (
 )
 from reorder.user_code.reductions import (
     PickledCall,
+    find_shared_bases,
     get_module_attributes,
     list_function_arguments,
     reduce_dispatcher,
     reduce_standard_object,
+    reduce_view,
 )
+from reorder.user_code.substitutes import Substitutes
+from reorder.user_code.task_scope import get_task_scope
 from reorder.user_code.user_modules import (
     collect_sources,
     find_imported_names,
@@ -75,6 +81,7 @@ from reorder.user_code.user_modules import (
     is_user_module,
 )
 
+MAX_SENT_CACHE_BYTES = 8 << 20
 _REFLECTION_NAMES = frozenset(["getattr", "hasattr", "attrgetter", "methodcaller", "dir", "vars", "__dict__"])
 LOCK_CONSTRUCTORS = {type(threading.Lock()): threading.Lock, type(threading.RLock()): threading.RLock}
 NAMED_CALLABLE_TYPES = (FunctionType, BuiltinFunctionType, np.ufunc, type(np.mean))
@@ -135,8 +142,14 @@ class _PendingAttributes:
 
 
 class CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
-    def __init__(self, captures_modules: bool, is_nested: bool = False, renews_locks: bool = False) -> None:
-        self._buffer = io.BytesIO()
+    def __init__(
+        self,
+        captures_modules: bool,
+        is_nested: bool = False,
+        renews_locks: bool = False,
+        buffer: io.BytesIO | None = None,
+    ) -> None:
+        self._buffer = buffer or io.BytesIO()
         super().__init__(self._buffer)
         self._captures_modules = captures_modules
         self._is_nested = is_nested
@@ -157,6 +170,11 @@ class CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         self._deferred_methods: set[FunctionType] = set()
         """They are pickled without their state, which their class sets."""
         self._cells: dict[int, PickledCall] = {}
+        self._substitutes = Substitutes()
+        self.sends_caches = get_task_scope() is None
+        self.arrays: list[Any] = []
+        self.shared_base_ids: set[int] = set()
+        """Of the arrays whose views are pickled as views."""
         self._seed_sequences: list[np.random.SeedSequence] = []
         self._saved_keys: set[object] = set()
         """Of what _list_indirect_values has returned, and the names of the modules that were restored."""
@@ -168,13 +186,13 @@ class CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         call = PickledCall(code_loading.select_value, value, _PendingAttributes())
         if self.user_module_names:
             call = PickledCall(code_loading.select_last, _PendingAttributes(), call)
+        self._substitutes.add_user_values([value])
         self.dump(call)
+        data = self._substitutes.wrap_pickle(self._buffer.getvalue())
         if "__subclasses__" in self._classifier.names:
             self._check_subclasses()
         sources = {} if self._captures_modules else collect_sources(self.user_module_names)
-        return self._buffer.getvalue(), self._classifier.make_manifest(
-            value, bool(self.user_module_names), sources
-        )
+        return data, self._classifier.make_manifest(value, bool(self.user_module_names), sources)
 
     def _check_subclasses(self) -> None:
         for base in self._copied_classes:
@@ -197,13 +215,14 @@ class CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
                 )
                 return
 
-    def persistent_id(self, value: Any) -> int | None:
+    def persistent_id(self, value: Any) -> object:
         """The only hook that sees strings."""
         if type(value) is str:
             self._classifier.record_string(value)
-        elif id(value) in self.watched_ids:
+            return None
+        if id(value) in self.watched_ids:
             self.watched_ids[id(value)] = True
-        return None
+        return self._substitutes.find_substitute(value) if type(value) in (float, set, frozenset) else None
 
     def reducer_override(self, value: Any) -> Any:
         value_type = type(value)
@@ -227,8 +246,11 @@ class CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         if value_type is _PendingAttributes:
             return self._reduce_pending_attributes()
         if value_type is CACHED_FUNCTION_TYPE and self._is_cache_captured(value):
-            self._classifier.record_cached_function(value.__wrapped__)
-            return code_loading.create_cached_function, (value.__wrapped__, value.cache_parameters())
+            return self._reduce_cached_function(value)
+        if value_type is np.ndarray and value.flags.writeable:
+            self.arrays.append(value)
+            if id(value.base) in self.shared_base_ids:
+                return reduce_view(value)
         if value_type in LOCK_CONSTRUCTORS and (
             self._renews_locks or (self.user_module_names and self._captures_modules)
         ):
@@ -256,6 +278,14 @@ class CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
             # The class may refer to value, whose state would then be set twice.
             return code_loading.select_last, (value_type, value)
         return reduce_standard_object(value)
+
+    def _reduce_cached_function(self, function: Any) -> tuple[Any, ...]:
+        """Each task computes the entries again that cannot be pickled, such as open files."""
+        self._classifier.record_cached_function(function.__wrapped__)
+        arguments = (function.__wrapped__, function.cache_parameters())
+        if self.sends_caches and (entries := read_cache_entries(function)) and _can_send_entries(entries):
+            return create_fillable_cache, arguments, entries, None, None, fill_cache
+        return code_loading.create_cached_function, arguments
 
     def _has_unvisited_class(self, value: object) -> bool:
         return type(value) not in self._visited_classes and is_user_code(type(value))
@@ -315,6 +345,7 @@ class CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         if type(self._get_namespace(function, analyze_code(code, code.co_filename))) is ModuleType:
             global_values.clear()  # The module travels as source.
         cells = {code.co_freevars[index]: value for index, value in cell_values.items()}
+        self._substitutes.add_user_values(state)
         self._variables += [
             (function.__qualname__, name, value) for name, value in (global_values | cells).items()
         ]
@@ -395,6 +426,7 @@ class CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
             )
             and self._is_copied(method)
         }
+        self._substitutes.add_user_values([attributes])
         self._deferred_methods.update(method_states)
         return code_loading.select_last, tuple(
             list_class_assignments(class_object, attributes, method_states)
@@ -430,6 +462,7 @@ class CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         indirect_values = self._list_indirect_values()
         attributes = self._list_pending_attributes() if self._captures_modules else []
         if attributes or indirect_values:
+            self._substitutes.add_user_values([attributes, indirect_values])
             assignment = PickledCall(code_loading.set_module_attributes, attributes)
             return code_loading.select_last, (indirect_values, assignment, _PendingAttributes())
         sources = () if self._captures_modules or self._is_nested else collect_sources(self.user_module_names)
@@ -496,6 +529,21 @@ class CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         return new_values
 
 
+class _LimitedBuffer(io.BytesIO):
+    def write(self, data: Any) -> int:
+        if self.tell() + memoryview(data).nbytes > MAX_SENT_CACHE_BYTES:
+            raise pickle.PicklingError(f"the pickle exceeds MAX_SENT_CACHE_BYTES={MAX_SENT_CACHE_BYTES}")
+        return super().write(data)
+
+
+def _can_send_entries(entries: object) -> bool:
+    pickler = CodePickler(captures_modules=True, buffer=_LimitedBuffer())
+    pickler.sends_caches = False
+    with suppress(Exception):
+        return bool(pickler.pickle_value(entries))
+    return False
+
+
 def _pickle_with_sources(value: object, first_pickler: CodePickler) -> tuple[bytes, CodeManifest]:
     pickler = CodePickler(captures_modules=False)
     pickler.watched_ids = first_pickler.watched_ids
@@ -518,6 +566,10 @@ def pickle_with_modules(
     pickler.watched_ids = watched_ids or {}
     try:
         data, manifest = pickler.pickle_value(value)
+        if manifest.has_user_code and (base_ids := find_shared_bases(arrays := pickler.arrays)):
+            pickler = CodePickler(captures_modules=True, renews_locks=renews_locks)
+            pickler.arrays, pickler.shared_base_ids = arrays, base_ids  # arrays keeps the ids valid.
+            data, manifest = pickler.pickle_value(value)
         if len(data) <= MAX_MODULE_STATE_BYTES or not pickler.user_module_names:
             return data, manifest
     except Exception as error:

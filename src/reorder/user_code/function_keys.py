@@ -1,5 +1,6 @@
 """Keys under which a pickled function can be cached: equal keys imply equal code and captured values."""
 
+import math
 from collections.abc import Hashable
 from functools import partial
 from types import BuiltinFunctionType, FunctionType, ModuleType
@@ -48,7 +49,7 @@ class _KeyBuilder:
         if value_type in (bool, int, np.ufunc):
             return value_type, value
         if value_type is float:
-            return value_type, value.hex()
+            return value_type, value.hex(), value is np.nan, value is math.nan
         if value_type in _NUMPY_NUMBER_TYPES:
             return value_type, value.tobytes()
         if value_type is tuple:

@@ -67,19 +67,20 @@ class _ItemPickler(CodePickler):
         super().__init__(captures_modules=True, renews_locks=True)
 
     def pickle_item(self, item: object, states: list[tuple[Any, Any]] | None) -> PickledItem:
+        self._substitutes.add_user_values([item])
         self.dump(item)
         states = list_generator_states(self._generators) if states is None else states
         mutable_objects = dict(self._mutable_objects)
         self.dump((states, self._classifier.list_named_paths()))
         return PickledItem(self._buffer.getvalue(), [generator for generator, _ in states], mutable_objects)
 
-    def persistent_id(self, value: Any) -> int | None:
+    def persistent_id(self, value: Any) -> object:
         if type(value) in SCALAR_TYPES or type(value) is tuple:
             return super().persistent_id(value)
         index = self._shared.find_index(value)
         if index is None and not (is_code(value) or issubclass(type(value), BuiltinFunctionType | np.dtype)):
             self._mutable_objects[id(value)] = value
-        return index
+        return super().persistent_id(value) if index is None else index
 
     def _reduce_generator(self, generator: Any) -> Any:
         if is_global_generator(generator) or isinstance(generator, random.SystemRandom):
@@ -111,8 +112,9 @@ def find_common_generators(items: Sequence[PickledItem]) -> set[int]:
 class _ItemUnpickler(pickle.Unpickler):
     shared_values: Sequence[Any]
 
-    def persistent_load(self, index: int) -> Any:
-        return self.shared_values[index]
+    def persistent_load(self, key: Any) -> Any:
+        """key is an index of shared_values, or a substitute."""
+        return self.shared_values[key] if type(key) is int else key
 
 
 def load_item(data: bytes, shared_values: Sequence[Any]) -> tuple[Any, list[Any], tuple[bytes, ...]]:

@@ -38,6 +38,7 @@ from reorder.user_code.reductions import (
     reduce_writable_file,
     register_implementations,
 )
+from reorder.user_code.substitutes import Substitutes
 from reorder.user_code.task_scope import get_task_scope
 from reorder.user_code.user_modules import INSTALLED_ATTRIBUTE, is_user_code, is_user_module
 
@@ -76,8 +77,12 @@ class _StatePickler(cloudpickle.Pickler):  # type: ignore[misc]
     def __init__(self, file: io.BytesIO, module_names: Collection[str], draws_seeds: bool) -> None:
         super().__init__(file)
         self._module_names, self._draws_seeds = module_names, draws_seeds
+        self.substitutes = Substitutes()
         self._cells: dict[int, PickledCall] = {}
         self._namespaces: dict[int, dict[str, Any]] = {}
+
+    def persistent_id(self, value: object) -> object:
+        return self.substitutes.find_substitute(value)
 
     def reducer_override(self, value: Any) -> Any:
         check_capturable(value)
@@ -110,8 +115,10 @@ class _StatePickler(cloudpickle.Pickler):  # type: ignore[misc]
 
 
 def _pickle_state(module_names: Collection[str], draws_seeds: bool, value: object) -> bytes:
-    _StatePickler(buffer := io.BytesIO(), module_names, draws_seeds).dump(value)
-    return buffer.getvalue()
+    pickler = _StatePickler(buffer := io.BytesIO(), module_names, draws_seeds)
+    pickler.substitutes.add_user_values([value])
+    pickler.dump(value)
+    return pickler.substitutes.wrap_pickle(buffer.getvalue())
 
 
 def capture_modules(names: Collection[str]) -> dict[str, ModuleState]:

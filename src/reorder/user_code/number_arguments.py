@@ -11,6 +11,7 @@ from typing import Any
 
 from reorder.user_code.function_keys import NUMBER_TYPES
 from reorder.user_code.purity import ADAPTER_ATTRIBUTE
+from reorder.user_code.substitutes import substitute_nan
 
 
 class _NumberBinding:
@@ -36,7 +37,7 @@ def split_numbers(function: object) -> tuple[object, list[Any]]:
 
 def bind_numbers(data: bytes, numbers: list[Any]) -> bytes:
     """Return the pickle of the argument of split_numbers, given the pickle of its first result."""
-    return pickle.dumps(_NumberBinding(data, numbers), protocol=5)
+    return pickle.dumps(_NumberBinding(data, list(map(substitute_nan, numbers))), protocol=5)
 
 
 def load_functions(pickles: Iterable[bytes]) -> list[Any]:

@@ -102,6 +102,12 @@ class PlatformWatch:
                 self._add_member((module_name, *class_names), namespace, key)
             elif class_names and owner is not None:
                 self._class_namespaces.append(namespace)
+        if ("sys", "argv") in manifest.platform_globals or (
+            "argparse",
+            "ArgumentParser",
+        ) in manifest.platform_globals:
+            self._watch_member(vars(sys), "argv")
+            self.patches.append(Patch(("sys",), "argv", sys.argv))
         self._named_ids = set(map(id, self._pending))
         while self._pending:
             self._follow_value(self._pending.pop())

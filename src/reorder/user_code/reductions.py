@@ -1,26 +1,34 @@
-"""Pickle reductions for the objects that cloudpickle rejects, or whose copy would silently lose writes.
+"""Pickle reductions for the objects that cloudpickle rejects, or whose copy would silently lose state.
 
 Stored array descriptions can name the public functions and classes of this module.
 """
 
 import io
+import sys
+import types
 import typing
+from collections import defaultdict
 from collections.abc import Callable
 from functools import cached_property, partial, singledispatch
+from itertools import pairwise
 from types import FunctionType
 from typing import Any, NoReturn
 
 import numpy as np
 from cloudpickle.cloudpickle import _file_reduce
+from numpy.lib.array_utils import byte_bounds
 from numpy.typing import NDArray
 
 from reorder.user_code.code_facts import analyze_code
-from reorder.user_code.code_loading import PYTHON_VERSION, create_cell
-from reorder.user_code.user_modules import is_installed_module
+from reorder.user_code.code_loading import PYTHON_VERSION, create_cell, select_last
+from reorder.user_code.user_modules import is_installed_module, is_user_code
 
+MAX_UNUSED_BASE_BYTES = 1 << 20
 _DISPATCHER_CODE = singledispatch(print).__code__  # type: ignore[attr-defined]
 _TYPE_ALIAS_TYPE: Any = getattr(typing, "TypeAliasType", None)
 """None before Python 3.12."""
+_LAZY_IMPORT_TYPE: Any = getattr(types, "LazyImportType", None)
+"""None before Python 3.15."""
 
 
 class PickledCall:
@@ -99,12 +107,68 @@ def reduce_writable_file(value: Any) -> Any:
 
 def reduce_standard_object(value: Any) -> Any:
     """Return NotImplemented for a value that needs no special reduction."""
+    if type(value) is _LAZY_IMPORT_TYPE:
+        return select_last, (value.resolve(),)
     if type(value) is cached_property:
         return cached_property, (value.func,), {"attrname": value.attrname}
     if type(value) is _TYPE_ALIAS_TYPE and not is_installed_module(value.__module__):
         alias_type: Any = type(value)
         return partial(alias_type, type_params=value.__type_params__), (value.__name__, value.__value__)
+    if attributes := _find_omitted_attributes(value):
+        constructor, arguments, state = value.__reduce_ex__(2)[:3]
+        return constructor, arguments, (state, attributes), None, None, set_state_and_attributes
     return reduce_writable_file(value)
+
+
+def _find_omitted_attributes(value: Any) -> dict[str, Any]:
+    """Return the attributes of an array or a table that its own pickle lacks."""
+    value_type: Any = type(value)
+    if issubclass(value_type, np.ndarray):
+        attributes: dict[str, Any] = getattr(value, "__dict__", {})
+        if attributes and value_type.__setstate__ is np.ndarray.__setstate__ and is_user_code(value_type):
+            return attributes if value_type.__reduce__ is np.ndarray.__reduce__ else {}
+        return {"_hardmask": True} if attributes.get("_hardmask") else {}
+    if (
+        (module := sys.modules.get("pandas.core.generic"))
+        and value_type.__module__.startswith("pandas")
+        and issubclass(value_type, module.NDFrame)
+    ):
+        return {
+            name: item
+            for name, item in vars(value).items()
+            if name[0] != "_" and not hasattr(value_type, name)
+        }
+    return {}
+
+
+def set_state_and_attributes(value: Any, state: tuple[Any, dict[str, Any]]) -> None:
+    value.__setstate__(state[0])
+    vars(value).update(state[1])
+
+
+def find_shared_bases(arrays: list[NDArray[Any]]) -> set[int]:
+    """Return the ids of the arrays whose memory several of arrays share, unless most of it is unused."""
+    groups = defaultdict[int, list[NDArray[Any]]](list)
+    for values in arrays:
+        groups[id(values.base if type(values.base) is np.ndarray else values)].append(values)
+    base_ids = set()
+    for base_id, group in groups.items():
+        base: Any = group[0] if id(group[0]) == base_id else group[0].base
+        if len(group) > 1 and base.flags.forc and not base.dtype.hasobject:
+            bounds = sorted(map(byte_bounds, group))
+            has_overlap = any(start < stop for (_, stop), (start, _) in pairwise(bounds))
+            if has_overlap and base.nbytes <= MAX_UNUSED_BASE_BYTES + sum(item.nbytes for item in group):
+                base_ids.add(base_id)
+    return base_ids
+
+
+def reduce_view(view: Any) -> tuple[Any, ...]:
+    offset = view.ctypes.data - view.base.ctypes.data if view.size else 0
+    return create_view, (view.base, view.shape, view.dtype, offset, view.strides)
+
+
+def create_view(base: NDArray[Any], shape: Any, dtype: Any, offset: int, strides: Any) -> NDArray[Any]:
+    return np.ndarray(shape, dtype, base.ravel("K").view(np.uint8), offset, strides)
 
 
 def reduce_dispatcher(function: FunctionType) -> tuple[Any, ...] | None:

@@ -1,0 +1,48 @@
+"""Copies the entries of a function of functools.lru_cache, which has no interface for them.
+
+Stored array descriptions can name the public functions of this module.
+"""
+
+import gc
+from collections.abc import Callable
+from functools import lru_cache, partial, update_wrapper
+from typing import Any
+
+MAX_SENT_ENTRIES = 4096
+
+Entry = tuple[tuple[Any, ...], dict[str, Any], Any]
+"""The arguments, the keywords and the result of a call."""
+
+
+def read_cache_entries(function: Any) -> list[Entry]:
+    """A key is one int or str, or the arguments, a marker with the keywords, and if typed their types."""
+    if not 0 < function.cache_info().currsize <= MAX_SENT_ENTRIES:
+        return []
+    referents, entries = gc.get_referents(function), []
+    # The keys and results of a bounded cache precede these two.
+    *_, marker = (item for item in referents if type(item) is object)
+    *_, cache = (item for item in referents if type(item) is dict and item is not vars(function))
+    for key in list(cache):
+        items = key if type(key) is tuple else (key,)
+        index = next((index for index, item in enumerate(items) if item is marker), None)
+        if function.cache_parameters()["typed"]:
+            items = items[: len(items) // 2 if index is None else (2 * len(items) - index + 1) // 3]
+        arguments, pairs = items[:index], () if index is None else items[index + 1 :]
+        keywords = dict(zip(pairs[::2], pairs[1::2], strict=True))
+        if key in cache:  # Otherwise the hash of an argument has changed.
+            entries.append((arguments, keywords, function(*arguments, **keywords)))
+    return entries
+
+
+def create_fillable_cache(function: Callable[..., Any], parameters: dict[str, Any]) -> Any:
+    return update_wrapper(lru_cache(**parameters)(partial(function)), function)
+
+
+def fill_cache(cached_function: Any, entries: list[Entry]) -> None:
+    """cached_function is a result of create_fillable_cache. Its partial returns each result for one call."""
+    target: Any = [item for item in gc.get_referents(cached_function) if type(item) is partial][-1]
+    state = target.__reduce__()[2]
+    for arguments, keywords, result in entries:
+        target.__setstate__((lambda result, /, *_, **__: result, (result,), None, None))
+        cached_function(*arguments, **keywords)
+    target.__setstate__(state)

@@ -1,0 +1,109 @@
+"""Keeps the order of the user's sets and the identity of np.nan, for which a pickler calls no reducer.
+
+Stored array descriptions can name the public functions and classes of this module.
+"""
+
+import gc
+import io
+import math
+import pickle
+from collections.abc import Iterable, Iterator
+from functools import partial
+from types import SimpleNamespace
+from typing import Any
+
+import numpy as np
+
+from reorder.user_code.reductions import PickledCall
+from reorder.user_code.user_modules import is_user_code
+
+_NAN_IDS = (id(np.nan), id(math.nan))
+
+
+class _ClientOrder:
+    """Iterates in the client's order, which depends on its hash seed, while the elements are unchanged."""
+
+    base_type: Any
+    order: Any = ()
+
+    def __iter__(self: Any) -> Iterator[Any]:
+        is_unchanged = len(self) == len(self.order) and self.issuperset(self.order)
+        elements: Iterable[Any] = self.order if is_unchanged else self.base_type.__iter__(self)
+        return iter(elements)
+
+    def __repr__(self: Any) -> str:
+        text = "{" + ", ".join(map(repr, self)) + "}" if self else "set()"
+        return text if self.base_type is set else f"frozenset({text})"
+
+    def __reduce__(self: Any) -> tuple[Any, ...]:
+        return self.base_type, (list(self),)
+
+
+class CapturedSet(_ClientOrder, set[Any]):
+    base_type = set
+
+
+class CapturedFrozenSet(_ClientOrder, frozenset[Any]):
+    base_type = frozenset
+
+
+def create_set(elements: list[Any], is_frozen: bool) -> Any:
+    result = (CapturedFrozenSet if is_frozen else CapturedSet)(elements)
+    result.order = elements
+    return result
+
+
+def get_nan(is_numpy: bool) -> float:
+    return np.nan if is_numpy else math.nan
+
+
+def substitute_nan(number: object) -> Any:
+    return PickledCall(get_nan, number is np.nan) if id(number) in _NAN_IDS else number
+
+
+class Substitutes:
+    """The sets inside the objects of a library are left alone, since it may require the exact type."""
+
+    def __init__(self) -> None:
+        self._pending: list[Any] = []
+        self._user_values: dict[int, Any] = {}
+        self._calls: dict[int, PickledCall] = {}
+        """By the id of the value that each stands for."""
+
+    def add_user_values(self, values: Iterable[Any]) -> None:
+        self._pending += values
+
+    def find_substitute(self, value: Any) -> PickledCall | None:
+        if not (id(value) in _NAN_IDS or (type(value) in (set, frozenset) and len(value) > 1)):
+            return None
+        while self._pending and id(value) not in self._user_values:
+            if id(item := self._pending.pop()) not in self._user_values:
+                self._user_values[id(item)] = item
+                self._pending += gc.get_referents(item) if _is_user_container(type(item)) else ()
+        if id(value) in self._user_values and id(value) not in self._calls:
+            self._calls[id(value)] = (
+                substitute_nan(value)
+                if type(value) is float
+                else PickledCall(create_set, list(value), type(value) is frozenset)
+            )
+        return self._calls.get(id(value))
+
+    def wrap_pickle(self, data: bytes) -> bytes:
+        """Return a plain pickle, given one whose persistent ids are results of find_substitute."""
+        return pickle.dumps(PickledCall(load_with_substitutes, data), protocol=5) if self._calls else data
+
+
+def _is_user_container(value_type: type) -> bool:
+    if issubclass(value_type, dict | list | tuple | partial | SimpleNamespace):
+        return True
+    is_user_type = is_user_code(value_type) or str(value_type.__module__).startswith("reorder.")
+    return is_user_type and not issubclass(value_type, type)
+
+
+class _SubstituteUnpickler(pickle.Unpickler):
+    def persistent_load(self, substitute: Any) -> Any:
+        return substitute
+
+
+def load_with_substitutes(data: bytes) -> Any:
+    return _SubstituteUnpickler(io.BytesIO(data)).load()
