@@ -60,3 +60,14 @@ def test_lost_array_does_not_block_updates_of_a_durable_one(cluster):
         durable_array += 1
         assert np.all(np.asarray(durable_array) == 2)
         del volatile_array
+
+
+@pytest.mark.long
+def test_durable_array_stays_while_its_successor_depends_on_a_file(cluster, tmp_path):
+    with ro.connect(cluster.address) as client:
+        total = upload_ones()
+        client.sync(durable=True)
+        ro.to_zarr(total, tmp_path / "day")
+        total = total + ro.from_zarr(tmp_path / "day")
+        client.sync()
+        assert [array.max().item() for array in client.recover_arrays().values()] == [1]

@@ -77,11 +77,11 @@ def test_task_of_an_evicted_node_has_no_further_effect(cluster, tmp_path, pauses
         assert (tmp_path / "result").read_text() == "second attempt"
 
 
-def start_child_process(tile, directory):
+def start_child_process(tile, directory, command):
     """The first attempt waits for a shell that has started a further process."""
     with suppress(FileExistsError), open(directory / "started", "x"):
         subprocess.run(
-            f"sleep 60 & echo {os.getppid()} $PPID $! >new; mv new pids; wait", shell=True, cwd=directory
+            f"{command} & echo {os.getppid()} $PPID $! >new; mv new pids; wait", shell=True, cwd=directory
         )
     return tile
 
@@ -103,9 +103,12 @@ FAULTS = {
 
 @pytest.mark.long
 @pytest.mark.parametrize("fault", FAULTS)
-def test_processes_that_a_task_has_started_end_with_it(cluster, tmp_path, fault):
+@pytest.mark.parametrize("command", ["sleep 60", "setsid env -i sleep 60"])
+def test_processes_that_a_task_has_started_end_with_it(cluster, tmp_path, fault, command):
     with ro.connect(cluster.address, mode="deferred") as client:
-        _result = ro.map_blocks(start_child_process, ro.zeros(1), tmp_path, dtype=float, side_effects=True)
+        _result = ro.map_blocks(
+            start_child_process, ro.zeros(1), tmp_path, command, dtype=float, side_effects=True
+        )
         wait_until((tmp_path / "pids").exists)
         node_pid, executor_pid, descendant_pid = map(int, (tmp_path / "pids").read_text().split())
         descendant = psutil.Process(descendant_pid)

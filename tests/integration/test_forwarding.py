@@ -55,6 +55,20 @@ def fail_in_tile(tile, failing_id, block_id):
     return tile
 
 
+def test_result_of_a_predicted_consumer_is_not_recovered(shared_cluster, tmp_path, monkeypatch):
+    for module in (controller, predictor):
+        monkeypatch.setattr(module, "LOOKAHEAD_SECONDS", 60.0)
+    with connect_with_capacity(shared_cluster, 0.4) as client:
+        scaled = open_archive(tmp_path).rechunk(SERIES_CHUNKS).map_blocks(add_constant, 1, dtype=float)
+        if client.session.is_predicting:
+            scaled.max()
+        assert count_forwarded_launches(client) == 1
+        monkeypatch.setattr(client.session.forwarder, "discard_predictions", lambda: None)
+        client.session.close(keep_arrays=True)
+    with ro.connect(shared_cluster.address) as client:
+        assert [array.shape for array in client.recover_arrays().values()] == [VALUES.shape]
+
+
 def test_chain_and_reduction_take_one_pass(client, series):
     for constant in range(4):
         series = series.map_blocks(add_constant, constant, dtype=float)

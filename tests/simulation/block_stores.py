@@ -203,6 +203,9 @@ class SimulatedStore:
     def get_keys(self):
         return list(self.blocks)
 
+    def get_metrics(self):
+        return {"memory_used_bytes": 0, "disk_used_bytes": 0}
+
     def get_unbacked_bytes(self):
         return 0
 

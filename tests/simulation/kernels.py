@@ -80,6 +80,12 @@ def run_forever(tile):
     return tile
 
 
+def stall_tile(tile, seconds, block_id=None, failing=(), slow=()):
+    """A failing tile takes 0.5 s, and a slow one 10 s."""
+    TaskCapture.state.stall_seconds = 0.5 if block_id in failing else 10 if block_id in slow else seconds
+    return transform_tile(tile, 0, block_id, failing)
+
+
 def check_tile(tile, step, block_id=None, prints=False):
     """Like transform_tile, but the data determines the failure, so that a retry has the same arguments."""
     failing = [block_id] if (tile == INVALID_VALUE).any() else []

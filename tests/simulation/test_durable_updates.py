@@ -108,7 +108,7 @@ def test_old_or_new_value_survives_a_restart(seed):
         run.restart_nodes()
         try:
             session.sync()
-        except ro.DataLostError as error:
+        except (ro.DataLostError, ro.ClusterMemoryError) as error:
             candidates += ro.get_fault(error).arrays.values()
         if is_confirmed:
             np.testing.assert_array_equal(array, VALUES * 3)

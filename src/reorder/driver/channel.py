@@ -75,6 +75,16 @@ class Channel:
         """End every present and future wait with error."""
         self._core.fatal_error = error
 
+    def wait_for_stale_effects(self) -> None:
+        """Return once the commands so far have run, and the tasks with effects that they squashed have ended.
+
+        Without a quorum no member confirms that or is evicted, but every lease expires.
+        """
+        timeout = self.settings.recovery_timeout
+        while not self._backend.wait_until(lambda: not self.has_stale_effects, WAIT_SLICE_SECONDS):
+            if self.fatal_error is not None or self.seconds_without_quorum > timeout:
+                return
+
     def inspect_core(self, function: Callable[[DriverCore], Result]) -> Result:
         """Return function(core), called on the I/O thread so that the state cannot change meanwhile."""
         results: list[Result] = []
@@ -117,6 +127,11 @@ class Channel:
     @property
     def seconds_without_quorum(self) -> float:
         return self._core.recovery.seconds_without_quorum
+
+    @property
+    def has_stale_effects(self) -> bool:
+        """Whether a task with effects of a squashed launch may still be running."""
+        return self._core.effect_barrier.is_pending and self._core.fatal_error is None
 
     @property
     def has_predictions(self) -> bool:

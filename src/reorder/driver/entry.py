@@ -27,15 +27,37 @@ class Load(Struct, frozen=True, order=True, array_like=True, gc=False):
     launches: int = 0
     tasks: int = 0
     nbytes: int = 0
+    node_bytes: int = 0
+    """One new block of each output. All of them may be on the same node, as in a loop of row writes."""
+    upload_bytes: int = 0
+    """Of the copies of NumPy operands in the driver."""
 
     def add(self, other: "Load") -> "Load":
-        return Load(self.launches + other.launches, self.tasks + other.tasks, self.nbytes + other.nbytes)
+        return Load(
+            self.launches + other.launches,
+            self.tasks + other.tasks,
+            self.nbytes + other.nbytes,
+            self.node_bytes + other.node_bytes,
+            self.upload_bytes + other.upload_bytes,
+        )
 
     def subtract(self, other: "Load") -> "Load":
-        return Load(self.launches - other.launches, self.tasks - other.tasks, self.nbytes - other.nbytes)
+        return Load(
+            self.launches - other.launches,
+            self.tasks - other.tasks,
+            self.nbytes - other.nbytes,
+            self.node_bytes - other.node_bytes,
+            self.upload_bytes - other.upload_bytes,
+        )
 
     def is_within(self, limit: "Load") -> bool:
-        return self.launches <= limit.launches and self.tasks <= limit.tasks and self.nbytes <= limit.nbytes
+        return (
+            self.launches <= limit.launches
+            and self.tasks <= limit.tasks
+            and self.nbytes <= limit.nbytes
+            and self.node_bytes <= limit.node_bytes
+            and self.upload_bytes <= limit.upload_bytes
+        )
 
 
 class StageRecord(Struct, eq=False, gc=False):

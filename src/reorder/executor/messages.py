@@ -15,6 +15,7 @@ from reorder.protocol.messages import Location, TaskSummary
 from reorder.protocol.version import BlockKey
 
 FRAME_HEADER = struct.Struct("<Q")
+MAX_TASK_RESULT_BYTES = 16 << 20
 STACK_SIGNAL = signal.SIGURG
 """Makes an executor write its Python stack to OutputFiles.stack."""
 FORGET_PEERS_FRAME = FRAME_HEADER.pack(0)
@@ -69,6 +70,8 @@ class TaskRequest(Struct, array_like=True, gc=False):
     sequence: int = 0
     squashed_sequence: int | None = None
     """The oldest launch that was squashed since this executor's previous request. The pool sets it."""
+    is_splittable: bool = False
+    """The task stops once its results exceed MAX_TASK_RESULT_BYTES. The other tiles run as subtasks."""
 
 
 class TaskStatus(IntEnum):

@@ -19,6 +19,7 @@ from numpy.typing import NDArray
 from threadpoolctl import threadpool_limits
 
 from reorder.confinement.effects import confine_executor, is_confinement_available
+from reorder.errors import UnrepeatableResultError
 from reorder.executor.capture import OutputCapture
 from reorder.executor.compact_reader import CompactReader, ExpressionReader
 from reorder.executor.digests import OutputHasher
@@ -26,6 +27,7 @@ from reorder.executor.frames import receive_frames
 from reorder.executor.heap import ExecutorHeap
 from reorder.executor.messages import (
     FRAME_HEADER,
+    MAX_TASK_RESULT_BYTES,
     STACK_SIGNAL,
     TRIM_HEAP_FRAME,
     ExecutorConfig,
@@ -47,6 +49,7 @@ from reorder.primitives.execution import (
     get_user_manifest,
     load_kernel,
     map_progress,
+    result_limit,
     sent_results,
 )
 from reorder.primitives.expressions import Reader
@@ -54,7 +57,7 @@ from reorder.primitives.input_keys import compute_input_keys
 from reorder.primitives.kernel_results import DtypeMismatchError
 from reorder.primitives.network_access import NetworkRequired, network_access
 from reorder.primitives.payload import PayloadExpiry
-from reorder.primitives.recomputation import RestartRequired, call_runner, make_refusal
+from reorder.primitives.recomputation import UNREPEATABLE_ADVICE, RestartRequired, call_runner, make_refusal
 from reorder.primitives.source_io import open_file_cache, read_counter
 from reorder.primitives.stage import Stage, make_decoder
 from reorder.protocol.grid import Region, get_region_shape
@@ -67,6 +70,10 @@ from reorder.user_code.classification import CodeManifest
 
 _FALLBACK_DIRECTORY = "/proc"
 """Replaces a working directory that this host lacks. A relative path can name no file of the user in it."""
+_STATE_CONFLICT_MESSAGE = (
+    "the results of several functions do not fit in the cluster, so one task runs all of them again. One of "
+    f"them leaves state in its process that could change the result of another, so {UNREPEATABLE_ADVICE}"
+)
 
 
 class TaskRunner:
@@ -84,6 +91,8 @@ class TaskRunner:
         self._capture = capture
         self._progress = progress
         self._has_unwritten_tiles = False
+        self._is_first_task = True
+        """A new executor would then get the same result."""
         self._pid = os.getpid()
         self._payloads: dict[bytes, bytes] = {}
         self._decode_stage = make_decoder(Stage, self._payloads)
@@ -102,6 +111,7 @@ class TaskRunner:
         except ArenaUnavailableError:
             result = TaskResult(TaskStatus.UNAVAILABLE_INPUT, 0, b"", [])
         self._mapper.finish_task()
+        self._is_first_task = False
         return result
 
     def _run_stage(self, request: TaskRequest, stage: Stage) -> TaskResult:
@@ -196,6 +206,8 @@ class TaskRunner:
         on_failure = partial(self._collect_failure, failures) if request.collects_faults else None
         self._has_unwritten_tiles = False
         sent_results.clear()
+        result_limit.progress = self._progress if request.is_splittable else None
+        result_limit.remaining_bytes = MAX_TASK_RESULT_BYTES
         hasher = OutputHasher(outputs, request.block)
         self._capture.begin(request.environment)
         try:
@@ -208,6 +220,9 @@ class TaskRunner:
                 is_complete = run.run_kernel(load_kernel(stage, run.get_current_tile), on_failure)
         except RestartRequired:
             self._capture.finish()
+            if self._is_first_task:
+                detail = encode_exception(UnrepeatableResultError(_STATE_CONFLICT_MESSAGE), "")
+                return TaskResult(TaskStatus.EXCEPTION, self._progress[CURRENT_TILE], detail, [])
             return TaskResult(TaskStatus.STALE_EXECUTOR, 0, b"", [])
         except NetworkRequired:
             self._capture.finish()

@@ -41,6 +41,7 @@ from reorder.protocol.messages import (
     Replicate,
     Report,
     Squash,
+    StopEffects,
     TaskKey,
 )
 from reorder.protocol.network import Network
@@ -141,7 +142,7 @@ class NodeMachine:
             case Squash():
                 self._describe_interrupted_tile(context, message.key)
                 self._perform_actions(self._scheduler.handle_event(message))
-            case Dispatch() | DefinePayloads():
+            case Dispatch() | DefinePayloads() | StopEffects():
                 self._perform_actions(self._scheduler.handle_event(message))
             case Upload():
                 if isinstance(message.source, bytes):

@@ -64,6 +64,22 @@ MAX_EXPANDED_TILE_BYTES = 16 << 20
 
 sent_results: list[tuple[str, Any]] = []
 """The records of send_result in the running task."""
+
+
+class ResultLimit:
+    """Stops the running task after its current tile, once it has sent too many bytes."""
+
+    progress: memoryview | None = None
+    """Of that task, or None if it may not stop."""
+    remaining_bytes = 0
+
+    def add_bytes(self, nbytes: int) -> None:
+        self.remaining_bytes -= nbytes
+        if self.progress is not None and self.remaining_bytes < 0:
+            self.progress[STOP_REQUESTED] = 1
+
+
+result_limit = ResultLimit()
 tile_copies: WeakValueDictionary[int, NDArray[Any]] = WeakValueDictionary()
 """The copies that functions have received and that are still alive, by id."""
 
@@ -485,6 +501,7 @@ def run_tile(stage: Stage, tile: int, reader: Reader) -> list[NDArray[Any]]:
 def send_result(data: str | bytes) -> None:
     """In a kernel: deliver data to the driver, on the channel RESULT_CHANNEL of the task's outputs."""
     sent_results.append((RESULT_CHANNEL, data))
+    result_limit.add_bytes(len(data))
 
 
 def load_kernel(stage: Stage, get_tile_index: Callable[[], int] = lambda: 0) -> Any:

@@ -33,6 +33,8 @@ from reorder.protocol.grid import (
 )
 from reorder.protocol.version import Placement
 
+MAX_MOVED_BLOCKS = 8
+
 
 class ClusterShape(NamedTuple):
     shard_count: int
@@ -42,6 +44,8 @@ class ClusterShape(NamedTuple):
     executor_bytes: int = 1 << 62
     """The least memory of a node, divided by its executors."""
     node_count: int = 1
+    overloaded_shards: frozenset[int] = frozenset()
+    """Their holders have much more than their share of the arrays with few blocks."""
 
     @property
     def executor_count(self) -> int:
@@ -82,11 +86,22 @@ def plan_loop(
             element_count = operand_count
     is_costly = per_tile or any(has_source(operand.expression) for operand in operands)
     loop, is_movable = _plan_blocks(tiles, element_count, aligned, is_costly, cluster)
-    if not is_movable:
-        return loop
-    shard = find_first_shard([operand.expression for operand in operands])
-    offset = (seed * cluster.shards_per_executor if shard is None else shard) % cluster.shard_count
-    return Loop(tiles, loop.blocks, Placement(loop.placement.block_count, cluster.shard_count, offset))
+    if is_movable:
+        shard = find_first_shard([operand.expression for operand in operands])
+        offset = (seed * cluster.shards_per_executor if shard is None else shard) % cluster.shard_count
+        loop = Loop(tiles, loop.blocks, Placement(loop.placement.block_count, cluster.shard_count, offset))
+    return _avoid_overloaded_shards(loop, cluster) if cluster.overloaded_shards else loop
+
+
+@lru_cache(maxsize=256)
+def _avoid_overloaded_shards(loop: Loop, cluster: ClusterShape) -> Loop:
+    """Move a loop of few blocks to the next offset at which no block is on an overloaded shard, if any."""
+    placement, block_count = loop.placement, loop.placement.block_count
+    for _ in range(cluster.shard_count if block_count <= MAX_MOVED_BLOCKS else 0):
+        if cluster.overloaded_shards.isdisjoint(map(placement.get_shard, range(block_count))):
+            return Loop(loop.tiles, loop.blocks, placement)
+        placement = Placement(block_count, cluster.shard_count, (placement.offset + 1) % cluster.shard_count)
+    return loop
 
 
 @lru_cache(maxsize=1024)
@@ -115,7 +130,8 @@ def plan_merged_loop(tiles: Grid, operands: Sequence[Operand], cluster: ClusterS
     """Return the loop with one block, at the first block of the operands."""
     shard = find_first_shard([operand.expression for operand in operands]) or 0
     blocks = _group_tiles(get_chunk_counts(tiles), 1)
-    return Loop(tiles, blocks, Placement(1, cluster.shard_count, shard % cluster.shard_count))
+    loop = Loop(tiles, blocks, Placement(1, cluster.shard_count, shard % cluster.shard_count))
+    return _avoid_overloaded_shards(loop, cluster)
 
 
 def can_merge_blocks(loop: Loop, expressions: Sequence[Expression], cluster: ClusterShape) -> bool:

@@ -138,6 +138,11 @@ class View(Struct, tag=True, array_like=True):
     history_token: int = 0
     """See HistoryPosition."""
 
+    @property
+    def has_detached_silent_driver(self) -> bool:
+        """Whether this epoch has detached a driver that may only be suspended."""
+        return "silent for driver_timeout" in self.reason
+
     def get_primary_index(self, shard: int) -> int:
         return self.shards[shard].holders[0]
 

@@ -184,6 +184,12 @@ class Squash(Command):
     key: TaskKey
 
 
+class StopEffects(Command):
+    """Stop the squashed tasks with effects and those of earlier epochs, and report once they have ended."""
+
+    sequence: SequenceNumber
+
+
 class Replicate(Command):
     """Make every holder have its blocks of these complete versions."""
 
@@ -244,6 +250,8 @@ class Report(Message):
     """Records of tree.TASK_DIGEST_DTYPE, for the same tasks as summaries."""
     listings: list[BlockListing] = field(default_factory=list)
     result_leases: list[ResultLease] = field(default_factory=list)
+    barrier_watermark: SequenceNumber = NO_SEQUENCE
+    """Of the StopEffects commands."""
 
 
 class Pull(Message):
@@ -293,6 +301,7 @@ DataMessage = (
     Dispatch
     | DefinePayloads
     | Squash
+    | StopEffects
     | Replicate
     | CancelReplication
     | Free

@@ -29,6 +29,7 @@ from reorder.protocol.messages import (
     Report,
     ResultLease,
     Squash,
+    StopEffects,
     TaskFault,
     TaskKey,
     TaskOutput,
@@ -136,6 +137,7 @@ class RetireTree:
         self._index = index
         self.launches = Watermark()
         self.replicas = Watermark()
+        self.barriers = Watermark()
         self.outputs: list[TaskOutput] = []
         self.result_leases: list[ResultLease] = []
         self.tile_faults: list[TaskFault] = []
@@ -163,6 +165,8 @@ class RetireTree:
         elif type(command) is Replicate or type(command) is ListBlocks:
             self.replicas.fault = None
             self.replicas.open_command(command.sequence, children)
+        elif type(command) is StopEffects:
+            self.barriers.open_command(command.sequence, children)
         elif type(command) is Squash:
             self.launches.squash_commands(command.key)
             self.interrupted_tile = None
@@ -225,6 +229,7 @@ class RetireTree:
             self.statistics.update(report.statistics)
         self.launches.record_child_watermark(child, report.launch_watermark)
         self.replicas.record_child_watermark(child, report.replica_watermark)
+        self.barriers.record_child_watermark(child, report.barrier_watermark)
 
     @property
     def has_unreported_launches(self) -> bool:
@@ -253,6 +258,7 @@ class RetireTree:
             fault
             or tile
             or has_advanced
+            or self.barriers.value != last.barrier_watermark
             or has_results
             or self.result_leases
             or (includes_progress and (self.summaries or self.statistics))
@@ -265,6 +271,7 @@ class RetireTree:
             report.result_leases, self.result_leases = self.result_leases, []
             report.listings, self.listings = self.listings, []
             report.interrupted_tile, last.interrupted_tile = tile, self.interrupted_tile
+            report.barrier_watermark = last.barrier_watermark = self.barriers.value
             self._network.send(parent, report)
             self._last_report_time = now
             self.outputs, self.summaries = [], {}

@@ -222,7 +222,12 @@ def upload_array(session: Session, operation: str, values: NDArray[Any], tiles: 
     if tiles is None:
         tiles = normalize_chunks("auto", values.shape, values.dtype)
     with session.begin_launch(operation) as launch:
-        expression = make_literal(values) if values.dtype.hasobject else _upload_values(launch, values, tiles)
+        is_small = values.nbytes <= MAX_LITERAL_BYTES and not values.dtype.hasobject
+        expression = (
+            _upload_values(launch, values, tiles)
+            if is_small
+            else load_input(launch, values, tiles).expression
+        )
         return create_array(launch, expression, tiles)
 
 

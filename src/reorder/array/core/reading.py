@@ -22,9 +22,10 @@ from reorder.primitives.expressions import (
     iterate_nodes,
 )
 from reorder.primitives.stage import Operand, make_identity_axes
-from reorder.primitives.tiling import get_box_region, slice_grid
+from reorder.primitives.tiling import get_box_region, get_max_chunk, slice_grid, split_chunks
 from reorder.protocol.grid import Grid, get_region_slices, make_full_region
 
+MIN_SPLIT_ELEMENTS = 1 << 12
 MAX_BATCH_BYTES = 256 << 20
 """Of the arrays that are gathered together. Larger ones use every executor by themselves."""
 
@@ -54,6 +55,12 @@ def gather_expression(session: Session, expression: Expression, tiles: Grid) -> 
     max_elements = session.result_cache.get_spare_bytes(expression) // (2 * max(1, expression.dtype.itemsize))
     if prod(expression.shape) <= max_elements:
         return _read_in_tasks(session, expression, tiles)
+    # A slab has at least one tile, and the nodes have to store it.
+    while (lengths := list(map(get_max_chunk, tiles))) and prod(lengths) > max(
+        MIN_SPLIT_ELEMENTS, 2 * max_elements
+    ):
+        axis = lengths.index(max(lengths))
+        tiles = (*tiles[:axis], split_chunks(tiles[axis], -(-lengths[axis] // 2)), *tiles[axis + 1 :])
     values = np.empty(expression.shape, expression.dtype)
     for box in iterate_slabs(tiles, max_elements):
         region = get_box_region(tiles, box)

@@ -23,10 +23,13 @@ from reorder.array.sorting.columnsort import (
     select_field,
 )
 from reorder.array.sorting.radix_select import select_ranks, supports_radix_select
+from reorder.driver.call_site import capture_caller_state
 from reorder.driver.launch import OutputSpec
 from reorder.primitives.execution import TaskContext
 from reorder.primitives.expressions import BoxContext
-from reorder.primitives.stage import AxisMap, Operand
+from reorder.primitives.recomputation import discard_values
+from reorder.primitives.shared_reads import has_kernel
+from reorder.primitives.stage import AxisMap, Operand, make_identity_axes
 from reorder.primitives.tiling import count_tiles, merge_runs, split_chunks
 from reorder.protocol.grid import Grid, encode_chunks
 
@@ -43,11 +46,26 @@ def defer_long_sort(lanes: Array, return_indices: bool, carries_indices: bool) -
         MaterializationPolicy(session).get_buffer_bytes() // (BUCKETS_PER_BUFFER * dtype.itemsize),
     )
     if (bucket_count := -(-length // max_length)) > 1:
+        _admit_repeated_reads(lanes, bucket_count)
         rows = [_divide_into_buckets(lane, bucket_count, dtype) for lane in lanes]
         lanes = np.concatenate(rows)  # type: ignore[assignment]
     result = defer_columnsort(lanes, dtype, length)
     result = select_field(result, "index" if return_indices else "value") if carries_indices else result
     return result.reshape(-1, bucket_count * lanes.shape[1])[:, :length]
+
+
+def _admit_repeated_reads(lanes: Array, read_count: int) -> None:
+    """Plan one read of lanes without running it, and refuse the sort if read_count of them are too costly."""
+    session = lanes.session
+    with session.lock:
+        if session.is_predicting or not has_kernel(expression := lanes.get_expression()):
+            return
+        launch = session.begin_launch("sort", fallible=True)
+        launch.origin, module_name = session.make_origin("sort")
+        operands = [Operand(expression, make_identity_axes(lanes.ndim))]
+        launch.add_stage(launch.plan_loop(lanes.tiles, operands), pack_kernel(discard_values), operands, ())
+        session.add_passes(launch, capture_caller_state(module_name, launch.origin.lineno))
+        session.admission.admit_work(launch, read_count)
 
 
 def _divide_into_buckets(lane: Array, bucket_count: int, dtype: np.dtype[Any]) -> Any:

@@ -17,6 +17,7 @@ from reorder.protocol.messages import (
     ListBlocks,
     Replicate,
     Squash,
+    StopEffects,
     TaskKey,
 )
 from reorder.protocol.network import EpochNetwork, Network
@@ -122,6 +123,13 @@ class Dispatcher:
 
     def squash_after(self, key: TaskKey) -> None:
         self.tree.forward_command(Squash(self.view.epoch, None, self._fan_out, key))
+
+    def stop_effects(self) -> SequenceNumber:
+        """Return the sequence number that the barrier watermark reaches when the stale tasks have ended."""
+        sequence = self._allocate_sequence()
+        self.tree.forward_command(StopEffects(self.view.epoch, None, self._fan_out, sequence))
+        self.tree.barriers.finish_command(sequence)
+        return sequence
 
     def replicate_versions(
         self, versions: list[Version], durable: bool, is_background: bool

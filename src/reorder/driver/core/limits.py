@@ -10,6 +10,7 @@ from reorder.primitives.planning import ClusterShape
 from reorder.protocol.cluster import View
 
 USABLE_STORAGE_FRACTION = 0.9
+MAX_WINDOW_UPLOAD_BYTES = 1 << 28
 
 
 class Limits(NamedTuple):
@@ -36,6 +37,7 @@ def compute_limits(view: View, settings: Settings) -> Limits:
     executor_bytes = min(member.memory_bytes // member.executor_count for member in members)
     max_block_elements = max(1, min(settings.max_block_elements, executor_bytes // 128))
     window_bytes = settings.max_window_bytes or memory_bytes // 4
+    node_bytes = min(member.memory_bytes for member in members) // 2
     return Limits(
         ClusterShape(
             shard_count,
@@ -45,7 +47,13 @@ def compute_limits(view: View, settings: Settings) -> Limits:
             executor_bytes,
             len(members),
         ),
-        Load(settings.max_window_launches, settings.max_window_tasks, window_bytes),
+        Load(
+            settings.max_window_launches,
+            settings.max_window_tasks,
+            window_bytes,
+            node_bytes,
+            MAX_WINDOW_UPLOAD_BYTES,
+        ),
         int(USABLE_STORAGE_FRACTION * storage_bytes),
         view.replica_count,
     )

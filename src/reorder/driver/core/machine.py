@@ -11,6 +11,7 @@ from reorder.driver.core.cached_versions import CachedVersions
 from reorder.driver.core.commit import Committer
 from reorder.driver.core.cut_policy import MIN_LARGE_CUT_BYTES, CutPolicy, CutUrgency
 from reorder.driver.core.dispatch import Dispatcher
+from reorder.driver.core.effect_barrier import EffectBarrier
 from reorder.driver.core.fusing_window import FusingWindow
 from reorder.driver.core.fusion_policy import FusionPolicy
 from reorder.driver.core.kernels import KernelHistory
@@ -43,6 +44,8 @@ from reorder.protocol.network import Network
 
 MAX_DELAYED_FREE_BYTES = 1 << 20
 """In a predicted loop, less is freed with the next dispatch, which saves each launch a packet."""
+OVERLOAD_CHECKS_PER_NODE = 32
+"""While arrays of few blocks fill the storage of one node."""
 
 
 class DriverCore:
@@ -66,6 +69,7 @@ class DriverCore:
         self.coordinators = coordinators
         self.commands: deque[Callable[[], None]] = deque()
         self.link = CoordinatorLink(coordinators, identity, network)
+        self.effect_barrier = EffectBarrier(self.link)
         self.statistics: Counter[str] = Counter()
         self.timeline: deque[TimelineEvent] = deque(maxlen=10_000)
         self.versions = VersionTable()
@@ -88,6 +92,10 @@ class DriverCore:
         self._result_reader = LeasedResultReader(bulk, self._report_unreachable)
         self._cut_policy = CutPolicy(settings.commit_interval)
         self._last_position = self._last_launch_position = LaunchPosition(0)
+        self._capacity_loss_position = LaunchPosition(0)
+        """The entries up to this one were planned for more storage than the members have."""
+        self._checked_movable_bytes = 0
+        """When the overloaded shards were last determined."""
         self._now = 0.0
 
     # Events from the user's thread
@@ -200,11 +208,9 @@ class DriverCore:
     def _install_view(self, view: View) -> None:
         is_growth = self.view is not None and set(self.view.members) < set(view.members)
         # A driver that attaches again has missed the epoch that detached it. Its pause is no failed link.
-        has_same_members = (
-            self.view is not None
-            and view.epoch == self.view.epoch + 1
-            and set(self.view.members) == set(view.members)
-        )
+        is_consecutive = self.view is not None and view.epoch == self.view.epoch + 1
+        has_same_members = self.view is not None and set(self.view.members) == set(view.members)
+        is_failure = not is_growth and (is_consecutive or not has_same_members)
         self.view = view
         if self.is_attached:
             has_progress = self.window.has_new_results
@@ -212,7 +218,7 @@ class DriverCore:
                 self.recovery.handle_progress()
             self._end_epoch(view)
             self.recovery.handle_epoch(
-                self._has_work() and not is_growth and not has_progress, has_same_members
+                self._has_work() and is_failure and not has_progress, has_same_members and is_consecutive
             )
         elif view.members:
             self.tables = RenameTables(view.catalog, self.versions, self.cached_versions)
@@ -230,7 +236,10 @@ class DriverCore:
         self._cut_policy.handle_view(view)
         self.tables.reduced_versions.handle_view(view)
         if view.members:
-            self.limits = compute_limits(view, self.settings)
+            limits = compute_limits(view, self.settings)
+            if self.is_attached and limits.capacity_bytes < self.limits.capacity_bytes:
+                self._capacity_loss_position = self._last_position
+            self.limits, self._checked_movable_bytes = limits, 0
         if self.is_attached:
             self._replay.begin_epoch(self.recovery.forces_cuts)
         self.is_attached = True
@@ -243,6 +252,7 @@ class DriverCore:
         self.window.dispatcher.mute()
         self._requests.reader.forget_pulls()
         self._result_reader.end_epoch()
+        self.effect_barrier.handle_epoch()
         self.committer.handle_cut_number(view.catalog.cut_number)
         self._record_commits()
         if view.catalog.cut_number != self.tables.cut_number:
@@ -298,9 +308,12 @@ class DriverCore:
         if replay.needs_epoch:
             self.link.report_suspect(window.dispatcher.view.epoch, None)
         window.collect_reports(now)
+        self.effect_barrier.advance(window.dispatcher)
         if not replay.is_restoring:
             self._retire_and_commit()
             self._resolve_oldest_entry()
+            self.effect_barrier.advance(window.dispatcher)
+            self._update_overloaded_shards()
             self._requests.serve_requests()
         elif self._requests.will_await_commit or self._get_cut_urgency() >= CutUrgency.FORCED:
             replay.start_copies()
@@ -320,6 +333,14 @@ class DriverCore:
             )
             if window.running and not window.running[0].records:
                 self._advance_pipeline()
+
+    def _update_overloaded_shards(self) -> None:
+        usage, limits, view = self.tables.usage, self.limits, self.window.dispatcher.view
+        changed_bytes = abs(usage.movable_bytes - self._checked_movable_bytes)
+        if OVERLOAD_CHECKS_PER_NODE * len(view.members) * changed_bytes > limits.capacity_bytes:
+            self._checked_movable_bytes = usage.movable_bytes
+            shape = limits.cluster_shape._replace(overloaded_shards=usage.find_overloaded_shards(view))
+            self.limits = limits._replace(cluster_shape=shape)
 
     def _reserve_storage(self, entry: Entry) -> bool:
         return self.cached_versions.prepare_dispatch(
@@ -362,6 +383,7 @@ class DriverCore:
             and complete[0].is_confirmed
             and complete[0].abort_cause is None
             and not self.window.is_chain_pending
+            and not (self.effect_barrier.is_pending and complete[0].runs_alone)
             and self.observations.is_verified(complete[0])
             and not self._cut_policy.is_full(self.committer.backlog)
         )
@@ -443,7 +465,7 @@ class DriverCore:
         if self._replay.is_restoring:
             return False
         if not (
-            self._can_run_effects(entry) and self.link.have_former_leases_expired(not entry.side_effects)
+            self._can_run_effects(entry) and self.effect_barrier.admit_entry(entry, self.window.dispatcher)
         ):
             return False
         self._observe_state_before(entry)
@@ -464,7 +486,7 @@ class DriverCore:
 
     def _can_report_failure(self, entry: Entry) -> bool:
         """A failed replay leaves the program at a committed state. Any other error is an observation."""
-        if entry.retired_digest is not None:
+        if entry.retired_digest is not None or isinstance(entry.abort_cause, NodeLostError):
             return not self.committer.has_uncommitted_launches
         return self.observations.can_observe(entry.position)
 
@@ -501,6 +523,11 @@ class DriverCore:
             self.window.requeue_entries()
         elif fault.kind == FaultKind.STORAGE_FULL and self.cached_versions.count_bytes():
             self.cached_versions.handle_full_storage(self.window)
+        elif fault.kind == FaultKind.STORAGE_FULL and entry.position <= self._capacity_loss_position:
+            entry.abort_cause = NodeLostError(
+                "the launch was planned for the storage of a node that has left the cluster "
+                f"({fault.detail.decode()}). Repeat the line, which plans it for the remaining nodes"
+            )
         elif fault.kind != FaultKind.DATA_LOST or self.recovery.has_data_loss_timed_out:
             origin = entry.records[fault.key[1]].origin
             # The launches of a batch that precede the failed one must stay. Part of an observed batch has no
@@ -524,6 +551,12 @@ class DriverCore:
         self._requests.discard_requests()
         self.recovery.handle_rollback()
         self.failure = failure
+        if (
+            isinstance(failure.cause, Exception)
+            and failure.entry is not None
+            and failure.entry.position <= self.observations.printed_position
+        ):
+            failure.cause.add_note("Text that tasks have printed since that launch describes discarded work.")
         self.window.discard_entries(retired_entries)
 
     def _abandon_work(self) -> None:
@@ -545,6 +578,7 @@ class DriverCore:
     # History
 
     def _record_squash(self, entry: Entry) -> None:
+        self.effect_barrier.handle_squash(entry)
         self.statistics["launches_squashed" if entry.origin else "predictions_squashed"] += (
             entry.load.launches
         )

@@ -8,7 +8,7 @@ from collections import deque
 
 from reorder.driver.entry import UNKNOWN_DIGEST, Entry, StageRecord
 from reorder.protocol.identifiers import LaunchPosition
-from reorder.protocol.messages import TaskOutput
+from reorder.protocol.messages import STREAM_CHANNELS, TaskOutput
 
 
 class ObservationTracker:
@@ -16,6 +16,8 @@ class ObservationTracker:
         """Without trusts_replay, every launch counts as irreproducible."""
         self._trusts_replay = trusts_replay
         self.observed_position = LaunchPosition(0)
+        self.printed_position = LaunchPosition(0)
+        """Of the youngest entry whose text has been released."""
         self.released_outputs: deque[tuple[StageRecord, TaskOutput]] = deque()
         """In program order, each once. The front end takes them."""
         self._irreproducible: deque[Entry] = deque()
@@ -57,6 +59,8 @@ class ObservationTracker:
             entry = self._with_outputs.popleft()
             self.record_observation(entry.position)
             outputs, entry.outputs = sorted(entry.outputs, key=lambda output: output.key), []
+            if any(output.channel in STREAM_CHANNELS for output in outputs):
+                self.printed_position = entry.position
             self.released_outputs += [(entry.records[output.key[1]], output) for output in outputs]
 
     def discard_uncommitted(self) -> None:

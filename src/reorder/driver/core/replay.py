@@ -15,12 +15,15 @@ from reorder.driver.core.tables import RenameTables
 from reorder.driver.core.versions import VersionTable
 from reorder.driver.core.window import Window
 from reorder.driver.entry import Entry, Load
+from reorder.primitives.expressions import has_source
 from reorder.protocol.version import Version
 
 logger = logging.getLogger(__name__)
 
 MIN_REPLAY_SECONDS = 0.05
 """Launches that ran for no longer are replayed in full, which needs no listing and no plan."""
+MIN_SOURCE_REPLAY_SECONDS = 1.0
+"""Launches that read a file count for no less, because the program may have removed that file since."""
 MAX_UNRETIRED_SECONDS = 1.0
 """An unretired launch counts for no more, because it may only have waited for a silent node."""
 PLANNED_BLOCKS_PER_SECOND = 5000
@@ -97,6 +100,9 @@ class ReplayController:
         passes = self._finished_passes = tracker.take_finished_passes() if tracker else None
         if passes is not None:
             self._seconds += now - passes.entry.dispatch_time
+        stages = (record.stage for entry in self._committer.backlog.entries for record in entry.records)
+        if any(has_source(operand.expression) for stage in stages for operand in stage.operands):
+            self._seconds = max(self._seconds, MIN_SOURCE_REPLAY_SECONDS)
         if self._seconds > MIN_REPLAY_SECONDS:
             keep_finished_blocks(window.get_entries())
         window.reset_entries()

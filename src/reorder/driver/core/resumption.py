@@ -41,7 +41,7 @@ def keep_finished_blocks(entries: Iterable[Entry]) -> None:
     for entry in entries:
         previous, entry.kept_outputs = entry.kept_outputs, {}
         is_released = any(record.stage.released for record in entry.records)
-        if entry.side_effects or entry.runs_to_end or is_released or not (entry.sequence or previous):
+        if entry.runs_to_end or is_released or not (entry.sequence or previous):
             unstable.update(entry.get_output_versions())
             continue
         for index, record in enumerate(entry.records):

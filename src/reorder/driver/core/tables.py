@@ -8,9 +8,11 @@ from reorder.driver.core.cached_versions import CachedVersions
 from reorder.driver.core.descriptions import DescriptionTable
 from reorder.driver.core.durability import DurabilityTable, DurablePart
 from reorder.driver.core.reduced_versions import ReducedVersions
+from reorder.driver.core.storage_usage import StorageUsage
 from reorder.driver.core.versions import VersionTable
 from reorder.driver.entry import Entry
 from reorder.driver.launch import PUBLISHED_PREFIX, Value
+from reorder.primitives.expressions import has_source
 from reorder.protocol.cluster import Catalog, Cut
 from reorder.protocol.version import Version
 
@@ -41,6 +43,12 @@ def make_cut_message(cut: PendingCut, durable: DurablePart) -> Cut:
     return Cut(cut.number, cut.added, removed_ids, durable_ids, bindings)
 
 
+def _becomes_unstored(value: Value, successors: Iterable[Value]) -> bool:
+    """Return whether value is stored, and one of its successors is an expression over a file."""
+    is_stored = bool(value.versions) and not has_source(value.expression)
+    return is_stored and any(has_source(item.expression) for item in successors)
+
+
 class RenameTables:
     """A version is released as soon as neither table, nor the cut in progress, refers to it."""
 
@@ -59,10 +67,21 @@ class RenameTables:
         self._committed_withheld_keys: set[str] = set()
         self._restored_keys: set[str] = set()
         """Since the last cut began."""
-        self.discard_uncommitted()
+        self._reset_retired()
+        self.usage = StorageUsage()
+        for version in self._protected:
+            self.usage.add_version(version)
+
+    @property
+    def stored_bytes(self) -> int:
+        return self.usage.nbytes
 
     def discard_uncommitted(self) -> None:
         """Reset the retired table. The caller frees the outputs of the entries that had retired."""
+        self.usage.remove_versions([*self._added, *self._cut_versions])
+        self._reset_retired()
+
+    def _reset_retired(self) -> None:
         self.retired = dict(self.committed)
         self.withheld = {key: self.retired.pop(key) for key in sorted(self._committed_withheld_keys)}
         """Dropped durable arrays that stay in the catalog, because a successor cannot be saved."""
@@ -75,7 +94,6 @@ class RenameTables:
         self._changed_keys: dict[str, None] = {}
         self._added: dict[Version, None] = {}
         self._removed: dict[Version, None] = {}
-        self.stored_bytes = sum(version.nbytes for version in self._protected)
         self.new_bytes = 0
         """Bytes that the next cut has to copy."""
         self.reclaimable_bytes = 0
@@ -99,8 +117,11 @@ class RenameTables:
             unreferenced = [version for version in unreferenced if version not in cached]
         for version in unreferenced:
             self._added[version] = None
-            self.stored_bytes += version.nbytes
+            self.usage.add_version(version)
             self.new_bytes += version.nbytes
+        for record in entry.records:
+            if record.stage.base is not None:
+                self.usage.record_partial_write(record.stage, record.stage.base)
         for key, value in entry.writes.items():
             old_value = self.retired.pop(key, None)
             if value is not None:
@@ -132,7 +153,7 @@ class RenameTables:
                 self._release_version(version)
 
     def _release_version(self, version: Version) -> None:
-        self.stored_bytes -= version.nbytes
+        self.usage.remove_versions([version])
         self.durability.forget_version(version)
         self._cached_versions.release_owner(version)
         self.reduced_versions.release_version(version)
@@ -188,16 +209,24 @@ class RenameTables:
     def _update_withheld_drops(self) -> None:
         """Withhold each drop with a successor that cannot be saved, until all live successors are on disk."""
         for key, value in list(self.withheld.items()):
-            if all(map(self.durability.is_confirmed, self._find_successors([key]).values())):
+            successors = self._find_successors([key]).values()
+            if all(map(self.durability.is_confirmed, successors)) and not _becomes_unstored(
+                value, successors
+            ):
                 del self.withheld[key]
                 self._changed_keys[key] = None
                 self._reference_counts.subtract(value.versions)
                 self._remove_unreferenced(value.versions)
-        if not (self.durability.lost_versions or self.durability.unsaveable_keys):
-            return
-        for key in self._get_dropped_durable_keys():
-            if not all(map(self._can_save, self._find_successors([key]))):
-                value = self.withheld[key] = self.committed[key]
+        dropped_keys = self._get_dropped_durable_keys()
+        unsaved = {
+            key: value
+            for key, value in self._find_successors(dropped_keys).items()
+            if not self._can_save(key) or has_source(value.expression)
+        }
+        for key in dropped_keys if unsaved else ():
+            affected = self.durability.find_successors([value := self.committed[key]], unsaved)
+            if not all(map(self._can_save, affected)) or _becomes_unstored(value, affected.values()):
+                self.withheld[key] = value
                 del self._changed_keys[key]
                 self._reference_counts.update(value.versions)
                 for version in self._removed.keys() & value.versions:

@@ -1,6 +1,7 @@
 """Blocks a launch until the window has capacity for it, and refuses one that can never fit."""
 
 import gc
+from typing import NoReturn
 
 from reorder.driver.core.requests import SyncLevel
 from reorder.driver.entry import Load
@@ -11,8 +12,9 @@ from reorder.driver.frontend.inventory import describe_largest_arrays
 from reorder.driver.frontend.registers import Retention
 from reorder.driver.frontend.submission import LaunchQueue
 from reorder.driver.frontend.waiting import Waiter
-from reorder.driver.launch import Origin
+from reorder.driver.launch import Launch, Origin
 from reorder.errors import ClusterMemoryError
+from reorder.primitives.repeated_work import describe_excess_work
 
 MAX_LAUNCH_PAYLOAD_BYTES = 896 << 20
 """With MAX_WINDOW_PAYLOAD_BYTES from earlier launches of the same batch, this fits in one message."""
@@ -50,9 +52,22 @@ class Admission:
             self._require_storage(origin, record, refusal_reason)
         elif not load.is_within(limits.window):
             is_batch_alone = queue.submitted_load.launches == channel.retired_load.launches
-            fits_when_fused = Load(load.launches, load.tasks).is_within(limits.window)
+            fits_when_fused = Load(load.launches, load.tasks, upload_bytes=load.upload_bytes).is_within(
+                limits.window
+            )
             if not (is_batch_alone and fits_when_fused and continues_chain(queue.batch, record)):
                 self._wait_for_window(record.load)
+
+    def admit_work(self, launch: Launch, run_count: int = 1) -> None:
+        """Refuse a launch whose planned passes repeat too much work in run_count runs."""
+        plan = launch.cache_plan
+        executor_count = self._queue.channel.limits.cluster_shape.executor_count
+        if (reason := describe_excess_work(launch.stages, executor_count, run_count)) and (
+            plan is None
+            or describe_excess_work([item.stage for item in plan.records], executor_count, run_count)
+        ):
+            self._waiter.wait_for_level(SyncLevel.OBSERVABLE)  # An older error comes first.
+            self._refuse_launch(launch.origin, ClusterMemoryError(f"{launch.operation} {reason}"))
 
     def _wait_for_window(self, load: Load | None) -> None:
         """Wait until load fits in the window, or until the window is empty."""
@@ -126,6 +141,10 @@ class Admission:
             "Nothing has changed: delete arrays or add nodes, and retry"
             f"{describe_largest_arrays(queue.registers, self._history)}"
         )
+        self._refuse_launch(origin, error)
+
+    def _refuse_launch(self, origin: Origin, error: ClusterMemoryError) -> NoReturn:
+        queue = self._queue
         pins = self._history.find_inherited_pins(origin.launch_index)
         apply_steps(
             self._history.plan_append(

@@ -104,4 +104,10 @@ def _make_plan(expression: Elementwise, tiles: Grid, cluster: ClusterShape, keep
     loop = plan_loop(tiles, (Operand(expression, axes),), False, cluster, seed=0, is_elementwise=keeps_blocks)
     blocks = get_output_blocks(loop, axes, expression.shape)
     nbytes = get_nbytes(expression)
-    return _Plan(expression.shape, axes, loop, blocks, Load(1, loop.tile_count, nbytes))
+    return _Plan(
+        expression.shape,
+        axes,
+        loop,
+        blocks,
+        Load(1, loop.tile_count, nbytes, nbytes // loop.placement.block_count),
+    )

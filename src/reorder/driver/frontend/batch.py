@@ -46,6 +46,15 @@ def count_bytes_per_copy(stages: Sequence[Stage], values: Iterable[Value | None]
     return result_bytes + (count_peak_bytes(stages) - result_bytes) // replica_count
 
 
+def compute_load(
+    launch_count: int, task_count: int, stages: Sequence[Stage], uploads: dict[Version, NDArray[Any]]
+) -> Load:
+    versions = [output.version for stage in stages for output in stage.outputs]
+    block_bytes = sum([version.nbytes // version.placement.block_count for version in versions])
+    nbytes, upload_bytes = count_peak_bytes(stages), sum([values.nbytes for values in uploads.values()])
+    return Load(launch_count, task_count, nbytes, min(nbytes, block_bytes), upload_bytes)
+
+
 def make_write_record(key: str, value: Value | None) -> LogRecord:
     """Return the record of a change that is not a launch. None drops the register."""
     return LogRecord(None, (), ((key, value),))
@@ -83,7 +92,7 @@ def make_log_record(launch: Launch, caller: CallerState | None) -> LogRecord:
             directory = get_working_directory()
             for record in records:
                 record.environment = caller.make_environment(record.stage, directory)
-    record_load, uploads = Load(1, task_count, count_peak_bytes(launch.stages)), launch.uploads or None
+    record_load, uploads = compute_load(1, task_count, launch.stages, launch.uploads), launch.uploads or None
     log_record = LogRecord(origin, tuple(records), tuple(writes), uploads, record_load, properties)
     if payloads and max(map(len, payloads)) > MAX_INLINE_BYTES:
         log_record.large_payloads = [data for data in payloads if len(data) > MAX_INLINE_BYTES]
@@ -137,7 +146,9 @@ def build_entry(log_records: list[LogRecord]) -> Entry:
     if launch_count > 1 and len(entry.records) > 1:
         live_versions = {version for value in entry.writes.values() if value for version in value.versions}
         entry.records = fuse_stages(entry.records, live_versions)
-    entry.load = Load(launch_count, task_count, count_peak_bytes([record.stage for record in entry.records]))
+    entry.load = compute_load(
+        launch_count, task_count, [record.stage for record in entry.records], entry.uploads
+    )
     return entry
 
 

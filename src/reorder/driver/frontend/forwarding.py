@@ -29,6 +29,7 @@ from reorder.driver.frontend.forwarding_plan import (
     make_launch_plan,
     replace_versions,
 )
+from reorder.driver.frontend.registers import FORWARDED_PREFIX
 from reorder.driver.frontend.result_cache import ResultCache
 from reorder.driver.frontend.submission import LaunchQueue
 from reorder.driver.frontend.waiting import Waiter
@@ -304,7 +305,9 @@ class Forwarder:
             if (data := plan.uploads.get(serial)) is not None:
                 launch.uploads[version] = np.frombuffer(data, version.dtype).reshape(version.shape)
             if serial in kept:
-                register = registers[serial] = Register(self._session, f"forwarded/{version.serial}", None)
+                register = registers[serial] = Register(
+                    self._session, f"{FORWARDED_PREFIX}{version.serial}", None
+                )
                 launch.writes.append((register, Value(Stored(version), version.blocks, origin)))
         return launch, registers
 
@@ -344,7 +347,13 @@ class Forwarder:
         writes = [
             (
                 register,
-                Value(replace_versions(value.expression, find_value), value.tiles, value.origin, value.views),
+                Value(
+                    replace_versions(value.expression, find_value),
+                    value.tiles,
+                    value.origin,
+                    value.views,
+                    value.is_written,
+                ),
             )
             for register, value in launch.writes
         ]

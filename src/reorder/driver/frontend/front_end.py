@@ -260,6 +260,7 @@ class FrontEnd:
             is_producer = any(stage.digested for stage in launch.stages)
             if (record.properties.reads_sources or is_producer) and self.add_passes(launch, caller):
                 record = make_log_record(launch, caller)
+            self.admission.admit_work(launch)
         self.admission.admit_launch(launch.origin, record, launch.refusal_reason)
         if caller is not None and record.properties.is_fallible:
             self._run_fallible_launch(launch, record, caller)
@@ -335,6 +336,8 @@ class FrontEnd:
                 queue.stop_runahead("interrupt")
                 if isinstance(error, KeyboardInterrupt):
                     add_tile_note(error, queue, entry, sequence)
+                if entry.runs_alone:
+                    self.channel.wait_for_stale_effects()
             raise
         if queue.is_predicting:
             return

@@ -8,6 +8,8 @@ from reorder.driver.frontend.atomic import Step
 from reorder.driver.launch import PUBLISHED_PREFIX as PUBLISHED_PREFIX
 from reorder.driver.launch import LaunchSink, Register, Value
 
+FORWARDED_PREFIX = "forwarded/"
+"""Of the result of a launch that the program has not reached. It is never offered as an array."""
 PART_SEPARATOR = "\0"
 """Precedes the index of an array of a published object in its key."""
 
@@ -46,6 +48,8 @@ class RegisterFile:
             owner = self.published if key.startswith(PUBLISHED_PREFIX) else self.orphans
             owner[key] = Register(session, key, value)
             self._references[key] = self._make_reference(owner[key])
+            if key.startswith(FORWARDED_PREFIX):
+                del owner[key]
 
     def _make_reference(self, register: Register) -> _RegisterReference:
         reference = _RegisterReference(register, self.dropped.append)

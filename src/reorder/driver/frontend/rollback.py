@@ -51,7 +51,7 @@ def roll_back(
     try:
         apply_steps(steps)
         queue.channel.wake()
-        queue.backend.wait_until(lambda: True, queue.channel.settings.recovery_timeout)
+        queue.channel.wait_for_stale_effects()
         queue.output_release.release_outputs()
         if undoes_returned_launch:
             delivery.track_error(error)

@@ -18,6 +18,7 @@ from reorder.driver.frontend.atomic import apply_steps, call_with_lock
 from reorder.driver.frontend.failed_launch import FailedLaunch
 from reorder.driver.frontend.faults import ArrayFactory, Fault, FaultHistory, label_registers
 from reorder.driver.frontend.front_end import FrontEnd
+from reorder.driver.frontend.registers import FORWARDED_PREFIX
 from reorder.driver.launch import Register
 from reorder.errors import SHUTDOWN_MESSAGE, ClusterError, LaunchCancelledError
 from reorder.primitives.expressions import (
@@ -164,7 +165,7 @@ class Session(FrontEnd):
 
     def create_arrays(self, register: Register, views: bytes) -> list[Any]:
         """Return arrays for a register that the program no longer holds, and track how long it keeps them."""
-        arrays = self._create_arrays(register, views)
+        arrays = [] if register.key.startswith(FORWARDED_PREFIX) else self._create_arrays(register, views)
         for array in arrays:
             self.queue.views.track_array(register, array)
         return arrays
@@ -261,7 +262,7 @@ class Session(FrontEnd):
             return arrays
 
     def _restore_withheld_arrays(self) -> None:
-        """Make orphans of the dropped durable arrays whose successors are lost or do not fit on disk."""
+        """Make orphans of the dropped durable arrays whose successors could not be saved."""
         self.enter_sync_point("recover_arrays")
         for key, value in self.inspect_core(lambda core: core.tables.restore_withheld_values()).items():
             register = self.registers.orphans[key] = Register(self, key, None)

@@ -1,6 +1,7 @@
 """Lets a task take over what an earlier run of its block has finished, or is about to finish."""
 
 from functools import partial
+from math import inf
 from typing import NamedTuple
 
 import numpy as np
@@ -18,13 +19,18 @@ from reorder.node.scheduling.states import (
 from reorder.node.scheduling.subtasks import can_split_block
 from reorder.node.scheduling.table import TaskTable
 from reorder.node.scheduling.task import (
+    DETACHED_SECONDS,
     BlockTask,
     ProbeTask,
     find_block_task,
 )
 from reorder.protocol.block_bytes import copy_bytes
+from reorder.protocol.cluster import View
 from reorder.protocol.messages import TaskSummary
 from reorder.storage.interface import Buffer, StorageFullError, Store
+
+REATTACH_TIMEOUT_SECONDS = 600.0
+"""How long a tile without effects keeps running for a driver that may only be suspended."""
 
 
 class _TileAdoption(NamedTuple):
@@ -41,6 +47,23 @@ class ResultAdopter:
         self._issue = issue
         self._cache = cache
         self._table = table
+        self._driver: str | None = None
+        """The last that was attached."""
+
+    def begin_epoch(self, view: View) -> None:
+        """Decide how long each detached task may wait for its replay."""
+        driver = view.driver
+        for task in self._issue.running.values():
+            if task.state is not DETACHED:
+                continue
+            if driver not in (None, self._driver):
+                task.set_state(STOPPING)
+            elif task.launch.command.side_effects:
+                # An attached driver sends the replay once the former leases have expired, or StopEffects.
+                task.attempt.replay_timeout = inf if driver else DETACHED_SECONDS
+            elif driver or view.has_detached_silent_driver:
+                task.attempt.replay_timeout = DETACHED_SECONDS if driver else REATTACH_TIMEOUT_SECONDS
+        self._driver = driver or self._driver
 
     def link_detached_tasks(self, launch: NodeLaunch) -> None:
         """Let the tasks of earlier epochs that launch replays keep running."""

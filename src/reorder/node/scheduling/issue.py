@@ -25,8 +25,6 @@ BUILTIN_KILL_DELAY = 0.4
 """The same for a built-in kernel, which cannot stop between tiles but whose work is bounded."""
 PREEMPTION_DELAY = 0.5
 """Seconds that a ready task waits for a core that a later tile holds."""
-DETACHED_SECONDS = 2.0
-"""How long a task of an earlier epoch may run while no replay of its launch is open on this node."""
 STALL_SECONDS = 2.0
 STALL_FACTOR = 4
 """A tile is stalled after STALL_SECONDS and this many times what its task took to reach it or was
@@ -177,6 +175,11 @@ class IssueQueue:
             self.running[slot].attempt.is_killed = True
         return [KillTask(slot) for slot in victims]
 
+    def get_stale_effect_tasks(self) -> list[Task]:
+        return [
+            task for task in self.running.values() if task.is_cancelled and task.launch.command.side_effects
+        ]
+
     def has_only_stalled_tasks(self, now: float) -> bool:
         return bool(self.running) and all(_is_stalled(task, now) for task in self.running.values())
 
@@ -195,7 +198,7 @@ def _is_stalled(task: Task, now: float) -> bool:
 def _is_overdue(task: Task, now: float) -> bool:
     """Return whether a cancelled task has had its time to stop."""
     if task.state is DETACHED:
-        return task.attempt.replay is None and _has_waited(task, now, DETACHED_SECONDS)
+        return task.attempt.replay is None and _has_waited(task, now, task.attempt.replay_timeout)
     return _has_waited(task, now, USER_KILL_DELAY if task.stage.per_tile else BUILTIN_KILL_DELAY)
 
 

@@ -109,7 +109,7 @@ class ResultReceiver:
         self._context = context
         self._table = table
         self._cache = cache
-        self.shards_by_peer = _find_moved_shards(context, previous_view) if previous_view else {}
+        self.shards_by_peer = _find_moved_shards(context, previous_view)
         """The previous primaries that may have further results."""
         self._waiting_tasks: dict[str, list[BlockTask]] = {}
         self._idle_peers = list(self.shards_by_peer)
@@ -152,12 +152,21 @@ class ResultReceiver:
         self._idle_peers.append(peer)
 
 
-def _find_moved_shards(context: EpochContext, previous_view: View) -> dict[str, list[int]]:
-    """Return the shards whose primary this node has become, by the address of their previous one."""
+def _find_moved_shards(context: EpochContext, previous_view: View | None) -> dict[str, list[int]]:
+    """Return the shards whose primary this node has become, by the address of their previous one.
+
+    Without the view of the previous epoch, that can be any other present or former holder.
+    """
+    view = context.view
     shards_by_peer: dict[str, list[int]] = {}
     for shard in context.primary_shards:
-        if shard < len(previous_view.shards) and previous_view.shards[shard].holders:
-            member = previous_view.members[previous_view.get_primary_index(shard)]
-            if member != context.member and member in context.view.members:
+        if previous_view is not None and previous_view.epoch == view.epoch - 1:
+            indices = previous_view.shards[shard].holders[:1] if shard < len(previous_view.shards) else ()
+            members = [previous_view.members[index] for index in indices]
+        else:
+            indices = view.shards[shard].holders + view.shards[shard].former_holders
+            members = [view.members[index] for index in indices if view.epoch > 1]
+        for member in members:
+            if member != context.member and member in view.members:
                 shards_by_peer.setdefault(member.address, []).append(shard)
     return shards_by_peer

@@ -1,7 +1,9 @@
 """Pins the inputs of a task and describes the task to an executor."""
 
 from reorder.executor.messages import InputPart, TaskRequest
+from reorder.node.scheduling.subtasks import can_split_block
 from reorder.node.scheduling.task import (
+    BlockTask,
     ProbeTask,
     Task,
 )
@@ -48,4 +50,5 @@ def build_request(task: Task, inputs: list[InputPart]) -> TaskRequest:
         is_probe=type(task) is ProbeTask,
         collects_faults=launch.command.runs_to_end,
         sequence=launch.sequence,
+        is_splittable=type(task) is BlockTask and can_split_block(task.stage, task.tile_count),
     )

@@ -65,6 +65,17 @@ class BlockResult:
         results = [data for items in runs for channel, data in items if channel == RESULT_CHANNEL]
         return frozenset(bytes(data) if isinstance(data, memoryview) else data for data in results)
 
+    def take_sent_results(self) -> list[Any]:
+        """Remove what the tasks have sent on RESULT_CHANNEL. Their units can then not be reused."""
+        results = []
+        for units, items in list(self.outputs.items()):
+            results += [data for channel, data in items if channel == RESULT_CHANNEL]
+            self.is_reusable[units.start : units.stop] = False
+            del self.outputs[units]
+            if others := [item for item in items if item[0] != RESULT_CHANNEL]:
+                self.outputs[units] = others
+        return results
+
     def count_output_bytes(self) -> int:
         return sum(len(data) for items in self.outputs.values() for _, data in items)
 

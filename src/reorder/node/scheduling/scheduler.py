@@ -26,7 +26,7 @@ from reorder.node.scheduling.adoption import ResultAdopter
 from reorder.node.scheduling.assembly import plan_part_targets
 from reorder.node.scheduling.finished import FinishedTasks
 from reorder.node.scheduling.issue import IssueQueue
-from reorder.node.scheduling.launch import NodeLaunch
+from reorder.node.scheduling.launch import NodeLaunch, StageCost
 from reorder.node.scheduling.migration import ResultReceiver, ResultSender
 from reorder.node.scheduling.outcomes import (
     find_result_fault,
@@ -38,7 +38,9 @@ from reorder.node.scheduling.requests import build_request, pin_inputs
 from reorder.node.scheduling.reuse import KeptResults, can_reuse_task
 from reorder.node.scheduling.scratch import ScratchBudget
 from reorder.node.scheduling.states import (
+    DETACHED,
     RUNNING,
+    STOPPING,
 )
 from reorder.node.scheduling.stealing import WorkOwner, WorkThief
 from reorder.node.scheduling.subtasks import can_split_block
@@ -61,12 +63,14 @@ from reorder.primitives.recomputation import RECOMPUTED_PREFIX
 from reorder.primitives.stage import group_reads
 from reorder.protocol.bulk import ReleaseBuffers, Upload
 from reorder.protocol.cluster import Member, View
+from reorder.protocol.identifiers import SequenceNumber
 from reorder.protocol.messages import (
     DefinePayloads,
     Dispatch,
     FaultKind,
     Free,
     Squash,
+    StopEffects,
     TaskFault,
     TaskSummary,
 )
@@ -86,7 +90,7 @@ FETCH_FRACTION = 0.25
 """Share of the arena that remote inputs of admitted tasks may take."""
 _SUCCESS = TaskStatus.SUCCESS
 
-DriverMessage = Dispatch | DefinePayloads | Squash | Free | Upload
+DriverMessage = Dispatch | DefinePayloads | Squash | StopEffects | Free | Upload
 Event = DriverMessage | PeerMessage | InputResolved | TaskFinished | ExecutorExited | Tick
 
 
@@ -115,17 +119,23 @@ class Scheduler:
         self._payloads: dict[bytes, bytes] = {}
         self._squash_count = 0
         self._view: View | None = None
+        self._barrier_sequences: list[SequenceNumber] = []
+        """Of the StopEffects commands that wait for tasks to end."""
 
     def begin_epoch(self, context: EpochContext, resolver: BlockResolver) -> None:
         """Call this before the uncommitted blocks of earlier epochs are discarded."""
         self._context, self._resolver, self._squash_count = context, resolver, 0
         self._cache.begin_epoch(context.view)
         self._finished.begin_epoch()
+        self._adopter.begin_epoch(context.view)
+        self._barrier_sequences.clear()
         exchange = self._exchange = BufferExchange(context)
         self._table.begin_epoch(context, exchange)
         self._owner = WorkOwner(context, exchange, self.issue, self._table, self._handle_result)
         self._thief = WorkThief(context, exchange, resolver, self.issue, self._table)
         self._result_sender = ResultSender(context, exchange, self.issue, self._cache)
+        if self._view is not None and self.result_receiver.shards_by_peer:
+            self._view = None  # Its primaries had not received all results.
         self.result_receiver = ResultReceiver(
             context, exchange, self._view, self._table, self._cache, lambda: self._squash_count
         )
@@ -162,6 +172,11 @@ class Scheduler:
                 self._adopter.abandon_unlinked_tasks()
                 self._cache.handle_squash(self._context.epoch, event.key)
                 self._uploads.discard_blocks(self._table.backlog.is_closed)
+            case StopEffects():
+                self._barrier_sequences.append(event.sequence)
+                for task in self.issue.get_stale_effect_tasks():
+                    if task.state is DETACHED:
+                        task.set_state(STOPPING)
             case DefinePayloads():
                 if event.replace:
                     self._payloads.clear()
@@ -186,12 +201,34 @@ class Scheduler:
                 self._start_task(table.resolved.popleft())
             if (next_task := table.backlog.get_next_task()) is not None and self._can_admit():
                 self._admit_task(next_task)
-            elif (task := self.issue.pop_issuable_task(now)) is not None:
+            elif (
+                not (table.reporter.is_full or self._must_delay_effects())
+                and (task := self.issue.pop_issuable_task(now)) is not None
+            ):
                 self._issue_task(task, now)
             else:
+                while self._barrier_sequences and not self.issue.get_stale_effect_tasks():
+                    self._context.tree.barriers.finish_command(self._barrier_sequences.pop())
                 self._thief.request_work()
                 self._result_sender.answer_requests(self._squash_count)
                 return self._take_actions() if table.actions else []
+
+    def _must_delay_effects(self) -> bool:
+        """Whether the oldest ready task has effects, and must wait for a stale or an earlier task."""
+        task = self.issue.get_oldest_task() if self.issue.idle_count else None
+        if task is None or not task.launch.command.side_effects:
+            return False
+        if any(other.state is STOPPING for other in self.issue.get_stale_effect_tasks()):
+            return True
+        # It cannot be preempted, so it leaves the last core to an earlier tile whose inputs are in flight.
+        return (
+            task.stage.per_tile
+            and self.issue.idle_count == 1
+            and any(
+                type(other) is BlockTask and not other.has_inputs and other < task
+                for other in self._table.tasks
+            )
+        )
 
     def forget_stealing_peer(self, peer: str) -> bool:
         """Negotiate no more with peer in this epoch. Return whether it is a peer for stealing."""
@@ -266,6 +303,7 @@ class Scheduler:
         """Take the next step of a task that no longer waits."""
         if task.is_cancelled:
             return
+        task.has_inputs = True
         match task:
             case BlockTask():
                 if task in self._table.splits:
@@ -304,10 +342,11 @@ class Scheduler:
             if (inputs := pin_inputs(task)) is None:
                 return
             task.allocate_outputs()
+            slot = self.issue.assign_slot(task, now)
         except StorageFullError as error:
             table.fail_allocation(task, error)
             return
-        if (slot := self.issue.assign_slot(task, now)) is None:
+        if slot is None:
             return
         table.actions.append(StartTask(slot, build_request(task, inputs)))
         if isinstance(task, (Subtask, StolenTask)):
@@ -386,6 +425,7 @@ class Scheduler:
             task.release_buffers()
             self.issue.add_task(task)
         elif result.status != TaskStatus.SUCCESS and can_split_block(task.stage, task.tile_count):
+            task.launch.costs.setdefault(task.key[1], StageCost(0.0, 0.0))
             split = table.split_block(task)
             table.add_run(split, task, result)
             table.continue_split(split)

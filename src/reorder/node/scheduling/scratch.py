@@ -10,11 +10,19 @@ from reorder.node.scheduling.task import (
     Task,
 )
 from reorder.primitives.decoded_cache import get_cache_capacity
-from reorder.primitives.expressions import Expression, Reads, Source, collect_reads, has_source, iterate_nodes
+from reorder.primitives.expressions import (
+    Expression,
+    Reads,
+    Source,
+    Stored,
+    collect_reads,
+    has_source,
+    iterate_nodes,
+)
 from reorder.primitives.recomputation import is_recomputed
 from reorder.primitives.stage import Stage
 from reorder.protocol.grid import get_region_shape
-from reorder.storage.interface import Store
+from reorder.storage.interface import StorageFullError, Store
 
 KERNEL_COPIES = 2
 FILE_COPIES = 3
@@ -54,7 +62,7 @@ class ScratchBudget:
     def reserve_memory(self, task: Task, running: Collection[Task]) -> bool:
         """Take from the arena what task and running need beyond the share. Their buffers must be pinned.
 
-        Return False if task has to wait until blocks have been written.
+        Return False if task has to wait until blocks have been written. This can raise StorageFullError.
         """
         excess_bytes = 0
         if self._store.get_unbacked_bytes() < ESTIMATE_THRESHOLD * self._arena_bytes:
@@ -64,8 +72,31 @@ class ScratchBudget:
             self._is_waiting = self._store.is_releasing_memory()
             if self._is_waiting:
                 return False
+            if task.stage.per_tile and not running:
+                self._require_tile_memory(task)
         self._store.reserve_memory(excess_bytes)
         return True
+
+    def _require_tile_memory(self, task: Task) -> None:
+        """Refuse a function if one tile lacks memory only because other blocks fill arena and disk."""
+        stage = task.stage
+        box = tuple((start, start + 1) for start, _ in stage.loop.get_tile_ranges(task.block))
+        sizes = [
+            item.expression.version.get_region_nbytes(item.get_region(stage.loop, box))
+            for item in stage.operands
+            if type(item.expression) is Stored
+        ]
+        if (scratch_bytes := KERNEL_COPIES * max(sizes, default=0)) <= self._share_bytes:
+            return
+        metrics = self._store.get_metrics()
+        missing_bytes = scratch_bytes - self._arena_bytes / ARENA_FRACTION + metrics["memory_used_bytes"]
+        own_bytes = sum(buffer.nbytes for buffer in (*task.input_buffers, *task.output_buffers))
+        free_disk_bytes = task.launch.context.member.disk_bytes - metrics["disk_used_bytes"]
+        if max(0, free_disk_bytes) < missing_bytes <= metrics["memory_used_bytes"] - own_bytes:
+            raise StorageFullError(
+                f"the temporaries of one tile need about {scratch_bytes:,} bytes, which exceeds memory_limit "
+                f"by {missing_bytes:,.0f}, and the disk is full; use smaller tiles or delete arrays"
+            )
 
     def end_reservation(self) -> None:
         self._store.reserve_memory(0)

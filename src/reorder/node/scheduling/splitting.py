@@ -7,7 +7,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from reorder.executor.messages import TaskResult, TaskStatus
+from reorder.executor.messages import MAX_TASK_RESULT_BYTES, TaskResult, TaskStatus
 from reorder.node.scheduling.costs import choose_subtask_size
 from reorder.node.scheduling.launch import StageCost
 from reorder.node.scheduling.results import BlockResult
@@ -48,7 +48,9 @@ class SplitBlock:
         """Those that may still deliver a result."""
         self.jobs: dict[object, Callable[[], None]] = {}
         """For each job whose callback has not run: the function that blocks until its bytes are written."""
-        self._max_subtask_size = task.tile_count
+        self._max_subtask_size = self._max_result_count = task.tile_count
+        self.output_bytes = 0
+        """Of the text and the results of all runs."""
 
     @property
     def pending_count(self) -> int:
@@ -62,7 +64,8 @@ class SplitBlock:
     def plan_subtask(self, cost: StageCost) -> Subtask:
         """Return the next subtask, which exists only once it is passed to open_subtask."""
         task, rank = self.task, int(self.is_pending.argmax())
-        window = self.is_pending[rank : rank + min(choose_subtask_size(task, cost), self._max_subtask_size)]
+        size = min(choose_subtask_size(task, cost), self._max_subtask_size, self._max_result_count)
+        window = self.is_pending[rank : rank + size]
         tile_count = len(window) if window.all() else int(window.argmin())
         ranges = find_subtask_ranges(task.stage.loop.get_tile_ranges(task.block), rank, tile_count)
         subtask = Subtask(task, ranges)
@@ -108,6 +111,9 @@ class SplitBlock:
         if task is not self.task:
             sources, task.output_buffers = task.output_buffers, []
             self.start_job(partial(self._copy_subtask, task), lambda _: on_copied(), sources)
+        if nbytes := sum(len(data) for _, data in result.outputs):
+            self.output_bytes += nbytes
+            self._max_result_count = max(1, MAX_TASK_RESULT_BYTES * (stop - start) // nbytes)
         self.is_pending[start:stop] = False
         self.result.add_run(range(start, stop), result)
         self.result.is_reusable[[self._get_rank(tile) for tile, _ in result.failures]] = False

@@ -13,7 +13,7 @@ from reorder.node.scheduling.issue import IssueQueue
 from reorder.node.scheduling.leased_results import OutputReporter
 from reorder.node.scheduling.outcomes import has_finished_tiles
 from reorder.node.scheduling.results import BlockResult
-from reorder.node.scheduling.reuse import KeptResults, can_reuse_task
+from reorder.node.scheduling.reuse import MAX_KEPT_OUTPUT_BYTES, KeptResults, can_reuse_task
 from reorder.node.scheduling.splitting import SplitBlock
 from reorder.node.scheduling.states import (
     CANCELLED,
@@ -33,14 +33,21 @@ from reorder.node.scheduling.task import (
 )
 from reorder.node.transfer.unnamed_buffers import BufferExchange
 from reorder.primitives.input_keys import has_tile_keys
-from reorder.protocol.messages import FIRST_TASK_KEY, FaultKind, TaskFault, TaskKey, TaskSummary
+from reorder.protocol.messages import (
+    FIRST_TASK_KEY,
+    RESULT_CHANNEL,
+    FaultKind,
+    TaskFault,
+    TaskKey,
+    TaskSummary,
+)
 from reorder.protocol.stealing import WorkResult
 from reorder.storage.interface import StorageFullError
 
 
 class TaskTable:
     backlog: LaunchBacklog
-    _reporter: OutputReporter
+    reporter: OutputReporter
 
     def __init__(self, issue: IssueQueue, cache: KeptResults, finished: FinishedTasks) -> None:
         self._finished = finished
@@ -57,7 +64,7 @@ class TaskTable:
         if self.tasks:
             raise RuntimeError(f"epoch={context.epoch} begins while {len(self.tasks)} tasks are open")
         self.backlog = LaunchBacklog(context)
-        self._reporter = OutputReporter(exchange, self.backlog)
+        self.reporter = OutputReporter(exchange, self.backlog)
 
     def end_epoch(self) -> None:
         """Cancel every task. Those that run continue to the end of their tile, for the replay to adopt."""
@@ -138,6 +145,9 @@ class TaskTable:
         """Record and report the tiles of split that task has run, and return their number."""
         tile_count = split.add_run(task, result, partial(self._resume_split, split))
         split.task.reported_count += tile_count
+        if split.output_bytes > MAX_KEPT_OUTPUT_BYTES and split.task.check is None:
+            for data in split.result.take_sent_results():
+                self.reporter.report_output(split.task, RESULT_CHANNEL, data)
         task.launch.context.tree.record_summary(task.key, TaskSummary(), tile_count, task.seconds)
         task.seconds = 0.0
         return tile_count
@@ -199,7 +209,7 @@ class TaskTable:
         """Report a block whose outputs have their names."""
         tree = task.launch.context.tree
         for channel, text in outputs:
-            self._reporter.report_output(task, channel, text)
+            self.reporter.report_output(task, channel, text)
         tile_count = task.tile_count - task.reported_count
         tree.record_summary(task.key, summary, tile_count, task.seconds, task.reused_count)
         self.end_task(task)

@@ -15,6 +15,9 @@ from reorder.protocol.messages import TaskKey
 from reorder.protocol.version import BlockKey
 from reorder.storage.interface import Buffer
 
+DETACHED_SECONDS = 2.0
+"""How long a task of an earlier epoch may run while no replay of its launch is open on this node."""
+
 
 class Attempt:
     """One run of a task on an executor, and what the ticks have observed of it."""
@@ -28,6 +31,7 @@ class Attempt:
     """When the task was first seen past its first tile, and the rank of the tile that it was in."""
     replay: tuple[NodeLaunch, int] | None = None
     """While the task is DETACHED: the launch that replays it, and the index of its stage there."""
+    replay_timeout = DETACHED_SECONDS
     waiting_task: "BlockTask | None" = None
     """The task of the replay that waits for this attempt."""
 
@@ -54,6 +58,7 @@ class Task(InputSet):
     """Running time that has not been reported."""
     expected_seconds = 0.0
     crash_count = 0
+    has_inputs = False
 
     def __init__(self, launch: NodeLaunch, stage_index: int, stage: Stage, block: int) -> None:
         super().__init__()

@@ -1,0 +1,79 @@
+"""Estimates how often the tasks of a launch decode the same file chunks and run the same kernels."""
+
+from bisect import bisect_left, bisect_right
+from collections.abc import Hashable, Sequence
+from math import prod
+
+from reorder.primitives.expressions import Blockwise, Expression, Graph, Source, is_kernel, iterate_nodes
+from reorder.primitives.expressions.file_reads import count_decoded_elements, get_read_grid
+from reorder.primitives.shared_reads import has_kernel
+from reorder.primitives.stage import Stage
+from reorder.protocol.grid import Region, get_bounds, get_region_shape, is_empty_region
+
+MAX_REPETITION_FACTOR = 1000
+MIN_REFUSED_ELEMENTS = 1 << 33
+"""Per executor. Less work ends within minutes, however much of it is repeated."""
+
+
+def describe_excess_work(stages: Sequence[Stage], executor_count: int, run_count: int = 1) -> str | None:
+    """Return why run_count runs of stages, whose passes have been planned, must be refused."""
+    if not any(has_kernel(operand.expression) for stage in stages for operand in stage.operands):
+        return None
+    element_count = run_count * sum(map(_estimate_stage, stages))
+    if element_count < MIN_REFUSED_ELEMENTS * executor_count:
+        return None
+    if (factor := element_count // _count_distinct_elements(stages)) <= MAX_REPETITION_FACTOR:
+        return None
+    return (
+        f"would read or compute its unstored inputs about {factor:,} times, above the limit of "
+        f"{MAX_REPETITION_FACTOR:,}, because its intermediate results need different axes and do not fit "
+        "in the cluster. Nothing has changed: write an intermediate result with to_zarr and open it, or add "
+        "memory or disk"
+    )
+
+
+def _count_distinct_elements(stages: Sequence[Stage]) -> int:
+    """Each pass has its own copy of a node, with the same call, steps or source."""
+    sizes: dict[Hashable, int] = {}
+    for expression in (operand.expression for stage in stages for operand in stage.operands):
+        for node in iterate_nodes(expression):
+            if type(node) is Source:
+                sizes[node.source.data] = prod(node.shape)
+            elif type(node) is Blockwise:
+                sizes[id(node.call), node.output_index] = prod(node.shape)
+            elif type(node) is Graph and node.has_kernels:
+                sizes[id(node.steps)] = prod(node.shape)
+    return sum(sizes.values())
+
+
+def _estimate_stage(stage: Stage) -> int:
+    block_count = stage.loop.placement.block_count
+    box = stage.loop.get_tile_ranges(block_count // 2)
+    return block_count * sum(
+        _estimate_region(item.expression, item.get_region(stage.loop, box)) for item in stage.operands
+    )
+
+
+def _estimate_region(node: Expression, region: Region) -> int:
+    """Return the elements that are decoded or computed. One cell of a kernel stands for the others."""
+    if is_empty_region(region):
+        return 0
+    if type(node) is Source:
+        return count_decoded_elements(node, region)
+    cell_count, element_count = 1, 0
+    if is_kernel(node):
+        ranges = []
+        for bounds, (start, stop) in zip(map(get_bounds, get_read_grid(node)), region, strict=True):
+            first, end = bisect_right(bounds, start) - 1, bisect_left(bounds, stop)
+            cell_count, middle = cell_count * (end - first), (first + end - 1) // 2
+            ranges.append((max(start, bounds[middle]), min(stop, bounds[middle + 1])))
+        computed = region = tuple(ranges)
+        if type(node) is Blockwise and not is_empty_region(region):
+            computed = node.call.get_output_regions(node.call.find_tile_ranges(node.output_index, region))[
+                node.output_index
+            ]
+        if not (element_count := prod(get_region_shape(computed))):
+            return 0
+    return cell_count * (
+        element_count + sum(_estimate_region(*item) for item in node.get_continued_regions(region))
+    )

@@ -1,0 +1,103 @@
+"""Every older attempt with effects has ended before a launch with effects starts, replays or raises."""
+
+import os
+import subprocess
+import sys
+import time
+from collections import Counter
+
+import numpy as np
+import psutil
+import pytest
+
+import reorder as ro
+from tests.support import wait_until
+
+pytestmark = pytest.mark.long
+
+CLIENT_SCRIPT = """
+import os, pathlib, sys, time
+import reorder as ro
+def run_forever(path):
+    pathlib.Path(path + ".new").write_text(str(os.getpid()))
+    os.rename(path + ".new", path)
+    time.sleep(600)
+ro.connect(sys.argv[1])
+ro.map(run_forever, [sys.argv[2]], side_effects=True)
+"""
+
+
+@pytest.fixture
+def cluster():
+    with ro.LocalCluster(nodes=3, executors_per_node=1, memory_limit="256MiB") as cluster:
+        yield cluster
+
+
+def read_records(path):
+    return [line.split() for line in path.read_text().splitlines()] if path.exists() else []
+
+
+def append_record(path, *fields):
+    with open(path, "a") as file:
+        file.write(" ".join(map(str, fields)) + "\n")
+
+
+def test_task_of_dead_client_ends_before_effects_of_the_next(tmp_path):
+    path = tmp_path / "pid"
+    with ro.LocalCluster(nodes=1, executors_per_node=2, memory_limit="256MiB") as cluster:
+        with subprocess.Popen([sys.executable, "-c", CLIENT_SCRIPT, cluster.address, path]) as process:
+            try:
+                wait_until(path.exists)
+            finally:
+                process.kill()
+        with ro.connect(cluster.address):
+            assert ro.map(psutil.pid_exists, [int(path.read_text())], side_effects=True) == [False]
+
+
+def run_until_released(tile, directory, seconds, block_id=None):
+    """Each node finishes six tiles, and then waits in the next for the file 'release'."""
+    append_record(directory / "log", "begin", block_id[0], os.getppid())
+    time.sleep(seconds)
+    is_waiting = sum(record[2] == str(os.getppid()) for record in read_records(directory / "log")) > 12
+    while is_waiting and not (directory / "release").exists():
+        time.sleep(0.01)
+    append_record(directory / "log", "end", block_id[0], os.getppid())
+    return tile
+
+
+def test_returning_node_repeats_no_finished_tile(cluster, tmp_path):
+    with ro.connect(cluster.address, mode="deferred") as client:
+        cluster.kill_node(0)
+        wait_until(lambda: client.get_stats()["node_count"] == 2)
+        _result = ro.zeros(24, chunks=1).map_blocks(
+            run_until_released, tmp_path, 0.6, dtype=float, side_effects=True
+        )
+        wait_until(lambda: len(read_records(tmp_path / "log")) == 26)
+        cluster.restart_node(0)
+        wait_until(lambda: client.get_stats()["node_count"] == 3)
+        (tmp_path / "release").touch()
+        client.sync()
+    counts = Counter(index for event, index, _ in read_records(tmp_path / "log") if event == "end")
+    assert list(counts.values()) == [1] * 24
+
+
+def solve_tile(tile, failing_index, path):
+    if tile[1, 0] == failing_index:
+        raise ValueError("singular tile")
+    if tile[1, 0] > failing_index:
+        time.sleep(20)
+        path.touch()
+    return tile
+
+
+def test_later_tile_leaves_its_core_to_a_failing_one_that_waits_for_its_halo(tmp_path):
+    with (
+        ro.LocalCluster(nodes=3, hosts=3, executors_per_node=1, memory_limit="256MiB") as cluster,
+        ro.connect(cluster.address),
+    ):
+        values = ro.asarray(np.repeat(np.arange(12.0), 200_000).reshape(12, -1), chunks=(1, -1)).persist()
+        options = {"depth": (1, 0), "boundary": "nearest", "dtype": float, "side_effects": True}
+        for index in range(11):
+            with pytest.raises(ValueError, match="singular"):
+                ro.map_overlap(solve_tile, values, failing_index=index, path=tmp_path / "late", **options)
+            assert not (tmp_path / "late").exists()
