@@ -167,3 +167,14 @@ def test_exception_carries_a_tile(client):
     with pytest.raises(ValueError, match="1") as caught:
         ro.ones(40_000, chunks=-1).map_blocks(reject_tile)
     assert caught.value.args[0].sum() == 40_000
+
+
+def test_rerun_has_the_captured_class_attributes(client):
+    class Limits:
+        maximum = 0
+
+    fault = catch_fault(ro.map, lambda item: item // Limits.maximum, [1], error_type=ZeroDivisionError)
+    Limits.maximum = 5
+    with pytest.raises(ZeroDivisionError):
+        fault.rerun_task()
+    assert Limits.maximum == 5

@@ -161,19 +161,23 @@ def test_error_of_another_thread_does_not_prevent_dtype_correction(client, monke
 @pytest.mark.long
 def test_threads_of_forks_are_not_finalized_on_the_main_thread(client, monkeypatch):
     """Their weak-reference callbacks would discard a KeyboardInterrupt."""
-    finalizing_threads, start_thread = [], Predictor.start_thread
+    finalizing_ids, serve_fork, has_started = [], Predictor._serve_fork, threading.Semaphore(0)
 
-    def watch_and_start_thread(predictor):
-        weakref.finalize(predictor._thread, lambda: finalizing_threads.append(threading.current_thread()))
+    def watch_thread_and_serve_fork(predictor):
+        weakref.finalize(threading.current_thread(), lambda: finalizing_ids.append(threading.get_ident()))
+        has_started.acquire()
+        serve_fork(predictor)
+
+    def start_and_release_thread(predictor, start_thread=Predictor.start_thread):
         start_thread(predictor)
-
-    monkeypatch.setattr(Predictor, "start_thread", watch_and_start_thread)
-    force_runahead(client)
-    array = ro.zeros(4, chunks=1)
+        has_started.release()
 
     def fork_and_count_finalizers():
-        array.map_blocks(lambda tile: tile + 1, dtype=float).compute()
-        return len(finalizing_threads)
+        ro.zeros(4, chunks=1).map_blocks(lambda tile: tile + 1, dtype=float).compute()
+        return len(finalizing_ids)
 
+    monkeypatch.setattr(Predictor, "_serve_fork", watch_thread_and_serve_fork)
+    monkeypatch.setattr(Predictor, "start_thread", start_and_release_thread)
+    force_runahead(client)
     wait_until(fork_and_count_finalizers)
-    assert threading.main_thread() not in finalizing_threads
+    assert threading.get_ident() not in finalizing_ids

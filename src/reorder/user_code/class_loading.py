@@ -4,8 +4,9 @@ A process has one object for each class, because libraries like Numba cache by c
 Stored array descriptions can name the public functions of this module, so their names must not change.
 """
 
-from collections.abc import Callable, Iterable
-from contextlib import ExitStack, suppress
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import ExitStack, contextmanager, suppress
+from contextvars import ContextVar
 from functools import reduce
 from importlib import import_module
 from types import resolve_bases
@@ -21,6 +22,7 @@ _METACLASS_HOOKS = ("__prepare__", "__new__", "__init__", "__setattr__")
 _original_classes: WeakSet[type] = WeakSet()
 _initial_class_attributes: WeakKeyDictionary[type, set[str]] = WeakKeyDictionary()
 """Of each rebuilt class, before its state was set."""
+_override_stack: ContextVar[ExitStack | None] = ContextVar("reorder_override_stack", default=None)
 
 
 def protect_class(class_object: type) -> None:
@@ -91,9 +93,26 @@ def _is_complete(class_object: type) -> bool:
     return class_object in _original_classes or (scope is not None and scope.classes.get(class_object, False))
 
 
+@contextmanager
+def use_captured_attributes() -> Iterator[None]:
+    """Until the context exits, unpickling gives the client's own classes the pickled data attributes."""
+    with ExitStack() as stack:
+        stack.callback(_override_stack.reset, _override_stack.set(stack))
+        yield
+
+
+def _override_attributes(class_object: type, attributes: dict[str, Any], stack: ExitStack) -> None:
+    for name in attributes.keys() & vars(class_object).keys() - {"_abc_impl"}:
+        if not name.endswith("_") and not hasattr(type(attributes[name]), "__get__"):
+            stack.callback(type.__setattr__, class_object, name, vars(class_object)[name])
+            type.__setattr__(class_object, name, attributes[name])
+
+
 def set_class_attributes(class_object: Any, attributes: dict[str, Any]) -> None:
     """As in cloudpickle, _abc_impl stands for the list of the virtual subclasses."""
     if _is_complete(class_object):
+        if (stack := _override_stack.get()) is not None:
+            _override_attributes(class_object, attributes, stack)
         return
     metaclass = _get_installed_metaclass(class_object)
     for name, value in attributes.items():

@@ -5,7 +5,7 @@ of steps, without side effects, and then applies all of them in a single call th
 """
 
 import operator
-from _thread import RLock
+from _thread import LockType, RLock
 from collections import deque
 from collections.abc import Callable
 from itertools import starmap
@@ -24,7 +24,7 @@ def plan_assignments(target: object, **values: object) -> list[Step]:
     return [(setattr, target, name, value) for name, value in values.items()]
 
 
-def call_with_lock(lock: RLock, timeout: float, function: Callable[[], object]) -> bool:
+def call_with_lock(lock: LockType | RLock, timeout: float, function: Callable[[], object]) -> bool:
     """Call function with lock held, if that is free within timeout seconds. Return whether it was."""
     outcomes: list[bool] = []
     try:

@@ -21,6 +21,7 @@ from reorder.primitives.stage import count_peak_bytes
 from reorder.protocol.grid import Region
 from reorder.protocol.messages import FaultKind, TaskFault
 from reorder.protocol.version import Version
+from reorder.user_code.class_loading import use_captured_attributes
 
 _ERROR_CONDITIONS = ("divide", "over", "under", "invalid")
 _EFFECTS_MESSAGE = "find_failures would repeat the external effects of the function, so it does not run it"
@@ -37,7 +38,7 @@ def rerun_task(launch: FailedLaunch, tile: int, reader: Reader) -> Any:
     """Run one tile in this process, under the error state and the raising filters of its launch."""
     stage, environment = launch.get_standalone_stage(), launch.records[-1].environment
     modes = dict(zip(_ERROR_CONDITIONS, environment.error_state, strict=True))
-    with np.errstate(**modes), warnings.catch_warnings(), _enable_breakpoints():
+    with np.errstate(**modes), warnings.catch_warnings(), _enable_breakpoints(), use_captured_attributes():
         if environment.warning_filters:
             warnings.filters[:] = load_in_client(environment.warning_filters)  # type: ignore[index]
         outputs = run_tile(stage, tile, reader)

@@ -210,10 +210,7 @@ class RunaheadController:
         predictor = Predictor(fork, entry.ordinal, self._post_prediction, self._post_end)
         statistics = self._core.statistics
         self._attempt = _Attempt(predictor, line, self._count_hits(), statistics["runahead_mispredictions"])
-        previous = self._unreaped
-        self._unreaped = [*(other for other in previous if not other.wait_until_reaped(0)), predictor]
-        # On this thread, the finalizer of a Thread would discard a pending KeyboardInterrupt.
-        self._backend.post_call(previous.clear)
+        self._unreaped = [*(other for other in self._unreaped if not other.wait_until_reaped(0)), predictor]
         self._fork_count += 1
         self._fork_seconds += seconds
         self.policy.record_fork(seconds, heap_bytes)

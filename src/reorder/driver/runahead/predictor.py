@@ -16,6 +16,7 @@ import msgspec
 
 from reorder.confinement.fork import SETUP_FAILED_EXIT_CODE, ConfinedFork, set_child_timeout
 from reorder.driver.entry import Entry, Prediction
+from reorder.driver.frontend.atomic import call_with_lock
 from reorder.primitives.stage import encode_inline, make_decoder
 
 CHILD_TIMEOUT_SECONDS = 10.0
@@ -121,10 +122,18 @@ class Predictor:
         self._next_monitor_time = self.progress_time + _MONITOR_INTERVAL_SECONDS
         self._reap_lock = threading.Lock()
         """Held permanently once reaping starts, after which the pid may belong to another process."""
-        self._thread = threading.Thread(target=self._serve_fork, name="reorder-runahead", daemon=True)
+        self._running_lock = threading.Lock()
 
     def start_thread(self) -> None:
-        self._thread.start()
+        """Only the thread keeps its Thread object, whose finalizer would discard a KeyboardInterrupt."""
+        self._running_lock.acquire()
+        threading.Thread(target=self._run_thread, name="reorder-runahead", daemon=True).start()
+
+    def _run_thread(self) -> None:
+        try:
+            self._serve_fork()
+        finally:
+            self._running_lock.release()
 
     def kill_fork(self, reason: str) -> None:
         self.end_reason = self.end_reason or reason
@@ -135,9 +144,7 @@ class Predictor:
                 self._reap_lock.release()
 
     def wait_until_reaped(self, timeout: float) -> bool:
-        if self._thread.is_alive():
-            self._thread.join(timeout)
-        return not self._thread.is_alive()
+        return call_with_lock(self._running_lock, timeout, lambda: None)
 
     def _serve_fork(self) -> None:
         try:
