@@ -7,11 +7,12 @@
   `durable_dataset_is_freed_after_in_place_update`).
 - **Cause:** Durability belonged to a key, and rebinding drops one key and writes another, often in different cuts. If not all
   live arrays could be saved, the cut fell back to a plan that saved nothing and still removed the durable version.
-- **Fix:** `driver/core/durability.py` records from which durable versions each version was computed. Every plan of a cut saves
+- **Fix:** `driver/core/durability.py` records from which durable keys each version was computed. Every plan of a cut saves
   the live successors of the durable arrays that it drops. If a successor is lost, or was already reported as too large for the
   disk, the drop is withheld, and `recover_arrays()` returns the old array. `close()` keeps the successors of dropped saved
   arrays.
-- **Failed attempts:** None. Failing the cut for a lost successor was rejected, because a lost array would then block all commits.
+- **Failed attempts:** Tracing only the last committed value of a key missed successors of its other values
+  (`successor_of_durable_array_is_freed_at_close`). Failing the cut for a lost successor was rejected, because a lost array would then block all commits.
 - **Cost:** Dropping a durable array raises `ClusterMemoryError` once if a live array that was computed from it does not fit on
   disk. A value that passes through the client, as in `x = ro.asarray(np.asarray(x) + 1)`, has no recorded ancestor, so it is
   saved only if it fits.

@@ -164,6 +164,24 @@ def test_close_keeps_only_the_successors_of_dropped_saved_arrays(is_constant):
         assert read_available_values(session.recover_arrays().values()) == [VALUES.tolist(), [0, 2, 4]]
 
 
+@pytest.mark.parametrize("case", ["write before", "write after", "empty accumulator"])
+def test_close_keeps_the_successor_of_any_value_of_a_saved_array(case):
+    run = DurableRun(0)
+    with run.connect(commit_interval=1000) as session:
+        array = ro.zeros((0, 4), dtype=int) if case == "empty accumulator" else ro.asarray(VALUES)
+        session.sync(durable=True)
+        if case == "write before":
+            array[:] = ro.asarray(VALUES)
+        result = np.concatenate([array, ro.asarray(VALUES * 2)]) if case == "empty accumulator" else array * 2
+        if case == "write after":
+            array[0] = 0
+            session.sync()
+        array = result
+        session.close()
+    with run.connect() as session:
+        assert read_available_values(session.recover_arrays().values()) == [(VALUES * 2).tolist()]
+
+
 def test_durable_sync_waits_for_a_replaced_disk():
     run = DurableRun(0)
     with run.connect() as session:

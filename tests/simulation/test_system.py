@@ -27,6 +27,10 @@ def test_random_programs_under_random_faults(first_seed):
         "tasks_reused",
         "tasks_stolen",
     )
+    # Only about one seed in twelve steals a task, so some ranges of seeds have none.
+    for seed in range(first_seed + SEEDS_PER_TEST, first_seed + 2 * SEEDS_PER_TEST):
+        if not totals["tasks_stolen"]:
+            totals["tasks_stolen"] = run_seed(seed)["tasks_stolen"]
     assert [name for name in covered if not totals[name]] == []
 
 

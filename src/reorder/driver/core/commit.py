@@ -101,7 +101,7 @@ class Committer:
         attempt.durability_request, self.backlog = durability_request, Backlog(now)
         attempt.live_keys = set(tables.retired) if durability_request is not None else set()
         attempt.plans = self._plan_durable_parts(cut, durability_request is not None)
-        tables.durability.pending_versions = set(attempt.plans[0].versions)
+        tables.durability.begin_part(attempt.plans[0])
         self._replicate(attempt, dispatcher)
 
     def _plan_durable_parts(self, cut: PendingCut, is_requested: bool) -> list[DurablePart]:

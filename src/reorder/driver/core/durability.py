@@ -22,10 +22,10 @@ class DurablePart(NamedTuple):
 
 
 class DurabilityTable:
-    def __init__(self, catalog: Catalog) -> None:
+    def __init__(self, catalog: Catalog, values: Mapping[str, Value]) -> None:
         self.keys = {key for key, binding in catalog.bindings.items() if binding.is_durable}
         self.versions = {catalog.versions[version_id] for version_id in catalog.durable_versions}
-        self.pending_versions: set[Version] = set()
+        self._pending_keys: set[str] = set()
         """Those that the cut in progress may make durable."""
         self._confirmed_versions: set[Version] = set()
         """On the disk of every holder of this epoch."""
@@ -33,26 +33,47 @@ class DurabilityTable:
         """Committed versions of which a cut of this epoch has found no copy."""
         self.unsaveable_keys: set[str] = set()
         """Committed arrays for which the program has been told that they do not fit on disk."""
-        self._ancestors: dict[Version, frozenset[Version]] = {}
-        """The durable or pending versions from which each version was computed."""
+        self._ancestors: dict[Version, frozenset[str]] = {}
+        """The durable or pending keys from one of whose values each version was computed."""
+        self._untraced_shapes: dict[str, tuple[int, ...]] = {}
+        """Of the same keys, if one of their values had no version: a constant or a file reference."""
+        for key in self.keys:
+            self._record_value(key, values[key])
 
     def forget_holders(self) -> None:
         self._confirmed_versions.clear()
         self.lost_versions.clear()
 
+    def _record_value(self, key: str, value: Value) -> None:
+        for version in value.versions:
+            self._ancestors[version] = self._ancestors.get(version, frozenset()) | {key}
+        if not value.versions or 0 in value.expression.shape:
+            self._untraced_shapes[key] = value.expression.shape
+
+    def begin_part(self, part: DurablePart) -> None:
+        """Launches that retire during the cut can already replace its arrays."""
+        self._pending_keys = set(part.values)
+        for key, value in part.values.items():
+            self._record_value(key, value)
+
     def record_ancestors(self, entry: Entry) -> None:
-        if not (self.versions or self.pending_versions):
+        if not (self.keys or self._pending_keys):
             return
+        for key, value in entry.all_writes or entry.writes.items():
+            if value is not None and (key in self.keys or key in self._pending_keys):
+                self._record_value(key, value)
         # The records of a cache plan read cached versions, which have no ancestors.
-        for record in (entry.cache_plan and entry.cache_plan.ordinary_records) or entry.records:
-            inputs = set(record.inputs)
-            sources = inputs.union(*(self._ancestors.get(version, ()) for version in inputs))
-            if ancestors := frozenset(sources & self.versions | sources & self.pending_versions):
-                self._ancestors.update((output.version, ancestors) for output in record.stage.outputs)
-        if entry.cache_plan is not None:
-            ordinary = (item.version for r in entry.cache_plan.ordinary_records for item in r.stage.outputs)
-            for version in set(ordinary).difference(entry.get_output_versions()):
-                self._ancestors.pop(version, None)
+        records = (
+            entry.unfused_records or (entry.cache_plan and entry.cache_plan.ordinary_records) or entry.records
+        )
+        for record in records:
+            sources = set[str]().union(*(self._ancestors.get(version, ()) for version in record.inputs))
+            if keys := frozenset(sources & self.keys | sources & self._pending_keys):
+                for output in record.stage.outputs:
+                    self._ancestors[output.version] = keys.union(self._ancestors.get(output.version, ()))
+        outputs = {output.version for record in records for output in record.stage.outputs}
+        for version in outputs.difference(entry.get_output_versions()):
+            self._ancestors.pop(version, None)
 
     def forget_version(self, version: Version) -> None:
         self._ancestors.pop(version, None)
@@ -60,23 +81,20 @@ class DurabilityTable:
             versions.discard(version)
 
     def discard_uncommitted(self, committed_versions: set[Version]) -> None:
-        self.pending_versions = set()
+        self._pending_keys = set()
         self._ancestors = {key: items for key, items in self._ancestors.items() if key in committed_versions}
 
-    def find_successors(self, dropped: Iterable[Value], live: Mapping[str, Value]) -> dict[str, Value]:
-        """A constant or a file reference has no version to trace, so any array of its shape succeeds it."""
-        versions, shapes = set[Version](), set[tuple[int, ...]]()
-        for value in dropped:
-            versions.update(value.versions)
-            if not value.versions:
-                shapes.add(value.expression.shape)
+    def find_successors(self, dropped_keys: Iterable[str], live: Mapping[str, Value]) -> dict[str, Value]:
+        """Any array of its shape succeeds an untraced value, and any of its rank succeeds an empty one."""
+        keys = set(dropped_keys)
+        shapes = {self._untraced_shapes[key] for key in keys if key in self._untraced_shapes}
+        ranks = {len(shape) for shape in shapes if 0 in shape}
         return {
             key: value
-            for key, value in (live.items() if versions or shapes else ())
+            for key, value in (live.items() if keys else ())
             if value.expression.shape in shapes
-            or any(
-                v in versions or not versions.isdisjoint(self._ancestors.get(v, ())) for v in value.versions
-            )
+            or len(value.expression.shape) in ranks
+            or not all(keys.isdisjoint(self._ancestors.get(version, ())) for version in value.versions)
         }
 
     def is_confirmed(self, value: Value) -> bool:
@@ -106,4 +124,7 @@ class DurabilityTable:
         self.unsaveable_keys.difference_update(part.values)
         self.versions.update(part.versions)
         self._confirmed_versions.update(part.versions)
-        self.pending_versions = set()
+        self._pending_keys = set()
+        self._untraced_shapes = {
+            key: shape for key, shape in self._untraced_shapes.items() if key in self.keys
+        }

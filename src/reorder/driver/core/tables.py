@@ -61,7 +61,7 @@ class RenameTables:
         self.cut_number = catalog.cut_number
         self.descriptions = DescriptionTable()
         self.committed = self.descriptions.decode_catalog(catalog)
-        self.durability = DurabilityTable(catalog)
+        self.durability = DurabilityTable(catalog, self.committed)
         self.saved_keys = set(self.durability.keys)
         """The committed arrays that outlast their client."""
         self._committed_withheld_keys: set[str] = set()
@@ -184,7 +184,7 @@ class RenameTables:
         return [key for key in self._changed_keys if key in self.durability.keys and key not in self.retired]
 
     def _find_successors(self, dropped_keys: Iterable[str]) -> dict[str, Value]:
-        return self.durability.find_successors([self.committed[key] for key in dropped_keys], self.retired)
+        return self.durability.find_successors(dropped_keys, self.retired)
 
     def find_required_values(self) -> dict[str, Value]:
         """Return the arrays that the next cut must have on disk: updated durable ones, and successors."""
@@ -224,7 +224,7 @@ class RenameTables:
             if not self._can_save(key) or has_source(value.expression)
         }
         for key in dropped_keys if unsaved else ():
-            affected = self.durability.find_successors([value := self.committed[key]], unsaved)
+            value, affected = self.committed[key], self.durability.find_successors([key], unsaved)
             if not all(map(self._can_save, affected)) or _becomes_unstored(value, affected.values()):
                 self.withheld[key] = value
                 del self._changed_keys[key]
