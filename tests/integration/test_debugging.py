@@ -178,3 +178,8 @@ def test_rerun_has_the_captured_class_attributes(client):
     with pytest.raises(ZeroDivisionError):
         fault.rerun_task()
     assert Limits.maximum == 5
+
+
+def test_find_failures_lists_a_task_that_exits(client):
+    fault = catch_fault(ro.map, lambda item: sys.exit() if item is None else int(item), ["a", "1", None])
+    assert [item.error_type for item in fault.find_failures()] == ["ValueError", "SystemExit"]

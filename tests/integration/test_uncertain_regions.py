@@ -42,6 +42,18 @@ def test_write_through_reversed_join_has_no_mirrored_region(client, tmp_path, jo
     assert exponents[ro.get_fault(caught.value).tile_slices].min() == -1
 
 
+def test_error_that_needs_two_tiles_names_both(shared_cluster, tmp_path):
+    values = np.ones((120, 12, 12))
+    values[[78, 90], 9, 9] = np.inf, -np.inf
+    with ro.connect(shared_cluster.address):
+        source = open_values(tmp_path / "source", values, (12, 4, 4))
+        with np.errstate(invalid="raise"), pytest.raises(FloatingPointError) as caught:
+            source.mean(axis=0)
+        fault = ro.get_fault(caught.value)
+        for item in (fault, *fault.find_failures()):
+            assert np.isinf(values[item.tile_slices]).sum() == np.isinf(item.inputs[0]).sum() == 2
+
+
 def test_find_failures_raises_after_its_source_is_overwritten(client, tmp_path):
     source = open_values(tmp_path / "source", np.arange(-1, 7), (2,))
     with pytest.raises(ValueError, match="negative") as caught:

@@ -253,7 +253,7 @@ class TaskRunner:
             code = error.code if isinstance(error, SystemExit) else error
             os._exit(code if isinstance(code, int) else code is not None)
 
-    def _collect_failure(self, failures: list[tuple[int, bytes]], error: Exception) -> None:
+    def _collect_failure(self, failures: list[tuple[int, bytes]], error: BaseException) -> None:
         """A wrong prediction of the dtype is no failure of the tile, but its block must not be reused."""
         if isinstance(error, DtypeMismatchError):
             self._has_unwritten_tiles = True

@@ -23,7 +23,7 @@ from reorder.primitives.expressions import (
     evaluate_regions,
 )
 from reorder.primitives.expressions.traversal import iterate_leaves
-from reorder.primitives.kernel_results import store_values
+from reorder.primitives.kernel_results import BLOCK_ERROR_ATTRIBUTE, store_values
 from reorder.primitives.layout import is_piecewise
 from reorder.primitives.stage import Axes, Stage, make_identity_axes, map_tile_ranges
 from reorder.primitives.tiles import (
@@ -83,7 +83,7 @@ result_limit = ResultLimit()
 tile_copies: WeakValueDictionary[int, NDArray[Any]] = WeakValueDictionary()
 """The copies that functions have received and that are still alive, by id."""
 
-FailureHandler = Callable[[Exception], None]
+FailureHandler = Callable[[BaseException], None]
 _Tiles = Iterator[NDArray[Any]]
 _READ_ONLY_TEXT = re.compile(r"read-?only|writ(e)?able", re.IGNORECASE)
 
@@ -391,13 +391,15 @@ class BlockRun:
             outputs = list(map(next, targets)) if targets else allocate_scratch_outputs(stage, tile_range)
             try:
                 caller.compute_box(tile_range, _get_tile_inputs(stage, tile_range, self._reader), outputs)
-            except Exception as tile_error:
+            except (Exception, SystemExit) as tile_error:
                 if on_failure is None:
                     raise
                 on_failure(tile_error)
                 has_failed = True
         if not has_failed:
             progress[CURRENT_TILE] = self.first_tile
+            if self.tile_count > 1:
+                vars(error)[BLOCK_ERROR_ATTRIBUTE] = True
             if on_failure is None:
                 raise error
             on_failure(error)
@@ -436,7 +438,7 @@ class BlockRun:
                 return False
             try:
                 caller.compute_box(tile_range, views[: len(columns)], views[len(columns) :])
-            except Exception as error:
+            except (Exception, SystemExit) as error:
                 if on_failure is None:
                     raise
                 on_failure(error)
