@@ -100,6 +100,15 @@ FEATURES = {
                 self.potential = potential
         function, ITEMS = (lambda item: (item.potential, item is Gas["CH4"], item)), list(Gas)
     """,
+    "enum with data": """
+        class Level(float, enum.Enum):
+            SURFACE = (2.5, 7)
+            def __new__(cls, height, code):
+                member = float.__new__(cls, height)
+                member._value_ = code
+                return member
+        function, ITEMS = (lambda item: (Level(item) + 0, Level.SURFACE.value)), [7]
+    """,
     "slots": """
         @dataclasses.dataclass(slots=True)
         class Result:
@@ -150,6 +159,11 @@ FEATURES = {
             offset = globals().get(f"OFFSET_{item}")
             return globals().get("CORRECTION"), "TABLE" in globals(), eval("TABLE[0]"), offset
         ITEMS = [1, 2]
+    """,
+    "own module object": """
+        import sys
+        SCALE = 2
+        function, ITEMS = (lambda item: getattr(sys.modules[__name__], item, 1)), ["SCALE", "OFFSET"]
     """,
     "set order": """
         NAMES = {f"name_{index}" for index in range(20)}

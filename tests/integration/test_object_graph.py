@@ -262,3 +262,17 @@ def test_lazy_imports_and_deferred_annotations_are_sent(client, define_program):
         def function(item: Missing): return get_third()
     """
     assert ro.map(define_program(source, "script").function, [0]) == [1 / 3]
+
+
+def test_unpickling_an_object_may_use_another_module(client, write_module):
+    source = """
+        import own_units
+        class Field:
+            def __getstate__(self):
+                return 1
+            def __setstate__(self, state):
+                self.scale = own_units.SCALES[0]
+    """
+    write_module("own_units", "SCALES = [1]").SCALES[0] = 2
+    field = write_module("own_fields", source).Field()
+    assert ro.map(lambda _: field.scale, [0]) == [2]

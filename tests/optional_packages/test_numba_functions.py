@@ -3,6 +3,7 @@
 import pytest
 
 import reorder as ro
+from tests.integration.test_user_modules import write_module as write_module
 
 numba = pytest.importorskip("numba")
 
@@ -15,3 +16,20 @@ def test_a_compiled_function_has_the_globals_of_its_launch(client):
 
     for scale in (2, 3):
         assert set(ro.map(get_scale, range(12))) == {scale}
+
+
+@pytest.mark.long
+@pytest.mark.parametrize(
+    "decorator", ["njit", "njit(cache=True)", "vectorize", "vectorize(['int64(int64)'])"]
+)
+def test_a_compiled_function_may_use_classes_and_modules_of_the_user(client, write_module, decorator):
+    source = f"""
+        import enum, numba, own_constants
+        class Phase(enum.IntEnum):
+            ICE = 1
+        @numba.{decorator}
+        def add_offset(value):
+            return value + own_constants.OFFSET + Phase.ICE.value
+    """
+    write_module("own_constants", "OFFSET = 0").OFFSET = 10
+    assert ro.map(write_module("own_kernels", source).add_offset, [100]) == [111]

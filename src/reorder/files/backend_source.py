@@ -19,6 +19,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from reorder.errors import SourceChangedError
+from reorder.files.gdal_options import GdalOptions, apply_gdal_options
 from reorder.files.posix.fingerprints import (
     ChangeThresholds,
     FileFingerprint,
@@ -192,6 +193,7 @@ class BackendSource:
     """Its method close closes the file, which would otherwise keep a lock."""
     assignments: tuple[bytes, ...] | None = None
     """The result of capture_reader_state."""
+    gdal_options: GdalOptions = ()
 
     @property
     def paths(self) -> tuple[str, ...]:
@@ -201,7 +203,7 @@ class BackendSource:
         packages, replacement = PackageState.instance, contextlib.ExitStack()
         if packages is not None and self.assignments is not None:
             replacement.enter_context(packages.replace_assignments(self.assignments))
-        with replacement, self.identity.check_read():
+        with replacement, apply_gdal_options(self.gdal_options), self.identity.check_read():
             try:
                 values = np.asarray(self.reader[slices])
             finally:

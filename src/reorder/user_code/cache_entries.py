@@ -38,11 +38,12 @@ def create_fillable_cache(function: Callable[..., Any], parameters: dict[str, An
     return update_wrapper(lru_cache(**parameters)(partial(function)), function)
 
 
-def fill_cache(cached_function: Any, entries: list[Entry]) -> None:
+def fill_cache(cached_function: Any, state: tuple[list[Entry], dict[str, Any]]) -> None:
     """cached_function is a result of create_fillable_cache. Its partial returns each result for one call."""
     target: Any = [item for item in gc.get_referents(cached_function) if type(item) is partial][-1]
-    state = target.__reduce__()[2]
+    (entries, attributes), target_state = state, target.__reduce__()[2]
+    vars(cached_function).update(attributes)
     for arguments, keywords, result in entries:
         target.__setstate__((lambda result, /, *_, **__: result, (result,), None, None))
         cached_function(*arguments, **keywords)
-    target.__setstate__(state)
+    target.__setstate__(target_state)

@@ -124,7 +124,12 @@ def set_class_attributes(class_object: Any, attributes: dict[str, Any]) -> None:
 
 def set_member_attributes(enum_class: Any, member_name: str, attributes: dict[str, Any]) -> None:
     if not _is_complete(enum_class):
-        vars(enum_class.__members__[member_name]).update(attributes)
+        member = enum_class.__members__[member_name]
+        with suppress(TypeError):  # The value is not hashable.
+            if enum_class._value2member_map_.get(member._value_) is member:
+                del enum_class._value2member_map_[member._value_]
+            enum_class._value2member_map_[attributes["_value_"]] = member
+        vars(member).update(attributes)
 
 
 def finish_class(class_object: type, state: tuple[object, list[str]]) -> None:

@@ -16,7 +16,7 @@ from reorder.user_code.reductions import PickledCall
 from reorder.user_code.user_modules import is_user_code
 
 MAX_RANKED_OBJECTS = 64
-_ENUM_MEMBER_ATTRIBUTES = frozenset(["_name_", "_value_", "_sort_order_", "_inverted_", "__objclass__"])
+_ENUM_MEMBER_ATTRIBUTES = frozenset(["_name_", "_sort_order_", "_inverted_", "__objclass__"])
 
 
 class _LoadOrder(IntEnum):
@@ -45,12 +45,18 @@ def describe_class(
     if sys.version_info >= (3, 14) and (annotations := read_annotations(class_object)):
         attributes["__annotations__"] = annotations
     if issubclass(class_object, Enum):
-        arguments[3] = {name: member._value_ for name, member in members.items()}
+        arguments[3] = {name: _get_member_data(member) for name, member in members.items()}
         return class_loading.create_enum, tuple(arguments), attributes
     arguments[3] = arguments[3] | {"__qualname__": class_object.__qualname__}
     if "__slots__" in namespace and not issubclass(class_object, tuple):  # NamedTuple sets its own.
         arguments[3]["__slots__"] = namespace["__slots__"]
     return class_loading.create_class, tuple(arguments), attributes
+
+
+def _get_member_data(member: Any) -> Any:
+    """The __new__ of an Enum can give a member another value than the number or string that it is."""
+    data_type = member._member_type_
+    return data_type.__getnewargs__(member)[0] if data_type in (int, float, str, bytes) else member._value_
 
 
 def list_methods(attribute: Any) -> list[FunctionType]:
@@ -86,7 +92,9 @@ def list_class_assignments(
                     later_calls.append((order, PickledCall(code_loading.set_function_state, method, state)))
                 else:
                     constants[index][key] = value
-        calls.append(PickledCall(code_loading.set_function_state, method, (*constants, submodules)))
+        calls.append(PickledCall(code_loading.set_function_state, method, (*constants, ())))
+        if submodules:
+            later_calls.append((_LoadOrder.USER_CODE, PickledCall(code_loading.select_last, submodules)))
     for name, member in class_object.__members__.items() if issubclass(class_object, Enum) else ():
         if values := {key: item for key, item in vars(member).items() if key not in _ENUM_MEMBER_ATTRIBUTES}:
             call = PickledCall(class_loading.set_member_attributes, class_object, name, values)

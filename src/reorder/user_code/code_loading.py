@@ -39,16 +39,15 @@ def create_module(attributes: dict[str, Any], installed_imports: str) -> ModuleT
             name, filename, submodule_search_locations=attributes.get("__path__")
         )
     if scope is not None:
-        scope.replaced_modules.setdefault(name, sys.modules.get(name))
-        sys.modules[name] = scope.rebuilt_modules[name] = module
+        scope.install_module(module)
     return module
 
 
 def create_main_namespace(attributes: dict[str, Any]) -> dict[str, Any]:
     if (scope := get_task_scope()) is None:
         return attributes
-    _add_globals(scope.main_namespace, attributes)
-    return scope.main_namespace
+    vars(scope.main_module).update(attributes)
+    return vars(scope.main_module)
 
 
 @lru_cache(maxsize=1024)
@@ -86,6 +85,8 @@ def _add_globals(namespace: dict[str, Any], values: dict[str, Any]) -> None:
 
 def add_script_globals(namespace: dict[str, Any], values: dict[str, Any], unsent_names: bytes) -> None:
     _add_globals(namespace, {name: UnsentGlobal(name) for name in unsent_names.decode().split()} | values)
+    if unsent_names and (scope := get_task_scope()) and namespace is vars(scope.main_module):
+        scope.install_module(scope.main_module)
 
 
 def set_module_attributes(attributes: list[tuple[ModuleType, str, Any]], *_later_results: object) -> None:
@@ -129,7 +130,7 @@ def create_function(
 
 
 def set_function_state(function: FunctionType, state: tuple[Any, ...]) -> None:
-    """The last item of state holds the submodules that the function uses, which unpickling has imported."""
+    """Unpickling the last item of state has imported the submodules and set the attributes that it uses."""
     attributes, global_values, cell_values, _ = state
     _add_globals(function.__globals__, global_values)
     for index, value in cell_values.items():
@@ -156,4 +157,5 @@ def load_separately(data: bytes) -> Any:
 
 
 def create_cached_function(function: Callable[..., Any], parameters: dict[str, Any]) -> Any:
+    """Only the pickles of releases up to 0.3.0 name this."""
     return lru_cache(**parameters)(function)

@@ -5,7 +5,6 @@ Every task therefore starts from the code and state that the driver had at the l
 is unpicklable or very large, the modules travel as source text instead. See journal/user-modules.md.
 """
 
-import gc
 import io
 import os
 import pickle
@@ -38,6 +37,7 @@ from reorder.user_code.classification import Classifier, CodeManifest
 from reorder.user_code.code_facts import CodeFacts, analyze_code, get_function_state
 from reorder.user_code.computed_names import (
     IMPORTING_NAMES,
+    can_list_globals,
     list_class_names,
     list_imported_user_modules,
     looks_up_globals,
@@ -51,6 +51,12 @@ from reorder.user_code.module_state import (
     locate_module_objects,
     restore_modules,
     set_tracking_ids,
+)
+from reorder.user_code.named_callables import (
+    NAMED_CALLABLE_TYPES,
+    find_numba_owner,
+    find_replaced_name,
+    is_numba_object,
 )
 from reorder.user_code.object_graph import CACHED_FUNCTION_TYPE
 from reorder.user_code.random_streams import (
@@ -84,7 +90,6 @@ from reorder.user_code.user_modules import (
 MAX_SENT_CACHE_BYTES = 8 << 20
 _REFLECTION_NAMES = frozenset(["getattr", "hasattr", "attrgetter", "methodcaller", "dir", "vars", "__dict__"])
 LOCK_CONSTRUCTORS = {type(threading.Lock()): threading.Lock, type(threading.RLock()): threading.RLock}
-NAMED_CALLABLE_TYPES = (FunctionType, BuiltinFunctionType, np.ufunc, type(np.mean))
 _IMPORT_ATTRIBUTES = frozenset(
     [
         "__builtins__",
@@ -105,29 +110,6 @@ def _list_installed_imports(name: str, _spec_id: int, _global_count: int) -> str
     """Return the names, separated by spaces. The other arguments change when the result may have."""
     modules = [item for item in list(vars(sys.modules[name]).values()) if type(item) is ModuleType]
     return " ".join(item.__name__ for item in modules if not is_user_module(item.__name__))
-
-
-def is_numba_object(value: object) -> bool:
-    return str(type(value).__module__).startswith("numba.") and callable(value)
-
-
-@lru_cache(maxsize=256)
-def _find_numba_owner(ufunc: np.ufunc) -> object:
-    """Return the function that Numba has compiled to ufunc, or None. Only that function can be pickled."""
-    if "numba" not in sys.modules or getattr(np, ufunc.__name__, None) is ufunc:
-        return None
-    candidates = filter(is_numba_object, gc.get_objects())
-    return next((item for item in candidates if getattr(item, "__dict__", {}).get("ufunc") is ufunc), None)
-
-
-def _find_replaced_name(function: Any) -> str | None:
-    """Return the name of an installed function in whose place the program has put its own, or None."""
-    module_name, qualified_name = getattr(function, "__module__", ""), getattr(function, "__qualname__", "")
-    value = sys.modules.get(module_name)
-    for name in qualified_name.split("."):
-        value = getattr(value, "__dict__", {}).get(name)
-    is_replaced = value is not function and is_user_code(value) and not is_user_code(function)
-    return f"{module_name}:{qualified_name}" if is_replaced and is_installed_module(module_name) else None
 
 
 class _PendingClassState(NamedTuple):
@@ -230,7 +212,7 @@ class CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
             return value.__reduce__()
         if value_type is _PendingClassState:
             return self._reduce_class_state(*value)
-        if value_type in NAMED_CALLABLE_TYPES and (name := _find_replaced_name(value)):
+        if value_type in NAMED_CALLABLE_TYPES and (name := find_replaced_name(value)):
             # A task unpickles this before the replacement is assigned.
             self._classifier.record_definition(*name.split(":"))
             return resolve_name, (name,)
@@ -257,7 +239,7 @@ class CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
             return LOCK_CONSTRUCTORS[value_type], ()
         if value_type is TypeVar and is_user_module(value.__module__) and self._captures_modules:
             return _make_typevar, _decompose_typevar(value)
-        if value_type is np.ufunc and (owner := _find_numba_owner(value)) is not None:
+        if value_type is np.ufunc and (owner := find_numba_owner(value)) is not None:
             return getattr, (owner, "ufunc")
         if is_numba_object(value) and not self._is_nested:
             return self._reduce_compiled_function(value)
@@ -283,9 +265,14 @@ class CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         """Each task computes the entries again that cannot be pickled, such as open files."""
         self._classifier.record_cached_function(function.__wrapped__)
         arguments = (function.__wrapped__, function.cache_parameters())
-        if self.sends_caches and (entries := read_cache_entries(function)) and _can_send_entries(entries):
-            return create_fillable_cache, arguments, entries, None, None, fill_cache
-        return code_loading.create_cached_function, arguments
+        entries = read_cache_entries(function) if self.sends_caches else []
+        attributes = {
+            name: item
+            for name, item in vars(function).items()
+            if not name.startswith(("__", "cache_parameters"))
+        }
+        state = entries if entries and _can_send_entries(entries) else [], attributes
+        return create_fillable_cache, arguments, state, None, None, fill_cache
 
     def _has_unvisited_class(self, value: object) -> bool:
         return type(value) not in self._visited_classes and is_user_code(type(value))
@@ -345,11 +332,40 @@ class CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         if type(self._get_namespace(function, analyze_code(code, code.co_filename))) is ModuleType:
             global_values.clear()  # The module travels as source.
         cells = {code.co_freevars[index]: value for index, value in cell_values.items()}
+        if self._captures_modules and (
+            attributes := self._list_used_attributes(
+                function, [*global_values.values(), *cell_values.values()]
+            )
+        ):
+            # Unpickling can call the function, so these cannot wait for _PendingAttributes.
+            state[3].append(PickledCall(code_loading.set_module_attributes, attributes))
         self._substitutes.add_user_values(state)
         self._variables += [
             (function.__qualname__, name, value) for name, value in (global_values | cells).items()
         ]
         return state
+
+    def _list_used_attributes(
+        self, function: FunctionType, values: list[Any]
+    ) -> list[tuple[PickledCall, str, Any]]:
+        """Return the attributes that function names of the user's modules among values and its imports."""
+        code = function.__code__
+        values += map(sys.modules.get, find_imported_names(code, function.__globals__.get("__package__")))
+        modules, attributes = set[ModuleType](), []
+        for module in values:
+            if (
+                type(module) is ModuleType
+                and module not in modules
+                and is_user_module(module.__name__)
+                and sys.modules[module.__name__] is module
+            ):
+                modules.add(module)
+                for name in sorted(
+                    analyze_code(code, code.co_filename).names & vars(module).keys() - _IMPORT_ATTRIBUTES
+                ):
+                    values.append(vars(module)[name])
+                    attributes.append((self._get_module_reference(module), name, values[-1]))
+        return attributes
 
     def _reduce_compiled_function(self, function: Any) -> Any:
         """Numba pickles by value even what an installed module defines, and the copy is compiled again."""
@@ -515,7 +531,7 @@ class CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
                     code_loading.add_script_globals,
                     self._namespaces[id(namespace)],
                     {name: namespace[name] for name in names},
-                    " ".join(namespace if "globals" in facts.global_names else ()).encode(),
+                    " ".join(namespace if can_list_globals(facts) else ()).encode(),
                 )
             for name in list_imported_user_modules(namespace) if classifier.can_unpickle(facts) else ():
                 module_names.append(name)

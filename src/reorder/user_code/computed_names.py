@@ -28,16 +28,24 @@ class UnsentGlobal:
     __bool__ = __call__ = __eq__ = __getitem__ = __hash__ = __repr__ = __getattribute__
 
 
+def can_list_globals(facts: CodeFacts) -> bool:
+    names_own_module = "__name__" in facts.global_names or "__main__" in facts.strings
+    has_own_module = "__main__" in facts.names or (
+        names_own_module and not facts.names.isdisjoint(IMPORTING_NAMES)
+    )
+    return has_own_module or "globals" in facts.global_names
+
+
 def looks_up_globals(facts: CodeFacts) -> bool:
     """A query of pandas or xarray names a global with "@"."""
     has_query = "query" in facts.names and any("@" in text for text in facts.strings)
-    return has_query or not facts.names.isdisjoint(_GLOBAL_REFLECTION_NAMES)
+    return has_query or can_list_globals(facts) or not facts.names.isdisjoint(_GLOBAL_REFLECTION_NAMES)
 
 
 def select_script_globals(namespace: dict[str, Any], facts: CodeFacts, strings: Iterable[str]) -> list[str]:
-    """Return the globals that strings mention, and all numbers if the code of facts calls globals()."""
+    """Return the globals that strings mention, and all numbers if the code of facts can list them."""
     words = {word for text in (*facts.strings, *strings) for word in _IDENTIFIER.findall(text)}
-    number_types = (NoneType, bool, int, float) if "globals" in facts.global_names else ()
+    number_types = (NoneType, bool, int, float) if can_list_globals(facts) else ()
     return [
         name
         for name, value in list(namespace.items())

@@ -22,7 +22,6 @@ from typing import Any, NamedTuple
 
 from reorder.user_code.file_times import NamedFiles, find_change_time, list_named_files
 from reorder.user_code.polling import is_polling_for_file
-from reorder.user_code.task_scope import get_task_scope
 from reorder.user_code.user_modules import (
     get_package_name,
     is_installed_module,
@@ -243,7 +242,7 @@ class FileReadDetector:
             accesses.read_paths.setdefault(path, False)
             accesses.library_paths.add(path)
 
-    def _check_open(self, path: str, flags: int) -> None:
+    def _check_file_type(self, path: str) -> None:
         try:
             status = _stat(path)
         except OSError:
@@ -251,22 +250,18 @@ class FileReadDetector:
         is_device = stat.S_ISCHR(status.st_mode) and os.major(status.st_rdev) != _MEMORY_DEVICE_MAJOR
         if (is_device or stat.S_ISFIFO(status.st_mode)) and not self._can_write:
             signal.raise_signal(signal.SIGSYS)  # A read consumes data, so the task stops as at any effect.
-        scope = get_task_scope()
-        if flags & os.O_TRUNC and stat.S_ISREG(status.st_mode) and scope and scope.executing_names:
-            raise RuntimeError(
-                f"module {scope.executing_names[-1]!r} travels as source, and its top level would truncate "
-                f"{path} again in each task. Open that file in a function or in another module"
-            )
 
     def _handle_audit_event(self, event: str, arguments: tuple[Any, ...]) -> None:
         if event not in _WATCHED_EVENTS or (accesses := self._accesses) is None:
             return
+        if event == "open" and arguments[2] & os.O_TRUNC:
+            _check_truncation(arguments[0])
         if self.pause_depth:
             if self._is_importing and event == "open" and not arguments[2] & os.O_ACCMODE:
                 self._record_import_read(accesses, arguments[0])
             return
         if event == "open" and (opened_path := _make_absolute_path(arguments[0])):
-            self._check_open(opened_path, arguments[2])
+            self._check_file_type(opened_path)
         if event in _WRITE_EVENTS or (event == "open" and arguments[2] & (os.O_ACCMODE | os.O_CREAT)):
             paths = arguments[: 1 if event == "open" else 2]
             accesses.written_paths.update(filter(None, map(_make_absolute_path, paths)))
@@ -296,6 +291,20 @@ def _record_read(accesses: FileAccesses, argument: object, is_listed: bool) -> b
         accesses.library_paths.add(path)
     accesses.read_paths[path] = is_listed or accesses.read_paths.get(path, False)
     return True
+
+
+def _check_truncation(argument: object) -> None:
+    """Raise if the top level of a module of the user, which has run in the client, truncates a file."""
+    frame: FrameType | None = sys._getframe()
+    while frame is not None and frame.f_globals.get("__name__") not in _TASK_MODULES:
+        if frame.f_code.co_name == "<module>" and is_user_module(name := frame.f_globals.get("__name__")):
+            path = _make_absolute_path(argument)
+            if path and _access(path, os.F_OK) and stat.S_ISREG(_stat(path).st_mode):
+                raise RuntimeError(
+                    f"each task executes the top level of module {name!r}, which would truncate {path} "
+                    "again. Open that file in a function or in another module"
+                )
+        frame = None if frame.f_code.co_name == "<module>" else frame.f_back
 
 
 def _make_absolute_path(argument: object) -> str | None:

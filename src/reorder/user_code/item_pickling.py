@@ -15,7 +15,8 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from reorder.user_code.code_pickling import CodePickler, is_numba_object
+from reorder.user_code.code_pickling import CodePickler
+from reorder.user_code.named_callables import is_numba_object
 from reorder.user_code.object_graph import CACHED_FUNCTION_TYPE, SCALAR_TYPES, is_code
 from reorder.user_code.random_streams import is_global_generator, reduce_generator
 from reorder.user_code.user_modules import get_package_name, is_user_code

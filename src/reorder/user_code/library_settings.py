@@ -58,6 +58,13 @@ def _read_decimal_options(context: Any) -> Options:
     return {"traps": traps, **{name: getattr(context, name) for name in _DECIMAL_OPTIONS}}
 
 
+def _write_gdal_options(module: Any, options: Options) -> None:
+    if module.hasenv():
+        module.delenv()
+    if options:
+        module.defenv(**options)
+
+
 LIBRARIES = {
     "numpy": Library(
         lambda module: module.get_printoptions(),
@@ -99,6 +106,12 @@ LIBRARIES = {
         lambda module: dict(dict.items(module.rcParamsDefault)),
         lambda module, options: dict.update(module.rcParams, options),
         lambda key: key not in ("backend", "backend_fallback", "interactive"),
+    ),
+    "rasterio.env": Library(
+        lambda module: module.getenv() if module.hasenv() else {},
+        lambda module: {},
+        _write_gdal_options,
+        lambda key: key not in ("GDAL_DATA", "PROJ_DATA", "PROJ_LIB"),
     ),
     "sklearn": Library(
         lambda module: module.get_config(),

@@ -14,7 +14,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from reorder.user_code.classification import CodeManifest, get_accessor
-from reorder.user_code.code_pickling import NAMED_CALLABLE_TYPES
+from reorder.user_code.named_callables import NAMED_CALLABLE_TYPES
 from reorder.user_code.object_graph import get_attribute_dictionary
 from reorder.user_code.package_code import find_literal_constants
 from reorder.user_code.package_scope import (

@@ -3,6 +3,7 @@
 Stored array descriptions can name the public functions and classes of this module.
 """
 
+import dataclasses
 import io
 import sys
 import types
@@ -109,6 +110,10 @@ def reduce_standard_object(value: Any) -> Any:
     """Return NotImplemented for a value that needs no special reduction."""
     if type(value) is _LAZY_IMPORT_TYPE:
         return select_last, (value.resolve(),)
+    if (type(value).__module__, type(value).__name__) == ("numba.core.serialize", "_CustomPickled"):
+        return type(value), (value.ctor, value.states)  # Numba's own pickler would name the user's modules.
+    if value is dataclasses.MISSING:
+        return getattr, (dataclasses, "MISSING")
     if type(value) is cached_property:
         return cached_property, (value.func,), {"attrname": value.attrname}
     if type(value) is _TYPE_ALIAS_TYPE and not is_installed_module(value.__module__):

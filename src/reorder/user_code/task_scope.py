@@ -18,13 +18,15 @@ class TaskScope(MetaPathFinder, Loader):
         self.sources = sources
         self.replaced_modules: dict[str, ModuleType | None] = {}
         self.rebuilt_modules: dict[str, ModuleType] = {}
-        self.main_namespace: dict[str, Any] = {}
+        self.main_module = ModuleType("__main__")
         self.classes: dict[type, bool] = {}
         """The classes that have been reset for this task. The value tells whether one is complete."""
         self.loaded_objects: dict[bytes, Any] = {}
         """By their pickles."""
-        self.executing_names: list[str] = []
-        """Of the modules whose top level is running."""
+
+    def install_module(self, module: ModuleType) -> None:
+        self.replaced_modules.setdefault(module.__name__, sys.modules.get(module.__name__))
+        sys.modules[module.__name__] = self.rebuilt_modules[module.__name__] = module
 
     def find_spec(self, name: str, path: object, target: object = None) -> ModuleSpec | None:
         if (source := self.sources.get(name)) is None:
@@ -35,11 +37,7 @@ class TaskScope(MetaPathFinder, Loader):
         return spec
 
     def exec_module(self, module: ModuleType) -> None:
-        self.executing_names.append(module.__name__)
-        try:
-            execute_source(self.sources[module.__name__], vars(module))
-        finally:
-            self.executing_names.pop()
+        execute_source(self.sources[module.__name__], vars(module))
 
 
 def execute_source(source: ModuleSource, namespace: dict[str, Any]) -> None:

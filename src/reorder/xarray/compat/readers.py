@@ -22,6 +22,7 @@ from xarray.core import indexing
 from reorder.errors import SourceChangedError
 from reorder.files.backend_source import BackendSource, capture_reader_state, identify_reader
 from reorder.files.decoding import DecodedSource
+from reorder.files.gdal_options import capture_gdal_options
 from reorder.files.hdf5_chunks import has_known_filters
 from reorder.files.netcdf_source import NetcdfSource, check_file_read, get_netcdf_chunks
 from reorder.files.object_store.credentials import pack_source
@@ -291,7 +292,9 @@ def _make_backend_source(reader: Any, backend: Any, manager: Any, path: Any) -> 
         identity = identity._replace(fingerprints=(fingerprint, *identity.fingerprints))
     manager = manager if isinstance(path, str | os.PathLike) else None
     backend = backend.backend if isinstance(backend, IdentifiedArray) else backend
-    return BackendSource(reader, identity, manager, capture_reader_state(backend))
+    return BackendSource(
+        reader, identity, manager, capture_reader_state(backend), capture_gdal_options(backend)
+    )
 
 
 def _take_opened_fingerprint(manager: Any, path: str) -> FileFingerprint:

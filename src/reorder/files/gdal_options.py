@@ -1,0 +1,28 @@
+"""The GDAL configuration under which a raster is read."""
+
+import re
+import sys
+from contextlib import AbstractContextManager, nullcontext
+from importlib import import_module
+from typing import Any
+
+GdalOptions = tuple[tuple[str, Any], ...]
+
+_CREDENTIAL_NAME = re.compile("AUTH|COOKIE|HEADER|KEY|PASS|PWD|SAS|SECRET|TOKEN|USER")
+_SHORT_VALUE = re.compile(r"[A-Za-z_]{1,24}\d{0,2}|[-+.\de]{1,16}")
+
+
+def capture_gdal_options(backend: object) -> GdalOptions:
+    """Return the switches and numbers of the active rasterio.Env. A coordinator may store them."""
+    module = sys.modules.get("rasterio.env")
+    if not (type(backend).__module__.startswith("rioxarray.") and module and module.hasenv()):
+        return ()
+    return tuple(
+        (name, value)
+        for name, value in sorted(module.getenv().items())
+        if _SHORT_VALUE.fullmatch(str(value)) and not _CREDENTIAL_NAME.search(name.upper())
+    )
+
+
+def apply_gdal_options(options: GdalOptions) -> AbstractContextManager[Any]:
+    return import_module("rasterio").Env(**dict(options)) if options else nullcontext()

@@ -1,0 +1,36 @@
+"""Finds the name or the owner under which a compiled or replaced function can be pickled."""
+
+import gc
+import sys
+from functools import lru_cache
+from types import BuiltinFunctionType, FunctionType
+from typing import Any
+
+import numpy as np
+
+from reorder.user_code.user_modules import is_installed_module, is_user_code
+
+NAMED_CALLABLE_TYPES = (FunctionType, BuiltinFunctionType, np.ufunc, type(np.mean))
+
+
+def is_numba_object(value: object) -> bool:
+    return str(type(value).__module__).startswith("numba.") and callable(value)
+
+
+@lru_cache(maxsize=256)
+def find_numba_owner(ufunc: np.ufunc) -> object:
+    """Return the function that Numba has compiled to ufunc, or None. Only that function can be pickled."""
+    if "numba" not in sys.modules or getattr(np, ufunc.__name__, None) is ufunc:
+        return None
+    candidates = filter(is_numba_object, gc.get_objects())
+    return next((item for item in candidates if getattr(item, "__dict__", {}).get("ufunc") is ufunc), None)
+
+
+def find_replaced_name(function: Any) -> str | None:
+    """Return the name of an installed function in whose place the program has put its own, or None."""
+    module_name, qualified_name = getattr(function, "__module__", ""), getattr(function, "__qualname__", "")
+    value = sys.modules.get(module_name)
+    for name in qualified_name.split("."):
+        value = getattr(value, "__dict__", {}).get(name)
+    is_replaced = value is not function and is_user_code(value) and not is_user_code(function)
+    return f"{module_name}:{qualified_name}" if is_replaced and is_installed_module(module_name) else None
