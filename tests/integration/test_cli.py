@@ -213,7 +213,8 @@ def test_slurm_job_keeps_its_connection_file_when_the_first_host_stops(connectio
     wait_until(lambda: all(replica.is_voting for replica in get_status(connection).replicas))
     first.terminate()
     assert first.wait() == 0
-    check_computation(connection_file)
+    with ro.connect(connection_file) as client:
+        client.publish("result", ro.arange(1000).persist())
     for task in others:
         task.terminate()
     assert [task.wait() for task in others] == [0, 0]
@@ -235,6 +236,15 @@ def test_node_without_receivers_keeps_its_temporary_directory(connection_file, s
     start_command("node", *SMALL, "--data-directory", directory)
     with ro.connect(connection_file) as client:
         assert client.get_published("result").sum().item() == 499_500
+
+
+@pytest.mark.long
+def test_cluster_with_a_data_directory_refuses_temporary_servers(start_command, tmp_path):
+    with ro.LocalCluster(1, "128MiB", executors_per_node=1, data_directory=tmp_path / "data") as cluster:
+        replacement = ["coordinator", "127.0.0.1:1", "--replace", cluster.connection.coordinators[0]]
+        for arguments in (["node"], replacement):
+            process = start_command(*arguments, *SMALL, "-c", cluster.address)
+            assert "pass --data-directory" in process.communicate(timeout=60)[0]
 
 
 @pytest.mark.long

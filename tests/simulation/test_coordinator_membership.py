@@ -369,3 +369,26 @@ def test_node_with_a_lower_level_waits_while_the_level_is_pinned(pin, release):
         nodes[2].process.kill()
     cluster.scheduler.run_for(10)
     assert ("node-2" in get_member_ids(cluster), driver.view.dispatch_level) == (True, low)
+
+
+def test_cluster_forms_without_an_absent_node_and_reports_the_missing_copies():
+    cluster = LinkCluster(node_count=1, expected_node_count=2, formation_timeout=10)
+    node = cluster.nodes[0]
+    assert cluster.scheduler.run_until(lambda: node.view) > 10
+    node.link.report_repaired(node.view.epoch, list(range(len(node.view.shards))))
+    cluster.scheduler.run_for(2)
+    status = cluster.coordinators.get_leader().leader.get_status(0, 0)
+    assert status.repairing_shard_count == status.shard_count > 0
+
+
+def test_fence_covers_the_leases_of_a_deposed_leader():
+    cluster = LinkCluster()
+    driver, node = cluster.start_driver(), cluster.nodes[0]
+    cluster.scheduler.run_until(lambda: cluster.is_settled() and driver.view)
+    cluster.scheduler.run_for(2)
+    side = [node.name, cluster.coordinators.get_leader().replica.address]
+    cluster.network.partition(side, [name for name in cluster.network.processes if name not in side])
+    cluster.scheduler.run_until(
+        lambda: len(driver.view.members) == 3 and driver.link.have_former_leases_expired(is_writer=False)
+    )
+    assert node.link.lease_deadline < node.link._now

@@ -9,13 +9,13 @@ import click
 
 from reorder.cli import options
 from reorder.cli.foreground import stop_on_signal, wait_for_servers
-from reorder.coordinator.admin import replace_coordinator
+from reorder.coordinator.admin import get_status, replace_coordinator
 from reorder.coordinator.config import MAX_COORDINATOR_COUNT, ClusterSettings
 from reorder.deploy.addresses import get_bind_host, get_interface_address
 from reorder.deploy.directories import check_link_available, create_private_directory
 from reorder.deploy.host import NodeOptions, start_coordinator, start_nodes
 from reorder.deploy.launcher import Launcher
-from reorder.deploy.slurm import SlurmTask, join_rendezvous
+from reorder.deploy.slurm import FORMATION_TIMEOUT_SECONDS, SlurmTask, join_rendezvous
 from reorder.transport.address import parse_address
 from reorder.transport.credentials import (
     ConnectionInfo,
@@ -108,6 +108,10 @@ def run_coordinator(
         )
     if old_address is not None and bootstrap:
         raise click.UsageError("--replace joins an existing cluster, so it excludes --bootstrap")
+    if old_address is not None and data_directory is None and get_status(connection, 60).has_data_directory:
+        raise click.UsageError(
+            "the other coordinators keep their logs across a stop, so pass --data-directory"
+        )
     settings = ClusterSettings(
         expected_node_count=expected_nodes, replica_count=replicas, failure_timeout=failure_timeout
     )
@@ -161,6 +165,7 @@ def run_slurm_task(
         expected_node_count=node_count,
         replica_count=min(replicas, node_count),
         failure_timeout=failure_timeout,
+        formation_timeout=FORMATION_TIMEOUT_SECONDS,
     )
     with (
         stop_on_signal(),
@@ -170,7 +175,12 @@ def run_slurm_task(
         for index in task.get_coordinator_indices():
             address = connection.coordinators[index]
             start_coordinator(launcher, f"coordinator-{index}", connection, address, settings, bootstrap=True)
-        start_nodes(launcher, connection, count, NodeOptions(advertised_host=advertised_host, **node_options))
+        start_nodes(
+            launcher,
+            connection,
+            count,
+            NodeOptions(advertised_host=advertised_host, is_batch_job=True, **node_options),
+        )
         if task.host_index == 0:
             click.echo(f"Connect with: reorder.connect({str(path)!r})")
             if path != connection_file.absolute():

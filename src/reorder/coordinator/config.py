@@ -1,5 +1,6 @@
 """Settings of a coordinator process."""
 
+from math import inf
 from pathlib import Path
 
 from msgspec import Struct, field
@@ -25,6 +26,10 @@ class ClusterSettings(Struct, frozen=True, kw_only=True):
     """A driver that is silent for this long is detached."""
     restart_timeout: float = 15.0
     """After a restart of the whole cluster, the wait for each further previous member."""
+    formation_timeout: float = inf
+    """At the first start, the wait for each further expected node."""
+    has_data_directory: bool = False
+    """The record outlasts a stop."""
     software: tuple[tuple[str, str], ...] = field(default_factory=get_software_versions)
     """The versions that a joining node must have."""
 

@@ -96,6 +96,10 @@ class Coordinator:
             if self.leader is not None:
                 self.leader.handle_link_failure(peer, now)
 
+    def handle_receive_progress(self, peer: str, now: float) -> None:
+        if self.leader is not None:
+            self.leader.handle_receive_progress(peer, self._advance_clock(now))
+
     def handle_message(self, peer: str, message: CoordinatorMessage, now: float) -> None:
         now = self._advance_clock(now)
         if isinstance(message, ShutdownRequest | Shutdown):

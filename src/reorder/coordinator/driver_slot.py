@@ -5,7 +5,7 @@ from collections.abc import Mapping
 from reorder.coordinator.config import ClusterSettings
 from reorder.coordinator.record import Record
 from reorder.coordinator.session import CONFLICT_TIMEOUT, SUSPECT_TIMEOUT, PeerSession, find_software_mismatch
-from reorder.protocol.coordination import DriverHeartbeat
+from reorder.protocol.coordination import HEARTBEAT_INTERVAL, DriverHeartbeat
 
 
 class DriverSlot:
@@ -48,6 +48,13 @@ class DriverSlot:
         if self._record.driver in self.waiting_drivers:
             del self.waiting_drivers[self._record.driver]
             self._heartbeat_time = now
+
+    def substitute_heartbeat(self, peer: str, now: float) -> bool:
+        """Count peer as heard, and return True, if it is the driver and its heartbeat is overdue."""
+        is_overdue = peer == self._record.driver and now - self._heartbeat_time > HEARTBEAT_INTERVAL
+        if is_overdue:
+            self._heartbeat_time = now
+        return is_overdue
 
     def handle_heartbeat(self, peer: str, heartbeat: DriverHeartbeat, now: float) -> str | None:
         """Return the reason if the driver is rejected."""

@@ -48,6 +48,7 @@ class Leader:
         self, record: Record, settings: ClusterSettings, replica: Replica, network: Network, now: float
     ) -> None:
         self._record = record
+        self._settings = settings
         self._replica = replica
         self._network = network
         self._now = now
@@ -87,6 +88,12 @@ class Leader:
         self._now = now
         self._views.handle_link_failure(peer)
         self._membership.handle_link_failure(peer, now)
+
+    def handle_receive_progress(self, peer: str, now: float) -> None:
+        """The driver's heartbeats can queue behind a large cut, whose bytes then stand in for them."""
+        self._now = now
+        if self._membership.driver_slot.substitute_heartbeat(peer, now):
+            self._send_contact(peer)
 
     def handle_request(self, peer: str, request: ClientRequest, now: float) -> None:
         self._now = now
@@ -154,6 +161,7 @@ class Leader:
             driver_process=self._membership.driver_slot.get_driver_process(),
             unreachable_nodes=self._membership.get_unreachable_ids(),
             drained_incarnations=record.drained_incarnations,
+            has_data_directory=self._settings.has_data_directory,
         )
 
     def _propose(self, command: RecordCommand) -> None:

@@ -1,6 +1,7 @@
 """The leader's failure detector, and its decision on who belongs to the next epoch."""
 
 from collections.abc import Callable
+from itertools import chain
 from math import inf
 
 from reorder.coordinator.config import ClusterSettings
@@ -250,6 +251,11 @@ class Membership:
         if mismatch := find_software_mismatch(member.software, self._settings.software):
             return f"{name} runs {mismatch[0]}, but the cluster runs {mismatch[1]}"
         if self._candidates.get(peer) != member:
+            if not (member.has_data_directory or session.heartbeat.epoch) and self._is_data_persistent():
+                return (
+                    f"{name} has a temporary directory, and would delete its share of the arrays that this "
+                    "cluster keeps across a stop; pass --data-directory"
+                )
             self._remove_candidate(peer)
             if not self._candidates:
                 self._update_probers(now)
@@ -268,6 +274,10 @@ class Membership:
         else:
             self._verify_candidate(member, now)
         return None
+
+    def _is_data_persistent(self) -> bool:
+        members = chain(self._record.members.values(), self._candidates.values())
+        return self._settings.has_data_directory and any(member.has_data_directory for member in members)
 
     def _handle_report(self, reporter: str, suspect: str | None, now: float) -> None:
         if (reporter, suspect) not in self._links.reports:
@@ -341,8 +351,8 @@ class Membership:
             self._record.members
         ):
             return True
-        is_needed = self._record.epoch > 0 and bool(self._sessions)
-        return is_needed and now - self._last_join_time > self._settings.restart_timeout
+        timeout = self._settings.restart_timeout if self._record.epoch else self._settings.formation_timeout
+        return bool(self._sessions) and now - self._last_join_time > timeout
 
     def _is_epoch_due(self, now: float) -> bool:
         if self.driver_slot.needs_epoch:

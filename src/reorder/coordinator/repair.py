@@ -60,4 +60,7 @@ class RepairTracker:
         )
 
     def count_repairing(self) -> int:
-        return sum(not self.is_repaired(number) for number in range(len(self._record.shards)))
+        return sum(
+            len(shard.holders) < self._record.replica_count or not self.is_repaired(number)
+            for number, shard in enumerate(self._record.shards)
+        )

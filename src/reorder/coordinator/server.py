@@ -43,6 +43,7 @@ async def _serve(config: CoordinatorConfig) -> None:
         CoordinatorMessage | LogRequest,
         handle_message,
         lambda peer: coordinator.handle_link_failure(peer, time.monotonic()),
+        on_receive_progress=lambda peer: coordinator.handle_receive_progress(peer, time.monotonic()),
     )
     with closing(FileDisk(config.data_directory)) as disk, closing(endpoint):
         coordinator: Coordinator = Coordinator(

@@ -4,7 +4,7 @@ import dataclasses
 import socket
 from dataclasses import dataclass
 
-from msgspec.structs import asdict
+from msgspec.structs import asdict, replace
 
 from reorder.coordinator.config import ClusterSettings, CoordinatorConfig
 from reorder.deploy.addresses import find_advertised_host, get_bind_host
@@ -27,6 +27,7 @@ class NodeOptions:
     advertised_host: str | None = None
     bind_host: str | None = None
     first_port: int = 0
+    is_batch_job: bool = False
 
 
 def start_nodes(
@@ -54,6 +55,7 @@ def start_nodes(
             advertised_host=advertised_host,
             port=options.first_port + index if options.first_port else 0,
             is_directory_temporary=launcher.is_temporary,
+            is_batch_job=options.is_batch_job,
         )
         launcher.start_server(directory.name, config)
 
@@ -71,7 +73,7 @@ def start_coordinator(
 ) -> int:
     """Return the pid of the new replica, whose data is in the subdirectory name."""
     config = CoordinatorConfig(
-        **asdict(settings),
+        **asdict(replace(settings, has_data_directory=not launcher.is_temporary)),
         connection=connection,
         address=address,
         data_directory=launcher.data_directory / name,

@@ -30,6 +30,7 @@ from reorder.transport.credentials import (
 )
 
 RENDEZVOUS_TIMEOUT_SECONDS = 300.0
+FORMATION_TIMEOUT_SECONDS = 30.0
 PROBE_TIMEOUT_SECONDS = 3.0
 STOP_TIMEOUT_SECONDS = 5.0
 """The signals of scancel reach the hosts at different times."""

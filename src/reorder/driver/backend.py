@@ -65,6 +65,7 @@ class ThreadBackend:
             self._handle_message,
             self._handle_link_failure,
             identity.name,
+            on_receive_progress=lambda peer: self.core.link.handle_receive_progress(peer, time.monotonic()),
         )
         self._bulk = DriverBulkClient(self._endpoint, self._count_bytes, self._schedule_advance)
         self.core = DriverCore(identity, connection.coordinators, self._endpoint, self._bulk, settings)

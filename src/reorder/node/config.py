@@ -42,6 +42,8 @@ class NodeConfig:
     advertised_host: str = "127.0.0.1"
     port: int = 0
     is_directory_temporary: bool = False
+    is_batch_job: bool = False
+    """SIGTERM to every host is then the ordinary end of the cluster and its data."""
 
     @property
     def arena_bytes(self) -> int:

@@ -10,6 +10,7 @@ from msgspec import DecodeError, Struct, json
 from reorder.errors import ClusterError
 from reorder.protocol.cluster import HistoryPosition
 from reorder.protocol.identifiers import ID_BITS_PER_EPOCH
+from reorder.storage.segment import list_version_ids
 from reorder.storage.store import BlockStore
 
 logger = logging.getLogger(__name__)
@@ -25,16 +26,18 @@ class _Content(Struct):
 
 
 class DiskIdentity:
-    def __init__(self, directory: Path, node_id: str, store: BlockStore) -> None:
+    def __init__(self, directory: Path, node_id: str) -> None:
         self._path = directory / _FILE_NAME
         self._node_id = node_id
-        self._store = store
         self._position: HistoryPosition | None = None
+        self._has_failed = False
 
     def load_position(self) -> HistoryPosition | None:
         """Return None if any cluster may take this node. Raise if the segments belong to another node."""
-        epoch = max((key[0] for key in self._store.get_keys()), default=0) >> ID_BITS_PER_EPOCH
-        if not epoch:
+        epochs = {
+            path: value >> ID_BITS_PER_EPOCH for path, value in list_version_ids(self._path.parent).items()
+        }
+        if not (epoch := max(epochs.values(), default=0)):
             return None
         try:
             content = json.decode(self._path.read_bytes(), type=_Content)
@@ -48,16 +51,24 @@ class DiskIdentity:
                 f"{self._path.parent} has the blocks of node_id={content.node_id}, but this node has "
                 f"node_id={self._node_id}; restore the directory's name, or remove it"
             )
+        # A backup that was copied over the directory leaves the segments of the abandoned history.
+        for path in (orphan_paths := [path for path in epochs if epochs[path] > content.position.epoch]):
+            path.rename(path.with_suffix(".orphan"))
+        if orphan_paths:
+            logger.warning(
+                "Renamed %d segments that are newer than %s to *.orphan", len(orphan_paths), self._path
+            )
         self._position = content.position
         return content.position
 
-    def record_position(self, position: HistoryPosition | None) -> None:
+    def record_position(self, position: HistoryPosition | None, store: BlockStore) -> None:
         """Write position. A new epoch is durable before any segment that the store writes later."""
-        if position is not None and position != self._position:
-            is_new_epoch = self._position is None or position.epoch != self._position.epoch
-            self._position = position
+        previous = None if self._has_failed else self._position
+        if position is not None and position != previous:
+            is_new_epoch = previous is None or position.epoch != previous.epoch
+            self._position, self._has_failed = position, False
             data = json.encode(_Content(self._node_id, position)).ljust(_FILE_BYTES)
-            self._store.submit_write(partial(self._write_file, data, is_new_epoch))
+            store.submit_write(partial(self._write_file, data, is_new_epoch))
 
     def _write_file(self, data: bytes, is_durable: bool) -> None:
         flags = os.O_WRONLY | os.O_CREAT | (os.O_SYNC if is_durable else 0)
@@ -65,4 +76,5 @@ class DiskIdentity:
             with open(os.open(self._path, flags, 0o600), "wb") as file:
                 file.write(data)
         except OSError as error:
-            logger.warning("Cannot write %s: %s", self._path, error)
+            logger.debug("Cannot write %s: %s", self._path, error)
+            self._has_failed = True

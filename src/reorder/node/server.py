@@ -46,8 +46,9 @@ class NodeServer:
         self._is_advance_scheduled = False
         self._is_busy_tick_scheduled = False
         block_directory = config.data_directory / "blocks"
+        self._disk_identity = DiskIdentity(block_directory, config.node_id)
+        self._initial_position = self._disk_identity.load_position()
         self._store = BlockStore(block_directory, config.arena_bytes, config.disk_limit, self._post_callback)
-        self._disk_identity = DiskIdentity(block_directory, config.node_id, self._store)
         heap_bytes = config.arena_bytes // (HEAP_DIVISOR * config.executor_count)
         self._pool = ExecutorPool(
             self._store.get_arena_descriptors(), heap_bytes, self._handle_result, self._handle_exit
@@ -69,7 +70,6 @@ class NodeServer:
 
     async def serve(self) -> None:
         config = self._config
-        position = self._disk_identity.load_position()
         (config.data_directory / SAVED_MARKER_NAME).unlink(missing_ok=True)
         for slot in range(config.executor_count):
             self._pool.start_executor(slot)
@@ -85,6 +85,7 @@ class NodeServer:
             config.disk_limit,
             get_software_versions(),
             dispatch_level=get_dispatch_level(),
+            has_data_directory=not config.is_directory_temporary,
         )
         self._machine = NodeMachine(
             member,
@@ -94,7 +95,7 @@ class NodeServer:
             self._store,
             self._pool,
         )
-        self._machine.link.position = position
+        self._machine.link.position = self._initial_position
         self._loop.add_signal_handler(signal.SIGTERM, self._request_drain)
         gc.freeze()
         gc.set_threshold(20_000, 20, 20)
@@ -138,7 +139,7 @@ class NodeServer:
         link, notice = self._machine.link, self._machine.stop_notice
         if notice is None and link.has_drain_timed_out:
             return f"the handover did not finish within {DRAIN_TIMEOUT:.0f} s"
-        if not self._config.is_directory_temporary:
+        if not self._config.is_directory_temporary or self._config.is_batch_job:
             return None
         if notice is None:
             return "the coordinators have no leader" if link.is_connected else None
@@ -153,7 +154,7 @@ class NodeServer:
         view = self._machine.view
         self._machine.handle_message(peer, message, time.monotonic())
         if type(message) in (LeaderContact, EncodedView) and self._machine.view is not None:
-            self._disk_identity.record_position(self._machine.link.position)
+            self._disk_identity.record_position(self._machine.link.position, self._store)
             self._pool.set_lease(self._machine.view.epoch, self._machine.link.lease_deadline)
         if view is not None and self._machine.view is not None and self._machine.view is not view:
             for address in view.get_departed_peers(self._machine.view, self._endpoint.name):

@@ -48,6 +48,8 @@ class Member(Struct, frozen=True, array_like=True, gc=False):
     software: tuple[tuple[str, str], ...]
     """(name, major.minor version) of Python, NumPy and reorder."""
     dispatch_level: DispatchLevel | None = None
+    has_data_directory: bool = False
+    """Its blocks outlast a stop."""
 
 
 class Shard(Struct, frozen=True, array_like=True, gc=False):

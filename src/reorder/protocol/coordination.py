@@ -217,6 +217,8 @@ class ClusterStatus(ControlMessage):
     """Ids of the joining nodes that members have failed to reach."""
     drained_incarnations: dict[str, int] = field(default_factory=dict)
     """By node id, for the last nodes that left after a complete handover."""
+    has_data_directory: bool = False
+    """The log of the leader outlasts a stop."""
 
 
 class StatusRequest(ControlMessage):

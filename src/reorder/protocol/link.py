@@ -46,6 +46,8 @@ LEADER_TIMEOUT = 4.0
 """After this long it stops its heartbeats, so that a node which can send but not receive is evicted."""
 
 COMMIT_RETRY_INTERVAL = 2.0
+MIN_BYTES_PER_SECOND = 1 << 16
+"""The same leader is not sent a cut again while a link of this rate would still carry it."""
 
 RECONNECT_INTERVAL = 5.0
 """The link keeps a connection to every replica, so that a failover does not wait for handshakes."""
@@ -224,6 +226,11 @@ class CoordinatorLink:
             self._leader = None
             self._search_leader()
 
+    def handle_receive_progress(self, peer: str, now: float) -> None:
+        """The leader's answers can queue behind a large view, whose bytes then stand in for them."""
+        if peer == self._leader:
+            self.last_contact_time, self._unanswered_since = now, inf
+
     def handle_message(self, peer: str, message: LinkMessage, now: float) -> Notice | None:
         if self._is_closed:
             return None
@@ -383,7 +390,9 @@ class CoordinatorLink:
     def _send_commit_request(self) -> None:
         self._commit_deadline = inf
         if self._commit_requests and self._leader is not None:
-            self._commit_deadline = self._now + COMMIT_RETRY_INTERVAL
+            bindings = filter(None, self._commit_requests[0].cut.bindings.values())
+            send_seconds = sum(len(binding.value) for binding in bindings) // MIN_BYTES_PER_SECOND
+            self._commit_deadline = self._now + COMMIT_RETRY_INTERVAL + send_seconds
             self._network.send(self._leader, self._commit_requests[0])
 
     def _close(self) -> None:

@@ -108,6 +108,12 @@ def compute_file_checksum(descriptor: int, location: Location) -> int:
     return digest.intdigest()
 
 
+def list_version_ids(directory: Path) -> dict[Path, int]:
+    """Return the version id in the name of each segment."""
+    matches = {path: _FILE_NAME.fullmatch(path.name) for path in directory.glob("*.segment")}
+    return {path: int(match[1]) for path, match in matches.items() if match}
+
+
 def scan_segments(directory: Path) -> list[SegmentFile]:
     """List the segments of directory, newest first, and delete the torn and the temporary ones."""
     segments = []

@@ -35,6 +35,7 @@ NONCE_BYTES = 16
 HANDSHAKE_FRAME_BYTES = 64
 DIAL_HANDSHAKE_TIMEOUT_SECONDS = 120.0
 """Long, because a peer whose kernel accepted the connection is reachable and may only be busy."""
+PROGRESS_BYTES = 64 << 10
 UNSENT_BYTES = 128 << 10
 """The kernel holds at most this backlog. At as much again in the process, heartbeats are omitted."""
 
@@ -57,6 +58,9 @@ class ConnectionOwner(Protocol):
     def handle_authenticated(self, connection: "Connection") -> None:
         """Must call connection.set_frame_handler or connection.abort."""
 
+    def handle_receive_progress(self, connection: "Connection") -> None:
+        """At least PROGRESS_BYTES have arrived since the last call."""
+
     def handle_closed(self, connection: "Connection", error: Exception | None) -> None:
         """error is a reset or a timeout. It is None after a close by either end."""
 
@@ -74,6 +78,7 @@ class Connection(asyncio.BufferedProtocol):
         self._may_request_route = not (is_dialer or is_routed)
         self._stall_detector: StallDetector | None = None
         self._has_received = True
+        self._unreported_bytes = 0
         self._receive_time = 0.0
         """Of the last poll at which _has_received was set."""
         self._transport: asyncio.Transport | None = None
@@ -199,6 +204,10 @@ class Connection(asyncio.BufferedProtocol):
                 self._tls.decrypt_into(self._owner.ciphertext_buffer[:nbytes], self._reader)
         except (ProtocolError, ssl.SSLError) as error:
             self.refuse_peer(error)
+        self._unreported_bytes += nbytes
+        if self._unreported_bytes >= PROGRESS_BYTES and not self._is_closed:
+            self._unreported_bytes = 0
+            self._owner.handle_receive_progress(self)
 
     def _pass_to_router(self) -> None:
         assert self._transport is not None

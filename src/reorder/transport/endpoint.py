@@ -63,7 +63,8 @@ class Endpoint:
     on_link_failure(peer) runs once when messages to or from peer may have been lost. Whatever was queued for
     peer until then is dropped, and the next send dials again. An endpoint that does not listen needs a name
     without a colon. force_tls encrypts loopback connections too, and must be equal at both ends.
-    on_bytes_sent(peer, byte_count) is told of each write, after encryption.
+    on_bytes_sent(peer, byte_count) is told of each write, after encryption. on_receive_progress(peer) runs
+    repeatedly while a large message arrives.
     """
 
     def __init__(
@@ -76,6 +77,7 @@ class Endpoint:
         *,
         force_tls: bool = False,
         on_bytes_sent: Callable[[str, int], None] | None = None,
+        on_receive_progress: Callable[[str], None] = lambda peer: None,
     ) -> None:
         if name is not None and (not name or is_listener(name)):
             raise ValueError(f"name={name!r} must be non-empty and contain no colon, which marks an address")
@@ -92,6 +94,7 @@ class Endpoint:
         self._on_message = on_message
         self._on_link_failure = on_link_failure
         self._on_bytes_sent = on_bytes_sent
+        self._on_receive_progress = on_receive_progress
         self._dial_queue = DialQueue(self._start_connecting)
         self._id = secrets.randbits(63)
         self._link_numbers = count()
@@ -368,6 +371,10 @@ class Endpoint:
         connection.set_frame_handler(partial(self._handle_greeting, connection))
         if connection.is_dialer:
             self._send_greeting(self._link_by_connection[connection], connection, is_sender=True)
+
+    def handle_receive_progress(self, connection: Connection) -> None:
+        if (link := self._link_by_connection.get(connection)) is not None:
+            self._on_receive_progress(link.peer)
 
     def handle_closed(self, connection: Connection, error: Exception | None) -> None:
         self._pending_handshakes.pop(connection, None)

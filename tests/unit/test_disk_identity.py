@@ -1,0 +1,37 @@
+"""The position that a node derives from its directory."""
+
+from reorder.node.disk_identity import DiskIdentity
+from reorder.protocol.cluster import HistoryPosition
+from reorder.protocol.identifiers import ID_BITS_PER_EPOCH
+from tests.unit.storage_harness import StoreHarness
+
+KEYS = [(epoch << ID_BITS_PER_EPOCH, 0) for epoch in (3, 5)]
+
+
+def write_segments(harness):
+    for key in KEYS:
+        harness.put(key, 100)
+    harness.persist(KEYS)
+
+
+def test_directory_of_an_earlier_release_opens_at_each_step_of_its_migration(tmp_path):
+    with StoreHarness(tmp_path) as harness:
+        write_segments(harness)
+        identity = DiskIdentity(tmp_path, "node-0")
+        assert identity.load_position() == HistoryPosition(0, 5, 0)
+        (tmp_path / "identity").touch()
+        assert identity.load_position() is None
+        identity.record_position(HistoryPosition(7, 6, 2), harness.store)
+        harness.restart()
+        assert identity.load_position() == HistoryPosition(7, 6, 2)
+        assert len(list(tmp_path.glob("*.segment"))) == 2
+
+
+def test_segments_that_are_newer_than_the_identity_are_kept_but_not_used(tmp_path):
+    with StoreHarness(tmp_path) as harness:
+        identity = DiskIdentity(tmp_path, "node-0")
+        identity.record_position(HistoryPosition(7, 3, 2), harness.store)
+        write_segments(harness)
+        assert identity.load_position() == HistoryPosition(7, 3, 2)
+        harness.restart()
+        assert (harness.store.get_keys(), len(list(tmp_path.glob("*.orphan")))) == (KEYS[:1], 1)
