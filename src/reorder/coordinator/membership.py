@@ -4,6 +4,7 @@ from collections.abc import Callable
 from itertools import chain
 from math import inf
 
+from reorder.consensus.replication import QUORUM_TIMEOUT
 from reorder.coordinator.config import ClusterSettings
 from reorder.coordinator.congestion import MAX_TIMEOUT_FACTOR, CongestionEstimator
 from reorder.coordinator.driver_slot import DriverSlot
@@ -51,7 +52,8 @@ class Membership:
         self._handover = handover
         self._links = LinkMonitor(network, sessions, repair.has_copies_without)
         lease_factor = MAX_TIMEOUT_FACTOR if record.has_long_leases else 1
-        self.leases = LeaseTable(record, now + lease_factor * settings.failure_timeout)
+        # A deposed leader grants leases until it notices that it has no quorum.
+        self.leases = LeaseTable(record, now + QUORUM_TIMEOUT + lease_factor * settings.failure_timeout)
         self._level_pin = LevelPin(record, sessions)
         self._congestion = CongestionEstimator(settings.failure_timeout)
         self._start_time = now

@@ -75,6 +75,8 @@ class CoordinatorLink:
             raise ValueError("coordinators must contain at least one address")
         self.last_contact_time = -inf
         """Time of the last answer from a leader that has a quorum. Starts at the time of the first tick."""
+        self.last_progress_time = -inf
+        """When a part of a large message last arrived from the leader."""
         self.is_commit_requested = False
         """Nodes wait to leave or to take over shards. The driver should commit whatever retires."""
         self.has_uncommitted_work = False
@@ -230,6 +232,7 @@ class CoordinatorLink:
         """The leader's answers can queue behind a large view, whose bytes then stand in for them."""
         if peer == self._leader:
             self.last_contact_time, self._unanswered_since = now, inf
+            self.last_progress_time = now
 
     def handle_message(self, peer: str, message: LinkMessage, now: float) -> Notice | None:
         if self._is_closed:

@@ -77,11 +77,11 @@ class FrontEnd:
 
     def _wait_until_attached(self) -> None:
         channel, timeout = self.channel, self.settings.recovery_timeout
-        deadline = self.backend.get_time() + timeout
+        start_time, link = self.backend.get_time(), self.backend.core.link
         while not self.backend.wait_until(
             lambda: channel.is_attached or channel.fatal_error is not None, WAIT_SLICE_SECONDS
         ):
-            if self.backend.get_time() > deadline:
+            if self.backend.get_time() > max(start_time, link.last_progress_time) + timeout:
                 raise ClusterError(
                     f"could not attach within recovery_timeout={timeout} s: no coordinator majority "
                     "answered, the cluster has no nodes, or it runs another release of reorder; "
