@@ -182,6 +182,16 @@ def test_close_keeps_the_successor_of_any_value_of_a_saved_array(case):
         assert read_available_values(session.recover_arrays().values()) == [(VALUES * 2).tolist()]
 
 
+def test_old_value_survives_the_loss_of_an_update_through_the_client():
+    run = DurableRun(0)
+    with run.connect(commit_interval=1000) as session:
+        array = run.save_array()
+        array = ro.asarray(array.compute() + 1).persist()
+        run.restart_nodes()
+        session.sync()
+        assert read_available_values([array, *session.recover_arrays().values()]) == [VALUES.tolist()]
+
+
 def test_durable_sync_waits_for_a_replaced_disk():
     run = DurableRun(0)
     with run.connect() as session:

@@ -194,7 +194,7 @@ class Committer:
             }
             if versions := versions.difference(cut.added, lost_versions):
                 # The next cut is planned without them.
-                lost_versions.update(versions)
+                self._tables.durability.record_loss(versions, self._tables.committed)
                 if attempt.durability_request is not None:
                     attempt.durability_request.finish(error)
                 self._abandon_cut(attempt, dispatcher)

@@ -8,7 +8,7 @@ from collections.abc import Iterable, Mapping
 from typing import NamedTuple
 
 from reorder.driver.entry import Entry
-from reorder.driver.launch import Value
+from reorder.driver.launch import PUBLISHED_PREFIX, Value
 from reorder.protocol.cluster import Catalog
 from reorder.protocol.version import Version
 
@@ -31,6 +31,8 @@ class DurabilityTable:
         """On the disk of every holder of this epoch."""
         self.lost_versions: set[Version] = set()
         """Committed versions of which a cut of this epoch has found no copy."""
+        self._lost_keys: set[str] = set()
+        """Found lost in any epoch. They do not succeed the arrays that have become durable since."""
         self.unsaveable_keys: set[str] = set()
         """Committed arrays for which the program has been told that they do not fit on disk."""
         self._ancestors: dict[Version, frozenset[str]] = {}
@@ -74,6 +76,20 @@ class DurabilityTable:
         outputs = {output.version for record in records for output in record.stage.outputs}
         for version in outputs.difference(entry.get_output_versions()):
             self._ancestors.pop(version, None)
+
+    def record_loss(self, versions: set[Version], committed: Mapping[str, Value]) -> None:
+        """An update through the client is not traced, so a lost array succeeds durable ones of its shape."""
+        self.lost_versions.update(versions)
+        for key, value in committed.items():
+            if key.startswith(PUBLISHED_PREFIX) or key in self.keys or key in self._lost_keys:
+                continue
+            if lost_versions := versions.intersection(value.versions):
+                self._lost_keys.add(key)
+                keys = frozenset(
+                    item for item in self.keys if committed[item].expression.shape == value.expression.shape
+                )
+                for version in lost_versions:
+                    self._ancestors[version] = keys.union(self._ancestors.get(version, ()))
 
     def forget_version(self, version: Version) -> None:
         self._ancestors.pop(version, None)
@@ -120,6 +136,7 @@ class DurabilityTable:
         for key in changed_keys:
             self.keys.discard(key)
             self.unsaveable_keys.discard(key)
+            self._lost_keys.discard(key)
         self.keys.update(part.values)
         self.unsaveable_keys.difference_update(part.values)
         self.versions.update(part.versions)
