@@ -115,3 +115,15 @@ def test_failed_assignment_to_a_dataset_changes_no_variable(any_mode_client, tmp
         target[{"x": slice(4)}] = xr.open_zarr(tmp_path / "source", consolidated=False)
         any_mode_client.sync()
     assert not target.to_dataarray().values.any()
+
+
+def test_isel_of_two_distributed_scalars_gives_a_view(client):
+    data = xr.DataArray(ro.zeros((2, 2, 2)), dims=("time", "y", "x"))
+    data.isel(y=ro.asarray(1), x=ro.asarray(0))[:] = 1
+    assert data.values[:, 1, 0].all()
+
+
+def test_numpy_stack_of_opened_variables_is_an_ordinary_array(open_dataset):
+    stacked = np.stack([item.data for item in open_dataset().values()])
+    stacked[0][:] = -1
+    assert stacked.min() == -1

@@ -158,3 +158,23 @@ def test_chunk_copies_python_objects(client):
 def test_broadcast_that_does_not_fit_is_uploaded_once(client):
     array = ro.asarray(np.broadcast_to(VALUES, (10**11, 2, 3)), chunks=(10**6, 2, 3))
     assert_array_equal(array[-1].compute(), VALUES)
+
+
+@pytest.mark.parametrize("convert_dates", [pd.Index, pd.Series, pd.array])
+def test_dates_equal_their_pandas_container(client, convert_dates):
+    dates = np.arange(4).astype("M8[ns]")
+    array, other = ro.asarray(dates, chunks=2), convert_dates(dates)
+    assert (array == other).all()
+    assert not (other != array).any()
+
+
+def test_comparison_cannot_drop_a_mask_over_nan(client):
+    with pytest.raises(TypeError, match="masked elements"):
+        np.greater(ro.ones(2), np.ma.masked_invalid([0, np.nan]))
+
+
+@pytest.mark.parametrize("function", [lambda values, items: np.polyval(items, values), np.add])
+def test_apply_ufunc_does_not_split_a_tuple(client, function):
+    data = xr.DataArray(VALUES, dims=("x", "member")).chunk(1)
+    actual = xr.apply_ufunc(function, data, (1.0, 2.0, 3.0), dask="parallelized")
+    assert_array_equal(actual.values, function(VALUES, (1.0, 2.0, 3.0)))

@@ -83,6 +83,12 @@ def write_after_update(draw):
     return dataset, tree.to_dataset()
 
 
+@register_property("duck_array_ops.concatenate", "duck_array_ops.stack")
+def join_opened_variables(draw):
+    variable = open_drawn_dataset(draw).t.variable
+    return tuple(xr.DataArray(xr.Variable.concat([variable] * 2, name)) for name in ("y", "member"))
+
+
 @register_property()
 def write_result_of_chunk(draw):
     data = draw.distribute(draw.draw_dataset(["f8"]))

@@ -348,10 +348,18 @@ class Array(NDArrayOperatorsMixin):
     def __deepcopy__(self, memo: dict[int, Any]) -> "Array":
         return self.copy()  # type: ignore[no-any-return]
 
+    @property
+    def __pandas_priority__(self) -> int:
+        """pandas takes an Array of times for incomparable, so __array_ufunc__ gathers it first."""
+        return 5000 if self.dtype.kind in "mM" else 0
+
     def __array_ufunc__(self, ufunc: np.ufunc, method: str, *inputs: Any, **kwargs: Any) -> Any:
         for value in (*inputs, *kwargs["out"]) if "out" in kwargs else inputs:
             override = getattr(type(value), "__array_ufunc__", _NUMPY_UFUNC_OVERRIDE)
             if override is not Array.__array_ufunc__ and override is not _NUMPY_UFUNC_OVERRIDE:
+                if self.__pandas_priority__ and hasattr(value, "__pandas_priority__") and "out" not in kwargs:
+                    values = [item.compute() if isinstance(item, Array) else item for item in inputs]
+                    return getattr(ufunc, method)(*values, **kwargs)
                 return NotImplemented
         with self.session.get_lock():
             if method != "__call__":

@@ -116,7 +116,6 @@ def concatenate(
             expressions = [merged]
         expression = join_expressions(expressions, axis, result_dtype)
         result = _create_joined(launch, expression, tuple(tiles), fallible)
-    result.is_opened_variable = all(isinstance(value, Array) and value.is_opened_variable for value in values)
     return store_output(result, out, casting)
 
 

@@ -126,14 +126,16 @@ class Predictor:
 
     def start_thread(self) -> None:
         """Only the thread keeps its Thread object, whose finalizer would discard a KeyboardInterrupt."""
-        self._running_lock.acquire()
-        threading.Thread(target=self._run_thread, name="reorder-runahead", daemon=True).start()
+        (start_lock := threading.Lock()).acquire()
+        threading.Thread(
+            target=self._run_thread, args=[start_lock], name="reorder-runahead", daemon=True
+        ).start()
+        start_lock.acquire()
 
-    def _run_thread(self) -> None:
-        try:
+    def _run_thread(self, start_lock: threading.Lock) -> None:
+        with self._running_lock:
+            start_lock.release()
             self._serve_fork()
-        finally:
-            self._running_lock.release()
 
     def kill_fork(self, reason: str) -> None:
         self.end_reason = self.end_reason or reason

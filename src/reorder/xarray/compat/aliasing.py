@@ -28,6 +28,14 @@ def compare_without_reading(original: Original, first: Any, second: Any, /) -> A
     return original(first, second)
 
 
+def join_opened_variables(original: Original, arrays: Any, *args: Any, **options: Any) -> Any:
+    """The result of open_mfdataset or concat counts as opened. That of np.concatenate does not."""
+    result = original(arrays, *args, **options)
+    if type(result) is Array:
+        result.is_opened_variable = all(type(item) is Array and item.is_opened_variable for item in arrays)
+    return result
+
+
 def update_in_place(original: Original, data: Any, other: Any) -> None:
     """update builds every Variable again. Those that it does not assign must keep their Arrays."""
     other = other if isinstance(other, Mapping) else dict(other)
@@ -46,6 +54,7 @@ def update_in_place(original: Original, data: Any, other: Any) -> None:
 
 PRIVATE_ATTRIBUTES = ["xarray:Variable._data"]
 PATCHES = [
+    *[Patch(duck_array_ops, name, join_opened_variables) for name in ("concatenate", "stack")],
     *[Patch(owner, "update", update_in_place) for owner in (xr.Coordinates, xr.Dataset, xr.DataTree)],
     Patch(variable, "as_compatible_data", share_until_written),
     *[

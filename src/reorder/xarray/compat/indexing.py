@@ -29,9 +29,9 @@ def index_points(original: Original, adapter: Any, indexer: Any) -> Any:
 
 def convert_scalar_indexers(original: Original, variable: Any, key: Any) -> Any:
     """xarray recognizes a chunked indexer without dimensions only if it is Dask's."""
-    return original(
-        variable, tuple(int(item) if type(item) is Array and not item.ndim else item for item in key)
-    )
+    key = tuple(int(item) if type(item) is Array and not item.ndim else item for item in key)
+    is_basic = all(isinstance(item, int | np.integer | slice) for item in key)
+    return variable._broadcast_indexes_basic(key) if is_basic else original(variable, key)
 
 
 def find_extreme_labels(original: Original, *, array: Any, **options: Any) -> Any:
@@ -51,3 +51,4 @@ PATCHES = [
     Patch(indexing.NumpyIndexingAdapter, "_vindex_get", index_points),
     Patch(indexing.PandasIndexingAdapter, "_vindex_get", index_points),
 ]
+PRIVATE_ATTRIBUTES = ["xarray:Variable._broadcast_indexes_basic"]

@@ -1,0 +1,9 @@
+# apply_ufunc cut a tuple of parameters into tiles
+
+- **Found by:** client test
+- **Symptom:** `apply_ufunc_splits_tuple_argument`.
+- **Cause:** Every argument is broadcast and tiled like an array.
+- **Fix:** The axes that a tuple or list spans are merged into one tile.
+- **Failed attempts:** None.
+- **Cost:** A rechunk, and larger tiles.
+- **Test:** `tests/integration/test_value_conversions.py`: `test_apply_ufunc_does_not_split_a_tuple`.
