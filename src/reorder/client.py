@@ -247,7 +247,7 @@ class Client:
                 self.session.close(wait, keep_arrays and self.cluster is None)
 
     def _close_at_exit(self) -> None:
-        self.session.queue.has_program_ended = True
+        self.session.queue.exit_keys = self.session.channel.saved_keys
         close_at_exit(self._close)
 
     def __enter__(self) -> Self:

@@ -21,9 +21,9 @@ def main():
     client = ro.connect(sys.argv[1])
     atexit.register(time.sleep, 0.3)
     values = ro.arange(4)
-    sys.last_element = values[3:]
-    other_values = values + 10
+    sys.other_values = ro.arange(4)
     client.sync(durable=True)
+    sys.other_values = sys.other_values + 10
     sys.exit()
 
 main()

@@ -303,6 +303,8 @@ class Session(FrontEnd):
                 self.waiter.delivery.raise_suppressed_error()
                 if not self.is_closed and (is_reachable or (wait and self._has_pending_results())):
                     self.queue.prepare_operation()
+                    if self.queue.exit_keys:
+                        self._allow_drops_with_successors()
                     includes_drops = keep_arrays or self.channel.saved_keys
                     self.waiter.wait_for_level(
                         SyncLevel.COMMITTED if includes_drops else SyncLevel.LAUNCHES_COMMITTED
@@ -314,6 +316,18 @@ class Session(FrontEnd):
             with self.lock:
                 if not self.is_closed:
                     self._disconnect(frees_arrays=is_reachable and not keep_arrays)
+
+    def _allow_drops_with_successors(self) -> None:
+        """After a final `x = f(x)`, only the drop of the saved array makes the new one saved."""
+        self.waiter.wait_for_level(SyncLevel.OBSERVABLE)
+        live_keys = {register.key for register in self.get_registers()} - self.registers.published.keys()
+        self.queue.exit_keys = self.inspect_core(
+            lambda core: {
+                key
+                for key in self.queue.exit_keys - live_keys
+                if live_keys.isdisjoint(core.tables.durability.find_successors([key], core.tables.retired))
+            }
+        )
 
     def _has_pending_results(self) -> bool:
         """Return whether closing without a commit could hide an error, or lose a write to a durable array."""

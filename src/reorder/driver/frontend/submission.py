@@ -67,7 +67,8 @@ class LaunchQueue:
         self.is_predicting = False
         """True in the runahead fork."""
         self.is_closed = False
-        self.has_program_ended = False
+        self.exit_keys: set[str] = set()
+        """The saved arrays that are not dropped while the interpreter exits."""
         self._is_timer_flushing = False
         self.launch_count = 0
         self.last_fallible_index = 0
@@ -117,7 +118,7 @@ class LaunchQueue:
 
     def _get_postponed_keys(self) -> Container[str]:
         """Their drops wait for a call, because IPython and sys.exit release variables before atexit."""
-        return self.channel.saved_keys if self._is_timer_flushing or self.has_program_ended else ()
+        return self.channel.saved_keys if self._is_timer_flushing else self.exit_keys
 
     def prepare_operation(self) -> None:
         """Catch up with what happened since the last operation. No launch may be in progress."""
@@ -125,7 +126,9 @@ class LaunchQueue:
             self.withdraw_entry()
         if self.views.has_changes:
             self.views.record_deaths(self.launch_count)
-            for register, value in self.views.iterate_changes(self._get_postponed_keys()):
+            for register, value in self.views.iterate_changes(
+                self.channel.saved_keys if self._is_timer_flushing else ()
+            ):
                 record = make_write_record(register.key, value)
                 apply_steps([(self.batch.append, record), *self.registers.plan_write(register, value)])
 
