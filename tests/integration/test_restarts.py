@@ -1,7 +1,12 @@
 """A stop and a restart of the whole cluster change no value, or the command fails."""
 
+import os
 import pickle
+import random
 import shutil
+import signal
+import threading
+from contextlib import suppress
 
 import numpy as np
 import pytest
@@ -10,6 +15,9 @@ from click.testing import CliRunner
 
 import reorder as ro
 from reorder.cli import main
+from reorder.coordinator.admin import request_shutdown
+from tests.support import wait_until
+from tests.unit.storage_harness import corrupt_file
 
 pytestmark = pytest.mark.long
 
@@ -92,3 +100,42 @@ def test_old_coordinator_directories_are_refused(tmp_path):
     copy_coordinators("backup-10", "data")
     with start_cluster(tmp_path / "data") as cluster:
         check_range(cluster, 10)
+
+
+def test_drained_node_needs_no_disk_to_stop(tmp_path):
+    with start_cluster(tmp_path, 2) as cluster:
+        (tmp_path / "node-0/blocks").rename(tmp_path / "unavailable")
+        publish_range(cluster, 0)
+        os.kill(cluster.node_pids[0], signal.SIGTERM)
+        assert wait_until(cluster.launcher.get_exit_codes) == {"node-0": 0}
+
+
+def test_down_ignores_a_directory_of_another_cluster(tmp_path):
+    with start_cluster(tmp_path, 1) as cluster, start_cluster(tmp_path / "node-alpha", 1):
+        assert CliRunner().invoke(main, ["down", "-c", cluster.address]).exit_code == 0
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_one_fault_during_a_drain_or_an_orderly_stop_loses_nothing(tmp_path, seed):
+    def damage_segments(index):
+        for path in (cluster.node_directories[index] / "blocks").glob("*.segment"):
+            with suppress(FileNotFoundError):
+                generator.choice([os.unlink, lambda path: corrupt_file(path, 100)])(path)
+
+    generator = random.Random(seed)
+    with start_cluster(tmp_path, 4, hosts=4) as cluster:
+        publish_range(cluster, seed, 1 << 23)
+        faults = [cluster.kill_node, cluster.pause_node, cluster.kill_coordinator, cluster.pause_coordinator]
+        inject_fault = [*faults, damage_segments][seed // 2]
+        timer = threading.Timer(generator.uniform(0, 0.3), inject_fault, [generator.randrange(3)])
+        timer.start()
+        if seed % 2:
+            with suppress(ro.ClusterError):
+                cluster.drain_node(0, 1)
+                for index in (0, 1):
+                    cluster.kill_node(index)
+                    shutil.rmtree(cluster.node_directories[index])
+        request_shutdown(cluster.connection)
+        timer.join()
+    with start_cluster(tmp_path, 4, hosts=4) as cluster:
+        check_range(cluster, seed, 1 << 23)

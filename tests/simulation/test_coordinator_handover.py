@@ -31,7 +31,7 @@ def report_repaired(*nodes):
 
 
 def get_stopped_indices(cluster):
-    return [index for index, node in cluster.nodes.items() if Shutdown() in node.notices]
+    return [index for index, node in cluster.nodes.items() if Shutdown in map(type, node.notices)]
 
 
 @pytest.mark.parametrize("has_failover", [False, True])

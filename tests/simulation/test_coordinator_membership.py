@@ -5,7 +5,9 @@ import socket
 
 import pytest
 
+from reorder.coordinator.record import Record
 from reorder.protocol.cluster import Binding, Cut, CutCommitted, ShardsReleased, get_software_versions
+from reorder.protocol.coordination import decode_view, encode_view
 from reorder.protocol.dispatch_level import DispatchLevel
 from tests.simulation.link_clients import LinkCluster
 
@@ -392,3 +394,11 @@ def test_fence_covers_the_leases_of_a_deposed_leader():
         lambda: len(driver.view.members) == 3 and driver.link.have_former_leases_expired(is_writer=False)
     )
     assert node.link.lease_deadline < node.link._now
+
+
+def test_leader_does_not_compress_a_large_view():
+    record = Record()
+    record.catalog.bindings["key"] = Binding("", bytes(8 << 20))
+    message = encode_view(view := record.make_view(has_bindings=True))
+    assert len(message.data) > 8 << 20
+    assert decode_view(message) == view

@@ -144,3 +144,13 @@ def test_full_receive_window_is_not_a_stall():
         detector = StallDetector(sender)
         assert [detector.is_stalled(now, 1.5) for now in (0, 10, 100)] == [False] * 3
         assert not detector.is_idle
+
+
+@run_on_uvloop
+async def test_search_tries_the_relay_that_a_concurrent_search_has_found():
+    router, addresses = routing.Router(b"", lambda: None), [f"node:{port}" for port in range(1, 1000)]
+    router.set_peers(addresses, [])
+    relays = router._iterate_relays(addresses[0], ())
+    other_peer, expected, *_ = set(addresses[1:]) - {next(relays)}
+    router._next_hops[other_peer] = expected
+    assert next(relays) == expected

@@ -14,7 +14,7 @@ from reorder.cli import options
 from reorder.cli.foreground import stop_on_signal
 from reorder.cli.report import StatusCollector, format_status
 from reorder.coordinator.admin import drain_nodes, get_status, request_shutdown
-from reorder.deploy.directories import is_directory_locked
+from reorder.deploy.directories import find_running_servers, is_directory_locked
 from reorder.deploy.launcher import STOP_GRACE_SECONDS
 from reorder.deploy.temporary import is_directory_temporary
 from reorder.errors import ClusterError
@@ -73,10 +73,11 @@ def stop_cluster(connection_file: Path, timeout: float) -> None:
     data_directory = connection_file.resolve().parent
     # The launcher of a LocalCluster outlives its servers. Only that of a command has a link to the file.
     launcher_timeout = inf if connection_file.is_symlink() else LAUNCHER_EXIT_SECONDS
-    node_directories = list(filter(is_directory_locked, data_directory.glob("node-*/")))
-    server_directories = [*node_directories, *data_directory.glob("coordinator*/")]
+    connection = read_connection_file(connection_file)
+    server_directories = find_running_servers(data_directory, connection.credentials)
+    node_directories = [path for path in server_directories if path.name.startswith("node-")]
     is_temporary = is_directory_temporary(data_directory)
-    request_shutdown(read_connection_file(connection_file), timeout)
+    request_shutdown(connection, timeout)
     stop_timeout = timeout + 2 * STOP_GRACE_SECONDS
     if not _wait_for_locks(server_directories, stop_timeout):
         raise ClusterError(f"the cluster in {data_directory} accepted the request but is still running")

@@ -242,7 +242,7 @@ class Leader:
                 for member in self._record.members.values():
                     self._network.send(member.address, Shutdown(bool(self._record.catalog.versions)))
         elif self._handover.can_exit(heartbeat):
-            self._network.send(peer, Shutdown())
+            self._network.send(peer, Shutdown(is_drained=True))
 
     def _handle_commit_request(self, peer: str, request: CommitRequest) -> None:
         record, cut = self._record, request.cut

@@ -57,12 +57,28 @@ def is_directory_locked(directory: Path) -> bool:
 
 def claim_directory(directory: Path, credentials: Credentials) -> None:
     """Raise unless directory is new or belongs to this cluster. Block keys are unique only per cluster."""
-    cluster_id = hashlib.sha256(credentials.certificate.encode()).hexdigest()
+    cluster_id = _compute_cluster_id(credentials)
     if _load_value(directory / CLUSTER_ID_FILE_NAME, cluster_id) != cluster_id:
         raise ClusterError(
             f"data_directory={directory} holds the data of a different cluster; use that cluster's "
             "connection file, or an empty directory"
         )
+
+
+def find_running_servers(data_directory: Path, credentials: Credentials) -> list[Path]:
+    """Return the subdirectories that a server of this cluster has locked."""
+    directories = []
+    for path in data_directory.glob(f"*/{CLUSTER_ID_FILE_NAME}"):
+        with suppress(OSError):  # It belongs to another user, or has just been removed.
+            if path.read_text().strip() == _compute_cluster_id(credentials) and is_directory_locked(
+                path.parent
+            ):
+                directories.append(path.parent)
+    return directories
+
+
+def _compute_cluster_id(credentials: Credentials) -> str:
+    return hashlib.sha256(credentials.certificate.encode()).hexdigest()
 
 
 def load_node_id(directory: Path) -> str:

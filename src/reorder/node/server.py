@@ -6,7 +6,7 @@ import secrets
 import signal
 import time
 from collections.abc import Callable
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from typing import Any
 
 from reorder.errors import ClusterError
@@ -21,7 +21,7 @@ from reorder.node.scheduling.actions import ExecutorExited, SchedulingMessage, T
 from reorder.node.stopping import SAVED_MARKER_NAME, NodeStopError, StopFailure, save_blocks
 from reorder.node.transfer_pool import TransferPool
 from reorder.protocol.bulk import Upload
-from reorder.protocol.cluster import Member, Rejected, get_software_versions
+from reorder.protocol.cluster import Member, Rejected, Shutdown, get_software_versions
 from reorder.protocol.coordination import EncodedView, LeaderContact
 from reorder.protocol.link import DRAIN_TIMEOUT, LinkMessage
 from reorder.protocol.messages import DataMessage
@@ -122,7 +122,9 @@ class NodeServer:
         cause = self._find_handover_failure() if keys else None
         if cause is not None or not config.is_directory_temporary:
             if self._machine.view is not None:  # Otherwise the disk is as this process found it.
-                await save_blocks(self._store, keys)
+                is_drained = isinstance(notice, Shutdown) and notice.is_drained
+                with suppress(NodeStopError) if is_drained else nullcontext():
+                    await save_blocks(self._store, keys)
             with suppress(OSError):
                 (config.data_directory / SAVED_MARKER_NAME).touch(0o600)
         if cause is not None:

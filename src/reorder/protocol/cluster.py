@@ -207,6 +207,7 @@ class Shutdown(Struct, tag=True, array_like=True):
 
     has_no_receivers: bool = False
     """Every member is stopping, so none has taken the committed blocks of this node."""
+    is_drained: bool = False
 
 
 Notice = View | CutCommitted | ShardsReleased | Rejected | Shutdown

@@ -21,6 +21,8 @@ from reorder.protocol.identifiers import Epoch
 
 HEARTBEAT_INTERVAL = 0.5
 """Seconds between the heartbeats of a node or driver."""
+MAX_COMPRESSED_VIEW_BYTES = 4 << 20
+"""A larger view is mostly compressed bindings. Compressing it again would outlast an election timeout."""
 
 
 class DriverIdentity(Struct, frozen=True, array_like=True):
@@ -146,7 +148,8 @@ class EncodedView(ControlMessage):
 
 
 def encode_view(view: View) -> EncodedView:
-    return EncodedView(view.epoch, zlib.compress(msgpack.encode(view), 1))
+    data = msgpack.encode(view)
+    return EncodedView(view.epoch, zlib.compress(data, 1 if len(data) <= MAX_COMPRESSED_VIEW_BYTES else 0))
 
 
 def decode_view(message: EncodedView) -> View:

@@ -10,6 +10,7 @@ import random
 import socket
 from collections.abc import Callable, Collection, Coroutine, Generator
 from contextlib import suppress
+from itertools import chain
 from math import inf
 from typing import Any
 
@@ -166,10 +167,13 @@ class Router:
         self._explored_peers.add(peer)
         try:
             while True:
-                candidates = [*self._next_hops.values()]
-                for group in self._relay_groups:
-                    candidates += random.Random().sample(group, len(group))
-                for address in dict.fromkeys(candidates):
+                groups = [random.Random().sample(group, len(group)) for group in self._relay_groups]
+                candidates = dict.fromkeys(chain(self._next_hops.values(), *groups))
+                while candidates:
+                    # A concurrent search may have found a relay since the previous attempt.
+                    known_relays = (hop for hop in self._next_hops.values() if hop in candidates)
+                    address = next(chain(known_relays, candidates))
+                    del candidates[address]
                     if address != peer and address not in path and address not in self._next_hops:
                         yield address
                 yield from [None] * STEPS_PER_STALL
