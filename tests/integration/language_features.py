@@ -109,6 +109,17 @@ FEATURES = {
                 return member
         function, ITEMS = (lambda item: (Level(item) + 0, Level.SURFACE.value)), [7]
     """,
+    "converting subclasses": """
+        class Station(collections.namedtuple("Station", "height")):
+            def __new__(cls, kilometers):
+                return super().__new__(cls, 1000 * kilometers)
+        class Pressures(dict):
+            def __setitem__(self, name, hectopascals):
+                super().__setitem__(name, 100 * hectopascals)
+        LEVELS = Pressures()
+        LEVELS["jet"], LEVELS.units = 250, "Pa"
+        function, ITEMS = (lambda item: (item.height, item, LEVELS["jet"], LEVELS.units)), [Station(2)]
+    """,
     "slots": """
         @dataclasses.dataclass(slots=True)
         class Result:

@@ -259,7 +259,10 @@ def test_lazy_imports_and_deferred_annotations_are_sent(client, define_program):
         lazy import colorsys
         type Kelvin = float
         def get_third() -> Kelvin: return colorsys.ONE_THIRD
-        def function(item: Missing): return get_third()
+        @dataclasses.dataclass
+        class Sample:
+            weight: Missing = 1
+        def function(item: Missing): return get_third() * Sample().weight
     """
     assert ro.map(define_program(source, "script").function, [0]) == [1 / 3]
 

@@ -1,5 +1,6 @@
 """The kernel of reorder.map. Items arrive pickled in a byte array, and results leave as task output."""
 
+import io
 import pickle
 import struct
 from collections.abc import Callable, Iterable, Sequence
@@ -22,6 +23,7 @@ from reorder.user_code.item_pickling import (
     load_item,
     pickle_item,
 )
+from reorder.user_code.reductions import reduce_extended_instance
 
 MAX_RESULT_BYTES = 64 << 20
 INDEX_BYTES = 8
@@ -67,6 +69,12 @@ def encode_item(index: int, pickled_item: bytes) -> bytes:
     return index.to_bytes(INDEX_BYTES) + pickled_item
 
 
+class _ResultPickler(cloudpickle.Pickler):  # type: ignore[misc]
+    def reducer_override(self, value: Any) -> Any:
+        reduction = reduce_extended_instance(value)
+        return super().reducer_override(value) if reduction is NotImplemented else reduction
+
+
 def encode_result(result: object) -> bytes:
     """Return the pickle and then each large buffer. Each is preceded by its length and by padding."""
     buffers: list[memoryview] = []
@@ -76,7 +84,8 @@ def encode_result(result: object) -> bytes:
             buffers.append(view)
         return view.nbytes < MIN_SEPARATE_BUFFER_BYTES
 
-    data = cloudpickle.dumps(result, protocol=5, buffer_callback=is_in_band)
+    _ResultPickler(file := io.BytesIO(), protocol=5, buffer_callback=is_in_band).dump(result)
+    data = file.getvalue()
     parts, offset = [_LENGTH.pack(len(data)), data], _LENGTH.size + len(data)
     for view in buffers:
         header = _LENGTH.pack(len(view)) + bytes(-(offset + _LENGTH.size) % BUFFER_ALIGNMENT)

@@ -35,7 +35,7 @@ from reorder.user_code.reductions import (
     PickledCall,
     get_module_attributes,
     list_function_arguments,
-    reduce_writable_file,
+    reduce_standard_object,
     register_implementations,
 )
 from reorder.user_code.substitutes import Substitutes
@@ -90,7 +90,7 @@ class _StatePickler(cloudpickle.Pickler):  # type: ignore[misc]
             return reduce_generator(value)
         if type(value) is FunctionType and not _should_pickle_by_reference(value):
             return self._reduce_function(value)
-        if (reduction := reduce_writable_file(value)) is not NotImplemented:
+        if (reduction := reduce_standard_object(value)) is not NotImplemented:
             return reduction
         return super().reducer_override(value)
 

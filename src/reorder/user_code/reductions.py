@@ -20,6 +20,7 @@ from cloudpickle.cloudpickle import _file_reduce
 from numpy.lib.array_utils import byte_bounds
 from numpy.typing import NDArray
 
+from reorder.user_code.builtin_subclasses import reduce_builtin_subclass
 from reorder.user_code.code_facts import analyze_code
 from reorder.user_code.code_loading import PYTHON_VERSION, create_cell, select_last
 from reorder.user_code.user_modules import is_installed_module, is_user_code
@@ -112,6 +113,8 @@ def reduce_standard_object(value: Any) -> Any:
         return select_last, (value.resolve(),)
     if (type(value).__module__, type(value).__name__) == ("numba.core.serialize", "_CustomPickled"):
         return type(value), (value.ctor, value.states)  # Numba's own pickler would name the user's modules.
+    if (type(value).__module__, type(value).__name__) == ("annotationlib", "ForwardRef"):
+        return type(value), (value.__forward_arg__,)  # It also holds the globals of its module.
     if value is dataclasses.MISSING:
         return getattr, (dataclasses, "MISSING")
     if type(value) is cached_property:
@@ -119,10 +122,17 @@ def reduce_standard_object(value: Any) -> Any:
     if type(value) is _TYPE_ALIAS_TYPE and not is_installed_module(value.__module__):
         alias_type: Any = type(value)
         return partial(alias_type, type_params=value.__type_params__), (value.__name__, value.__value__)
+    if (reduction := reduce_writable_file(value)) is not NotImplemented:
+        return reduction
+    return reduce_extended_instance(value)
+
+
+def reduce_extended_instance(value: Any) -> Any:
+    """Return NotImplemented unless the default reduction would omit attributes or convert contents."""
     if attributes := _find_omitted_attributes(value):
         constructor, arguments, state = value.__reduce_ex__(2)[:3]
         return constructor, arguments, (state, attributes), None, None, set_state_and_attributes
-    return reduce_writable_file(value)
+    return reduce_builtin_subclass(value)
 
 
 def _find_omitted_attributes(value: Any) -> dict[str, Any]:

@@ -1,0 +1,71 @@
+"""Copies an instance of the user's subclass of a built-in type without calling its own methods.
+
+The default reduction passes the contents to __new__, __setitem__ or append, which may convert them again.
+Stored array descriptions can name the public functions of this module.
+"""
+
+import copyreg
+from collections import OrderedDict, deque
+from typing import Any
+
+from reorder.user_code.user_modules import is_user_code
+
+_BUILTIN_TYPES = (bytes, complex, deque, dict, float, frozenset, int, list, set, str, tuple)
+_CONSTRUCTED_TYPES = (OrderedDict, deque, frozenset, set)
+"""Their reductions call the class, and include the attributes."""
+_FILLING_METHODS = ("__new__", "__setitem__", "append", "extend")
+_REDUCING_METHODS = (
+    "__reduce__",
+    "__reduce_ex__",
+    "__getnewargs__",
+    "__getnewargs_ex__",
+    "__getstate__",
+    "__setstate__",
+)
+
+
+def reduce_builtin_subclass(value: Any) -> Any:
+    """Return NotImplemented if the default reduction is right, or if the class defines its own."""
+    value_type: Any = type(value)
+    if not (issubclass(value_type, _BUILTIN_TYPES) and is_user_code(value_type)):
+        return NotImplemented
+    is_constructed = issubclass(value_type, _CONSTRUCTED_TYPES)
+    names = (*_FILLING_METHODS, "__init__") if is_constructed else _FILLING_METHODS
+    if not _overrides_any(value_type, names) or _overrides_any(value_type, _REDUCING_METHODS):
+        return NotImplemented
+    constructor, arguments, state, elements, pairs = (*value.__reduce_ex__(2), None, None, None)[:5]
+    if constructor is vars(copyreg)["__newobj__"]:
+        arguments = arguments[1:]
+    elif not (is_constructed and constructor is value_type):
+        return NotImplemented
+    contents = state, list(elements or ()), list(_get_inherited(value_type, "items")(value) if pairs else ())
+    return create_instance, (value_type, arguments), contents, None, None, fill_instance
+
+
+def _overrides_any(value_type: type, names: tuple[str, ...]) -> bool:
+    return any(is_user_code(getattr(value_type, name, None)) for name in names)
+
+
+def _get_inherited(value_type: type, name: str) -> Any:
+    methods = (getattr(base, name) for base in value_type.__mro__ if name in vars(base))
+    return next(method for method in methods if not is_user_code(method))
+
+
+def create_instance(value_type: type, arguments: tuple[Any, ...]) -> Any:
+    value = _get_inherited(value_type, "__new__")(value_type, *arguments)
+    if issubclass(value_type, _CONSTRUCTED_TYPES):
+        _get_inherited(value_type, "__init__")(value, *arguments)
+    return value
+
+
+def fill_instance(value: Any, contents: tuple[Any, list[Any], list[tuple[Any, Any]]]) -> None:
+    state, elements, pairs = contents
+    for element in elements:
+        _get_inherited(type(value), "append")(value, element)
+    for key, item in pairs:
+        _get_inherited(type(value), "__setitem__")(value, key, item)
+    attributes, slots = state if type(state) is tuple else (state, None)
+    if attributes:
+        vars(value).update(attributes)
+    for name, item in (slots or {}).items():
+        object.__setattr__(value, name, item)
