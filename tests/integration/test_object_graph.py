@@ -279,3 +279,14 @@ def test_unpickling_an_object_may_use_another_module(client, write_module):
     write_module("own_units", "SCALES = [1]").SCALES[0] = 2
     field = write_module("own_fields", source).Field()
     assert ro.map(lambda _: field.scale, [0]) == [2]
+
+
+def test_the_assigned_globals_of_a_source_module_share_their_objects(client, define_program):
+    source = """
+        class Scenario: pass
+        ACTIVE, LOW, WEIGHTS = None, Scenario(), {}
+        function = lambda item: (ACTIVE is LOW, WEIGHTS.get(LOW))
+    """
+    module = define_program(source, "source")
+    module.ACTIVE, module.WEIGHTS[module.LOW] = module.LOW, 2
+    assert ro.map(module.function, [0]) == [(True, 2)]

@@ -85,7 +85,7 @@ def encode_result(result: object) -> bytes:
         return view.nbytes < MIN_SEPARATE_BUFFER_BYTES
 
     _ResultPickler(file := io.BytesIO(), protocol=5, buffer_callback=is_in_band).dump(result)
-    data = file.getvalue()
+    data: Any = file.getvalue()
     parts, offset = [_LENGTH.pack(len(data)), data], _LENGTH.size + len(data)
     for view in buffers:
         header = _LENGTH.pack(len(view)) + bytes(-(offset + _LENGTH.size) % BUFFER_ALIGNMENT)

@@ -33,7 +33,8 @@ def reduce_builtin_subclass(value: Any) -> Any:
     names = (*_FILLING_METHODS, "__init__") if is_constructed else _FILLING_METHODS
     if not _overrides_any(value_type, names) or _overrides_any(value_type, _REDUCING_METHODS):
         return NotImplemented
-    constructor, arguments, state, elements, pairs = (*value.__reduce_ex__(2), None, None, None)[:5]
+    reduction: tuple[Any, ...] = value.__reduce_ex__(2) + (None,) * 3
+    constructor, arguments, state, elements, pairs = reduction[:5]
     if constructor is vars(copyreg)["__newobj__"]:
         arguments = arguments[1:]
     elif not (is_constructed and constructor is value_type):

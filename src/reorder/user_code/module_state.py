@@ -69,13 +69,19 @@ class ItemState(NamedTuple):
 
 ModuleState = dict[tuple[str, ...], ItemState]
 """By path of attribute names."""
+Locations = dict[int, tuple[str, str, int]]
+"""By id, the arguments of get_module_object for each object whose copy would not be equal."""
 
 
 class _StatePickler(cloudpickle.Pickler):  # type: ignore[misc]
     """Unlike cloudpickle, it keeps the shared cells of closures, and the globals of module_names."""
 
-    def __init__(self, file: io.BytesIO, module_names: Collection[str], draws_seeds: bool) -> None:
+    def __init__(
+        self, file: io.BytesIO, module_names: Collection[str], locations: Locations, draws_seeds: bool
+    ) -> None:
+        """locations are those of the objects of earlier globals, which are pickled as references."""
         super().__init__(file)
+        self._locations = locations
         self._module_names, self._draws_seeds = module_names, draws_seeds
         self.substitutes = Substitutes()
         self._cells: dict[int, PickledCall] = {}
@@ -86,6 +92,8 @@ class _StatePickler(cloudpickle.Pickler):  # type: ignore[misc]
 
     def reducer_override(self, value: Any) -> Any:
         check_capturable(value)
+        if id(value) in self._locations:
+            return get_module_object, self._locations[id(value)]
         if self._draws_seeds and issubclass(type(value), GENERATOR_TYPES):
             return reduce_generator(value)
         if type(value) is FunctionType and not _should_pickle_by_reference(value):
@@ -114,19 +122,23 @@ class _StatePickler(cloudpickle.Pickler):  # type: ignore[misc]
         )
 
 
-def _pickle_state(module_names: Collection[str], draws_seeds: bool, value: object) -> bytes:
-    pickler = _StatePickler(buffer := io.BytesIO(), module_names, draws_seeds)
+def _pickle_state(
+    module_names: Collection[str], locations: Locations, draws_seeds: bool, value: object
+) -> bytes:
+    pickler = _StatePickler(buffer := io.BytesIO(), module_names, locations, draws_seeds)
     pickler.substitutes.add_user_values([value])
     pickler.dump(value)
     return pickler.substitutes.wrap_pickle(buffer.getvalue())
 
 
 def capture_modules(names: Collection[str]) -> dict[str, ModuleState]:
-    dump = partial(_pickle_state, names, True)
-    return {
-        name: {path: _capture_item(value, dump) for path, value in _list_items(sys.modules[name])}
-        for name in names
-    }
+    locations: Locations = {}
+    dump, states = partial(_pickle_state, names, locations, True), {name: ModuleState() for name in names}
+    for name in names:
+        for path, value in _list_items(sys.modules[name]):
+            states[name][path] = _capture_item(value, dump)
+            _add_locations(locations, name, path)
+    return states
 
 
 def list_tracking_ids(names: Iterable[str]) -> list[tuple[str, tuple[str, ...], str]]:
@@ -146,15 +158,19 @@ def set_tracking_ids(tracking_ids: list[tuple[str, tuple[str, ...], str]]) -> No
             _DYNAMIC_CLASS_TRACKER_BY_CLASS.setdefault(class_object, tracking_id)
 
 
-def locate_module_objects(names: Iterable[str]) -> dict[int, tuple[str, str, int]]:
-    """Return by id the arguments of get_module_object, for each object whose copy would not be equal."""
-    return {
-        id(item): (module_name, name, index)
-        for module_name in names
-        for name, value in list(vars(sys.modules[module_name]).items())
-        for index, item in enumerate(_list_elements(value))
-        if _is_compared_by_identity(type(item))
-    }
+def locate_module_objects(names: Iterable[str]) -> Locations:
+    locations: Locations = {}
+    for module_name in names:
+        for name in list(vars(sys.modules[module_name])):
+            _add_locations(locations, module_name, (name,))
+    return locations
+
+
+def _add_locations(locations: Locations, module_name: str, path: tuple[str, ...]) -> None:
+    if len(path) == 1:
+        for index, item in enumerate(_list_elements(vars(sys.modules[module_name])[path[0]])):
+            if _is_compared_by_identity(type(item)):
+                locations.setdefault(id(item), (module_name, path[0], index))
 
 
 def _is_compared_by_identity(value_type: Any) -> bool:
@@ -177,31 +193,35 @@ def _list_elements(value: Any) -> list[Any]:
 def restore_modules(states: dict[str, ModuleState]) -> None:
     if get_task_scope() is None:
         return
+    locations: Locations = {}
+    dump = partial(_pickle_state, states, locations, False)
     for module, state in zip(list(map(import_module, states)), states.values(), strict=True):
         for path, expected in state.items():
-            if (owner := _find_owner(module, path)) is None:
-                continue
-            name = path[-1]
-            value = _get_member(owner, name)
-            # An item with a random generator pickles differently here, so it is always replaced.
-            if (
-                value is not _ABSENT
-                and _capture_item(value, partial(_pickle_state, states, False)).fingerprint
-                == expected.fingerprint
-            ):
-                continue
-            if expected.data is None:
-                raise RuntimeError(
-                    f"{module.__name__}.{'.'.join(path)} differs from the value that its source file gives "
-                    f"it, and cannot be pickled in MAX_MODULE_STATE_BYTES={MAX_MODULE_STATE_BYTES}. Pass it "
-                    f"as an argument, create it inside the function, or set {INSTALLED_ATTRIBUTE} = True in "
-                    "the module to let each executor import its own copy"
-                )
-            _assign_item(owner, name, pickle.loads(expected.data))
+            _restore_item(module, path, expected, dump)
+            _add_locations(locations, module.__name__, path)
         # The client has deleted these, or the file has gained them since its import.
         for path in [path for path, _ in _list_items(module) if path not in state]:
             if isinstance(owner := _find_owner(module, path), ModuleType | type) and path[-1] in vars(owner):
                 delattr(owner, path[-1])
+
+
+def _restore_item(
+    module: ModuleType, path: tuple[str, ...], expected: ItemState, dump: Callable[[object], bytes]
+) -> None:
+    if (owner := _find_owner(module, path)) is None:
+        return
+    value = _get_member(owner, path[-1])
+    # An item with a random generator pickles differently here, so it is always replaced.
+    if value is not _ABSENT and _capture_item(value, dump).fingerprint == expected.fingerprint:
+        return
+    if expected.data is None:
+        raise RuntimeError(
+            f"{module.__name__}.{'.'.join(path)} differs from the value that its source file gives "
+            f"it, and cannot be pickled in MAX_MODULE_STATE_BYTES={MAX_MODULE_STATE_BYTES}. Pass it "
+            f"as an argument, create it inside the function, or set {INSTALLED_ATTRIBUTE} = True in "
+            "the module to let each executor import its own copy"
+        )
+    _assign_item(owner, path[-1], pickle.loads(expected.data))
 
 
 def _assign_item(owner: Any, name: str, value: Any) -> None:
