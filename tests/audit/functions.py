@@ -3,6 +3,7 @@
 import builtins
 import functools
 import importlib
+import mmap
 import os
 import sys
 import time
@@ -126,7 +127,9 @@ def read_parameter(directory, route):
     if route == "listing":
         return len(os.listdir(directory))
     if route == "memory_map":
-        return int(np.memmap(path, np.uint8, "r")[0])
+        # With np.memmap, a deferred launch would wait, and no route would be checked.
+        with open(path, "rb") as file:
+            return mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)[0]
     if route == "memoized":
         return vars(sys).setdefault("audit_cache", functools.cache(read_parameter))(directory, "read")
     with open(path, "rb") as file:

@@ -9,6 +9,7 @@ import xarray as xr
 import zarr
 
 import reorder as ro
+from reorder.user_code import classification
 from tests.faults.test_finished_work import client as client
 from tests.faults.test_finished_work import cluster as cluster
 
@@ -33,7 +34,11 @@ def map_tiles(function, values):
 @pytest.mark.long
 @pytest.mark.parametrize("apply", [map_tiles, ro.map])
 @pytest.mark.parametrize(("tile_count", "failing_index"), [(3, 2), (12, 11), (36, 7)])
-def test_retry_runs_in_full_if_a_kept_tile_is_stale(client, tmp_path, apply, tile_count, failing_index):
+def test_retry_runs_in_full_if_a_kept_tile_is_stale(
+    client, tmp_path, monkeypatch, apply, tile_count, failing_index
+):
+    """The classifier is made to miss ctypes, so only the sample can detect the change."""
+    monkeypatch.setattr(classification, "has_untracked_file_access", lambda *arguments: False)
     path = tmp_path / "switch"
     path.touch(0o600)
     function, values = make_function(path), list(range(tile_count))

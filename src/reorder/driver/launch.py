@@ -138,6 +138,9 @@ class LaunchSink(Protocol):
     """The part of a session that a Launch uses."""
 
     @property
+    def mode(self) -> str: ...
+
+    @property
     def cluster_shape(self) -> ClusterShape: ...
 
     def allocate_serial(self) -> VersionSerial: ...

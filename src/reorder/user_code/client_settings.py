@@ -84,7 +84,7 @@ def _read_initial_variables() -> dict[bytes, bytes]:
     return {os.fsencode(name): os.fsencode(value) for name, value in psutil.Process().environ().items()}
 
 
-def capture_settings(manifest: CodeManifest) -> bytes:
+def capture_settings(manifest: CodeManifest, is_deferred: bool = False) -> bytes:
     """Return the encoded ClientSettings for a function at this moment. Equal settings give equal bytes."""
     if manifest.is_stateless:  # It can still format an array.
         data = _pickle_changes("numpy", LIBRARIES["numpy"].read_options(sys.modules["numpy"]))
@@ -109,7 +109,7 @@ def capture_settings(manifest: CodeManifest) -> bytes:
         if manifest.reads_variables
         else (),
         find_package_versions(frozenset(manifest.packages)),
-        capture_named_files(manifest),
+        capture_named_files(manifest) if is_deferred else NamedFiles(),
     )
     return b"" if settings == _NO_SETTINGS else msgpack.encode(settings)
 
