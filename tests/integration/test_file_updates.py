@@ -215,7 +215,7 @@ def test_empty_chunks_follow_the_option_and_remove_old_files(tmp_path):
 def test_concurrent_region_writes_conflict_only_in_one_file(tmp_path, monkeypatch, other_start, is_conflict):
     expected = make_dataset().drop_vars("y")
     expected.to_zarr(tmp_path, encoding={"t": {"chunks": (2, 3)}})
-    run_staging_tasks = zarr_transaction.run_staging_tasks
+    run_tasks = zarr_transaction.ZarrTransaction._run_tasks
 
     def write_row(start, is_chunked):
         data = -expected.isel(time=[start])
@@ -223,12 +223,12 @@ def test_concurrent_region_writes_conflict_only_in_one_file(tmp_path, monkeypatc
         expected.t[start] *= -1
 
     def launch_and_interleave(*args):
-        results = run_staging_tasks(*args)
+        results = run_tasks(*args)
         with ThreadPoolExecutor(1) as pool:
             pool.submit(write_row, other_start, is_chunked=False).result()
         return results
 
-    monkeypatch.setattr(zarr_transaction, "run_staging_tasks", launch_and_interleave)
+    monkeypatch.setattr(zarr_transaction.ZarrTransaction, "_run_tasks", launch_and_interleave)
     if is_conflict:
         with pytest.raises(FileExistsError, match="another writer"):
             write_row(0, is_chunked=True)
