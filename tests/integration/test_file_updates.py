@@ -223,6 +223,7 @@ def test_concurrent_region_writes_conflict_only_in_one_file(tmp_path, monkeypatc
         expected.t[start] *= -1
 
     def launch_and_interleave(*args):
+        monkeypatch.undo()
         results = run_tasks(*args)
         with ThreadPoolExecutor(1) as pool:
             pool.submit(write_row, other_start, is_chunked=False).result()
