@@ -203,8 +203,7 @@ def test_the_package_of_an_engine_has_the_clients_state(install_module, root):
     assert get_values(add_guessed_level) == {8}
 
 
-def test_a_deleted_global_with_a_computed_name_is_deleted_in_tasks(install_module, monkeypatch):
-    monkeypatch.setattr(psutil.Process, "create_time", lambda self: float("inf"))  # The package is older.
+def test_a_deleted_global_with_a_computed_name_is_deleted_in_tasks(install_module):
     module = install_module(
         "legacy_scale", "SCALE = 5\ndef add(tile): return tile + globals().get('scale'.upper(), 1)"
     )
@@ -315,3 +314,31 @@ def test_a_process_that_an_import_starts_neither_blocks_nor_outlives_the_compari
 
 def test_the_constants_of_unittest_mock_are_no_patches(client):
     assert get_values(lambda tile: tile + (mock.call(1) == mock.ANY)) == {1}
+
+
+def test_a_cached_table_has_the_clients_items(install_module):
+    source = """
+        import functools
+        @functools.cache
+        def get_settings(name, *, unit="K"): return {"scale": 1}
+        def add_scales(tile): return tile + get_settings("ocean")["scale"] + get_settings("land")["scale"]
+    """
+    module = install_module("cached_tables", source)
+    assert get_values(module.add_scales) == {2}
+    for module.get_settings("ocean")["scale"] in (3, 4):
+        assert get_values(module.add_scales) == {module.add_scales(0)}
+    module.get_settings.cache_clear()
+    assert get_values(module.add_scales) == {2}
+
+
+def test_an_item_that_the_program_adds_to_a_weak_dictionary_raises(install_module):
+    source = """
+        import weakref
+        WEIGHTS = weakref.WeakKeyDictionary()
+        def add_weight(tile): return tile + WEIGHTS.get(add_weight, 1)
+    """
+    module = install_module("weak_weights", source)
+    assert get_values(module.add_weight) == {1}
+    module.WEIGHTS[module.add_weight] = 2
+    with pytest.raises(pickle.PicklingError, match=r"weak_weights\.WEIGHTS"):
+        get_values(module.add_weight)

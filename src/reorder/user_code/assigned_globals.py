@@ -22,10 +22,13 @@ import numpy as np
 import psutil
 
 from reorder.user_code.cached_values import (
+    MAX_CACHED_TABLES,
     ExpectedValue,
     compute_deep_digest,
+    has_cached_tables,
     is_cached_getter,
     read_cached_result,
+    read_cached_tables,
 )
 from reorder.user_code.change_detection import ChangeDetector
 from reorder.user_code.classification import CodeManifest
@@ -34,8 +37,10 @@ from reorder.user_code.fresh_import import find_fresh_state
 from reorder.user_code.library_settings import LIBRARIES
 from reorder.user_code.object_graph import (
     CACHED_RESULT_KEY,
+    CACHED_TABLES_KEY,
     IMMUTABLE_TYPES,
     SCALAR_TYPES,
+    WEAK_DICTIONARY_TYPES,
     Marker,
     is_buffer,
     is_code,
@@ -48,6 +53,7 @@ from reorder.user_code.package_code import (
     find_related_names,
     is_filled_on_demand,
     is_hash_name,
+    is_named_by_package,
     is_stored_by_constructor,
     is_written_by_package,
     is_written_only_by_setters,
@@ -147,11 +153,22 @@ class _Scope:
         getters = [(value, site) for value, _, site in objects if is_cached_getter(value)]
         self._results = [(getter, read_cached_result(getter)) for getter, _ in getters]
         results = [
-            (getter, value, site)
+            (getter, CACHED_RESULT_KEY, value, site)
             for (getter, value), (_, site) in zip(self._results, getters, strict=True)
             if is_inspected_module(site.module_name) and _is_mutable(value)
         ]
-        objects += reachable.find_new_objects(*[item[1:] for item in results]) if results else []
+        caches = [
+            (value, site)
+            for value, _, site in objects
+            if has_cached_tables(value) and is_inspected_module(site.module_name)
+        ]
+        self._cache_sizes = [(function, _read_cache_size(function)) for function, _ in caches]
+        results += [
+            (function, CACHED_TABLES_KEY, tables, site)
+            for function, site in caches
+            if (tables := read_cached_tables(function))
+        ]
+        objects += reachable.find_new_objects(*[item[2:] for item in results]) if results else []
         self._functions, self._codes = reachable.functions, list(map(_get_code, reachable.functions))
         packages = {
             get_package_name(str(function.__module__))
@@ -165,6 +182,9 @@ class _Scope:
         ]
         for value, members, _ in objects:
             self._detector.watch_object(value, members is not None, True)
+            for member in (members or {}).values():
+                if type(member) in WEAK_DICTIONARY_TYPES:
+                    self._detector.watch_object(member.data, True, True)
         first_names = sorted(
             {get_package_name(name) if is_inspected_module(name) else name for name in module_names}
         )
@@ -173,8 +193,8 @@ class _Scope:
         comparison = PackageComparison(self._fresh, reachable)
         self._paths = {id(value): path for path, value in comparison.counterparts.values()}
         comparison.changes += [
-            Change(self._paths[id(getter)], CACHED_RESULT_KEY, value, site)
-            for getter, value, site in results
+            Change(self._paths[id(getter)], key, value, site)
+            for getter, key, value, site in results
             if id(getter) in self._paths
         ]
         lasting, self.code_assignments, self.generator_assignments = self._select_assignments(
@@ -194,6 +214,7 @@ class _Scope:
             len(sys.modules),
         )
         has_same_results = all(read_cached_result(getter) is value for getter, value in self._results)
+        has_same_results &= all(_read_cache_size(function) == size for function, size in self._cache_sizes)
         has_same_code = all(map(is_, map(_get_code, self._functions), self._codes))
         return has_same_imports and has_same_results and has_same_code and not self._detector.take_changes()
 
@@ -219,6 +240,10 @@ class _Scope:
                 continue
             if is_process_number(change.value) and is_hash_name(change.site.packages, change.site.name):
                 continue  # Each process has its own seed for the hashes of strings.
+            if type(change.value) in WEAK_DICTIONARY_TYPES:
+                if change.value:
+                    _check_is_handle(change, TypeError("it holds weak references"))
+                continue
             is_cache = type(change.value) not in SCALAR_TYPES and _is_cache(change)
             pickler = _TrialPickler(MAX_CACHE_BYTES if is_cache and change.key is not None else float("inf"))
             try:
@@ -271,13 +296,24 @@ class _Scope:
         return value
 
 
+def _read_cache_size(function: Any) -> tuple[int, int] | None:
+    """Return the counts of misses and entries, or None if the entries are too many to be sent."""
+    _, miss_count, _, entry_count = function.cache_info()
+    return (miss_count, entry_count) if entry_count <= MAX_CACHED_TABLES else None
+
+
 def _is_mutable(value: object) -> bool:
     is_constant = is_code(value) or issubclass(type(value), IMMUTABLE_TYPES)
     return not is_constant and (is_buffer(value) or read_members(value) is not None)
 
 
 def _is_edited(change: Change) -> bool:
-    """The fresh import has then run a later version of the module, as the executors will."""
+    """The fresh import has then run a later version of the module, as the executors will.
+
+    That matters only if a function of that version names the global.
+    """
+    if not is_named_by_package(change.site.packages, change.site.name):
+        return False
     with suppress(OSError):
         filename = get_filename(sys.modules[change.site.module_name])
         return bool(os.stat(filename).st_ctime > psutil.Process().create_time())

@@ -6,14 +6,19 @@ from typing import Any, NamedTuple
 
 from xxhash import xxh3_128
 
+from reorder.user_code.cache_entries import Entry, read_cache_entries
 from reorder.user_code.object_graph import (
     CACHED_FUNCTION_TYPE,
+    SCALAR_TYPES,
     Marker,
     Site,
     iterate_objects,
     make_module_site,
 )
 from reorder.user_code.value_identity import identify_keys, identify_value, is_process_number
+
+MAX_CACHED_TABLES = 64
+MAX_TABLE_ITEMS = 4096
 
 
 class ExpectedValue(NamedTuple):
@@ -59,18 +64,43 @@ def read_cached_result(getter: Any) -> Any:
 
 
 def write_cached_result(getter: Any, value: Any) -> None:
-    """The cache has no interface for writing, so its function returns value for one call."""
-    getter.cache_clear()
-    if value is Marker.ABSENT:
-        return
-    function = getter.__wrapped__
-    code = function.__code__
-    function.__code__, function.__defaults__ = _return_argument.__code__, (value,)
+    write_cached_entries(getter, [] if value is Marker.ABSENT else [((), {}, value)])
+
+
+def has_cached_tables(value: Any) -> bool:
+    """Return whether value is a cached function with parameters whose entries can be written."""
+    is_cached = type(value) is CACHED_FUNCTION_TYPE and type(value.__wrapped__) is FunctionType
+    return is_cached and not (value.__wrapped__.__closure__ or is_cached_getter(value))
+
+
+def read_cached_tables(function: Any) -> list[Entry]:
+    """A copy of any other result could differ from the objects that the package compares it with."""
+    entries = read_cache_entries(function) if function.cache_info().currsize <= MAX_CACHED_TABLES else []
+    return [entry for entry in entries if type(entry[2]) in (dict, list) and _is_plain_data(entry)]
+
+
+def _is_plain_data(value: object) -> bool:
+    items: list[Any] = [value]
+    for item in items:
+        if type(item) in (dict, list, tuple) and len(items) + len(item) <= MAX_TABLE_ITEMS:
+            items += [*item, *item.values()] if type(item) is dict else item
+        elif type(item) not in SCALAR_TYPES or is_process_number(item):
+            return False
+    return True
+
+
+def write_cached_entries(cached_function: Any, entries: list[Entry]) -> None:
+    """The cache has no interface for writing, so its function returns each result for one call."""
+    cached_function.cache_clear()
+    function = cached_function.__wrapped__
+    code, defaults = function.__code__, function.__kwdefaults__
     try:
-        getter()
+        for arguments, keywords, result in entries:
+            function.__code__, function.__kwdefaults__ = _return_argument.__code__, {"_cached_result": result}
+            cached_function(*arguments, **keywords)
     finally:
-        function.__code__, function.__defaults__ = code, None
+        function.__code__, function.__kwdefaults__ = code, defaults
 
 
-def _return_argument(value: object) -> object:
-    return value
+def _return_argument(*arguments: object, _cached_result: object, **keywords: object) -> object:
+    return _cached_result

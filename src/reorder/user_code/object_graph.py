@@ -20,6 +20,7 @@ from types import (
     NoneType,
 )
 from typing import Any, NamedTuple
+from weakref import WeakKeyDictionary, WeakValueDictionary
 
 import numpy as np
 
@@ -35,6 +36,7 @@ SCALAR_TYPES = frozenset([NoneType, bool, int, float, complex, str, bytes])
 SEQUENCE_TYPES = (list, set, deque)
 """Their contents are written as a whole."""
 CACHED_FUNCTION_TYPE = type(lru_cache(print))
+WEAK_DICTIONARY_TYPES = (WeakKeyDictionary, WeakValueDictionary)
 MAX_SEARCHED_OBJECTS = 100_000
 _WRAPPED_ATTRIBUTES: dict[type, tuple[str, ...]] = {
     CellType: ("cell_contents",),
@@ -73,6 +75,8 @@ class Marker(Enum):
 
 CACHED_RESULT_KEY = "<result>"
 """The member of a cached function without parameters."""
+CACHED_TABLES_KEY = "<tables>"
+"""The member of another cached function: its entries that are dictionaries or lists of plain data."""
 
 
 def is_generator(value: object) -> bool:

@@ -138,6 +138,11 @@ def _iterate_writers(packages: frozenset[str], name: str) -> Iterator[_FunctionF
     return (item for item in users if item.can_write(name) and item.name not in _CONSTRUCTORS)
 
 
+def is_named_by_package(packages: frozenset[str], name: str) -> bool:
+    codes = filter(None, map(load_module_code, list_imported_modules(packages)))
+    return any(name in list_mentioned_names(part) for code in codes for part in list(iterate_code(code))[1:])
+
+
 def is_written_by_package(packages: frozenset[str], name: str) -> bool:
     return any(_iterate_writers(packages, name))
 

@@ -23,11 +23,14 @@ from reorder.user_code.cached_values import (
     compute_deep_digest,
     make_mismatch_error,
     read_cached_result,
+    read_cached_tables,
+    write_cached_entries,
     write_cached_result,
 )
 from reorder.user_code.classification import CodeManifest
 from reorder.user_code.object_graph import (
     CACHED_RESULT_KEY,
+    CACHED_TABLES_KEY,
     SCALAR_TYPES,
     SEQUENCE_TYPES,
     Key,
@@ -114,6 +117,9 @@ class _Write(NamedTuple):
         elif self.key == CACHED_RESULT_KEY:
             original = read_cached_result(self.owner)
             write_cached_result(self.owner, self.value)
+        elif self.key == CACHED_TABLES_KEY:
+            original = read_cached_tables(self.owner)
+            write_cached_entries(self.owner, self.value)
         elif (original := _read_member(self.owner, self.key)) is not self.value:
             write_member(self.owner, self.key, self.value)
         return self._replace(value=original)

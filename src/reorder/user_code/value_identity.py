@@ -15,6 +15,7 @@ from xxhash import xxh3_128
 from reorder.user_code.object_graph import (
     HANDLE_MODULES,
     SCALAR_TYPES,
+    WEAK_DICTIONARY_TYPES,
     Members,
     is_code,
     is_generator,
@@ -82,6 +83,8 @@ def identify_value(value: Any, has_members: bool = False) -> str:
     type_name = identify_value(value_type)
     if has_members or is_interpreter_container(value) or is_generator(value):
         return type_name
+    if value_type in WEAK_DICTIONARY_TYPES:
+        return f"{type_name}({[item if type(item) in SCALAR_TYPES else None for item in value.values()]})"
     if value_type is BuiltinFunctionType or type_name.startswith(HANDLE_MODULES):
         return f"{type_name}({getattr(value, '__name__', '')})"
     return f"{type_name}({compute_value_digest(value)})"
