@@ -3,7 +3,6 @@
 import dataclasses
 import gc
 from collections import Counter
-from contextlib import suppress
 from math import inf
 from random import Random
 from typing import NamedTuple
@@ -354,13 +353,18 @@ class CheckedProgram:
             return
         (fault, expected), self._last_failure = self._last_failure, None
         self._record_operands(list(self._files.dependencies))
-        with suppress(ro.DiscardedArrayError):
+        try:
             actual = {failure.tile_index: failure.error_type for failure in fault.find_failures()}
-            self.statistics["failure_searches"] += 1
+        except ro.DiscardedArrayError:
+            return
+        except ro.SourceChangedError as error:
             # A writer protects the live arrays that read its target, but not the inputs of a fault.
-            is_source_replaced = SimulatedSource.generations and "SourceChangedError" in actual.values()
-            if list(actual) != expected and not is_source_replaced:
-                raise Violation(f"find_failures returned {actual}, but the tiles {expected} fail")
+            if not (SimulatedSource.generations and str(error).startswith("find_failures")):
+                raise
+            return
+        self.statistics["failure_searches"] += 1
+        if list(actual) != expected:
+            raise Violation(f"find_failures returned {actual}, but the tiles {expected} fail")
 
     def _run_change_source(self, step, random):
         self._files.change_file(random.choice(SOURCE_PATHS))

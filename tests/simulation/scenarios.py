@@ -184,6 +184,17 @@ SCENARIOS = {
     "released_shards": Scenario(
         Profile.SINGLE, ("slow_map", "slow_map", "reduction", "assignment", "copy", "sync"), ("restart_node",)
     ),
+    "durable_updates": Scenario(
+        Profile.CRASHES,
+        ("save", "map", "map", "assignment", "drop", "sync", "upload", "read"),
+        ("restart_all_nodes", "restart_node", "lose_power"),
+    ),
+    "replayed_effects": Scenario(
+        Profile.CRASHES,
+        ("effect", "effect", "cancel", "failure", "read"),
+        ("restart_node", "add_node"),
+        mean_task_time=0.05,
+    ),
     "full_disk": Scenario(
         Profile.DESTRUCTIVE,
         ("upload", "map", "drop", "save", "sleep"),

@@ -6,7 +6,9 @@ import numpy as np
 import pytest
 
 import reorder as ro
+from reorder.driver.core.durability import DurabilityTable
 from reorder.driver.settings import Settings
+from reorder.protocol.cluster import Binding, Catalog
 from tests.simulation import front_end_adapter, kernels, membership_adapter
 from tests.simulation.block_stores import NodeDisk
 from tests.simulation.cluster import SimulatedCluster
@@ -190,6 +192,25 @@ def test_old_value_survives_the_loss_of_an_update_through_the_client():
         run.restart_nodes()
         session.sync()
         assert read_available_values([array, *session.recover_arrays().values()]) == [VALUES.tolist()]
+
+
+@pytest.mark.parametrize("is_lost", [False, True])
+def test_unpublish_removes_the_name_and_keeps_no_derived_array(is_lost):
+    run = DurableRun(0)
+    with run.connect() as session:
+        front_end_adapter.publish_array(session, "batch", ro.asarray(VALUES))
+        session.sync(durable=True)
+        _derived = (front_end_adapter.get_published_array(session, "batch") * 2).persist()
+        if is_lost:
+            run.restart_nodes()
+        session.unpublish("batch")
+        session.close()
+    assert run.count_bindings() == 0
+
+
+def test_durable_binding_without_data_is_ignored():
+    catalog = Catalog(bindings={"array/1": Binding("job.py:1", b"", is_durable=True)})
+    assert not DurabilityTable(catalog, {}).keys
 
 
 def test_durable_sync_waits_for_a_replaced_disk():

@@ -23,7 +23,7 @@ class DurablePart(NamedTuple):
 
 class DurabilityTable:
     def __init__(self, catalog: Catalog, values: Mapping[str, Value]) -> None:
-        self.keys = {key for key, binding in catalog.bindings.items() if binding.is_durable}
+        self.keys = {key for key in values if catalog.bindings[key].is_durable}
         self.versions = {catalog.versions[version_id] for version_id in catalog.durable_versions}
         self._pending_keys: set[str] = set()
         """Those that the cut in progress may make durable."""

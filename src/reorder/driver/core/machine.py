@@ -260,7 +260,7 @@ class DriverCore:
         members, old_members = set(view.members), self.window.dispatcher.view.members
         self.window.count_departed_tiles([i for i, member in enumerate(old_members) if member not in members])
         self.committer.handle_epoch(self.window.dispatcher)
-        self._replay.end_epoch(self._now)
+        self._replay.end_epoch(view, self._now)
         self.cached_versions.free_results()
         self.statistics["recoveries"] += 1
 

@@ -16,6 +16,7 @@ from reorder.driver.core.versions import VersionTable
 from reorder.driver.core.window import Window
 from reorder.driver.entry import Entry, Load
 from reorder.primitives.expressions import has_source
+from reorder.protocol.cluster import View
 from reorder.protocol.version import Version
 
 logger = logging.getLogger(__name__)
@@ -91,7 +92,7 @@ class ReplayController:
     def load(self) -> Load:
         return _NO_LOAD if self._restricted is None else self._restricted.load
 
-    def end_epoch(self, now: float) -> None:
+    def end_epoch(self, view: View, now: float) -> None:
         """Queue the unretired entries again. No cut may be in progress."""
         window = self._window
         self._seconds = _measure_running_seconds(self._committer.backlog.entries)
@@ -103,7 +104,9 @@ class ReplayController:
         stages = (record.stage for entry in self._committer.backlog.entries for record in entry.records)
         if any(has_source(operand.expression) for stage in stages for operand in stage.operands):
             self._seconds = max(self._seconds, MIN_SOURCE_REPLAY_SECONDS)
-        if self._seconds > MIN_REPLAY_SECONDS:
+        if view.dispatch_level != window.dispatcher.view.dispatch_level:
+            window.discard_kept_outputs()  # Built-in code now gives other bits, and no digest would show it.
+        elif self._seconds > MIN_REPLAY_SECONDS:
             keep_finished_blocks(window.get_entries())
         window.reset_entries()
         if passes is not None:

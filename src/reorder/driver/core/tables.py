@@ -181,7 +181,11 @@ class RenameTables:
         return [version for version in versions if version not in self._replicated]
 
     def _get_dropped_durable_keys(self) -> list[str]:
-        return [key for key in self._changed_keys if key in self.durability.keys and key not in self.retired]
+        return [key for key in self._changed_keys if key in self.durability.keys and self._is_dropped(key)]
+
+    def _is_dropped(self, key: str) -> bool:
+        """A published name is removed only explicitly, and never by an update, so it has no successors."""
+        return key not in self.retired and not key.startswith(PUBLISHED_PREFIX)
 
     def _find_successors(self, dropped_keys: Iterable[str]) -> dict[str, Value]:
         return self.durability.find_successors(dropped_keys, self.retired)
@@ -201,8 +205,8 @@ class RenameTables:
 
     def _find_saved_keys(self) -> set[str]:
         """Return the live arrays of the last durable sync, and the successors of the dropped ones."""
-        dropped_keys = self.saved_keys - self.retired.keys()
-        return (self.saved_keys - dropped_keys).union(
+        dropped_keys = set(filter(self._is_dropped, self.saved_keys))
+        return (self.saved_keys & self.retired.keys()).union(
             self._find_successors(dropped_keys), dropped_keys & self.withheld.keys()
         )
 
