@@ -7,5 +7,6 @@
 - **Fix:** The state of a mean also holds the value that all its elements share, which replaces the quotient. The
   covariance refines its means before it multiplies deviations.
 - **Failed attempts:** None. Sums in `float64` were rejected, because they leave the bug for `float64` data.
+- **Remainder:** A hand-written or weighted mean is still rounded, so its anomaly divided by `std` is infinite.
 - **Cost:** One more value per partial mean, and two more passes over a strip that may have a constant series.
 - **Test:** `tests/integration/test_constant_series.py`.

@@ -36,9 +36,23 @@ def test_mean_is_exact(field):
 
 
 @pytest.mark.long_except("1", "2")
+def test_rolling_mean_is_exact(field):
+    actual, loaded = field.rolling(time=7).mean().values, field.compute().rolling(time=7)
+    assert_array_equal(actual[..., :CONSTANT_COUNT], loaded.max().values[..., :CONSTANT_COUNT])
+    assert_allclose(actual, loaded.mean().values, rtol=1e-4)
+
+
+@pytest.mark.long_except("1", "2")
 def test_covariance_is_zero(field):
     index = xr.DataArray(np.random.default_rng(0).normal(20, 1, 240).astype(field.dtype), dims="time")
     covariance = xr.cov(field, index, "time").values
     assert not covariance[:, :CONSTANT_COUNT].any()
     assert_allclose(covariance, xr.cov(field.compute(), index, "time").values, atol=1e-4)
     assert np.isnan(xr.corr(field, index, "time").values[:, :CONSTANT_COUNT]).all()
+
+
+@pytest.mark.long
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a sum is rounded, and std is exactly 0")
+def test_anomaly_from_a_sum_has_a_finite_ratio_to_std(client):
+    array = ro.asarray(np.tile([-1.8, 271.35, 273.15, 0.1, 35.2], (60, 1)), chunks=(13, 5))
+    assert not np.isinf((array - array.sum(axis=0) / 60) / array.std(axis=0)).any()

@@ -160,13 +160,23 @@ def test_alternating_streams_are_not_truncated(client, capsys):
     assert capsys.readouterr() == ("1\n" * 300,) * 2
 
 
-def test_exception_carries_a_tile(client):
+@pytest.mark.long
+@pytest.mark.parametrize(
+    "length",
+    [
+        40_000,
+        pytest.param(
+            400_000, marks=pytest.mark.xfail(strict=True, raises=AttributeError, reason="above 384 KiB")
+        ),
+    ],
+)
+def test_exception_carries_a_tile(client, length):
     def reject_tile(tile):
         raise ValueError(tile)
 
     with pytest.raises(ValueError, match="1") as caught:
-        ro.ones(40_000, chunks=-1).map_blocks(reject_tile)
-    assert caught.value.args[0].sum() == 40_000
+        ro.ones(length, chunks=-1).map_blocks(reject_tile)
+    assert caught.value.args[0].sum() == length
 
 
 def test_rerun_has_the_captured_class_attributes(client):

@@ -12,6 +12,8 @@ import zarr
 import reorder as ro
 from reorder.array.indexing import storing
 from reorder.array.mapping import user_launch
+from reorder.driver.core.tables import RenameTables
+from reorder.driver.frontend import publication
 from reorder.driver.runahead.predictor import Predictor
 from reorder.files import streaming
 from tests.runahead_support import force_runahead
@@ -144,6 +146,26 @@ def test_binding_of_a_freed_version_is_not_committed(client):
         client.session.publish("stale", [stale_value])
     assert client.get_published_names() == []
     assert array.tolist() == list(range(1, 9))
+
+
+@pytest.mark.long
+def test_catalog_with_a_binding_of_a_freed_version_opens(monkeypatch):
+    with ro.LocalCluster(nodes=2, executors_per_node=1) as cluster:
+        with ro.connect(cluster.address) as client, monkeypatch.context() as patch:
+            patch.setattr(RenameTables, "can_bind_versions", lambda *_: True, raising=False)
+            client.publish("intact", ro.arange(3))
+            array = ro.arange(8.0, chunks=4)
+            client.sync(durable=True)
+            stale_value = (array.get_expression(), array.tiles)
+            with monkeypatch.context() as cut_patch:
+                cut_patch.setattr(client.session.core, "_get_cut_urgency", lambda: 0)
+                array += 1
+                wait_until(lambda: not client.session.queue.get_unretired_load().launches)
+                publication.write_values(client.session, "stale", [stale_value], is_object=False)
+                wait_until(lambda: not client.session.queue.get_unretired_load().launches)
+        with ro.connect(cluster.address) as client:
+            assert client.get_published_names() == ["intact"]
+            assert client.get_published("intact").tolist() == [0, 1, 2]
 
 
 def test_error_of_another_thread_does_not_prevent_dtype_correction(client, monkeypatch):

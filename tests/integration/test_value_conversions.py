@@ -178,3 +178,9 @@ def test_apply_ufunc_does_not_split_a_tuple(client, function):
     data = xr.DataArray(VALUES, dims=("x", "member")).chunk(1)
     actual = xr.apply_ufunc(function, data, (1.0, 2.0, 3.0), dask="parallelized")
     assert_array_equal(actual.values, function(VALUES, (1.0, 2.0, 3.0)))
+
+
+@pytest.mark.long
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an Array has no mask, so the NaN takes part")
+def test_mean_skips_the_masked_nan_of_an_operand(client):
+    assert np.subtract(ro.ones(2), np.ma.masked_invalid([0, np.nan])).mean() == 1

@@ -9,9 +9,7 @@ import numpy as np
 
 from reorder.array.core.array import Array
 from reorder.array.core.blockwise import (
-    gather_literal,
     get_output_tiles,
-    run_stage_on_driver,
 )
 from reorder.array.core.file_stages import StagePlan, launch_stage
 from reorder.array.core.lowering import Input, Tiled, create_array, find_session, load_input
@@ -150,19 +148,7 @@ def _launch_stage(
         "exact_dtypes": exact_dtypes,
     }
     # Python objects can travel to the nodes as literals, but cannot be stored there.
-    holds_objects = [value.dtype.hasobject for value in call.inputs if isinstance(value, Array)]
     returns_objects = any(dtype.hasobject for dtype in dtypes)
-
-    def upload_results(arrays: Sequence[Input]) -> list[Array]:
-        with session.begin_launch(call.operation) as launch:
-            return [
-                create_array(launch, *load_input(launch, *item))
-                for item in zip(arrays, output_tiles, strict=True)
-            ]
-
-    if any(holds_objects) and (returns_objects or all(holds_objects)):
-        operands = call.make_operands(list(map(gather_literal, call.inputs)))
-        return upload_results(run_stage_on_driver(session, call.tiles, kernel, operands, outputs, **options))
     if returns_objects:
         kernel = pack_object(
             partial(send_tile_results, call.kernel, dtypes, call.takes_context, exact_dtypes)
@@ -175,9 +161,12 @@ def _launch_stage(
         return call.tiles, operands, outputs, output_tiles
 
     if returns_objects:
-        return upload_results(
-            gather_tile_results(session, call.operation, kernel, plan_stage, outputs, call.side_effects)
-        )
+        arrays = gather_tile_results(session, call.operation, kernel, plan_stage, outputs, call.side_effects)
+        with session.begin_launch(call.operation) as launch:
+            return [
+                create_array(launch, *load_input(launch, *item))
+                for item in zip(arrays, output_tiles, strict=True)
+            ]
     begin_launch = partial(
         session.begin_launch, call.operation, fallible=True, side_effects=call.side_effects, wait=wait
     )

@@ -82,6 +82,7 @@ class WindowKernel(NamedTuple):
         padded = np.full(shape, np.nan, values.dtype)
         padded[interior] = values
         is_nan = np.isnan(padded)
+        constants = self._find_constants(padded) if self.name == "mean" else None
         np.copyto(padded, identity, where=is_nan)
         window_size = prod(sum(halo) + 1 for halo in self.halos.values())
         counts = (~is_nan).view(np.uint8).astype(np.min_scalar_type(window_size), copy=False)
@@ -89,10 +90,18 @@ class WindowKernel(NamedTuple):
             padded = _slide(ufunc, padded, axis, sum(halo) + 1)
             counts = _slide(np.add, counts, axis, sum(halo) + 1)
         np.copyto(padded, np.nan, where=counts < self.min_count)
-        if self.name == "mean":
+        if constants is not None:
             np.divide(padded, counts, out=output, dtype=output.dtype.type)
+            np.copyto(output, constants, where=np.isfinite(output) & (abs(constants) > 0))
         else:
             output[...] = padded
+
+    def _find_constants(self, padded: NDArray[Any]) -> NDArray[Any]:
+        """Return the value of each window whose elements are equal, or else NaN. See MeanReducer."""
+        low = high = padded
+        for axis, halo in self.halos.items():
+            low, high = _slide(np.fmin, low, axis, sum(halo) + 1), _slide(np.fmax, high, axis, sum(halo) + 1)
+        return np.where(low == high, low, np.nan)
 
 
 def _slide(ufunc: np.ufunc, values: NDArray[Any], axis: int, window: int) -> NDArray[Any]:
