@@ -14,6 +14,6 @@ installed ones.
 
 **Failed attempts.** None.
 
-**Cost.** About 5 µs per stateless launch, estimated.
+**Cost.** Each stateless launch reads the print options.
 
 **Test.** `tests/integration/test_client_settings.py`.

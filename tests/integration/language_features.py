@@ -120,6 +120,23 @@ FEATURES = {
         LEVELS["jet"], LEVELS.units = 250, "Pa"
         function, ITEMS = (lambda item: (item.height, item, LEVELS["jet"], LEVELS.units)), [Station(2)]
     """,
+    "virtual subclass": """
+        @collections.abc.Sequence.register
+        class Series:
+            pass
+        function, ITEMS = (lambda item: isinstance(item, collections.abc.Sequence)), [Series()]
+    """,
+    "dictionary as namespace": """
+        class Options(dict):
+            def __init__(self):
+                self.__dict__ = self
+        def function(item):
+            item["scale"] = 2
+            scale, item.scale = item.scale, 1
+            return scale
+        ITEMS = [Options()]
+        ITEMS[0].scale = 1
+    """,
     "slots": """
         @dataclasses.dataclass(slots=True)
         class Result:

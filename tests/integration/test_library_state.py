@@ -41,10 +41,10 @@ PROCESS_CHANGES = {
 def test_a_failed_launch_leaves_no_change_in_the_process(client, change_state, read_state):
     def fail_after_change(index):
         change_state()
-        assert index != 11
+        return 1 / (index - 11)
 
     expected = ro.map(lambda _: read_state(), range(12))
-    with pytest.raises(AssertionError):
+    with pytest.raises(ZeroDivisionError):
         ro.map(fail_after_change, range(12))
     assert ro.map(lambda _: read_state(), range(12)) == expected
 

@@ -2,6 +2,7 @@
 
 import importlib
 import logging
+import marshal
 import sys
 import time
 from contextlib import suppress
@@ -11,6 +12,7 @@ import numpy as np
 import pytest
 
 import reorder as ro
+from reorder.user_code import code_loading
 from tests.integration.test_function_files import read_deferred
 from tests.integration.test_installed_packages import client as client
 from tests.integration.test_installed_packages import cluster as cluster
@@ -96,3 +98,10 @@ def test_a_directory_into_which_a_deferred_function_writes_is_checked(client, tm
 
     with suppress(ro.SourceChangedError):
         assert read_deferred(client, count_inputs, (tmp_path / "next.input").touch, side_effects=True) == 0
+
+
+def test_stored_bytecode_without_a_version_is_refused_by_another_python(monkeypatch):
+    """The pickles of releases up to 0.3.0 pass only these two arguments."""
+    monkeypatch.setattr(code_loading, "PYTHON_VERSION", (3, 99))
+    with suppress(RuntimeError):
+        assert not code_loading.create_function(marshal.dumps((lambda: 0).__code__), {})

@@ -31,10 +31,14 @@ def reduce_builtin_subclass(value: Any) -> Any:
         return NotImplemented
     is_constructed = issubclass(value_type, _CONSTRUCTED_TYPES)
     names = (*_FILLING_METHODS, "__init__") if is_constructed else _FILLING_METHODS
-    if not _overrides_any(value_type, names) or _overrides_any(value_type, _REDUCING_METHODS):
+    is_own_namespace = issubclass(value_type, dict) and value_type.__dictoffset__ and vars(value) is value
+    if not (is_own_namespace or _overrides_any(value_type, names)) or _overrides_any(
+        value_type, _REDUCING_METHODS
+    ):
         return NotImplemented
     reduction: tuple[Any, ...] = value.__reduce_ex__(2) + (None,) * 3
     constructor, arguments, state, elements, pairs = reduction[:5]
+    state = value if is_own_namespace else state
     if constructor is vars(copyreg)["__newobj__"]:
         arguments = arguments[1:]
     elif not (is_constructed and constructor is value_type):
@@ -66,7 +70,9 @@ def fill_instance(value: Any, contents: tuple[Any, list[Any], list[tuple[Any, An
     for key, item in pairs:
         _get_inherited(type(value), "__setitem__")(value, key, item)
     attributes, slots = state if type(state) is tuple else (state, None)
-    if attributes:
+    if attributes is value:
+        object.__setattr__(value, "__dict__", value)
+    elif attributes:
         vars(value).update(attributes)
     for name, item in (slots or {}).items():
         object.__setattr__(value, name, item)

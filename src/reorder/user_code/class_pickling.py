@@ -4,7 +4,9 @@ The globals of a method can hold instances of its class, whose unpickling calls 
 """
 
 import gc
+import numbers
 import sys
+from collections import abc
 from enum import Enum, IntEnum
 from types import FunctionType, MemberDescriptorType, ModuleType
 from typing import Any
@@ -17,6 +19,11 @@ from reorder.user_code.user_modules import is_user_code
 
 MAX_RANKED_OBJECTS = 64
 _ENUM_MEMBER_ATTRIBUTES = frozenset(["_name_", "_sort_order_", "_inverted_", "__objclass__"])
+_REGISTERED_BASES: list[Any] = [
+    *(getattr(numbers, name) for name in numbers.__all__),
+    *(getattr(abc, prefix + name) for prefix in ("", "Mutable") for name in ("Mapping", "Sequence", "Set")),
+]
+"""The standard abstract classes that a class can join only by inheritance or by registration."""
 
 
 class _LoadOrder(IntEnum):
@@ -99,6 +106,11 @@ def list_class_assignments(
         if values := {key: item for key, item in vars(member).items() if key not in _ENUM_MEMBER_ATTRIBUTES}:
             call = PickledCall(class_loading.set_member_attributes, class_object, name, values)
             later_calls.append((_find_load_order(values, class_object), call))
+    calls += [
+        PickledCall(base.register, class_object)
+        for base in _REGISTERED_BASES
+        if issubclass(class_object, base) and base not in class_object.__mro__
+    ]
     return calls + [call for _, call in sorted(later_calls, key=lambda item: item[0])]
 
 

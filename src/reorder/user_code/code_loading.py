@@ -114,10 +114,10 @@ def create_function(
     code_data: bytes,
     owner: ModuleType | dict[str, Any],
     cells: tuple[CellType, ...] = (),
-    python_version: tuple[int, int] = PYTHON_VERSION,
+    python_version: tuple[int, int] | None = None,
 ) -> FunctionType:
     """Return a function without its state, so that the state can refer to it."""
-    if python_version != PYTHON_VERSION:
+    if python_version is not None and python_version != PYTHON_VERSION:
         expected, actual = (".".join(map(str, item)) for item in (python_version, PYTHON_VERSION))
         raise RuntimeError(
             f"the function was stored with the bytecode of Python {expected}, which Python {actual} cannot "
