@@ -6,4 +6,4 @@
 - **Fix:** The line overrides both settings, and the cluster forms 30 s after the last join. The batch host is still open: Slurm kills every task of the job, so no process of it can prevent that.
 - **Failed attempts:** None.
 - **Cost:** A late host joins after the start.
-- **Test:** `test_cluster_forms_without_an_absent_node_and_reports_the_missing_copies`. The `srun` line needs Slurm, and has no test here.
+- **Test:** `test_cluster_forms_without_an_absent_node_and_reports_the_missing_copies`. `tests/known_issues/test_slurm_hosts.py` needs Slurm.

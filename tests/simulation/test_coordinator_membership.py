@@ -383,16 +383,22 @@ def test_cluster_forms_without_an_absent_node_and_reports_the_missing_copies():
     assert status.repairing_shard_count == status.shard_count > 0
 
 
-def test_fence_covers_the_leases_of_a_deposed_leader():
+@pytest.mark.parametrize("is_paused", [False, True])
+def test_fence_covers_the_leases_of_a_deposed_leader(is_paused):
     cluster = LinkCluster()
     driver, node = cluster.start_driver(), cluster.nodes[0]
     cluster.scheduler.run_until(lambda: cluster.is_settled() and driver.view)
     cluster.scheduler.run_for(2)
     side = [node.name, cluster.coordinators.get_leader().replica.address]
     cluster.network.partition(side, [name for name in cluster.network.processes if name not in side])
+    if is_paused:
+        cluster.network.processes[side[1]].pause()
     cluster.scheduler.run_until(
         lambda: len(driver.view.members) == 3 and driver.link.have_former_leases_expired(is_writer=False)
     )
+    if is_paused:
+        cluster.network.processes[side[1]].resume()
+        cluster.scheduler.run_for(1)
     assert node.link.lease_deadline < node.link._now
 
 

@@ -71,7 +71,7 @@ def test_any_corrupt_byte_makes_the_log_an_untrusted_prefix():
 
 
 def test_unknown_format_version_is_refused():
-    with pytest.raises(ValueError, match="format version 9, expected 1 to 4"):
+    with pytest.raises(ValueError, match="format version 9, expected 1, 2 or 4"):
         open_log(MemoryDisk(b"REORDLOG\x09\0\0\0"))
 
 

@@ -90,8 +90,10 @@ def _decode_records(data: bytes) -> tuple[list[_Record], bool]:
     if not data.startswith(_MAGIC) or len(data) < len(_FILE_HEADER):
         return [], not data
     version = int.from_bytes(data[len(_MAGIC) : len(_FILE_HEADER)], "little")
-    if not 1 <= version <= FORMAT_VERSION:
-        raise ValueError(f"the coordinator log has format version {version}, expected 1 to {FORMAT_VERSION}")
+    if version not in (1, 2, FORMAT_VERSION):
+        raise ValueError(
+            f"the coordinator log has format version {version}, expected 1, 2 or {FORMAT_VERSION}"
+        )
     decoder = msgpack.Decoder(_Record)
     records: list[_Record] = []
     offset = len(_FILE_HEADER)

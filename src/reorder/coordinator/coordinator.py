@@ -154,6 +154,8 @@ class Coordinator:
             self._network.set_peers([member.address for member in self.record.members.values()], key[1])
 
     def _advance_clock(self, now: float) -> float:
+        if self.leader is not None and now - self._last_event_time > self.replica.election_timeout:
+            self.leader.suspend_leases()
         self._running_time += min(max(0.0, now - self._last_event_time), MAX_CLOCK_STEP)
         self._last_event_time = now
         return self._running_time

@@ -56,6 +56,7 @@ class Leader:
         self._pending_cut: tuple[int, int] | None = None
         self._barrier_indices: dict[HistoryPosition, int] = {}
         """For each position that the record lacks, a log entry that was appended after its report."""
+        self._lease_barrier_index = 0
         self._sessions: dict[str, PeerSession] = {}
         self._repair = RepairTracker(record)
         self._handover = Handover(record, self._sessions, self._repair, now)
@@ -72,6 +73,10 @@ class Leader:
     def announce_coordinators(self) -> None:
         for peer in self._sessions:
             self._send_contact(peer)
+
+    def suspend_leases(self) -> None:
+        """This process was paused for long enough to be deposed, and no timeout has counted that."""
+        self._lease_barrier_index = self._append_barrier()
 
     def handle_tick(self, now: float) -> None:
         self._now = now
@@ -167,6 +172,11 @@ class Leader:
     def _propose(self, command: RecordCommand) -> None:
         self._replica.propose_command(msgpack.encode(command))
 
+    def _append_barrier(self) -> int:
+        """Return the index of a new entry, whose commit proves that this leader has not been deposed."""
+        self._replica.propose_command(b"")
+        return self._replica.log.last_index
+
     def _propose_epoch(self) -> None:
         if not self._is_epoch_pending and (command := self._membership.plan_epoch(self._now)) is not None:
             self._is_epoch_pending = True
@@ -195,8 +205,7 @@ class Leader:
         """Reject peer, once the commit of a new entry has proved that this leader was not just deposed."""
         log, record = self._replica.log, self._record
         if position not in self._barrier_indices:
-            self._barrier_indices[position] = log.last_index + 1
-            self._replica.propose_command(b"")
+            self._barrier_indices[position] = self._append_barrier()
         elif log.commit_index >= self._barrier_indices[position]:
             reason = (
                 f"{peer} has seen epoch={position.epoch} and cut_number={position.cut_number} of another "
@@ -219,7 +228,9 @@ class Leader:
         if rejection is not None:
             self._reject_peer(peer, rejection)
             return
-        self._send_contact(peer, lease_deadline=self._membership.grant_lease(peer, heartbeat, self._now))
+        can_grant_lease = self._replica.log.commit_index >= self._lease_barrier_index
+        lease_deadline = self._membership.grant_lease(peer, heartbeat, self._now) if can_grant_lease else -inf
+        self._send_contact(peer, lease_deadline=lease_deadline)
         self._views.handle_heartbeat(peer, heartbeat, self._now)
         if not isinstance(heartbeat, NodeHeartbeat):
             self._propose_epoch()  # A driver attaches without waiting for a tick.
