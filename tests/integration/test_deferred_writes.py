@@ -60,6 +60,32 @@ def test_dask_data_survives_the_replacement_of_its_source(tmp_path, name):
     xr.testing.assert_equal(xr.load_dataset(path), make_dataset() + 1)
 
 
+@pytest.mark.parametrize("name", ["a.nc", "a.zarr"])
+def test_second_update_refuses_other_labels(tmp_path, name):
+    pending = write_file(make_dataset().chunk(), tmp_path / name, compute=False)
+    write_file(make_dataset().isel(y=[2, 1, 0]).chunk(), tmp_path / name, mode="w")
+    with pytest.raises(SourceChangedError, match="compute=False"):
+        pending.compute()
+
+
+def test_deferred_appends_and_groups_do_not_invalidate_each_other(tmp_path):
+    make_dataset(0, 2).to_zarr(store := tmp_path / "a.zarr")
+    parts = [make_dataset(start, start + 3).chunk() for start in (2, 5)]
+    writes = [part.to_zarr(store, append_dim="time", compute=False) for part in parts]
+    for name, part in zip("ab", parts, strict=True):
+        writes.append(part.to_netcdf(tmp_path / "a.nc", mode="a", group=name, compute=False))
+    dask.compute(*writes)
+    xr.testing.assert_equal(xr.load_dataset(store), make_dataset(0, 8))
+    xr.testing.assert_equal(xr.load_dataset(tmp_path / "a.nc", group="a"), make_dataset(2, 5))
+
+
+def test_deferred_write_to_a_file_object_is_checked(tmp_path):
+    with (tmp_path / "a.nc").open("wb") as file, pytest.raises(ValueError, match="cannot be stored"):
+        make_vector([1e6]).chunk().to_netcdf(
+            file, engine="scipy", encoding={"v": PACKING}, compute=False
+        ).compute()
+
+
 def test_dask_template_from_another_group_is_not_computed(tmp_path):
     for group in "ab":
         make_dataset().to_zarr(tmp_path, group=group)

@@ -6,6 +6,7 @@ from contextlib import contextmanager
 
 import pytest
 import xarray as xr
+from xarray import save_mfdataset
 
 from reorder.files.posix import publication, renames
 from tests.integration.test_stored_values import make_vector
@@ -40,6 +41,13 @@ def test_interrupted_save_mfdataset_publishes_every_file(client, tmp_path):
         xr.save_mfdataset([make_vector([1])] * 3, paths)
     assert [xr.load_dataset(path).v.item() for path in paths] == [1, 1, 1]
     assert sorted(tmp_path.iterdir()) == paths
+
+
+def test_save_mfdataset_that_was_imported_before_connecting_is_one_update(client, tmp_path):
+    paths = create_files(tmp_path)
+    with pytest.raises(ValueError, match="cannot be stored"):
+        save_mfdataset([make_vector([value]) for value in (1, 1, 1e30)], paths, mode="a")
+    assert [xr.load_dataset(path).v.item() for path in paths] == [0, 0, 0]
 
 
 CRASHING_WRITER_SOURCE = """

@@ -30,6 +30,8 @@ def disable_accelerators():
 
 def get_patch_name(feature, patch):
     """A patch of xarray has the name of its target. One replacement serves many functions of a library."""
+    if patch.name == "save_mfdataset":  # It is also patched in each module that has imported it.
+        return "xarray.save_mfdataset"
     if feature.patched_module == "xarray":
         return f"{patch.owner.__name__.rpartition('.')[2]}.{patch.name}"
     return getattr(patch.replacement, "func", patch.replacement).__name__

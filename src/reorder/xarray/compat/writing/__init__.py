@@ -1,5 +1,5 @@
 """Makes every function of xarray that writes a file atomic, and checks the values that it stores."""
 
-from reorder.xarray.compat.writing.patches import PATCHES, PRIVATE_ATTRIBUTES
+from reorder.xarray.compat.writing.patches import PRIVATE_ATTRIBUTES, list_patches
 
-__all__ = ["PATCHES", "PRIVATE_ATTRIBUTES"]
+__all__ = ["PRIVATE_ATTRIBUTES", "list_patches"]

@@ -26,6 +26,7 @@ from reorder.xarray.compat.patching import Original
 from reorder.xarray.compat.writing.encoding import describe_decoding
 from reorder.xarray.compat.writing.groups import Tree, copy_arrays, get_sessions
 from reorder.xarray.compat.writing.netcdf_updates import prepare_update
+from reorder.xarray.compat.writing.update_checks import hash_labels
 from reorder.xarray.storing import (
     ArrayWrite,
     PendingWrite,
@@ -220,12 +221,16 @@ def _stage_file(item: NetcdfWrite, attempt: Attempt) -> None:
 
 
 def _describe_format(store: Any, name: str) -> list[Any]:
-    """Return what the encoded values of a variable depend on."""
-    variable = store.open_store_variable(name, store.ds.variables[name])
+    """Return what gives the encoded values of a variable their meaning and their labels."""
+    variable = store.open_store_variable(name, (stored := store.ds.variables)[name])
+    indexes = [
+        store.open_store_variable(dim, stored[dim]) for dim in variable.dims if dim != name and dim in stored
+    ]
+    labels = [hash_labels(index.values) for index in indexes if index.ndim == 1]
     attributes = describe_decoding(variable.attrs)
     if "since" not in attributes["units"] and "dtype" not in variable.attrs:
         del attributes["units"]
-    return [variable.dims, variable.dtype.newbyteorder("="), attributes]
+    return [variable.dims, variable.dtype.newbyteorder("="), attributes, labels]
 
 
 class _DeferredVariable(NamedTuple):
@@ -246,7 +251,9 @@ class _DeferredVariable(NamedTuple):
             lengths = zip(target.shape, self.created_shape, self.array.shape, strict=True)
             if all(length in expected for length, *expected in lengths):
                 return ArrayWrite(self.array, target, None)
-        raise SourceChangedError(f"{self.name!r} in {path} was replaced after the call with compute=False")
+        raise SourceChangedError(
+            f"{self.name!r} in {path} or its labels changed after the call with compute=False"
+        )
 
 
 class _DeferredFile(NamedTuple):

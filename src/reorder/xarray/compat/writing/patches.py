@@ -1,6 +1,7 @@
 """Routes every function of xarray that writes a file through the staged writers."""
 
 import inspect
+from functools import partial
 from typing import Any, NamedTuple
 
 import xarray as xr
@@ -11,9 +12,9 @@ from xarray.namedarray.pycompat import is_chunked_array
 
 from reorder.files.sessions import WriteBarrier
 from reorder.files.zarr_filters import verify_assignments
-from reorder.xarray.compat.patching import Original, Patch
+from reorder.xarray.compat.patching import Original, Patch, patch_importers
 from reorder.xarray.compat.writing.encoding import encode_variable
-from reorder.xarray.compat.writing.groups import get_sessions
+from reorder.xarray.compat.writing.groups import copy_arrays, get_sessions
 from reorder.xarray.compat.writing.netcdf_writer import (
     NetcdfWrite,
     create_filled_variable,
@@ -63,10 +64,8 @@ def stage_netcdf(original: Original, *args: Any, **options: Any) -> Any:
     data, target, options = _bind_arguments(original, args, options)
     if not is_path(target):
         WriteBarrier(get_sessions(data)).commit_launches()
-        if not options["compute"] or options.get("multifile"):
-            return original(data, target, **options)
         with handle_writes(write_through_client):
-            return original(data, target, **options)
+            return original(data if options["compute"] else copy_arrays(data), target, **options)
     is_computed, is_multifile = options.pop("compute"), options.pop("multifile", False)
     result = write_netcdf_files([NetcdfWrite(original, data, target, options)], is_computed)
     return (_FinishedWriter(result),) * 2 if is_multifile else result
@@ -93,8 +92,8 @@ def pass_writes(
 ) -> Any:
     if (handler := write_handler.get()) is None:
         return original(writer, compute, chunkmanager_store_kwargs)
-    handler(list(map(ArrayWrite, writer.sources, writer.targets, writer.regions)))
-    return None
+    write = partial(handler, list(map(ArrayWrite, writer.sources, writer.targets, writer.regions)))
+    return write() if compute else PendingWrite(write)
 
 
 def encode_checked(
@@ -137,12 +136,11 @@ def defer_close(original: Original, write: Any, store: Any, /) -> Any:
     return PendingWrite(write_and_close)
 
 
-PATCHES = [
+_PATCHES = [
     Patch(writers, "to_zarr", stage_zarr),
     Patch(writers, "_datatree_to_zarr", stage_zarr),
     Patch(writers, "to_netcdf", stage_netcdf),
     Patch(writers, "_datatree_to_netcdf", stage_netcdf),
-    Patch(xr, "save_mfdataset", stage_netcdf_files),
     Patch(writers, "delayed_close_after_writes", defer_close),
     Patch(xr.backends.NetCDF4DataStore, "prepare_variable", create_variable),
     Patch(xr.backends.ScipyDataStore, "prepare_variable", create_filled_variable),
@@ -155,3 +153,7 @@ PATCHES = [
 PRIVATE_ATTRIBUTES = [
     f"xarray.backends.common:ArrayWriter.{name}" for name in ("sources", "targets", "regions")
 ] + [f"xarray.backends:{name}._group" for name in ("NetCDF4DataStore", "H5NetCDFStore")]
+
+
+def list_patches() -> list[Patch]:
+    return _PATCHES + patch_importers([Patch(xr, "save_mfdataset", stage_netcdf_files)])

@@ -81,8 +81,8 @@ def _align_dimensions(name: Hashable, variable: xr.Variable, stored: xr.Variable
         variable = variable.set_dims(stored.dims)  # type: ignore[no-untyped-call]
     if (variable.dims, variable.shape) != (stored.dims, stored.shape):
         raise ValueError(
-            f"variable {name!r} has the dimensions {dict(variable.sizes)}, but the file has "
-            f"{dict(stored.sizes)}"
+            f"Unable to update size for existing dimensions: variable {name!r} has the dimensions "
+            f"{dict(variable.sizes)}, but the file has {dict(stored.sizes)}"
         )
     return variable
 

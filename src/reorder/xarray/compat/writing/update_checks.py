@@ -55,6 +55,10 @@ class TreeUpdate(NamedTuple):
         return labels_new_values and self.find_kept_variable(path, name, dimensions) is not None
 
 
+def hash_labels(values: Any) -> int:
+    return hash(str(np.asarray(values).tolist()))
+
+
 def decode_shared_variables(dataset: xr.Dataset, stored: xr.Dataset) -> Mapping[Hashable, xr.Variable]:
     """Return the variables of stored, which is not decoded, that dataset also has. They stay lazy."""
     return xr.decode_cf(stored.drop_vars(stored.variables.keys() - dataset.variables.keys())).variables

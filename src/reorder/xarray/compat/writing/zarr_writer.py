@@ -1,6 +1,7 @@
 """to_zarr of a Dataset or a DataTree as one transaction: xarray writes to the staged view of the store."""
 
 from collections.abc import Callable, Mapping, Sequence
+from contextlib import suppress
 from functools import cache, partial
 from typing import Any, NamedTuple
 
@@ -24,7 +25,7 @@ from reorder.xarray.compat.writing.groups import (
     get_groups,
     get_sessions,
 )
-from reorder.xarray.compat.writing.update_checks import TreeUpdate, check_zarr_update
+from reorder.xarray.compat.writing.update_checks import TreeUpdate, check_zarr_update, hash_labels
 from reorder.xarray.storing import (
     ArrayWrite,
     PendingWrite,
@@ -63,12 +64,17 @@ def write_zarr(write: Callable[..., Any], data: Tree, store: Any, options: dict[
         metadata = zarr.open_group(transaction.store, mode="r", path=group, use_consolidated=False).metadata
         if is_computed:
             _add_writes(transaction, location, writes, store_options)
-        elif not transaction.is_new:
-            replaced_paths = list(map(transaction.get_path, transaction.store.replaced_prefixes))
+        else:
+            prefixes = (
+                ()
+                if transaction.is_new
+                else transaction.store.replaced_prefixes | _list_unchunked_paths(data, group)
+            )
+            replaced_paths = list(map(transaction.get_path, prefixes))
             writes = [item._replace(array=detach_from_files(item.array, replaced_paths)) for item in writes]
+            deferred_writes = [_DeferredWrite.capture(item) for item in writes]
         transaction.commit()
     if not is_computed:
-        deferred_writes = [_DeferredWrite.capture(item) for item in writes]
         return PendingWrite(partial(_write_deferred, location, deferred_writes, store_options))
     target = LocalStore(location) if isinstance(location, str) else location
     return xr.backends.ZarrStore(
@@ -77,6 +83,15 @@ def write_zarr(write: Callable[..., Any], data: Tree, store: Any, options: dict[
         use_zarr_fill_value_as_mask=metadata.zarr_format == 2,
         cache_members=False,
     )
+
+
+def _list_unchunked_paths(data: Tree, group: str) -> set[str]:
+    return {
+        join_key(join_key(group, path), str(name))
+        for path, dataset in get_groups(data).items()
+        for name, variable in dataset.data_vars.variables.items()
+        if variable.chunks is None
+    }
 
 
 def _choose_missing_chunks(data: Tree, options: dict[str, Any]) -> Tree:
@@ -184,6 +199,7 @@ class _DeferredWrite(NamedTuple):
     metadata: Any
     config: Any
     region: tuple[slice, ...]
+    label_hashes: dict[str, int]
 
     @classmethod
     def capture(cls, write: ArrayWrite) -> "_DeferredWrite":
@@ -191,16 +207,40 @@ class _DeferredWrite(NamedTuple):
             slice(start, start + length)
             for start, length in zip(write.get_starts(), write.array.shape, strict=True)
         )
-        return cls(write.array, write.target.path, write.target.metadata, write.target.config, region)
+        return cls(
+            write.array,
+            write.target.path,
+            write.target.metadata,
+            write.target.config,
+            region,
+            _hash_indexes(write.target, region),
+        )
 
     def reopen(self, transaction: ZarrTransaction) -> ArrayWrite:
         target = zarr.open_array(transaction.store, path=self.path, mode="r+").with_config(self.config)
         decoding, expected = (describe_decoding(item.attributes) for item in (target.metadata, self.metadata))
-        if decoding != expected or not holds_same_chunks(target.metadata, self.metadata):
+        if (
+            decoding != expected
+            or not holds_same_chunks(target.metadata, self.metadata)
+            or not self.label_hashes.items() <= _hash_indexes(target, self.region).items()
+        ):
             raise SourceChangedError(
-                f"{transaction.get_path(self.path)} was replaced after the call with compute=False"
+                f"{transaction.get_path(self.path)} or its labels changed after the call with compute=False"
             )
         return ArrayWrite(self.array, target, self.region)
+
+
+def _hash_indexes(target: Any, region: tuple[slice, ...]) -> dict[str, int]:
+    """Return the hash of the labels of region, for each dimension that has a coordinate beside target."""
+    names = getattr(target.metadata, "dimension_names", None) or target.attrs.get("_ARRAY_DIMENSIONS", ())
+    hashes = {}
+    for name, part in zip(names, region, strict=True):
+        if (path := join_key(target.path.rpartition("/")[0], str(name))) != target.path:
+            with suppress(FileNotFoundError):
+                index = zarr.open(target.store, path=path, mode="r", zarr_format=target.metadata.zarr_format)
+                if isinstance(index, zarr.Array) and index.ndim == 1:
+                    hashes[name] = hash_labels(index[part])
+    return hashes
 
 
 def _write_deferred(
