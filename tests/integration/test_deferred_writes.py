@@ -86,6 +86,15 @@ def test_deferred_write_to_a_file_object_is_checked(tmp_path):
         ).compute()
 
 
+@pytest.mark.parametrize("name", ["a.nc", "a.zarr"])
+def test_dask_data_survives_the_update_of_its_source_variable(tmp_path, name):
+    write_file(make_dataset(), path := tmp_path / name)
+    with xr.open_dataset(path, chunks={}, chunked_array_type="dask") as opened:
+        pending = write_file((make_dataset() + 1).assign(previous=opened.t), path, mode="a", compute=False)
+    pending.compute()
+    np.testing.assert_array_equal(xr.load_dataset(path).previous, make_dataset().t)
+
+
 def test_dask_template_from_another_group_is_not_computed(tmp_path):
     for group in "ab":
         make_dataset().to_zarr(tmp_path, group=group)

@@ -50,6 +50,21 @@ def test_save_mfdataset_that_was_imported_before_connecting_is_one_update(client
     assert [xr.load_dataset(path).v.item() for path in paths] == [0, 0, 0]
 
 
+def test_failed_write_frees_the_space_of_a_file_that_stays_open(client, tmp_path, monkeypatch):
+    close_store, leaked_files = xr.backends.NetCDF4DataStore.close, []
+
+    def leak_file(store):
+        leaked_files.append(open(store.ds.filepath(), "rb"))  # noqa: SIM115
+        close_store(store)
+        raise RuntimeError("NetCDF: HDF error")
+
+    monkeypatch.setattr(xr.backends.NetCDF4DataStore, "close", leak_file)
+    with pytest.raises(RuntimeError, match="HDF error"):
+        make_vector([1]).to_netcdf(tmp_path / "a.nc")
+    with leaked_files[0] as file:
+        assert not file.read()
+
+
 CRASHING_WRITER_SOURCE = """
 import os, sys, xarray
 from reorder.files.posix import publication, renames
@@ -69,8 +84,7 @@ xarray.save_mfdataset([xarray.Dataset({"v": ("x", [1])})] * 3, sys.argv[1:])
 def test_next_use_of_any_file_completes_the_publication_of_a_failed_host(client, tmp_path):
     paths = create_files(tmp_path)
     assert subprocess.run([sys.executable, "-c", CRASHING_WRITER_SOURCE, *paths]).returncode == 3
-    xr.Dataset(attrs={"history": "checked"}).to_netcdf(paths[2], mode="a")
-    assert [xr.load_dataset(path).v.item() for path in paths] == [1, 1, 1]
+    assert [xr.load_dataset(path).v.item() for path in reversed(paths)] == [1, 1, 1]
 
 
 LIMITED_WRITER_SOURCE = """

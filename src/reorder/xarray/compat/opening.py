@@ -21,6 +21,7 @@ from reorder.files.netcdf3_header import check_file_length
 from reorder.files.object_store.clients import share_forks
 from reorder.files.opened_arrays import record_sources
 from reorder.files.posix.fingerprints import combine_clock_waits, take_fingerprint
+from reorder.files.posix.staging import wait_for_publications
 from reorder.files.reader_conversion import FINGERPRINT_ATTRIBUTE
 from reorder.files.sessions import find_usable_session
 from reorder.files.zarr_opening import check_decoding_attributes, is_readable_by_tasks, wait_for_writers
@@ -49,6 +50,8 @@ def open_files(original: Original, paths: Any, *args: Any, **options: Any) -> An
         if len(files) >= min_file_count and all(
             isinstance(path, str) and os.path.isfile(path) for path in files
         ):
+            for path in files:
+                wait_for_publications(os.path.realpath(path))
             arguments["engine"] = make_header_backend(
                 files, {**_omit_chunking(open_options), "engine": engine}
             )
@@ -89,6 +92,8 @@ def get_engine(original: Original, engine: Any) -> Any:
 
 def _open_unchanged_file(open_file: Original, filename_or_obj: Any, *args: Any, **options: Any) -> Any:
     path = os.path.expanduser(filename_or_obj) if isinstance(filename_or_obj, str | os.PathLike) else ""
+    if path:
+        wait_for_publications(os.path.realpath(path))
     fingerprint = take_fingerprint(os.path.abspath(path)) if os.path.isfile(path) else None
     opened = open_file(filename_or_obj, *args, **options)
     if fingerprint is not None:
@@ -161,6 +166,7 @@ def create_file_manager(original: Original, manager: Any, opener: Any, *args: An
     if options.get("mode") == "r" and is_path and os.path.isfile(args[0]):
         # The manager opens the file again in processes with another working directory.
         args = (os.path.join(os.getcwd(), args[0]) if not os.path.isabs(args[0]) else args[0], *args[1:])
+        wait_for_publications(os.path.realpath(args[0]))
         vars(manager)[FINGERPRINT_ATTRIBUTE] = fingerprint = take_fingerprint(os.path.realpath(args[0]))
         if options.get("share"):
             # xarray would share the handle of a file that had this path before it was replaced.

@@ -6,6 +6,7 @@ import xarray as xr
 
 from reorder.array.core.array import Array
 from reorder.driver.frontend.session import Session
+from reorder.files.locations import join_key
 
 Tree = xr.Dataset | xr.DataTree
 
@@ -22,6 +23,16 @@ def get_groups(data: Tree) -> dict[str, xr.Dataset]:
 def get_chunked_arrays(data: Tree) -> list[Any]:
     variables = (item for dataset in get_groups(data).values() for item in dataset.variables.values())
     return [variable.data for variable in variables if variable.chunks is not None]
+
+
+def list_unchunked_paths(data: Tree, root: str = "") -> set[str]:
+    """Return the paths of the data variables that a call with compute=False writes at once."""
+    return {
+        join_key(join_key(root, path), str(name))
+        for path, dataset in get_groups(data).items()
+        for name, variable in dataset.data_vars.variables.items()
+        if variable.chunks is None and variable.ndim
+    }
 
 
 def get_sessions(data: Tree) -> list[Session]:

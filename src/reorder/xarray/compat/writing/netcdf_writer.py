@@ -3,7 +3,7 @@
 import os
 import shutil
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import ExitStack, closing, contextmanager
+from contextlib import ExitStack, closing, contextmanager, suppress
 from dataclasses import dataclass
 from functools import partial
 from typing import Any, NamedTuple
@@ -24,7 +24,7 @@ from reorder.files.posix.staging import Attempt, begin_attempt, publish_files
 from reorder.files.sessions import WriteBarrier
 from reorder.xarray.compat.patching import Original
 from reorder.xarray.compat.writing.encoding import describe_decoding
-from reorder.xarray.compat.writing.groups import Tree, copy_arrays, get_sessions
+from reorder.xarray.compat.writing.groups import Tree, copy_arrays, get_sessions, list_unchunked_paths
 from reorder.xarray.compat.writing.netcdf_updates import prepare_update
 from reorder.xarray.compat.writing.update_checks import hash_labels
 from reorder.xarray.storing import (
@@ -153,7 +153,14 @@ def _stage_files(
             stack.enter_context(exclude_hdf5_writers(path))
             attempts[path] = stack.enter_context(begin_attempt(path))
         barrier.protect_readers([path for path in attempts if os.path.exists(path)])
-        yield begin_write
+        try:
+            yield begin_write
+        except Exception:
+            # The NetCDF library never closes a file that it cannot flush, so removing it would free no space.
+            for attempt in attempts.values():
+                with suppress(OSError):
+                    os.truncate(attempt.staged_path, 0)
+            raise
         write_variables(task_writes)
         for attempt in attempts.values():
             sync_path(attempt.staged_path)
@@ -168,7 +175,9 @@ def write_netcdf_files(writes: Sequence[NetcdfWrite], is_computed: bool) -> Pend
         [session for item in writes for session in get_sessions(item.data)], is_transaction=True
     )
     replaced_paths = [
-        item.path for item in writes if item.options["mode"] == "w" and os.path.exists(item.path)
+        item.path
+        for item in writes
+        if os.path.exists(item.path) and (item.options["mode"] == "w" or list_unchunked_paths(item.data))
     ]
     deferred_files = []
     with _stage_files([item.path for item in writes], barrier) as begin_write:

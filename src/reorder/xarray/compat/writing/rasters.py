@@ -4,15 +4,18 @@ import os
 import sys
 from typing import Any
 
+from reorder.files.posix.staging import wait_for_publications
 from reorder.files.sessions import WriteBarrier
 from reorder.xarray.compat.patching import Original, Patch
 
 
 def open_raster(original: Original, fp: Any, mode: Any = "r", *args: Any, **options: Any) -> Any:
     """rioxarray's to_raster truncates its target before it reads the array that it writes."""
-    if mode != "r" and isinstance(fp, str | os.PathLike) and os.path.isfile(fp):
-        (barrier := WriteBarrier()).protect_readers([os.path.realpath(fp)])
-        barrier.commit_launches()
+    if isinstance(fp, str | os.PathLike) and os.path.isfile(fp):
+        wait_for_publications(path := os.path.realpath(fp))
+        if mode != "r":
+            (barrier := WriteBarrier()).protect_readers([path])
+            barrier.commit_launches()
     return original(fp, mode, *args, **options)
 
 

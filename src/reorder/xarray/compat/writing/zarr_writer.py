@@ -24,6 +24,7 @@ from reorder.xarray.compat.writing.groups import (
     get_chunked_arrays,
     get_groups,
     get_sessions,
+    list_unchunked_paths,
 )
 from reorder.xarray.compat.writing.update_checks import TreeUpdate, check_zarr_update, hash_labels
 from reorder.xarray.storing import (
@@ -68,7 +69,7 @@ def write_zarr(write: Callable[..., Any], data: Tree, store: Any, options: dict[
             prefixes = (
                 ()
                 if transaction.is_new
-                else transaction.store.replaced_prefixes | _list_unchunked_paths(data, group)
+                else transaction.store.replaced_prefixes | list_unchunked_paths(data, group)
             )
             replaced_paths = list(map(transaction.get_path, prefixes))
             writes = [item._replace(array=detach_from_files(item.array, replaced_paths)) for item in writes]
@@ -83,15 +84,6 @@ def write_zarr(write: Callable[..., Any], data: Tree, store: Any, options: dict[
         use_zarr_fill_value_as_mask=metadata.zarr_format == 2,
         cache_members=False,
     )
-
-
-def _list_unchunked_paths(data: Tree, group: str) -> set[str]:
-    return {
-        join_key(join_key(group, path), str(name))
-        for path, dataset in get_groups(data).items()
-        for name, variable in dataset.data_vars.variables.items()
-        if variable.chunks is None
-    }
 
 
 def _choose_missing_chunks(data: Tree, options: dict[str, Any]) -> Tree:
