@@ -5,6 +5,7 @@ import time
 
 import numpy as np
 import pytest
+import scipy.ndimage
 import xarray as xr
 import zarr
 
@@ -112,3 +113,17 @@ def test_retry_after_reopening_reuses_only_the_unchanged_files(client, tmp_path,
     np.testing.assert_array_equal(result, -values)
     statistics = client.get_stats()
     assert statistics["tasks_reused"] >= 9 and statistics["stale_reissues"] == 0
+
+
+@pytest.mark.long
+def test_retry_of_a_scipy_function_reuses_tiles(client):
+    def smooth_tile(tile):
+        time.sleep(0.12)
+        if tile[0] < 0:
+            raise ValueError("negative input")
+        return scipy.ndimage.uniform_filter(tile, 1)
+
+    with pytest.raises(ValueError, match="negative"):
+        map_tiles(smooth_tile, [*range(35), -1])
+    assert map_tiles(smooth_tile, range(36)) == list(range(36))
+    assert client.get_stats()["tasks_reused"] > 0

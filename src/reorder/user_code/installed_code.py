@@ -11,6 +11,7 @@ from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from functools import lru_cache
+from importlib.machinery import EXTENSION_SUFFIXES
 from itertools import islice
 from types import ModuleType
 
@@ -50,7 +51,14 @@ def _list_dependencies(
     module_names: tuple[str, ...], _module_count: int, _spec_ids: object
 ) -> tuple[str, ...]:
     packages = set(map(get_package_name, module_names)) - sys.stdlib_module_names
-    return tuple(sorted(find_dependencies(packages, follows_platform=True)))
+    return tuple(sorted(set(map(_find_owning_package, find_dependencies(packages, follows_platform=True)))))
+
+
+def _find_owning_package(name: str) -> str:
+    """Cython also registers a module under its short name, such as _cyutility, which cannot be imported."""
+    spec = getattr(sys.modules.get(name), "__spec__", None)
+    is_extension = spec is not None and str(spec.origin).endswith(tuple(EXTENSION_SUFFIXES))
+    return get_package_name(spec.name) if spec and is_extension else name
 
 
 class InstalledCode:
