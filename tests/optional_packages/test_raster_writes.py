@@ -43,6 +43,15 @@ def test_value_that_does_not_fit_is_refused(tmp_path, name, value, encoding, opt
     assert read_value_and_origin(tmp_path / name) == (7, 0)
 
 
+@pytest.mark.parametrize(("dtype", "expected"), [("float32", 1.75), ("uint8", 2)])
+def test_requested_dtype_decides_the_rounding(tmp_path, dtype, expected):
+    make_raster(7).rio.to_raster(path := tmp_path / "a.tif")
+    raster = xr.load_dataarray(path, engine="rasterio")
+    raster /= 4
+    raster.rio.to_raster(path, dtype=dtype)
+    assert read_value_and_origin(path) == (expected, 0)
+
+
 def test_packed_variables_of_a_dataset_keep_their_values(tmp_path):
     (raster := make_raster(7, "f8")).encoding.update(PACKING)
     xr.Dataset({"u": raster, "v": raster}).rio.to_raster(tmp_path / "a.tif")

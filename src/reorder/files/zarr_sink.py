@@ -76,7 +76,7 @@ class ZarrSink:
         yield SHARD_INDEX_CHECKSUM.encode(index)
 
     def _encode_chunk(self, values: NDArray[Any], shape: tuple[int, ...]) -> Any:
-        padded = values
+        padded = values if self.codec_tolerance is None else np.asarray(values, order="C")  # For ZFP.
         if values.shape != shape:
             padded = np.full(shape, self.layout.fill_value, self.layout.dtype)
             padded[tuple(map(slice, values.shape))] = values

@@ -59,6 +59,14 @@ def _is_inherited(variable: xr.Variable) -> bool:
     return any(key in variable.encoding for key in _ORIGIN_KEYS)
 
 
+def request_dtype(encoding: Mapping[Any, Any], dtype: np.dtype[Any]) -> dict[Any, Any]:
+    """Return encoding for a write whose program asks for dtype, and thereby for its rounding and no other."""
+    if dtype.kind in "iu":
+        return {key: value for key, value in encoding.items() if key not in _ORIGIN_KEYS}
+    is_packed = "_Unsigned" in encoding or _get_packing(encoding) != (1, 0)
+    return dict(encoding) if is_packed else {**encoding, "dtype": dtype}
+
+
 def _can_lose_values(variable: xr.Variable) -> bool:
     if variable.dtype.kind not in "biufc":
         return holds_times(variable) and not (variable.dtype.hasobject and variable.chunks)

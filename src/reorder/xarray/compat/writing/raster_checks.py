@@ -15,7 +15,7 @@ import numpy as np
 import xarray as xr
 from numpy.typing import NDArray
 
-from reorder.xarray.compat.writing.encoding import check_values, encode_variable
+from reorder.xarray.compat.writing.encoding import check_values, encode_variable, request_dtype
 from reorder.xarray.storing import map_elements
 
 _PROBE_BYTES = 64 << 10
@@ -58,13 +58,11 @@ class RasterCheck:
 
     def encode_window(self, variable: xr.Variable) -> xr.Variable:
         """Return variable in the dtype of the file, so that rioxarray's cast does nothing."""
+        variable, dtype = variable.copy(deep=False), None
+        if str(self.options.get("dtype")) not in ("None", "complex_int16"):
+            variable.encoding = request_dtype(variable.encoding, dtype := np.dtype(self.options["dtype"]))
         encoded = encode_variable(variable if self.is_written_by_dask else variable.compute(), self.name)
-        dtype = self.options.get("dtype")
-        if (
-            dtype is not None
-            and str(dtype) != "complex_int16"
-            and (dtype := np.dtype(dtype)) != encoded.dtype
-        ):
+        if dtype is not None and dtype != encoded.dtype:
             cast = partial(
                 _cast_block, self.name, dtype, {} if self.nodata is None else {"_FillValue": self.nodata}
             )
