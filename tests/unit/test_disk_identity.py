@@ -1,8 +1,11 @@
 """The position that a node derives from its directory."""
 
+from contextlib import closing
+
 from reorder.node.disk_identity import DiskIdentity
 from reorder.protocol.cluster import HistoryPosition
 from reorder.protocol.identifiers import ID_BITS_PER_EPOCH
+from reorder.storage.store import BlockStore
 from tests.unit.storage_harness import StoreHarness
 
 KEYS = [(epoch << ID_BITS_PER_EPOCH, 0) for epoch in (3, 5)]
@@ -33,5 +36,8 @@ def test_segments_that_are_newer_than_the_identity_are_kept_but_not_used(tmp_pat
         identity.record_position(HistoryPosition(7, 3, 2), harness.store)
         write_segments(harness)
         assert identity.load_position() == HistoryPosition(7, 3, 2)
+        with closing(BlockStore(tmp_path, 0, 0, lambda _: None, identity.orphan_paths)) as store:
+            assert (store.get_keys(), list(tmp_path.glob("*.orphan"))) == (KEYS[:1], [])
+            identity.record_position(HistoryPosition(8, 9, 2), store)
         harness.restart()
         assert (harness.store.get_keys(), len(list(tmp_path.glob("*.orphan")))) == (KEYS[:1], 1)

@@ -211,8 +211,8 @@ class Leader:
                 f"{peer} has seen epoch={position.epoch} and cut_number={position.cut_number} of another "
                 f"history than that of the coordinators, which are at epoch={record.epoch} and "
                 f"cut_number={record.catalog.cut_number}: they were restored from an old copy or "
-                "bootstrapped again. Start them from their newest directories, or remove the node's "
-                "directory to discard its data"
+                "bootstrapped again. Start them from their newest directories, or see 'Stopping, backup and "
+                "restore' in docs/deployment.md"
             )
             self._reject_peer(peer, reason)
 

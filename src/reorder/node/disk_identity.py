@@ -2,6 +2,7 @@
 
 import logging
 import os
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 
@@ -31,6 +32,9 @@ class DiskIdentity:
         self._node_id = node_id
         self._position: HistoryPosition | None = None
         self._has_failed = False
+        self.orphan_paths: set[Path] = set()
+        """Segments that are newer than the file, as after a restore over the directory. The store must ignore
+        them. They are renamed only once the coordinators have accepted the file's position."""
 
     def load_position(self) -> HistoryPosition | None:
         """Return None if any cluster may take this node. Raise if the segments belong to another node."""
@@ -51,12 +55,10 @@ class DiskIdentity:
                 f"{self._path.parent} has the blocks of node_id={content.node_id}, but this node has "
                 f"node_id={self._node_id}; restore the directory's name, or remove it"
             )
-        # A backup that was copied over the directory leaves the segments of the abandoned history.
-        for path in (orphan_paths := [path for path in epochs if epochs[path] > content.position.epoch]):
-            path.rename(path.with_suffix(".orphan"))
-        if orphan_paths:
+        self.orphan_paths = {path for path in epochs if epochs[path] > content.position.epoch}
+        if self.orphan_paths:
             logger.warning(
-                "Renamed %d segments that are newer than %s to *.orphan", len(orphan_paths), self._path
+                "%d segments are newer than %s, and are not used", len(self.orphan_paths), self._path
             )
         self._position = content.position
         return content.position
@@ -73,6 +75,10 @@ class DiskIdentity:
     def _write_file(self, data: bytes, is_durable: bool) -> None:
         flags = os.O_WRONLY | os.O_CREAT | (os.O_SYNC if is_durable else 0)
         try:
+            for path in list(self.orphan_paths):
+                with suppress(FileNotFoundError):
+                    path.rename(path.with_suffix(".orphan"))
+                self.orphan_paths.remove(path)
             with open(os.open(self._path, flags, 0o600), "wb") as file:
                 file.write(data)
         except OSError as error:

@@ -45,10 +45,16 @@ class NodeServer:
         self._stopped = asyncio.Event()
         self._is_advance_scheduled = False
         self._is_busy_tick_scheduled = False
-        block_directory = config.data_directory / "blocks"
+        block_directory = (config.data_directory / "blocks").resolve()
         self._disk_identity = DiskIdentity(block_directory, config.node_id)
         self._initial_position = self._disk_identity.load_position()
-        self._store = BlockStore(block_directory, config.arena_bytes, config.disk_limit, self._post_callback)
+        self._store = BlockStore(
+            block_directory,
+            config.arena_bytes,
+            config.disk_limit,
+            self._post_callback,
+            self._disk_identity.orphan_paths,
+        )
         heap_bytes = config.arena_bytes // (HEAP_DIVISOR * config.executor_count)
         self._pool = ExecutorPool(
             self._store.get_arena_descriptors(), heap_bytes, self._handle_result, self._handle_exit

@@ -1,6 +1,6 @@
 """The block store of a node. interface.Store documents its methods."""
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Container, Iterable
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
@@ -28,13 +28,20 @@ class BlockStore:
     """Named immutable blocks in memory_bytes of shared memory and disk_bytes of files in directory."""
 
     def __init__(
-        self, directory: Path, memory_bytes: int, disk_bytes: int, call_soon_threadsafe: Scheduler
+        self,
+        directory: Path,
+        memory_bytes: int,
+        disk_bytes: int,
+        call_soon_threadsafe: Scheduler,
+        ignored_paths: Container[Path] = (),
     ) -> None:
         if memory_bytes < 0 or disk_bytes < 0:
             raise ValueError(f"memory_bytes={memory_bytes} and disk_bytes={disk_bytes} must not be negative")
         self._directory = directory.resolve()
         self._directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-        segment_files = scan_segments(self._directory)
+        segment_files = [
+            item for item in scan_segments(self._directory) if Path(item.location.path) not in ignored_paths
+        ]
         self._readers = WorkerPool("read", READER_THREAD_COUNT, call_soon_threadsafe)
         copiers = WorkerPool("copy", COPIER_THREAD_COUNT, call_soon_threadsafe)
         self._jobs = WorkerPool("job", COPIER_THREAD_COUNT, call_soon_threadsafe)
