@@ -184,3 +184,19 @@ def test_apply_ufunc_does_not_split_a_tuple(client, function):
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="an Array has no mask, so the NaN takes part")
 def test_mean_skips_the_masked_nan_of_an_operand(client):
     assert np.subtract(ro.ones(2), np.ma.masked_invalid([0, np.nan])).mean() == 1
+
+
+@pytest.mark.parametrize("dtype", ["f4", "i2", "M8[s]", "m8[ns]", "U1"])
+def test_vectorized_identity_keeps_the_dtype(client, dtype):
+    values = np.arange(4).astype(dtype)
+    actual = xr.apply_ufunc(lambda x: x, xr.DataArray(values).chunk(2), dask="parallelized", vectorize=True)
+    assert_array_equal(actual.values, values, strict=True)
+
+
+@pytest.mark.long
+@pytest.mark.filterwarnings("ignore:you are shuffling")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="NumPy swaps views, and offers no override")
+def test_shuffle_keeps_all_rows(client):
+    array = ro.arange(16).reshape(8, 2)
+    np.random.default_rng(0).shuffle(array)
+    assert np.unique(array).size == 16

@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Callable, Mapping, Sequence
+from contextlib import suppress
 from functools import partial
 from typing import Any
 
@@ -193,14 +194,10 @@ def _call_vectorized(function: Callable[..., Any], signature: str, dtypes: Any, 
         for column, dtype, result in zip(
             columns, dtypes, results if len(columns) > 1 else [results], strict=True
         ):
-            if dtype is None or not dtype.hasobject:
-                column.append(
-                    np.array(
-                        cast_result(result, dtype)
-                        if dtype is not None and dtype.itemsize
-                        else convert_unmasked(result)
-                    )
-                )
+            if dtype is None or not dtype.itemsize:
+                column.append(np.array(convert_unmasked(result))[()])
+            elif not dtype.hasobject:
+                column.append(np.array(cast_result(result, dtype)))
         return results
 
     outputs = np.vectorize(record_results, otypes=[object] * len(columns), signature=signature)(*tiles)
@@ -211,6 +208,24 @@ def _call_vectorized(function: Callable[..., Any], signature: str, dtypes: Any, 
         )
     ]
     return tuple(arrays) if len(arrays) > 1 else arrays[0]
+
+
+def call_on_scalar_elements(function: Callable[..., Any], signature: str, *tiles: Any) -> Any:
+    """np.vectorize without otypes. The dtype of a call on NumPy scalars applies if it holds the results."""
+    first_results = function(*[np.asarray(tile).flat[0] for tile in tiles])
+    results = _call_vectorized(
+        partial(call_with_scalars, function, range(len(tiles))), signature, None, *tiles
+    )
+    if isinstance(results, tuple):
+        return tuple(map(_narrow_values, results, first_results))
+    return _narrow_values(results, first_results)
+
+
+def _narrow_values(values: Any, example: Any) -> Any:
+    if (dtype := np.asarray(example).dtype).kind in "iufcmM":
+        with suppress(OverflowError, TypeError, ValueError):
+            return cast_result(values, dtype)
+    return values
 
 
 @implements("ufunc.gufunc")

@@ -8,7 +8,7 @@ import numpy as np
 import xarray as xr
 
 from reorder.array.core.lowering import convert_input
-from reorder.array.mapping.gufunc import call_with_scalars
+from reorder.array.mapping.gufunc import call_on_scalar_elements, call_with_scalars
 from reorder.xarray.compat.patching import Original, Patch
 from reorder.xarray.foreign_operands import compute_foreign_operands, is_foreign_array
 from reorder.xarray.objects import is_distributed
@@ -33,7 +33,13 @@ def apply_to_variables(original: Original, func: Any, *args: Any, **options: Any
         ]
     options["dask_gufunc_kwargs"] = {"allow_rechunk": True, **(options.get("dask_gufunc_kwargs") or {})}
     if indices := _find_scalar_arguments(args, options):
-        func = partial(call_with_scalars, func, indices)
+        if options.get("vectorize") and not dtypes:
+            func, options["vectorize"] = (
+                partial(call_on_scalar_elements, func, str(options["signature"])),
+                False,
+            )
+        else:
+            func = partial(call_with_scalars, func, indices)
     return original(func, *operands, **options)
 
 

@@ -37,12 +37,18 @@ def convert_scalar_indexers(original: Original, variable: Any, key: Any) -> Any:
 def find_extreme_labels(original: Original, *, array: Any, **options: Any) -> Any:
     """In newer releases, idxmax of NumPy data promotes the labels only if a series is all NaN."""
     result = original(array=array, **options)
-    if not is_distributed(array) or not array.size or result.dtype == (labels := array[result.name]).dtype:
+    if not is_distributed(array) or not array.size:
         return result
-    probe = xr.DataArray(np.zeros(1, array.dtype), {labels.name: labels.values[:1]}, labels.dims)
-    if original(array=probe, **options).dtype == result.dtype or not array.count(labels.dims).all():
+    results = result if isinstance(result, dict) else {result.name: result}
+    if all(item.dtype == array[name].dtype for name, item in results.items()):
         return result
-    return original(array=array, **{**options, "fill_value": labels.values[0]})
+    if xr.DataArray([0.0], {"x": [0]}).idxmax("x").dtype.kind == "f" or not array.count(list(results)).all():
+        return result
+
+    def find_indices(*args: Any, **keywords: Any) -> Any:
+        return options["func"](*args, **{**keywords, "skipna": options.get("skipna")})
+
+    return original(array=array, **{**options, "func": find_indices, "skipna": False})
 
 
 PATCHES = [
