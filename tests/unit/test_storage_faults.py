@@ -91,6 +91,8 @@ def test_final_save_exceeds_the_disk_limit_and_continues_after_an_error(tmp_path
         assert "missing" in harness.call(harness.store.persist_before_exit, [*keys, KEY])
         harness.restart()
         assert [harness.read(key) for key in keys] == [make_bytes(key, KIB) for key in keys]
+        harness.put(KEY, KIB)
+        assert harness.persist([KEY]) is None
 
 
 def test_write_that_an_allocation_cancels_is_not_restarted(tmp_path):

@@ -290,6 +290,8 @@ class BlockStore:
             block, segment = restored[inode]
             table.add_key(key, block)
             table.add_link(block, segment, key, location.path)
+        if table.get_free_disk_bytes() < 0:  # The blocks that the last stop saved do not return to memory.
+            table.disk_bytes += self._memory.capacity
 
     def _trim_arena(self, unbacked_bytes: int) -> int:
         """Release free pages, then those of evictable blocks. Return the bytes that are still missing."""
