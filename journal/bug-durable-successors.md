@@ -7,7 +7,7 @@
   `durable_dataset_is_freed_after_in_place_update`).
 - **Cause:** Durability belonged to a key, and rebinding drops one key and writes another, often in different cuts. If not all
   live arrays could be saved, the cut fell back to a plan that saved nothing and still removed the durable version.
-- **Fix:** `driver/core/durability.py` records from which durable keys each version was computed. Every plan of a cut saves
+- **Fix:** `driver/core/lineage.py` records from which durable keys each version was computed. Every plan of a cut saves
   the live successors of the durable arrays that it drops. If a successor is lost, or was already reported as too large for the
   disk, the drop is withheld, and `recover_arrays()` returns the old array. `close()` keeps the successors of dropped saved
   arrays.

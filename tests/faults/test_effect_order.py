@@ -101,3 +101,21 @@ def test_later_tile_leaves_its_core_to_a_failing_one_that_waits_for_its_halo(tmp
             with pytest.raises(ValueError, match="singular"):
                 ro.map_overlap(solve_tile, values, failing_index=index, path=tmp_path / "late", **options)
             assert not (tmp_path / "late").exists()
+
+
+def test_cancellation_spares_the_background_process_of_an_earlier_launch(tmp_path):
+    with (
+        ro.LocalCluster(nodes=1, executors_per_node=1, memory_limit="256MiB") as cluster,
+        ro.connect(cluster.address, mode="deferred") as client,
+    ):
+        (pid,) = ro.map(
+            lambda _: subprocess.Popen(["sleep", "60"], start_new_session=True).pid, [0], side_effects=True
+        )
+        process = psutil.Process(pid)
+        ro.zeros(1).map_blocks(
+            lambda _: (tmp_path / "started").touch() or time.sleep(60), dtype=float, side_effects=True
+        )
+        wait_until((tmp_path / "started").exists)
+        client.cancel()
+        assert process.status() == psutil.STATUS_SLEEPING
+        process.kill()

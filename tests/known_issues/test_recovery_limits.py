@@ -47,11 +47,11 @@ def test_assignment_to_a_large_array_of_an_unlisted_store_outlasts_its_client(cl
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="data flow through NumPy is not traced")
-def test_close_keeps_an_update_through_the_client():
+def test_close_keeps_an_update_through_the_client_that_changes_the_shape():
     run = DurableRun(0)
     with run.connect() as session:
         array = run.save_array()
-        array = ro.asarray(array.compute() + 1)
+        array = ro.asarray(array.compute()[1:])
         session.close()
     with run.connect() as session:
         assert session.recover_arrays()

@@ -213,6 +213,61 @@ def test_durable_binding_without_data_is_ignored():
     assert not DurabilityTable(catalog, {}).keys
 
 
+@pytest.mark.parametrize("case", ["overwritten", "constant", "through the client"])
+def test_close_keeps_a_successor_whose_value_has_no_ancestor(case):
+    run = DurableRun(0)
+    with run.connect(commit_interval=1000) as session:
+        array = run.save_array()
+        if case == "through the client":
+            array = ro.asarray(0 * array.compute())
+        else:
+            array = array + 1
+            array[:] = 0 if case == "constant" else ro.asarray(0 * VALUES)
+        session.close()
+    with run.connect() as session:
+        assert read_available_values(session.recover_arrays().values()) == [(0 * VALUES).tolist()]
+
+
+def test_drop_of_a_scalar_is_withheld_if_a_large_successor_does_not_fit():
+    run = DurableRun(0)
+    with run.connect() as session:
+        scalar = ro.asarray(VALUES).max()
+        session.sync(durable=True)
+        run.fill_disks()
+        _anomaly = ro.asarray(VALUES) - scalar
+        del scalar
+        session.sync()
+        assert read_available_values(session.recover_arrays().values()) == [VALUES.max()]
+
+
+def test_failed_read_restores_a_durable_array_that_was_assigned_a_lost_value():
+    run = DurableRun(0)
+    with run.connect(commit_interval=1000):
+        array = run.save_array()
+        array[...] = (array + 1).persist()
+        run.restart_nodes()
+        assert VALUES.tolist() in read_available_values([array] * 3)
+
+
+def test_durable_update_needs_no_disk_space_for_an_unrelated_array():
+    run = DurableRun(0)
+    with run.connect(commit_interval=1000) as session:
+        array = run.save_array()
+        unrelated = ro.asarray(np.arange(5))
+        array += 1
+        for node in run.cluster.nodes.values():
+
+            def persist(keys, callback, node=node, persist_keys=node.store.persist):
+                if any(key[0] == unrelated.get_expression().version.id for key in keys):
+                    return node._post_callback(callback, "the disk is full")
+                return persist_keys(keys, callback)
+
+            node.store.persist = persist
+        session.sync()
+        run.restart_nodes()
+        np.testing.assert_array_equal(array, VALUES + 1)
+
+
 def test_durable_sync_waits_for_a_replaced_disk():
     run = DurableRun(0)
     with run.connect() as session:

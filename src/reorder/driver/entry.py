@@ -135,9 +135,8 @@ class Entry(Struct, eq=False):
     """Collect the exception of every tile in tile_faults. Such an entry is cancelled, never confirmed."""
     split: Callable[[int], tuple["Entry", "Entry"]] | None = None
     """For a batch: return new entries for the launches before a launch index, and for the others."""
-    unfused_records: Sequence[StageRecord] = ()
-    all_writes: Sequence[tuple[str, Value | None]] = ()
-    """For a batch: these include the temporaries and the values that it has overwritten."""
+    launch_steps: Sequence[tuple[Sequence[StageRecord], Sequence[tuple[str, Value | None]]]] = ()
+    """For a batch: the unfused stages and the writes of each launch or drop, in program order."""
     cache_plan: CachePlan | None = None
     """A dispatch either makes it the plan of records and load, or clears it."""
     context: Any = None

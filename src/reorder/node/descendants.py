@@ -1,4 +1,4 @@
-"""Finds and kills the processes that an unconfined executor has started, also those that left its group.
+"""Finds and kills the processes that an unconfined task has started, also those that left its group.
 
 A descendant can change its session and its environment, close its descriptors and lose its parent. It still
 inherits RLIMIT_LOCKS, which Linux does not enforce, so a random value of that limit serves as a tag.
@@ -14,13 +14,13 @@ from contextlib import suppress
 _RLIMIT_LOCKS = 10
 
 
-def create_process_tag() -> int:
-    return 1 << 61 | secrets.randbits(61)
-
-
-def set_process_tag(tag: int) -> None:
-    with suppress(ValueError):  # With a finite hard limit, only the process group can be killed.
-        resource.setrlimit(_RLIMIT_LOCKS, (tag, resource.getrlimit(_RLIMIT_LOCKS)[1]))
+def assign_process_tag(pid: int) -> int:
+    """Return a new tag, which pid and the processes that it starts from now on have."""
+    tag = 1 << 61 | secrets.randbits(61)
+    # With a finite hard limit, only the process group can be killed.
+    with suppress(ValueError, ProcessLookupError, PermissionError):
+        resource.prlimit(pid, _RLIMIT_LOCKS, (tag, resource.getrlimit(_RLIMIT_LOCKS)[1]))
+    return tag
 
 
 def kill_tagged_processes(tags: Container[int]) -> None:

@@ -30,7 +30,7 @@ from reorder.executor.output_files import OutputFiles, read_file_end, remove_run
 from reorder.executor.result_frames import ResultFrameReader
 from reorder.executor.worker import run_executor
 from reorder.linux import create_memory_file
-from reorder.node.descendants import create_process_tag, kill_tagged_processes, set_process_tag
+from reorder.node.descendants import assign_process_tag, kill_tagged_processes
 from reorder.node.effect_fence import EffectFence
 from reorder.node.forking import MAX_STOPPED_CHECKS, fork_child, is_child_stopped
 from reorder.primitives.execution import (
@@ -65,7 +65,8 @@ class _Executor:
         self.side_effects = not config.is_confined
         self.connection = connection
         self.pid = 0
-        self.process_tag = create_process_tag()
+        self.process_tag: int | None = None
+        """Of its latest unconfined task."""
         self.progress = map_progress(config.progress)
         self.output_files = config.output_files
         self.is_outdated = False
@@ -125,9 +126,7 @@ class ExecutorPool:
         )
         os.ftruncate(config.progress, PROGRESS_BYTES)
         executor = _Executor(slot, config, node_end)
-        executor.pid = fork_child(
-            lambda: self._enter_executor(config, executor.process_tag), config.descriptors
-        )
+        executor.pid = fork_child(lambda: self._enter_executor(config), config.descriptors)
         if side_effects:  # The processes that its tasks start inherit the group, and are killed with it.
             with suppress(PermissionError):  # It has set the group itself, and started a new interpreter.
                 os.setpgid(executor.pid, executor.pid)
@@ -139,9 +138,8 @@ class ExecutorPool:
         self._loop.add_reader(node_end.fileno(), self._receive_result, executor)
         return executor
 
-    def _enter_executor(self, config: ExecutorConfig, process_tag: int) -> None:
+    def _enter_executor(self, config: ExecutorConfig) -> None:
         if not config.is_confined:
-            set_process_tag(process_tag)
             os.setpgid(0, 0)
         if self._environment is None:
             run_executor(config)
@@ -193,7 +191,10 @@ class ExecutorPool:
         self._release_frame(executor, FRAME_HEADER.pack(len(frame)) + frame, request.side_effects)
 
     def _release_frame(self, executor: _Executor, frame: bytes, side_effects: bool) -> None:
-        is_held = side_effects and not self._fence.protect_process(executor.pid, executor.process_tag)
+        is_held = False
+        if side_effects:
+            executor.process_tag = assign_process_tag(executor.pid)
+            is_held = not self._fence.protect_process(executor.pid, executor.process_tag)
         executor.held_frame = frame if is_held else None
         if not is_held:
             self._send_frame(executor, frame)
@@ -292,7 +293,7 @@ class ExecutorPool:
         self._loop.remove_reader(executor.connection.fileno())
         kills_group = executor.side_effects and executor.request is not None
         (os.killpg if kills_group else os.kill)(executor.pid, signal.SIGKILL)
-        if kills_group:
+        if executor.process_tag and executor.request is not None and executor.request.side_effects:
             kill_tagged_processes({executor.process_tag})
 
     def get_current_tile(self, slot: int) -> int:

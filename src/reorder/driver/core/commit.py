@@ -28,6 +28,8 @@ class _Attempt:
         """Why the first plan has failed."""
         self.plans: list[DurablePart] = []
         """The plan being tried, then the ones that save less, in case a disk is full."""
+        self.volatile_versions: list[Version] = []
+        """Not in the plan, and not yet copied."""
         self.sequence = 0
         self.is_proposed = False
         """The coordinators have been asked. Only their answer or a new View tells the outcome."""
@@ -120,11 +122,21 @@ class Committer:
         return plans
 
     def _replicate(self, attempt: _Attempt, dispatcher: Dispatcher) -> None:
+        """Save the versions of the plan first. The other new versions need no space on disk."""
         durable_versions = attempt.plans[0].versions
-        versions: list[Version] = list(dict.fromkeys([*durable_versions, *attempt.cut.unreplicated]))
-        is_background = attempt.urgency == CutUrgency.BACKGROUND
-        attempt.sequence = (
-            dispatcher.replicate_versions(versions, bool(durable_versions), is_background) if versions else 0
+        saved = set(durable_versions)
+        attempt.volatile_versions = [version for version in attempt.cut.unreplicated if version not in saved]
+        attempt.sequence = 0
+        if durable_versions:
+            is_background = attempt.urgency == CutUrgency.BACKGROUND
+            attempt.sequence = dispatcher.replicate_versions(durable_versions, True, is_background)
+        elif attempt.volatile_versions:
+            self._copy_volatile_versions(attempt, dispatcher)
+
+    def _copy_volatile_versions(self, attempt: _Attempt, dispatcher: Dispatcher) -> None:
+        versions, attempt.volatile_versions = attempt.volatile_versions, []
+        attempt.sequence = dispatcher.replicate_versions(
+            versions, False, attempt.urgency == CutUrgency.BACKGROUND
         )
 
     def abandon_background_cut(self, dispatcher: Dispatcher, is_commit_required: bool) -> None:
@@ -165,6 +177,9 @@ class Committer:
             return None
         if replicas.fault is not None and replicas.fault.key[0] == attempt.sequence:
             return self._handle_fault(attempt, dispatcher, replicas.fault, now)
+        if attempt.volatile_versions:
+            self._copy_volatile_versions(attempt, dispatcher)
+            return None
         durable = attempt.plans[0]
         if attempt.cut.values or durable.values:
             try:
@@ -193,18 +208,25 @@ class Committer:
                 item for item in (*attempt.plans[0].versions, *cut.unreplicated) if item.id == fault.key[2]
             }
             if versions := versions.difference(cut.added, lost_versions):
-                # The next cut is planned without them.
                 self._tables.durability.record_loss(versions, self._tables.committed)
-                if attempt.durability_request is not None:
-                    attempt.durability_request.finish(error)
-                self._abandon_cut(attempt, dispatcher)
+                self._restart_cut(attempt, dispatcher, error)
                 return None
+        elif len(attempt.plans) == 1 and (keys := self._tables.find_oversized_successors(attempt.cut)):
+            self._tables.durability.unsaveable_keys.update(keys)
+            self._restart_cut(attempt, dispatcher, error)
+            return None
         if len(attempt.plans) == 1:
             return self._fail_cut(attempt, dispatcher, error, now)
         del attempt.plans[0]
         attempt.durability_error = attempt.durability_error or error
         self._replicate(attempt, dispatcher)
         return self.advance(dispatcher, now)
+
+    def _restart_cut(self, attempt: _Attempt, dispatcher: Dispatcher, error: ClusterError) -> None:
+        """The next cut is planned without the arrays that have caused error."""
+        if attempt.durability_request is not None:
+            attempt.durability_request.finish(error)
+        self._abandon_cut(attempt, dispatcher)
 
     def record_unsaveable_values(self) -> None:
         """The disks are full. The committed arrays of the cut stay, and must not fail the next cut too."""

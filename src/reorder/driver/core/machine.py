@@ -290,6 +290,9 @@ class DriverCore:
         if reader.lost_block is not None and recovery.has_data_loss_timed_out:
             message = f"no member holds block {reader.lost_block} of the array; retry when a holder returns"
             self._requests.fail_reads(DataLostError(message))
+            if self.tables.has_durable_writes and window.dispatcher.can_replicate:
+                # If the lost value was assigned to a durable array, this cut fails and restores the old one.
+                self.add_request(SyncRequest(SyncLevel.COMMITTED))
         if recovery.has_stall_timed_out and self.committer.is_idle:
             self._abandon_work()
 

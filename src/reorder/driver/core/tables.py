@@ -12,9 +12,11 @@ from reorder.driver.core.storage_usage import StorageUsage
 from reorder.driver.core.versions import VersionTable
 from reorder.driver.entry import Entry
 from reorder.driver.launch import PUBLISHED_PREFIX, Value
-from reorder.primitives.expressions import has_source
+from reorder.primitives.expressions import get_nbytes, has_source
 from reorder.protocol.cluster import Catalog, Cut
 from reorder.protocol.version import Version
+
+OVERSIZE_FACTOR = 16
 
 
 class PendingCut(NamedTuple):
@@ -90,7 +92,7 @@ class RenameTables:
         )
         self._protected = set(self._reference_counts)
         """Versions in the committed table or in the cut in progress."""
-        self.durability.discard_uncommitted(self._protected)
+        self.durability.lineage.retain_versions(self._protected)
         self._changed_keys: dict[str, None] = {}
         self._added: dict[Version, None] = {}
         self._removed: dict[Version, None] = {}
@@ -109,7 +111,7 @@ class RenameTables:
 
     def retire_entry(self, entry: Entry) -> None:
         self.reduced_versions.retire_entry(entry)
-        self.durability.record_ancestors(entry)
+        self.durability.lineage.record_entry(entry)
         counts = self._reference_counts
         unreferenced = entry.get_output_versions()
         if entry.cache_plan is not None:
@@ -188,7 +190,7 @@ class RenameTables:
         return key not in self.retired and not key.startswith(PUBLISHED_PREFIX)
 
     def _find_successors(self, dropped_keys: Iterable[str]) -> dict[str, Value]:
-        return self.durability.find_successors(dropped_keys, self.retired)
+        return self.durability.lineage.find_successors(dropped_keys, self.retired)
 
     def find_required_values(self) -> dict[str, Value]:
         """Return the arrays that the next cut must have on disk: updated durable ones, and successors."""
@@ -199,6 +201,21 @@ class RenameTables:
             for key in self._changed_keys
             if key in durability.keys and key in self.retired
         }
+
+    @property
+    def has_durable_writes(self) -> bool:
+        return any(key in self.durability.keys and key in self.retired for key in self._changed_keys)
+
+    def find_oversized_successors(self, cut: PendingCut) -> list[str]:
+        """Return those that are so much larger than the dropped arrays that keeping these costs little."""
+        keys = cut.withheld_keys.union(key for key, value in cut.values.items() if value is None)
+        dropped_bytes = sum(get_nbytes(self.committed[key].expression) for key in keys & self.durability.keys)
+        return [
+            key
+            for key, value in cut.required_values.items()
+            if key not in self.durability.keys
+            and 0 < OVERSIZE_FACTOR * dropped_bytes < get_nbytes(value.expression)
+        ]
 
     def _can_save(self, key: str) -> bool:
         return key not in self.durability.unsaveable_keys and not self.durability.is_lost(self.retired[key])
@@ -228,7 +245,7 @@ class RenameTables:
             if not self._can_save(key) or has_source(value.expression)
         }
         for key in dropped_keys if unsaved else ():
-            value, affected = self.committed[key], self.durability.find_successors([key], unsaved)
+            value, affected = self.committed[key], self.durability.lineage.find_successors([key], unsaved)
             if not all(map(self._can_save, affected)) or _becomes_unstored(value, affected.values()):
                 self.withheld[key] = value
                 del self._changed_keys[key]
@@ -299,6 +316,7 @@ class RenameTables:
             else:
                 self.committed[key] = value
         self.durability.commit_part(durable, cut.values)
+        self.durability.lineage.retain_keys(self.retired, self.committed)
         self.saved_keys = cut.saved_keys
         self._committed_withheld_keys = cut.withheld_keys - self._restored_keys
         for version in cut.removed:

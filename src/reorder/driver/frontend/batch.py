@@ -145,8 +145,7 @@ def build_entry(log_records: list[LogRecord]) -> Entry:
         entry.payload_bytes = sum({id(data): len(data) for data in payloads}.values())
     if launch_count > 1:
         entry.split = partial(_split_batch, log_records)
-        entry.unfused_records = records
-        entry.all_writes = [write for item in log_records for write in item.writes]
+        entry.launch_steps = [(item.stages, item.writes) for item in log_records]
     if launch_count > 1 and len(entry.records) > 1:
         live_versions = {version for value in entry.writes.values() if value for version in value.versions}
         entry.records = fuse_stages(entry.records, live_versions)

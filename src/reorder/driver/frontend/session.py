@@ -325,7 +325,9 @@ class Session(FrontEnd):
             lambda core: {
                 key
                 for key in self.queue.exit_keys - live_keys
-                if live_keys.isdisjoint(core.tables.durability.find_successors([key], core.tables.retired))
+                if live_keys.isdisjoint(
+                    core.tables.durability.lineage.find_successors([key], core.tables.retired)
+                )
             }
         )
 

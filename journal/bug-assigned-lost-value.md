@@ -1,0 +1,9 @@
+# A durable array stayed unreadable after a lost value was assigned to it
+
+- **Found by:** fault histories.
+- **Symptom:** See `assigned_durable_array_is_reported_lost_after_restart`.
+- **Cause:** Only an awaited commit rolls the assignment back, and reads await none.
+- **Fix:** A read that finds a block lost requests that commit if a durable array has been written.
+- **Failed attempts:** None.
+- **Cost:** None.
+- **Test:** `test_failed_read_restores_a_durable_array_that_was_assigned_a_lost_value`.
