@@ -8,7 +8,7 @@
 
 **Fix:** Opening takes the snapshots first, compares the decoding attributes, and then loads scalars and indexes. Another engine's file is fingerprinted around its opening.
 
-**Failed attempts:** Loading the scalars after chunking left a window, which the test of moments found. Comparing all attributes was rejected, because stale consolidated titles are harmless and common.
+**Failed attempts:** Loading the scalars after chunking left a window, which the test of moments found. Comparing all attributes was rejected, because stale consolidated titles are harmless and common. The test of the file fixes found that the program's own updates then broke a loop over slabs (`own_write_breaks_dataset_that_is_chunked_later`), so those discard the recorded version.
 
 **Cost:** One more read of metadata per variable. Opening without `chunks=` lists up to 20,000 chunks. Beyond that, on a server, chunks are still versioned at `.chunk()`: such archives are opened that way to avoid the listing.
 

@@ -84,6 +84,14 @@ def test_changed_chunk_is_detected_after_an_opening_without_chunks(tmp_path):
         opened.t.chunk().sum().item()
 
 
+def test_dataset_without_chunks_is_updated_in_slabs(tmp_path):
+    write_version(path := tmp_path / "a", "zarr3", 1)
+    opened = xr.open_dataset(path, engine="zarr").drop_vars("member")
+    for region in ({"time": slice(0, 2)}, {"time": slice(2, 4)}):
+        (opened.isel(region).chunk() + 1).to_zarr(path, region=region)
+    assert xr.open_zarr(path).t.values.tolist() == [9] * 4
+
+
 @pytest.mark.parametrize("is_during_opening", [False, True])
 def test_replaced_file_of_a_backend_with_slots_is_detected(tmp_path, is_during_opening):
     class SlottedArray(xr.backends.BackendArray):
@@ -115,11 +123,13 @@ def test_removed_source_of_a_virtual_dataset_is_detected(tmp_path, engine):
     pytest.importorskip(engine.replace("cdf4", "CDF4"))
     with h5py.File(source_path := tmp_path / "day.h5", "w") as file:
         file["t"] = np.ones(4)
-    (layout := h5py.VirtualLayout((4,), float))[:] = h5py.VirtualSource("day.h5", "t", (4,))
+    (layout := h5py.VirtualLayout((8,), float))[:4] = h5py.VirtualSource("day.h5", "t", (4,))
+    layout[4:] = h5py.VirtualSource("absent.h5", "t", (4,))
     with h5py.File(tmp_path / "all.h5", "w") as file:
         file.create_virtual_dataset("t", layout)
     options = {"phony_dims": "sort"} if engine == "h5netcdf" else {}
     opened = xr.open_dataset(tmp_path / "all.h5", engine=engine, chunks={}, **options)
+    (tmp_path / "unrelated").touch()
     assert opened.t.sum().item() == 4
     source_path.unlink()
     with pytest.raises(SourceChangedError, match=r"day\.h5"):

@@ -23,6 +23,7 @@ from reorder.files.gdal_options import GdalOptions, apply_gdal_options
 from reorder.files.posix.fingerprints import (
     ChangeThresholds,
     FileFingerprint,
+    check_absence,
     combine_clock_waits,
     find_change_thresholds,
     make_change_error,
@@ -72,7 +73,7 @@ class ReaderIdentity(NamedTuple):
         with contextlib.ExitStack() as stack:
             for fingerprint in self.fingerprints:
                 stack.callback(fingerprint.check)
-            stack.callback(self._check_absent_files)
+            stack.callback(check_absence, self.absent_paths)
             if self.directory is not None:
                 if not os.path.isdir(self.directory):
                     raise SourceChangedError(
@@ -85,10 +86,6 @@ class ReaderIdentity(NamedTuple):
                 stack.callback(self._check_opened_files, opened_paths := set[str]())
                 stack.callback(_opened_paths.reset, _opened_paths.set(opened_paths))
             yield
-
-    def _check_absent_files(self) -> None:
-        if path := next(filter(os.path.exists, self.absent_paths), None):
-            raise SourceChangedError(f"{path} was created after its raster was opened; open that again")
 
     def _check_opened_files(self, paths: Iterable[str]) -> None:
         for path in filter(os.path.isfile, paths):

@@ -1,18 +1,26 @@
-"""Detects changes of the other files that hold the values of an HDF5 dataset."""
+"""Finds the other files that hold the values of an HDF5 dataset."""
 
-from pathlib import Path
-from typing import Any
+import os
+from contextlib import suppress
 
-from reorder.files.posix.fingerprints import FileFingerprint, make_change_error, read_status
+from reorder.files.hdf5_chunks import get_dataset
+from reorder.files.library_imports import import_library
+from reorder.files.posix.fingerprints import FileFingerprint, take_fingerprint
 
 
-def check_source_files(dataset: Any, fingerprint: FileFingerprint) -> None:
-    """Call this after reading a dataset of h5py. HDF5 reads an absent virtual source as the fill value."""
-    names = {dataset.file.filename, *(name for name, _, _ in dataset.external or ())}
-    if dataset.is_virtual:
-        names.update(source.file_name for source in dataset.virtual_sources())
-    for name in names - {".", fingerprint.path}:
-        path = Path(dataset.file.filename).parent / name
-        nearest_path = next(item for item in (path, *path.parents) if item.exists())
-        if read_status(str(nearest_path)).st_ctime_ns > fingerprint.opening_time:
-            raise make_change_error(str(path), path.exists())
+def add_source_files(fingerprint: FileFingerprint, variable_path: str) -> FileFingerprint:
+    """Cover virtual and external sources too. HDF5 reads an absent virtual source as the fill value."""
+    names = set[str]()
+    # The file may have another format, and h5py has no wheel for every Python.
+    with suppress(KeyError, ModuleNotFoundError, OSError):
+        with import_library("h5py").File(fingerprint.path) as file:
+            dataset = get_dataset(file, variable_path)
+            names.update(name for name, _, _ in dataset.external or ())
+            names.update(
+                source.file_name for source in (dataset.virtual_sources() if dataset.is_virtual else ())
+            )
+    paths = sorted(os.path.join(os.path.dirname(fingerprint.path), name) for name in names - {"."})
+    return fingerprint._replace(
+        sources=tuple(map(take_fingerprint, filter(os.path.exists, paths))),
+        absent_paths=tuple(path for path in paths if not os.path.exists(path)),
+    )

@@ -14,7 +14,6 @@ from numpy.typing import NDArray
 
 from reorder.errors import CorruptSourceError, SourceChangedError
 from reorder.files.hdf5_chunks import get_dataset, read_dataset
-from reorder.files.hdf5_sources import check_source_files
 from reorder.files.netcdf3_header import check_file_length
 from reorder.files.posix.fingerprints import FileFingerprint, read_status
 from reorder.primitives.source_io import open_file_cache, read_counter
@@ -54,19 +53,20 @@ class NetcdfSource:
         return self.fingerprint.path
 
     @property
+    def paths(self) -> tuple[str, ...]:
+        return self.fingerprint.resolve_source_paths()
+
+    @property
     def detects_changes(self) -> bool:
         return True
 
     def __getitem__(self, slices: tuple[slice, ...]) -> NDArray[Any]:
         with check_file_read(self.fingerprint):
+            values = None
             # The NetCDF library reports a failure, or succeeds if it has the file open in the same HDF5.
             # A stored description may come from an installation that had h5py.
-            try:
+            with suppress(OSError, ModuleNotFoundError):
                 values = self._read_with_h5py(slices) if self.hdf5_shape else None
-            except SourceChangedError:
-                raise
-            except (OSError, ModuleNotFoundError):
-                values = None
             if values is None:
                 values = self._read_with_netcdf(slices)
         read_counter.add_bytes(values.nbytes)
@@ -79,9 +79,7 @@ class NetcdfSource:
         with open_file_cache.use_file(("h5py", self.fingerprint.version), open_file) as file:
             dataset = get_dataset(file, self.variable_path)
             # NetCDF pads a variable that is shorter than its unlimited dimension.
-            values = read_dataset(dataset, slices) if dataset.shape == self.hdf5_shape else None
-            check_source_files(dataset, self.fingerprint)
-            return values
+            return read_dataset(dataset, slices) if dataset.shape == self.hdf5_shape else None
 
     def _read_with_netcdf(self, slices: tuple[slice, ...]) -> NDArray[Any]:
         open_file = partial(self._open_file, partial(open_netcdf, is_auto_complex=self.is_auto_complex))

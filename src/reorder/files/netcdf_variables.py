@@ -12,11 +12,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from reorder.files.hdf5_chunks import get_dataset
-from reorder.files.hdf5_sources import check_source_files
-from reorder.files.library_imports import import_library
 from reorder.files.netcdf_source import open_netcdf, read_variable
-from reorder.files.posix.fingerprints import FileFingerprint
 
 
 @dataclass(frozen=True)
@@ -53,20 +49,13 @@ class H5netcdfVariable:
     variable_path: str
     options: dict[str, Any]
     """Of h5netcdf.File."""
-    fingerprint: FileFingerprint | None = None
 
     def __getitem__(self, slices: tuple[slice, ...]) -> NDArray[Any]:
         if not isinstance(self.file, str):
             return np.asarray(self._remote_dataset[self.variable_path][slices])
         # An open HDF5 file holds a lock that would make the user's next write to it fail.
         with self._open_dataset() as dataset:
-            values = np.asarray(dataset[self.variable_path][slices])
-        if self.fingerprint is not None:
-            with import_library("h5py").File(self.file, locking=self.options.get("locking")) as file:
-                check_source_files(
-                    get_dataset(file, self.variable_path), self.fingerprint._replace(path=self.file)
-                )
-        return values
+            return np.asarray(dataset[self.variable_path][slices])
 
     @cached_property
     def _remote_dataset(self) -> Any:
@@ -76,4 +65,4 @@ class H5netcdfVariable:
         return import_module("h5netcdf").File(self.file, "r", **self.options)
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return type(self), (self.file, self.variable_path, self.options, self.fingerprint)
+        return type(self), (self.file, self.variable_path, self.options)

@@ -1,7 +1,7 @@
 """Keeps the version that each Zarr array of a dataset had at its opening, until the variable is chunked."""
 
 import weakref
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
@@ -10,6 +10,7 @@ from zarr.storage import FsspecStore, LocalStore, ObjectStore
 
 from reorder.files.object_store.event_loop import MAX_CONCURRENT_REQUESTS
 from reorder.files.posix.fingerprints import combine_clock_waits, has_network_mounts
+from reorder.files.zarr_keys import is_at_or_below
 from reorder.files.zarr_opening import check_decoding_attributes, is_readable_by_tasks, make_source
 from reorder.files.zarr_source import ZarrSource
 
@@ -50,3 +51,12 @@ def get_opened_source(array: zarr.Array[Any]) -> ZarrSource:
         source = make_source(array)
         check_decoding_attributes(array)
     return source
+
+
+def forget_sources(changed_paths: Collection[str]) -> None:
+    """Call this before this program updates files in place. As in xarray, a lazy variable sees that."""
+    for key, source in list(_opened_sources.items()):
+        if isinstance(source, ZarrSource) and any(
+            is_at_or_below(path, source.path) for path in changed_paths
+        ):
+            _opened_sources.pop(key, None)

@@ -78,9 +78,7 @@ def convert_backend(backend: Any) -> Any:
         return ScipyVariable(str(file), backend.variable_name)
     variable_path = os.path.join("/", backend.datastore._group or "", backend.variable_name)
     if name == "H5NetCDFArrayWrapper":
-        return H5netcdfVariable(
-            file, variable_path, dict(manager._kwargs), vars(manager).get(FINGERPRINT_ATTRIBUTE)
-        )
+        return H5netcdfVariable(file, variable_path, dict(manager._kwargs))
     return Netcdf4Variable(str(file), variable_path, bool(manager._kwargs.get("auto_complex")))
 
 

@@ -26,6 +26,7 @@ from reorder.files.object_store.credentials import pack_source
 from reorder.files.object_store.event_loop import run_all, wait_for, wait_for_all, wait_for_both
 from reorder.files.object_store.icechunk_staging import IcechunkStagingArea
 from reorder.files.object_store.staging import ObjectStagingArea, begin_object_staging
+from reorder.files.opened_arrays import forget_sources
 from reorder.files.patching import surround_patch
 from reorder.files.posix.filesystem import remove_tree
 from reorder.files.posix.staging import StagedFileWriter
@@ -228,7 +229,8 @@ class ZarrTransaction:
             keys = (
                 key for key in self.store.changed_keys | self._written_keys if not self.store.is_replaced(key)
             )
-            self._barrier.protect_readers(replaced_paths, list(map(self.get_path, keys)))
+            self._barrier.protect_readers(replaced_paths, changed_paths := list(map(self.get_path, keys)))
+            forget_sources(changed_paths)
         if isinstance(area := self._area, ObjectStagingArea):
             if self._client_writes:
                 self._write_in_client()

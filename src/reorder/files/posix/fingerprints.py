@@ -9,7 +9,7 @@ import os
 import re
 import stat
 import time
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from contextvars import ContextVar
@@ -49,17 +49,26 @@ class FileFingerprint(NamedTuple):
     opening_time: int = 0
     change_time: int | None = None
     """The ctime. Descriptions from before release 0.4 lack it."""
+    sources: tuple["FileFingerprint", ...] = ()
+    """Of the other files to which this one refers. absent_paths are those that did not exist."""
+    absent_paths: tuple[str, ...] = ()
 
     @property
-    def version(self) -> tuple[str, tuple[int, int, int], int | None]:
+    def version(self) -> tuple[object, ...]:
         """Equal for two openings of the same contents."""
-        return self.path, self.state, self.change_time
+        return self.path, self.state, self.change_time, *(source.version for source in self.sources)
+
+    def resolve_source_paths(self) -> tuple[str, ...]:
+        return tuple(os.path.realpath(source.path) for source in self.sources)
 
     def check(self) -> None:
         """Raise unless the file is unchanged. Call this after reading, so that no change can go unnoticed.
 
         A host may read its own copy, with another inode, if that was already in place at opening.
         """
+        check_absence(self.absent_paths)
+        for source in self.sources:
+            source.check()
         with report_removal(self.path):
             state = get_file_state(self.path)
             was_changed = self._was_rewritten if state == self.state else self._was_moved
@@ -79,6 +88,11 @@ class FileFingerprint(NamedTuple):
     def _was_moved(self) -> bool:
         paths = (Path(self.path), *Path(self.path).parents)
         return any(was_moved_after(os.lstat(path), self.opening_time) for path in paths)
+
+
+def check_absence(paths: Iterable[str]) -> None:
+    if path := next(filter(os.path.exists, paths), None):
+        raise SourceChangedError(f"{path} was created after a file that uses it was opened; open that again")
 
 
 def was_moved_after(status: os.stat_result, time_ns: int) -> bool:

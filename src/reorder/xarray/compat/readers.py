@@ -24,6 +24,7 @@ from reorder.files.backend_source import BackendSource, capture_reader_state, id
 from reorder.files.decoding import DecodedSource
 from reorder.files.gdal_options import capture_gdal_options
 from reorder.files.hdf5_chunks import has_known_filters
+from reorder.files.hdf5_sources import add_source_files
 from reorder.files.netcdf_source import NetcdfSource, check_file_read, get_netcdf_chunks
 from reorder.files.object_store.credentials import pack_source
 from reorder.files.object_store.store_client import ObjectInfo, make_object_info
@@ -123,6 +124,10 @@ class FileSource:
     datastore: Any
     """Closes the file. None if reader does."""
     fingerprint: FileFingerprint
+
+    @property
+    def paths(self) -> tuple[str, ...]:
+        return self.fingerprint.resolve_source_paths()
 
     @property
     def detects_changes(self) -> bool:
@@ -257,15 +262,18 @@ def make_reader_source(reader: Any) -> tuple[object, Grid | None]:
     ):
         return _make_backend_source(_convert_reader(reader), backend, manager, path), None
     fingerprint = _take_opened_fingerprint(manager, path)
+    name = getattr(backend, "variable_name", "")
+    variable_path = os.path.join("/", getattr(datastore, "_group", None) or "", name)
+    if (variable := opened_variables.get({}).get(name)) is None or not variable.encoding.get("chunksizes"):
+        fingerprint = add_source_files(fingerprint, variable_path)
     if type(backend).__name__ != "NetCDF4ArrayWrapper":
         # The backend opens the path that it was given, so the fingerprint must follow the same links.
         converted = _convert_reader(reader)
         is_closing = converted is not reader and type(convert_backend(backend)) is not BackendVariable
         closer = None if is_closing else datastore or manager
         return FileSource(converted, fingerprint.path, closer, fingerprint._replace(path=path)), None
-    variable_path = os.path.join("/", backend.datastore._group or "", backend.variable_name)
     is_auto_complex = bool(manager._kwargs.get("auto_complex"))
-    if (variable := opened_variables.get({}).get(backend.variable_name)) is not None:
+    if variable is not None:
         chunk_shape, filters = variable.encoding.get("chunksizes"), variable.encoding
     else:
         with backend.datastore.lock:
