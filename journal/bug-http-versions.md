@@ -6,10 +6,12 @@
 
 **Cause:** Versions were compared by order, and a missing time was 0.
 
-**Fix:** The metadata's version must be equal, unless its time shows a later append. Without times, opening requests the ETag of every chunk. Otherwise it asks which of the first 256 chunks exist.
+**Fix:** The metadata's version must be equal, unless its time shows a later append. Without times, opening requests the ETag of every chunk. Otherwise it asks which of the first 64 chunks exist.
 
 **Still open:** The removal of a later chunk. HTTP has no listing, and Zarr omits chunks of fill values, so only one request per chunk at opening can tell. That would be millions of requests to a public archive. The test has an expected failure for it.
 
-**Cost:** One more request per read, and one per chunk at opening for a server without times.
+**Failed attempts:** 256 probes, 128 at a time, made opening take 3 to 4 s on Python's HTTP server.
+
+**Cost:** Up to 64 requests per array at opening. One more request per read, and one per chunk at opening for a server without times.
 
 **Test:** `tests/integration/test_opened_versions.py`

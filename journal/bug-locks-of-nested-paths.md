@@ -8,7 +8,7 @@
 
 **Fix:** A writer takes its lock and then looks for those of the paths above it and of the nodes that it touches. The inner writer releases its lock and waits; the outer one waits with its lock. Readers wait for the same locks.
 
-**Failed attempts:** One lock at the outermost Zarr root was rejected: the writer may lack permission there, it may be another mount, and the root changes when a parent group is created.
+**Failed attempts:** One lock at the outermost Zarr root was rejected: the writer may lack permission there, it may be another mount, and the root changes when a parent group is created. The first version omitted the groups between the root and the written one on a file system. The test of the file fixes lost 7 of 349 appends that way (`appends_by_root_and_intermediate_group_lose_one`).
 
 **Cost:** On an object store, one more round trip per write, of two requests per enclosing prefix and touched node.
 

@@ -10,7 +10,7 @@
 
 **Still open:** A custom store over a remote service has no versions; only reading it whole at opening could detect a change. Icechunk does not tell against which directory it resolved a relative path, so opening or writing after `chdir` raises. Both have expected failures.
 
-**Failed attempts:** The first check of virtual sources was swallowed by the fallback from h5py to netCDF4. The absolute path lost the directory of relative targets. Tests found both. The test of the file fixes then showed that inferring a removal from the directory's ctime refuses datasets with a source that never existed (`hdf5_virtual_dataset_with_absent_source_cannot_be_saved`).
+**Failed attempts:** The first check of virtual sources was swallowed by the fallback from h5py to netCDF4. The absolute path lost the directory of relative targets. Tests found both. The test of the file fixes then showed that inferring a removal from the directory's ctime refuses datasets with a source that never existed (`hdf5_virtual_dataset_with_absent_source_cannot_be_saved`), and that GDAL's saved statistics must not count as a sidecar (`raster_statistics_make_live_array_unreadable`).
 
 **Cost:** The client opens the file once more for each variable without chunks.
 

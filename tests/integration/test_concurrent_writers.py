@@ -21,13 +21,17 @@ def read_values(path, name):
     return zarr.open_array(path, path=name, mode="r")[:].tolist()
 
 
+@pytest.mark.parametrize("group", ["", "mean"])
 @pytest.mark.parametrize("step", [1, -1])
-def test_writers_of_the_root_and_of_a_group_exclude_each_other(tmp_path, monkeypatch, step):
-    targets = [{"store": tmp_path / "a", "group": "daily"}, {"store": tmp_path / "a/daily"}]
+def test_writers_of_the_root_and_of_a_group_exclude_each_other(tmp_path, monkeypatch, step, group):
+    targets = [
+        {"store": tmp_path / "a", "group": f"daily/{group}"},
+        {"store": tmp_path / "a/daily", "group": group},
+    ]
     make_dataset(2, rain=0).to_zarr(**targets[0], consolidated=False)
     error = append_concurrently(monkeypatch, publication, *targets[::step])
     assert isinstance(error, FileExistsError)
-    assert read_values(tmp_path, "a/daily/rain") == [0, 0, 1, 1]
+    assert read_values(tmp_path / "a/daily" / group, "rain") == [0, 0, 1, 1]
 
 
 def test_consolidated_metadata_keeps_the_group_of_another_writer(tmp_path, monkeypatch):

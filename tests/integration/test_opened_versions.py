@@ -217,7 +217,7 @@ def test_selection_is_read_from_a_store_that_refuses_its_range(tmp_path, is_http
 
 @pytest.mark.long
 @pytest.mark.parametrize(
-    "index", [1, pytest.param(299, marks=pytest.mark.xfail(strict=True, reason="only 256 chunks are probed"))]
+    "index", [1, pytest.param(299, marks=pytest.mark.xfail(strict=True, reason="only 64 chunks are probed"))]
 )
 def test_chunk_that_is_removed_from_a_server_is_detected(tmp_path, index):
     zarr.create_array(tmp_path, data=np.ones(300), chunks=(1,))

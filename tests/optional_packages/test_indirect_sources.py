@@ -49,6 +49,9 @@ def test_sidecar_that_appears_after_opening_is_detected(tmp_path):
     rioxarray = pytest.importorskip("rioxarray")
     xr.DataArray(np.ones((2, 2)), {"y": [0.0, 1], "x": [0.0, 1]}).rio.to_raster(tmp_path / "a.tif")
     raster = rioxarray.open_rasterio(tmp_path / "a.tif", chunks={}, masked=True)
+    with pytest.importorskip("rasterio").open(tmp_path / "a.tif") as file:
+        file.stats()
+    assert (tmp_path / "a.tif.aux.xml").exists()
     assert raster.sum().item() == 4
     band = '<PAMRasterBand band="1"><NoDataValue>1</NoDataValue></PAMRasterBand>'
     (tmp_path / "a.tif.aux.xml").write_text(f"<PAMDataset>{band}</PAMDataset>")

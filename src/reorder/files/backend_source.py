@@ -10,6 +10,7 @@ from collections.abc import Iterable, Iterator
 from contextvars import ContextVar
 from dataclasses import dataclass
 from functools import cache
+from itertools import filterfalse
 from math import inf
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -73,7 +74,7 @@ class ReaderIdentity(NamedTuple):
         with contextlib.ExitStack() as stack:
             for fingerprint in self.fingerprints:
                 stack.callback(fingerprint.check)
-            stack.callback(check_absence, self.absent_paths)
+            stack.callback(check_absence, filterfalse(_holds_only_statistics, self.absent_paths))
             if self.directory is not None:
                 if not os.path.isdir(self.directory):
                     raise SourceChangedError(
@@ -95,6 +96,15 @@ class ReaderIdentity(NamedTuple):
                 thresholds = ChangeThresholds(threshold) if isinstance(threshold, int) else threshold
                 if os.stat(path).st_ctime_ns > thresholds.select_threshold(path):
                     raise make_change_error(path, exists=True)
+
+
+def _holds_only_statistics(path: str) -> bool:
+    """GDAL saves statistics in the file that can also set the nodata value, which tasks mask."""
+    return (
+        path.endswith(".aux.xml")
+        and os.path.isfile(path)
+        and b"nodata" not in Path(path).read_bytes().lower()
+    )
 
 
 @cache

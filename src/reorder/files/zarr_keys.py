@@ -1,5 +1,9 @@
 """The names that have a meaning in a Zarr store."""
 
+import posixpath
+from collections.abc import Iterable
+from itertools import accumulate
+
 NODE_METADATA_NAMES = ("zarr.json", ".zarray", ".zgroup")
 """One of these marks a directory as an array or a group."""
 
@@ -27,3 +31,10 @@ def get_publication_rank(key: str) -> tuple[bool, int, bool]:
 
 def is_at_or_below(path: str, prefix: str) -> bool:
     return not prefix or path == prefix or path.startswith(prefix + "/")
+
+
+def list_prefixes(paths: Iterable[str]) -> list[str]:
+    """Return paths and the groups between each of them and the root."""
+    return sorted(
+        {prefix for path in paths if path for prefix in accumulate(path.split("/"), posixpath.join)}
+    )

@@ -11,7 +11,7 @@ from zarr.storage import MemoryStore, StorePath
 
 from reorder.files.locations import join_key
 from reorder.files.object_store.event_loop import run_all, run_concurrently
-from reorder.files.zarr_keys import is_at_or_below, is_foreign_entry, is_metadata_key
+from reorder.files.zarr_keys import is_at_or_below, is_foreign_entry, is_metadata_key, list_prefixes
 
 MAX_BUFFERED_BYTES = 16 << 20
 
@@ -127,9 +127,9 @@ class OverlayStore(Store):
             self._read_digests.setdefault((key, byte_range), digest)
 
     def get_node_paths(self) -> Sequence[str]:
-        """Return the arrays and groups below the root whose metadata was read from the target or staged."""
+        """Return the nodes whose metadata was read from the target or staged, and the groups above them."""
         keys = self.changed_keys.union(key for (key, _), digest in self._read_digests.items() if digest)
-        return sorted({key.rpartition("/")[0] for key in keys if is_metadata_key(key)} - {""})
+        return list_prefixes(key.rpartition("/")[0] for key in keys if is_metadata_key(key))
 
     async def find_changed_reads(self) -> list[str]:
         """Return the keys whose values in the target are no longer those that were read."""

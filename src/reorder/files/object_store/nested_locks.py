@@ -1,12 +1,12 @@
 """A lock is below the URL that its writer was given, which may be that of any group above an array."""
 
 from collections.abc import Iterable
-from itertools import accumulate, compress
+from itertools import compress
 
-from reorder.files.locations import join_key
 from reorder.files.object_store.event_loop import run_all, wait_for
 from reorder.files.object_store.publication import is_publishing, wait_for_publication
 from reorder.files.object_store.store_client import StoreClient
+from reorder.files.zarr_keys import list_prefixes
 
 
 def list_outer_clients(client: StoreClient) -> list[StoreClient]:
@@ -17,8 +17,8 @@ def list_outer_clients(client: StoreClient) -> list[StoreClient]:
 
 def list_inner_clients(client: StoreClient, node_paths: Iterable[str]) -> list[StoreClient]:
     """Return a client for each of node_paths, and for the groups between it and the root."""
-    prefixes = {prefix for path in node_paths if path for prefix in accumulate(path.split("/"), join_key)}
-    return list(filter(None, map(client.move_root, sorted(prefixes)))) if client.is_writable_by_tasks else []
+    prefixes = list_prefixes(node_paths)
+    return list(filter(None, map(client.move_root, prefixes))) if client.is_writable_by_tasks else []
 
 
 async def select_publishing(clients: list[StoreClient]) -> list[StoreClient]:

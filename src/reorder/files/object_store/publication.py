@@ -329,7 +329,9 @@ def _group_by_rank(
     return [list(group) for _, group in groupby(sorted(keys, key=get_rank, reverse=reverse), get_rank)]
 
 
-async def read_versions(client: StoreClient, keys: Collection[str]) -> dict[str, str]:
+async def read_versions(
+    client: StoreClient, keys: Collection[str], limit: int = MAX_CONCURRENT_COPIES
+) -> dict[str, str]:
     """Omit the keys that are absent."""
     versions = {}
 
@@ -337,7 +339,7 @@ async def read_versions(client: StoreClient, keys: Collection[str]) -> dict[str,
         with suppress(FileNotFoundError):
             versions[key] = await client.read_version(key)
 
-    await run_concurrently(read_version, keys, MAX_CONCURRENT_COPIES)
+    await run_concurrently(read_version, keys, limit)
     return versions
 
 

@@ -29,8 +29,10 @@ from reorder.primitives.public_pickles import remove_credentials
 from reorder.primitives.source_io import read_counter
 
 MAX_BYTES_IN_FLIGHT = 128 << 20
-MAX_PROBED_CHUNKS = 256
+MAX_PROBED_CHUNKS = 64
 """Without a listing, opening takes one request per chunk to learn which exist."""
+_MAX_CONCURRENT_PROBES = 4
+"""A small HTTP server queues five connections, and each further one waits a second for its retry."""
 
 
 class StoredObject:
@@ -253,7 +255,7 @@ def _read_opening_time(client: StoreClient, metadata_key: str) -> float:
 
 def _probe_objects(client: StoreClient, prefix: str, names: Iterable[str]) -> dict[str, ObjectInfo]:
     names_by_key = {join_key(prefix, name): name for name in names}
-    versions = wait_for(read_versions(client, names_by_key))
+    versions = wait_for(read_versions(client, names_by_key, _MAX_CONCURRENT_PROBES))
     return {names_by_key[key]: ObjectInfo(None, version) for key, version in versions.items()}
 
 
