@@ -8,9 +8,8 @@
 - **Cause:** A worker's copy of the staged store recorded its reads where validation never looked. xarray closed a NetCDF file for
   the workers, and the client reopened it for good.
 - **Fix:** Workers assign only to Zarr arrays that the write creates in a new or replaced store or group that they can reach. All
-  other blocks return to the client, in batches of 512 MiB. With `safe_chunks=False`, assignments take a lock.
-- **Failed attempts:** None.
-- **Cost:** Those writes are limited by the client's bandwidth, and each batch computes the inputs that it shares with others
-  again.
+  other blocks return to the client, from one computation. With `safe_chunks=False`, assignments take a lock.
+- **Failed attempts:** Computing batches of blocks repeated shared tasks, so the variables of a stochastic run disagreed.
+- **Cost:** Those writes are limited by the client's bandwidth.
 - **Test:** `tests/integration/test_deferred_writes.py`: `test_blocks_of_worker_processes_keep_the_rest_of_a_chunk`;
   `tests/optional_packages/test_distributed_writes.py`.

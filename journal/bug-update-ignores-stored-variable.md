@@ -9,8 +9,8 @@
   with the cast of the format's library, under attributes that it kept.
 - **Fix:** `stored_variables.py` runs after the last encoder of every format. It matches dimensions by name, resizes character
   arrays and checks the cast. If the final attributes differ from those of the encoded variable, it decodes each block under both
-  and compares. An inherited string width is checked too.
-- **Failed attempts:** None.
+  and compares. An inherited string width is widened.
+- **Failed attempts:** Comparing time units as text refused ordinary files, because xarray respells them.
 - **Cost:** Two decodings per block, only if the attributes differ.
 - **Test:** `tests/integration/test_stored_values.py`: the tests of dimensions, character arrays, strings and updates that would
   decode differently.

@@ -80,6 +80,12 @@ def test_zarr_append_cannot_add_a_missing_value(tmp_path):
     make_vector([1, 2], missing_value=-999).to_zarr(path, append_dim="x")
 
 
+def test_scipy_writes_a_chunked_scalar_and_mixed_python_numbers(tmp_path):
+    dataset = make_vector(np.array([1, 2.5], object)).assign(total=((), ro.ones(3).sum()))
+    dataset.to_netcdf(tmp_path / "a.nc", engine="scipy", encoding={"v": {"dtype": "float64"}})
+    xr.testing.assert_equal(xr.load_dataset(tmp_path / "a.nc"), dataset.compute())
+
+
 def test_mask_does_not_inherit_netcdf_packing(tmp_path):
     make_vector([101.0, 102.0]).to_netcdf(tmp_path / "a.nc", encoding={"v": PACKING})
     assert_refused(make_vector([True, False]), tmp_path / "a.nc", "cannot be stored", mode="a")
@@ -91,6 +97,8 @@ def test_fractions_are_rounded_only_to_a_requested_integer_dtype(tmp_path):
     assert opened.v.values.tolist() == [1, 3]
     opened.v[0] = 0.4
     assert_refused(opened, tmp_path / "b.nc", "cannot be stored")
+    opened.v.encoding["dtype"] = "int32"
+    opened.to_netcdf(tmp_path / "b.nc")
 
 
 def test_strings_are_not_truncated_to_a_stored_or_inherited_width(tmp_path):
@@ -98,7 +106,21 @@ def test_strings_are_not_truncated_to_a_stored_or_inherited_width(tmp_path):
     make_vector(["Oslo"]).to_zarr(path := tmp_path / "a.zarr", zarr_format=2, encoding=encoding)
     assert_refused(make_vector(["Trondheim"]), path, "Trondheim", append_dim="x")
     (renamed := make_vector(["Trondheim"])).v.encoding["dtype"] = np.dtype("U4")
-    assert_refused(renamed, tmp_path / "b.nc", "Trondheim")
+    renamed.to_netcdf(tmp_path / "b.nc")
+    xr.testing.assert_equal(xr.load_dataset(tmp_path / "b.nc"), renamed)
+
+
+@pytest.mark.parametrize("calendar", ["gregorian", "360_day"])
+def test_netcdf_update_keeps_the_units_that_bounds_inherit(tmp_path, calendar):
+    attributes = {"units": "Hours since 1970-1-1 00:00:00", "calendar": calendar, "bounds": "bounds"}
+    original = make_vector([1.0]).assign(x=("x", [0.0], attributes), bounds=(("x", "side"), [[0.0, 1.0]]))
+    original.to_netcdf(path := tmp_path / "a.nc")
+    expected = xr.load_dataset(path).assign(u=("x", [2.0]))
+    expected[["u"]].to_netcdf(path, mode="a")
+    assert_refused(
+        expected[["u"]], path, "time units", mode="a", encoding={"x": {"units": "days since 1960-01-01"}}
+    )
+    xr.testing.assert_equal(xr.load_dataset(path), expected)
 
 
 @pytest.mark.parametrize("zarr_format", [2, 3])

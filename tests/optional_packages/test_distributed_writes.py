@@ -36,6 +36,16 @@ def test_deferred_write_keeps_live_arrays_and_checks_values(dask_client, tmp_pat
     xr.testing.assert_equal(xr.load_dataset(path), make_dataset() + 1)
 
 
+@pytest.mark.parametrize("engine", ["netcdf4", "h5netcdf"])
+def test_shared_task_runs_once_for_all_variables_and_blocks(dask_client, tmp_path, engine):
+    run = dask.delayed(lambda: np.random.default_rng().random(99))()
+    inflow, outflow = (dask.array.from_delayed(item, (99,), float) for item in (run + 0, -run))
+    variables = {"inflow": ("x", inflow.rechunk(2)), "outflow": ("x", outflow), "peak": ((), inflow.max())}
+    xr.Dataset(variables).to_netcdf(tmp_path / "a.nc", engine=engine)
+    stored = xr.load_dataset(tmp_path / "a.nc")
+    assert not (stored.inflow + stored.outflow).any() and stored.peak == stored.inflow.max() > 0
+
+
 def test_netcdf_file_takes_dask_and_reorder_variables(dask_client, tmp_path):
     variables = {"rain": ("x", dask.array.arange(400_000, chunks=150_000)), "snow": ("x", ro.arange(400_000))}
     xr.Dataset(variables).to_netcdf(tmp_path / "a.nc")

@@ -43,7 +43,7 @@ def test_value_that_does_not_fit_is_refused(tmp_path, name, value, encoding, opt
     assert read_value_and_origin(tmp_path / name) == (7, 0)
 
 
-@pytest.mark.parametrize(("dtype", "expected"), [("float32", 1.75), ("uint8", 2)])
+@pytest.mark.parametrize(("dtype", "expected"), [("float32", 1.75), ("uint8", 2), (None, 2)])
 def test_requested_dtype_decides_the_rounding(tmp_path, dtype, expected):
     make_raster(7).rio.to_raster(path := tmp_path / "a.tif")
     raster = xr.load_dataarray(path, engine="rasterio")
@@ -81,7 +81,7 @@ def test_deferred_write_keeps_the_old_file_until_it_is_computed(tmp_path):
     raster = make_raster(2).chunk(y=10, chunked_array_type="dask")
     pending = raster.rio.to_raster(path, lock=threading.Lock(), compute=False)
     assert read_value_and_origin(path) == (1, 0)
-    dask.compute(pending)
+    dask.compute(pending.persist())
     assert read_value_and_origin(path) == (2, 0)
 
 

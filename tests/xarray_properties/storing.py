@@ -125,6 +125,7 @@ def round_trip_zarr(draw):
 
 @register_property(
     "writers.to_netcdf",
+    "locks.get_dask_scheduler",
     "writers.get_dask_scheduler",
     "NetCDF4DataStore.prepare_variable",
     "CachingFileManager.__init__",

@@ -4,8 +4,12 @@
 
 import io
 import os
+import sys
+import time
+import uuid
 from collections.abc import Callable, Sequence
 from contextlib import suppress
+from functools import partial
 from typing import Any
 
 import cloudpickle
@@ -17,36 +21,77 @@ import psutil
 import zarr
 from dask.array.core import slices_from_chunks
 from dask.base import compute, get_scheduler
+from dask.highlevelgraph import HighLevelGraph
 from dask.local import get_sync
 
 from reorder.files.locations import resolve_location
 from reorder.files.object_store.clients import make_client
 from reorder.files.zarr_keys import is_at_or_below
 
-MAX_BATCH_BYTES = 512 << 20
-"""Per computation whose blocks Dask's workers return to the client."""
+MAX_WAITING_BLOCKS = 8
+"""Per worker of dask.distributed, the finished blocks that the client has not yet written."""
+
+_POLL_SECONDS = 0.02
 
 
 def store_dask_arrays(writes: Sequence[Any], options: dict[str, Any], allows_workers: bool) -> None:
     """Perform each storing.ArrayWrite. allows_workers says that other processes may assign to the targets."""
     arrays, targets, regions = map(list, zip(*writes, strict=True))
     scheduler = get_scheduler(scheduler=options.get("scheduler"), collections=arrays)
+    options = {"lock": None, **options}
     if allows_workers or scheduler in (dask.threaded.get, get_sync):
-        options = {"lock": None, **options}
         dask.array.store(arrays, targets, regions=regions, **options)
-        return
-    options = {key: value for key, value in options.items() if key != "lock"}
-    for write in writes:
-        blocks, keys = write.array.to_delayed().ravel(), slices_from_chunks(write.array.chunks)
-        block_bytes = int(np.prod(write.array.chunksize)) * write.array.itemsize
-        batch_length = max(1, MAX_BATCH_BYTES // max(1, block_bytes))
-        for index in range(0, len(blocks), batch_length):
-            batch = slice(index, index + batch_length)
-            for key, values in zip(keys[batch], compute(*blocks[batch], **options), strict=True):
-                parts = zip(write.get_starts(), key, strict=True)
-                key = tuple(slice(start + part.start, start + part.stop) for start, part in parts)
-                if np.size(values):
-                    write.target[key or ...] = np.asanyarray(values)
+    elif hasattr(client := getattr(scheduler, "__self__", None), "futures_of"):
+        _stream_blocks(client, writes)
+    elif _fits_in_memory(sum(array.nbytes for array in arrays)):
+        del options["lock"]
+        for write, values in zip(writes, compute(*arrays, **options), strict=True):
+            _assign_block(write, (0,) * write.array.ndim, values)
+    else:
+        options["scheduler"] = "threads"
+        dask.array.store(arrays, targets, regions=regions, **options)
+
+
+def _fits_in_memory(byte_count: int) -> bool:
+    return byte_count <= psutil.virtual_memory().available // 4
+
+
+def _assign_block(write: Any, offsets: Sequence[int], values: Any) -> None:
+    if (values := np.asanyarray(values)).size:
+        starts = map(sum, zip(write.get_starts(), offsets, strict=True))
+        key = tuple(slice(start, start + length) for start, length in zip(starts, values.shape, strict=True))
+        write.target[key or ...] = values
+
+
+def _wait_for_client(block: Any, key_prefix: str) -> Any:
+    """Occupy this thread of a worker while the client is behind, so that the worker does not fill up."""
+    held_blocks = sys.modules["distributed"].get_worker().data
+    while (
+        sum(type(key) is tuple and str(key[0]).startswith(key_prefix) for key in list(held_blocks))
+        > MAX_WAITING_BLOCKS
+    ):
+        time.sleep(_POLL_SECONDS)
+    return block
+
+
+def _stream_blocks(client: Any, writes: Sequence[Any]) -> None:
+    """Compute all arrays as one graph, and assign each block as it completes."""
+    prefix = f"write-{uuid.uuid4().hex}"
+    arrays, graph, positions = [write.array for write in writes], dict[Any, Any](), {}
+    for number, (write, array) in enumerate(zip(writes, arrays, strict=True)):
+        for index, slices in zip(np.ndindex(array.numblocks), slices_from_chunks(array.chunks), strict=True):
+            key = (prefix, number, *index)
+            graph[key] = (partial(_wait_for_client, key_prefix=prefix), (array.name, *index))
+            positions[key] = write, [part.start for part in slices]
+    merged_graph = HighLevelGraph.from_collections(prefix, graph, arrays)
+    futures = client.get(arrays[0].__dask_optimize__(merged_graph, list(graph)), list(graph), sync=False)
+    try:
+        for future in sys.modules["distributed"].as_completed(futures, loop=client.loop):
+            _assign_block(*positions[future.key], future.result())
+            future.release()
+    finally:
+        for future in futures:
+            future.release()
 
 
 class _PathFinder(cloudpickle.Pickler):
@@ -89,7 +134,7 @@ def load_if_dependent(array: Any, replaced_paths: Sequence[str]) -> Any:
     }
     if not any(is_at_or_below(path.rstrip("/"), replaced) for path in paths for replaced in replaced_paths):
         return array
-    if array.nbytes > psutil.virtual_memory().available // 4:
+    if not _fits_in_memory(array.nbytes):
         raise ValueError(
             f"a Dask array with nbytes={array.nbytes} reads one of {replaced_paths}, which compute=False "
             "would replace first; pass compute=True"

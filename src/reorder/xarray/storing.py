@@ -120,6 +120,11 @@ class PendingWrite:
         with self._lock:
             self._write()
 
+    def persist(self, **scheduler_options: Any) -> "PendingWrite":
+        """Write, and return an object whose compute method does nothing."""
+        self.compute()
+        return PendingWrite(lambda: None)
+
     def __reduce__(self) -> tuple[Any, ...]:
         """Another process has neither the checks nor the live arrays of the client."""
         return type(self), (_refuse_remote_write,), {"_key": self._key}

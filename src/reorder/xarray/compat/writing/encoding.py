@@ -8,19 +8,18 @@ fraction in an integer variable without packing, unless the program has chosen t
 import warnings
 from collections.abc import Hashable, Mapping
 from dataclasses import dataclass
-from functools import partial
 from typing import Any
 
 import numpy as np
+import pandas as pd  # type: ignore[import-untyped]
 import xarray as xr
 from numpy.typing import NDArray
 from xarray import conventions
-from xarray.backends.common import ensure_dtype_not_object
 from xarray.backends.netcdf3 import _nc3_dtype_coercions
 from xarray.coding.times import _numpy_dtype_to_netcdf_timeunit
 from xarray.core.common import contains_cftime_datetimes
 
-from reorder.files.value_checks import cast_values, check_kinds, make_storage_error
+from reorder.files.value_checks import check_kinds, make_storage_error
 from reorder.xarray.storing import map_elements
 
 _PACKING_KEYS = ("scale_factor", "add_offset", "_Unsigned")
@@ -56,15 +55,17 @@ def describe_decoding(attributes: Mapping[Any, Any]) -> dict[str, str]:
 
 
 def _is_inherited(variable: xr.Variable) -> bool:
-    return any(key in variable.encoding for key in _ORIGIN_KEYS)
+    """A program names a dtype by a string or a type. Opening records a numpy.dtype."""
+    return isinstance(variable.encoding.get("dtype"), np.dtype) and any(
+        key in variable.encoding for key in _ORIGIN_KEYS
+    )
 
 
-def request_dtype(encoding: Mapping[Any, Any], dtype: np.dtype[Any]) -> dict[Any, Any]:
-    """Return encoding for a write whose program asks for dtype, and thereby for its rounding and no other."""
-    if dtype.kind in "iu":
-        return {key: value for key, value in encoding.items() if key not in _ORIGIN_KEYS}
+def request_dtype(encoding: Mapping[Any, Any], dtype: np.dtype[Any] | None) -> dict[Any, Any]:
+    """Return encoding for a write that rounds to dtype, or to the encoded dtype if that is None."""
+    requested = {key: value for key, value in encoding.items() if key not in _ORIGIN_KEYS}
     is_packed = "_Unsigned" in encoding or _get_packing(encoding) != (1, 0)
-    return dict(encoding) if is_packed else {**encoding, "dtype": dtype}
+    return requested if dtype is None or dtype.kind in "iu" or is_packed else {**requested, "dtype": dtype}
 
 
 def _can_lose_values(variable: xr.Variable) -> bool:
@@ -81,9 +82,10 @@ def encode_variable(variable: xr.Variable, name: Hashable, coders: Any = None) -
     """Like xarray's encode_cf_variable. The tasks that write a chunked variable encode and check it."""
     is_numeric = np.dtype(variable.encoding.get("dtype", object)).kind in "biufc"
     if variable.dtype.kind == "O" and is_numeric and not holds_times(variable):
-        variable = ensure_dtype_not_object(variable.to_base_variable().compute(), name)
+        numbers = pd.to_numeric(variable.values.ravel()).reshape(variable.shape)
+        variable = xr.Variable(variable.dims, numbers, variable.attrs, variable.encoding)
     if not variable.size or not _can_lose_values(variable):
-        return _encode_unchecked(_cast_strings(variable, name), name=name, coders=coders)
+        return _encode_unchecked(_widen_strings(variable, name), name=name, coders=coders)
     if variable.chunks is None:
         with np.errstate(invalid="ignore", over="ignore"):
             encoded = _encode_unchecked(variable, name=name, coders=coders)
@@ -97,18 +99,17 @@ def encode_variable(variable: xr.Variable, name: Hashable, coders: Any = None) -
     return xr.Variable(variable.dims, array, template.attrs, template.encoding)
 
 
-def _cast_strings(variable: xr.Variable, name: Hashable) -> xr.Variable:
-    """Apply an encoded dtype of fixed width, to which xarray would truncate. S1 means a character array."""
+def _widen_strings(variable: xr.Variable, name: Hashable) -> xr.Variable:
+    """Widen an encoded dtype to which xarray would truncate the strings. S1 means a character array."""
     if variable.dtype.kind not in "OSUT" or not variable.size or holds_times(variable):
         return variable
     dtype = np.dtype(variable.encoding.get("dtype", variable.dtype))
     check_kinds(name, variable.dtype, dtype)
     if dtype.kind not in "SU" or not dtype.itemsize or dtype in (variable.dtype, "S1"):
         return variable
-    cast = partial(cast_values, name, dtype)
-    is_local = variable.chunks is None or variable.dtype.hasobject
-    data = cast(variable.values) if is_local else map_elements(cast, variable.data, dtype)
-    return xr.Variable(variable.dims, data, variable.attrs, variable.encoding)
+    sample = variable.values.astype(object) if variable.dtype.hasobject else np.empty(0, variable.dtype)
+    encoding = {**variable.encoding, "dtype": np.promote_types(dtype, sample.astype(dtype.kind).dtype)}
+    return xr.Variable(variable.dims, variable.data, variable.attrs, encoding)
 
 
 def encode_like(variable: xr.Variable, name: Hashable, stored: xr.Variable) -> NDArray[Any]:

@@ -123,7 +123,7 @@ def create_filled_variable(
     target, data = original(store, name, variable, *args, **options)
     if is_new and write_handler.get() is not None and variable.chunks is not None:
         fill_value = variable.attrs.get("_FillValue", np.zeros((), variable.dtype))
-        target[...] = np.broadcast_to(np.asarray(fill_value, variable.dtype), variable.shape)
+        target[...] = np.broadcast_to(np.asarray(fill_value, variable.dtype).reshape(()), variable.shape)
     return target, data
 
 

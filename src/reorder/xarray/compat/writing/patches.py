@@ -6,7 +6,7 @@ from typing import Any, NamedTuple
 
 import xarray as xr
 from xarray import conventions
-from xarray.backends import writers
+from xarray.backends import locks, writers
 from xarray.backends.common import AbstractWritableDataStore, ArrayWriter
 from xarray.namedarray.pycompat import is_chunked_array
 
@@ -144,7 +144,7 @@ _PATCHES = [
     Patch(writers, "delayed_close_after_writes", defer_close),
     Patch(xr.backends.NetCDF4DataStore, "prepare_variable", create_variable),
     Patch(xr.backends.ScipyDataStore, "prepare_variable", create_filled_variable),
-    Patch(writers, "get_dask_scheduler", get_writing_scheduler),
+    *[Patch(module, "get_dask_scheduler", get_writing_scheduler) for module in (locks, writers)],
     Patch(ArrayWriter, "sync", pass_writes),
     Patch(ArrayWriter, "add", add_verified_write),
     Patch(AbstractWritableDataStore, "encode", encode_for_store),

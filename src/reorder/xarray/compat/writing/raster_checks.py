@@ -58,9 +58,10 @@ class RasterCheck:
 
     def encode_window(self, variable: xr.Variable) -> xr.Variable:
         """Return variable in the dtype of the file, so that rioxarray's cast does nothing."""
-        variable, dtype = variable.copy(deep=False), None
-        if str(self.options.get("dtype")) not in ("None", "complex_int16"):
-            variable.encoding = request_dtype(variable.encoding, dtype := np.dtype(self.options["dtype"]))
+        has_dtype = str(self.options.get("dtype")) not in ("None", "complex_int16")
+        variable, dtype = variable.copy(deep=False), np.dtype(self.options["dtype"]) if has_dtype else None
+        # Resampling an integer raster yields fractions, which GDAL's own tools round too.
+        variable.encoding = request_dtype(variable.encoding, dtype)
         encoded = encode_variable(variable if self.is_written_by_dask else variable.compute(), self.name)
         if dtype is not None and dtype != encoded.dtype:
             cast = partial(

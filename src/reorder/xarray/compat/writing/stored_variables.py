@@ -6,6 +6,7 @@ of the stored attributes remain, so the values must decode under those as they d
 
 import warnings
 from collections.abc import Hashable, Mapping
+from contextlib import suppress
 from dataclasses import dataclass
 from typing import Any
 
@@ -14,6 +15,7 @@ import xarray as xr
 from numpy.typing import NDArray
 from xarray import conventions
 from xarray.coding.strings import bytes_to_char, char_to_bytes
+from xarray.coding.times import _cleanup_netcdf_time_units
 
 from reorder.files.value_checks import cast_values, check_round_trip
 from reorder.xarray.compat.writing.encoding import VALUE_ATTRIBUTES, normalize_calendar
@@ -59,6 +61,13 @@ def _decode_attribute(value: Any) -> Any:
     return value.decode(errors="replace") if isinstance(value, bytes) else value
 
 
+def _normalize_time_units(units: str) -> str:
+    """Return the spelling of xarray's encoder."""
+    with suppress(ValueError):
+        return _cleanup_netcdf_time_units(units)
+    return units
+
+
 def _get_time_units(attributes: Mapping[Hashable, _Attributes]) -> dict[Hashable, dict[str, str]]:
     """Return the units and any calendar of each variable of dates. Bounds inherit them from their owner."""
     owners = {
@@ -68,7 +77,7 @@ def _get_time_units(attributes: Mapping[Hashable, _Attributes]) -> dict[Hashable
     for name, own in attributes.items():
         merged = {**owners.get(str(name), {}), **own}
         if "since" in (units := str(_decode_attribute(merged.get("units")))):
-            time_units[name] = {"units": units}
+            time_units[name] = {"units": _normalize_time_units(units)}
             if "calendar" in merged:
                 time_units[name]["calendar"] = normalize_calendar(str(_decode_attribute(merged["calendar"])))
     return time_units
