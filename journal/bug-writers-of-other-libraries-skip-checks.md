@@ -6,7 +6,8 @@
   `icechunk_failed_append_of_dask_data_stays_in_session`).
 - **Cause:** The sink cast with `astype`. `to_icechunk` used Icechunk's own writer unless the data held a `reorder` array.
 - **Fix:** A write to an existing `zarr.Array` uses the checked cast of updates. `to_icechunk` always calls `to_zarr`.
-- **Failed attempts:** None.
+- **Failed attempts:** Routing alone broke new groups and variables, because Icechunk raises for reads below a missing node.
+  Transactions now read it through `icechunk_view.py`.
 - **Cost:** Dask data for Icechunk passes through the client.
 - **Test:** `tests/integration/test_stored_values.py`: `test_dask_to_zarr_checks_the_cast_to_an_existing_array`,
   `test_to_icechunk_is_a_checked_transaction_for_numpy_and_dask_data`.

@@ -175,6 +175,41 @@ def test_to_icechunk_is_a_checked_transaction_for_numpy_and_dask_data(tmp_path):
     assert not session.has_uncommitted_changes
 
 
+@pytest.mark.long
+@pytest.mark.parametrize("is_committed", [False, True])
+@pytest.mark.parametrize("manager", [None, "reorder", "dask"])
+def test_icechunk_repository_takes_new_groups_and_variables(tmp_path, is_committed, manager):
+    icechunk = pytest.importorskip("icechunk")
+    pytest.importorskip("icechunk.xarray")
+    repository = icechunk.Repository.create(icechunk.local_filesystem_storage(str(tmp_path / "repository")))
+    session = repository.writable_session("main")
+    dataset = make_vector([1.0, 2.0]).assign(c=3, gaps=("x", [np.nan] * 2), name=("x", ["a", "b"]))
+    for data, options in [
+        (dataset, {"group": "a"}),
+        (dataset, {"group": "b/c"}),
+        (dataset, {"group": "ab", "mode": "w"}),
+        (dataset, {"group": "d", "mode": "a"}),
+        (dataset.rename(v="u"), {"group": "a", "mode": "a"}),
+        (dataset, {"group": "b/c", "append_dim": "x"}),
+        (dataset[["v"]] * np.nan, {"group": "b/c", "region": {"x": slice(2, 4)}}),
+        (dataset[["v"]].isel(x=[1]), {"group": "a", "mode": "w"}),
+        (dataset[["v"]] + 1, {"group": "ab", "mode": "r+"}),
+        (dataset, {"mode": "a"}),
+        (dataset[["v"]], {"mode": "w"}),
+    ]:
+        data.to_zarr(tmp_path / "expected", consolidated=False, **options)
+        icechunk.xarray.to_icechunk(
+            data.chunk(chunked_array_type=manager) if manager else data, session, **options
+        )
+        if is_committed:
+            session.commit("Update the repository")
+            session = repository.writable_session("main")
+        stores, group = (session.store, tmp_path / "expected"), options.get("group")
+        xr.testing.assert_identical(
+            *[xr.load_dataset(item, engine="zarr", group=group, consolidated=False) for item in stores]
+        )
+
+
 @pytest.mark.parametrize("name", ["a.nc", "a.zarr"])
 def test_update_keeps_the_labels_that_a_group_inherits(tmp_path, name):
     def make_tree(group, dataset):

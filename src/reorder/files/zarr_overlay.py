@@ -11,6 +11,7 @@ from zarr.storage import MemoryStore, StorePath
 
 from reorder.files.locations import join_key
 from reorder.files.object_store.event_loop import run_all, run_concurrently
+from reorder.files.object_store.icechunk_view import allow_missing_nodes
 from reorder.files.zarr_keys import is_at_or_below, is_foreign_entry, is_metadata_key, list_prefixes
 
 MAX_BUFFERED_BYTES = 16 << 20
@@ -46,7 +47,7 @@ class OverlayStore(Store):
 
     def __init__(self, target: Store, staged: StorePath) -> None:
         super().__init__()
-        self._target = target
+        self._target = allow_missing_nodes(target)
         self._staged = staged
         self.replaced_prefixes: set[str] = set()
         """Nothing of the target remains at or below these."""

@@ -11,6 +11,7 @@ from zarr.storage import LocalStore, StorePath
 from reorder.files.chunk_files import FileWriter
 from reorder.files.object_store.clients import IcechunkClient
 from reorder.files.object_store.event_loop import run_concurrently, wait_for
+from reorder.files.object_store.icechunk_view import allow_missing_nodes
 from reorder.files.object_store.store_client import StoreClient
 from reorder.files.zarr_keys import get_publication_rank
 
@@ -71,7 +72,7 @@ class ClientStagingArea:
             await client.write_object(key, Path(self._directory, key).read_bytes())
 
         for prefix in replaced:
-            if await client.list_objects(prefix):
+            if await StoreClient(allow_missing_nodes(store)).list_objects(prefix):
                 await store.delete_dir(prefix)
         paths = (path for path in Path(self._directory).rglob("*") if path.is_file())
         keys = [os.path.relpath(path, self._directory) for path in paths]
