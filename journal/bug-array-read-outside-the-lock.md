@@ -10,7 +10,7 @@
 - **Fix:** `Array` holds the lock for a whole NumPy function, read or assignment, as do `publish` and the writers. Reads
   in slabs use a snapshot. An entry that binds a dead version fails instead of retiring. A catalog that already has such
   a binding opens without it, with a warning, and the next cut removes it.
-- **Failed attempts:** None.
+- **Failed attempts:** Dask operands were computed under the lock (`dask_operand_that_reads_array_deadlocks`).
 - **Cost:** NumPy functions that only make a view wait for the lock too. A write through the client makes one more
   launch.
 - **Test:** `tests/integration/test_threads.py`; `test_binding_of_a_removed_version_is_dropped` in

@@ -8,7 +8,7 @@
   catch those of `__array__`.
 - **Fix:** `driver/frontend/error_delivery.py` keeps an error that undid returned launches. Each later operation raises
   it again, until its traceback has the program's frame.
-- **Failed attempts:** None.
+- **Failed attempts:** Handlers on an `ExitStack` did not count (`handled_deferred_error_is_raised_again`).
 - **Cost:** An error that a library wraps can arrive twice. The traceback of such an error lives until the next launch
   or sync point.
 - **Test:** `tests/integration/test_suppressed_errors.py`.

@@ -5,7 +5,8 @@
   `vectorize_passes_numpy_scalars`).
 - **Cause:** Scalars became 0-dimensional arrays, and `np.vectorize` always got a signature.
 - **Fix:** The patch of `apply_ufunc` converts back the arguments that unchunked xarray passes as Python scalars.
-- **Failed attempts:** None.
-- **Cost:** None measured.
+- **Failed attempts:** Probing the dtype in each tile (`vectorize_calls_first_element_twice`,
+  `vectorize_narrows_tiles_to_float32`).
+- **Cost:** Without `output_dtypes`, a scalar function has 64-bit results.
 - **Test:** `tests/integration/test_value_conversions.py`:
   `test_apply_ufunc_passes_the_scalar_types_of_unchunked_xarray`.

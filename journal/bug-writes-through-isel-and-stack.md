@@ -3,7 +3,7 @@
 - **Found by:** client test
 - **Symptom:** `write_through_isel_of_two_scalars_or_stack_is_lost`.
 - **Cause:** The scalars made an outer indexer, which copies. Every join of opened variables counted as opened.
-- **Fix:** The scalars make a basic indexer. Only xarray's joins count as opened.
-- **Failed attempts:** None.
+- **Fix:** The scalars make a basic indexer. Only `xr.concat` counts as opened.
+- **Failed attempts:** Marking all joins of xarray (`write_through_view_of_rolled_variable_is_lost`).
 - **Cost:** None measured.
-- **Test:** The last two tests of `tests/integration/test_aliasing.py`.
+- **Test:** The last three tests of `tests/integration/test_aliasing.py`.

@@ -127,3 +127,9 @@ def test_numpy_stack_of_opened_variables_is_an_ordinary_array(open_dataset):
     stacked = np.stack([item.data for item in open_dataset().values()])
     stacked[0][:] = -1
     assert stacked.min() == -1
+
+
+def test_rolled_variable_is_an_ordinary_array(open_dataset):
+    rolled = open_dataset()["t"].roll(x=1)
+    rolled.isel(time=0)[:] = -1
+    assert rolled.min() == -1

@@ -3,6 +3,7 @@
 import importlib
 import sys
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, suppress
 
 import numpy as np
 import pytest
@@ -56,6 +57,13 @@ def test_error_that_another_thread_suppresses_is_raised(client, pending_error):
         pool.submit(CONVERSIONS["array_equal"], pending_error[1]).result()
     with pytest.raises(ZeroDivisionError):
         client.sync()
+
+
+def test_error_that_an_exit_stack_handles_is_raised_once(client, pending_error):
+    with ExitStack() as stack:
+        stack.enter_context(suppress(ZeroDivisionError))
+        stack.callback(client.sync)
+    assert not pending_error[0].any()
 
 
 def test_error_of_a_future_is_raised_once(pending_error):

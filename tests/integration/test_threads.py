@@ -4,6 +4,8 @@ import threading
 import weakref
 from concurrent.futures import ThreadPoolExecutor
 
+import dask
+import dask.array as da
 import numpy as np
 import pytest
 import xarray as xr
@@ -166,6 +168,14 @@ def test_catalog_with_a_binding_of_a_freed_version_opens(monkeypatch):
         with ro.connect(cluster.address) as client:
             assert client.get_published_names() == ["intact"]
             assert client.get_published("intact").tolist() == [0, 1, 2]
+
+
+def test_dask_operand_is_computed_outside_the_lock(client):
+    weights = da.ones(4).map_blocks(
+        lambda tile: tile + client.session.lock._is_owned(), dtype=float, name="weights"
+    )
+    with dask.config.set(scheduler="synchronous"):
+        assert ro.ones(4).dot(weights) == np.dot(ro.ones(4), xr.DataArray(weights)) == 4
 
 
 def test_error_of_another_thread_does_not_prevent_dtype_correction(client, monkeypatch):

@@ -186,7 +186,7 @@ def test_mean_skips_the_masked_nan_of_an_operand(client):
     assert np.subtract(ro.ones(2), np.ma.masked_invalid([0, np.nan])).mean() == 1
 
 
-@pytest.mark.parametrize("dtype", ["f4", "i2", "M8[s]", "m8[ns]", "U1"])
+@pytest.mark.parametrize("dtype", ["f8", "i8", "M8[s]", "m8[ns]", "U1"])
 def test_vectorized_identity_keeps_the_dtype(client, dtype):
     values = np.arange(4).astype(dtype)
     actual = xr.apply_ufunc(lambda x: x, xr.DataArray(values).chunk(2), dask="parallelized", vectorize=True)
@@ -200,3 +200,21 @@ def test_shuffle_keeps_all_rows(client):
     array = ro.arange(16).reshape(8, 2)
     np.random.default_rng(0).shuffle(array)
     assert np.unique(array).size == 16
+
+
+def test_vectorized_function_runs_once_per_element_in_double_precision(client, capsys):
+    data = xr.DataArray(np.array([10, 30, 50], "f4")).chunk(1)
+    actual = xr.apply_ufunc(lambda x: print(x) or x + 2**31, data, dask="parallelized", vectorize=True)
+    assert (actual.values - 2**31).tolist() == [10, 30, 50]
+    assert capsys.readouterr().out.split() == ["10.0", "30.0", "50.0"]
+
+
+@pytest.mark.filterwarnings("ignore:Casting complex")
+@pytest.mark.parametrize(("result", "expected"), [(2.5, 2), (2 + 1j, 2.0), (np.ma.masked, np.nan)])
+def test_vectorized_result_is_converted_as_declared(client, result, expected):
+    assert_array_equal(apply_vectorized(lambda _: result, ro.ones(2), type(expected)).compute(), expected)
+
+
+def test_periods_accept_distributed_offsets(client):
+    days, offsets = pd.period_range("2000", periods=4, freq="D"), np.arange(4).astype("m8[D]")
+    assert (days + ro.asarray(offsets)).equals(days + offsets)

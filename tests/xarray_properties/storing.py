@@ -83,10 +83,10 @@ def write_after_update(draw):
     return dataset, tree.to_dataset()
 
 
-@register_property("duck_array_ops.concatenate", "duck_array_ops.stack")
+@register_property("concat.concat_vars")
 def join_opened_variables(draw):
-    variable = open_drawn_dataset(draw).t.variable
-    return tuple(xr.DataArray(xr.Variable.concat([variable] * 2, name)) for name in ("y", "member"))
+    variable = open_drawn_dataset(draw).t
+    return tuple(xr.concat([variable] * 2, name) for name in ("y", "member"))
 
 
 @register_property()

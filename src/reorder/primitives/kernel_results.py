@@ -48,7 +48,8 @@ def _convert_result(value: Any) -> NDArray[Any]:
 def cast_result(result: Any, dtype: np.dtype[Any]) -> Any:
     """Return the result of a function for one element or lane in the declared dtype, as copy_checked casts.
 
-    As in np.vectorize, a result such as None or a date string is converted, and any value is a truth value.
+    As in np.vectorize, a fraction or an imaginary part is dropped, a result such as None or a date string is
+    converted, and any value is a truth value.
     """
     if dtype.hasobject:
         return result
@@ -56,6 +57,10 @@ def cast_result(result: Any, dtype: np.dtype[Any]) -> Any:
     if values.dtype == dtype:
         return values
     kinds = {values.dtype.kind, dtype.kind}
+    if values.dtype.kind == "c" and dtype.kind in "iuf":
+        values = values.astype(values.real.dtype)
+    if values.dtype.kind == "f" and dtype.kind in "iu":
+        values = np.asarray(np.trunc(values))
     if not any(kinds <= set(family) for family in ("iufc", "mM", "SU")):
         return np.asarray(result, dtype)
     copy_checked(output := np.empty(values.shape, dtype), values)

@@ -12,7 +12,7 @@ from numpy.lib.mixins import NDArrayOperatorsMixin
 from numpy.typing import DTypeLike, NDArray
 
 import reorder
-from reorder.array.core.dispatch import IMPLEMENTATIONS
+from reorder.array.core.dispatch import IMPLEMENTATIONS, compute_dask_operands
 from reorder.array.core.reading import gather_expression
 from reorder.array.core.views import (
     ComponentView,
@@ -54,6 +54,7 @@ def _forward(key: Any) -> Callable[..., Any]:
     def method(self: "Array", /, *args: Any, **kwargs: Any) -> Any:
         if not callable(key):
             return IMPLEMENTATIONS[key](self, *args, **kwargs)
+        args, kwargs = map(compute_dask_operands, (args, kwargs))
         with self.session.get_lock():
             return IMPLEMENTATIONS[key](self, *args, **kwargs)
 
@@ -357,10 +358,11 @@ class Array(NDArrayOperatorsMixin):
         for value in (*inputs, *kwargs["out"]) if "out" in kwargs else inputs:
             override = getattr(type(value), "__array_ufunc__", _NUMPY_UFUNC_OVERRIDE)
             if override is not Array.__array_ufunc__ and override is not _NUMPY_UFUNC_OVERRIDE:
-                if self.__pandas_priority__ and hasattr(value, "__pandas_priority__") and "out" not in kwargs:
+                if self._needs_values_for(value) and "out" not in kwargs:
                     values = [item.compute() if isinstance(item, Array) else item for item in inputs]
                     return getattr(ufunc, method)(*values, **kwargs)
                 return NotImplemented
+        kwargs = kwargs and compute_dask_operands(kwargs)
         with self.session.get_lock():
             if method != "__call__":
                 return IMPLEMENTATIONS[f"ufunc.{method}"](ufunc, *inputs, **kwargs)
@@ -376,8 +378,20 @@ class Array(NDArrayOperatorsMixin):
         for argument_type in types:
             if not issubclass(argument_type, (Array, np.ndarray)):
                 return NotImplemented
+        args, kwargs = map(compute_dask_operands, (args, kwargs))
         with self.session.get_lock():
             return IMPLEMENTATIONS[function](*args, **kwargs)
+
+    def _needs_values_for(self, other: Any) -> bool:
+        return (
+            hasattr(other, "__pandas_priority__") and not isinstance(other, Array) and self.dtype.kind in "mM"
+        )
+
+    def __radd__(self, other: Any) -> Any:
+        return other + self.compute() if self._needs_values_for(other) else super().__radd__(other)
+
+    def __rsub__(self, other: Any) -> Any:
+        return other - self.compute() if self._needs_values_for(other) else super().__rsub__(other)
 
     def _raise_to_power(self, exponent: Any, **options: Any) -> Any:
         """As ndarray does, use another ufunc for a simple exponent. Its special cases differ from power's."""

@@ -18,6 +18,18 @@ class _Registry(dict[Hashable, Callable[..., Any]]):
 IMPLEMENTATIONS = _Registry()
 
 
+def compute_dask_operands(value: Any) -> Any:
+    """Compute the Dask collections in value. Call this before taking the lock, which their tasks may need."""
+    if (value_type := type(value)) is dict:
+        return {name: compute_dask_operands(item) for name, item in value.items()}
+    if value_type in (list, tuple):
+        item_types = set(map(type, value))
+        is_nested = any(item in (list, tuple) or hasattr(item, "__dask_graph__") for item in item_types)
+        return value_type(map(compute_dask_operands, value)) if is_nested else value
+    is_lazy = hasattr(value_type, "__dask_graph__") and value.__dask_graph__() is not None
+    return value.compute() if is_lazy else value
+
+
 def implements(*keys: Hashable) -> Callable[[Function], Function]:
     """Register the decorated function under each key.
 

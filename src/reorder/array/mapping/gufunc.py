@@ -2,7 +2,6 @@
 
 import re
 from collections.abc import Callable, Mapping, Sequence
-from contextlib import suppress
 from functools import partial
 from typing import Any
 
@@ -194,6 +193,7 @@ def _call_vectorized(function: Callable[..., Any], signature: str, dtypes: Any, 
         for column, dtype, result in zip(
             columns, dtypes, results if len(columns) > 1 else [results], strict=True
         ):
+            result = np.nan if result is np.ma.masked and (dtype is None or dtype.kind in "fc") else result
             if dtype is None or not dtype.itemsize:
                 column.append(np.array(convert_unmasked(result))[()])
             elif not dtype.hasobject:
@@ -208,24 +208,6 @@ def _call_vectorized(function: Callable[..., Any], signature: str, dtypes: Any, 
         )
     ]
     return tuple(arrays) if len(arrays) > 1 else arrays[0]
-
-
-def call_on_scalar_elements(function: Callable[..., Any], signature: str, *tiles: Any) -> Any:
-    """np.vectorize without otypes. The dtype of a call on NumPy scalars applies if it holds the results."""
-    first_results = function(*[np.asarray(tile).flat[0] for tile in tiles])
-    results = _call_vectorized(
-        partial(call_with_scalars, function, range(len(tiles))), signature, None, *tiles
-    )
-    if isinstance(results, tuple):
-        return tuple(map(_narrow_values, results, first_results))
-    return _narrow_values(results, first_results)
-
-
-def _narrow_values(values: Any, example: Any) -> Any:
-    if (dtype := np.asarray(example).dtype).kind in "iufcmM":
-        with suppress(OverflowError, TypeError, ValueError):
-            return cast_result(values, dtype)
-    return values
 
 
 @implements("ufunc.gufunc")

@@ -5,6 +5,7 @@ those of __array__. The program would then continue from a rollback that it know
 """
 
 import sys
+from itertools import pairwise
 from threading import get_ident
 from traceback import walk_stack, walk_tb
 from types import FrameType, FunctionType, ModuleType
@@ -71,16 +72,19 @@ class ErrorDelivery:
 
 
 def _find_program_frame(error: BaseException) -> FrameType:
-    """Return the innermost frame that is not installed, made the failed launch, or can call this package."""
+    """Return the innermost frame that is not installed, made the failed launch, or can call this package.
+
+    A frame of contextlib that it has called takes its place, because that runs the program's own handlers.
+    """
     caller, fault = find_user_call()[0], get_attached_fault(error)
-    for frame, _ in walk_stack(caller):
+    for (callee, _), (frame, _) in pairwise(walk_stack(sys._getframe())):
         module_name = get_module_name(frame)
         if (package_name := get_package_name(module_name)) not in LIBRARY_MODULES and (
             not is_installed_module(module_name)
             or (fault is not None and fault.filename == frame.f_code.co_filename)
             or _imports_reorder(package_name)
         ):
-            return frame
+            return callee if get_module_name(callee) == "contextlib" else frame
     return caller
 
 

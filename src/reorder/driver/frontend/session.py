@@ -124,8 +124,13 @@ class Session(FrontEnd):
             self.waiter.wait_for_level(SyncLevel.OBSERVABLE, includes_batch)
 
     def leave_deferred_block(self) -> None:
-        if not self.is_closed:
-            self.wait_until_observable()
+        """The block is the program's, so its error counts as delivered even if a decorator handles it."""
+        try:
+            if not self.is_closed:
+                self.wait_until_observable()
+        except BaseException as error:
+            self.waiter.delivery.untrack_error(error)
+            raise
 
     def start_commit(self) -> None:
         """Start to commit every launch so far, so that a later sync waits less."""

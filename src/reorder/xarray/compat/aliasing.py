@@ -28,11 +28,13 @@ def compare_without_reading(original: Original, first: Any, second: Any, /) -> A
     return original(first, second)
 
 
-def join_opened_variables(original: Original, arrays: Any, *args: Any, **options: Any) -> Any:
+def join_opened_variables(original: Original, variables: Any, *args: Any, **options: Any) -> Any:
     """The result of open_mfdataset or concat counts as opened. That of np.concatenate does not."""
-    result = original(arrays, *args, **options)
-    if type(result) is Array:
-        result.is_opened_variable = all(type(item) is Array and item.is_opened_variable for item in arrays)
+    result = original(variables := list(variables), *args, **options)
+    if type(result._data) is Array:
+        result._data.is_opened_variable = all(
+            type(item._data) is Array and item._data.is_opened_variable for item in variables
+        )
     return result
 
 
@@ -54,7 +56,7 @@ def update_in_place(original: Original, data: Any, other: Any) -> None:
 
 PRIVATE_ATTRIBUTES = ["xarray:Variable._data"]
 PATCHES = [
-    *[Patch(duck_array_ops, name, join_opened_variables) for name in ("concatenate", "stack")],
+    Patch(concat, "concat_vars", join_opened_variables),
     *[Patch(owner, "update", update_in_place) for owner in (xr.Coordinates, xr.Dataset, xr.DataTree)],
     Patch(variable, "as_compatible_data", share_until_written),
     *[

@@ -8,7 +8,7 @@ import numpy as np
 import xarray as xr
 
 from reorder.array.core.lowering import convert_input
-from reorder.array.mapping.gufunc import call_on_scalar_elements, call_with_scalars
+from reorder.array.mapping.gufunc import call_with_scalars
 from reorder.xarray.compat.patching import Original, Patch
 from reorder.xarray.foreign_operands import compute_foreign_operands, is_foreign_array
 from reorder.xarray.objects import is_distributed
@@ -33,13 +33,7 @@ def apply_to_variables(original: Original, func: Any, *args: Any, **options: Any
         ]
     options["dask_gufunc_kwargs"] = {"allow_rechunk": True, **(options.get("dask_gufunc_kwargs") or {})}
     if indices := _find_scalar_arguments(args, options):
-        if options.get("vectorize") and not dtypes:
-            func, options["vectorize"] = (
-                partial(call_on_scalar_elements, func, str(options["signature"])),
-                False,
-            )
-        else:
-            func = partial(call_with_scalars, func, indices)
+        func = partial(call_with_scalars, func, indices)
     return original(func, *operands, **options)
 
 
@@ -67,7 +61,11 @@ def _merge_tiles_under_sequences(operands: list[Any], signature: Any) -> list[An
 def _find_scalar_arguments(args: tuple[Any, ...], options: dict[str, Any]) -> list[int]:
     """Return the indices of the arguments that the function gets as Python scalars if no array is chunked."""
     if options.get("vectorize"):
-        return [] if options["signature"].all_core_dims else list(range(len(args)))
+        # Without output_dtypes, only NumPy scalars tell the unit of a result that is a time.
+        kept_kinds = "" if options.get("output_dtypes") else "mM"
+        kinds = [getattr(item, "dtype", np.dtype(object)).kind for item in args]
+        indices = [index for index, kind in enumerate(kinds) if kind not in kept_kinds]
+        return [] if options["signature"].all_core_dims else indices
     return [index for index, item in enumerate(args) if type(item) in (bool, int, float, complex, str, bytes)]
 
 

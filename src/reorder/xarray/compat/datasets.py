@@ -9,6 +9,7 @@ import xarray as xr
 from xarray.core import duck_array_ops
 
 from reorder.array.core.array import Array
+from reorder.array.core.dispatch import compute_dask_operands
 from reorder.array.core.lowering import create_snapshot
 from reorder.array.core.writing import check_writeable
 from reorder.driver.frontend.deferred import DeferredBlock
@@ -59,6 +60,7 @@ def assign_selection(original: Original, dataset: Any, key: Any, value: Any) -> 
     if len(sessions) != 1 or len(dataset) < 2:
         original(dataset, key, value)
         return
+    key = compute_dask_operands(dict(key))
     values = dataset._setitem_check(key, value)
     for name, array in arrays.items():
         check_writeable(array)
