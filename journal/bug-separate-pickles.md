@@ -13,6 +13,6 @@ classes. Object operands are loaded in each task, and their manifests are merged
 
 **Failed attempts.** None.
 
-**Cost.** A retry of `ro.map` in which an item's code has changed adopts no tile. Object operands are unpickled per task.
+**Cost.** A retry of `ro.map` with other code in an item adopts no tile. Object operands are unpickled per task.
 
 **Test.** `tests/integration/test_object_graph.py`.

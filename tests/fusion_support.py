@@ -19,6 +19,7 @@ def force_fusion(client, monkeypatch, source):
     runahead, core = client.session.runahead, client.session.core
     if source != "fork":
         monkeypatch.setattr(runahead, "_can_fork", lambda *arguments: False)
+        _hold_launches_until_wait(client.session, monkeypatch)
         return
 
     def is_held(entry, *arguments):
@@ -36,6 +37,24 @@ def force_fusion(client, monkeypatch, source):
         core.window, "_is_held", lambda entry, now: is_held(entry) or bool(core.window.running)
     )
     monkeypatch.setattr(runahead, "run_ahead", run_ahead)
+
+
+def _hold_launches_until_wait(session, monkeypatch):
+    """A timer can wake the I/O thread between a launch and its predictions, which then form no chain."""
+    queue, waiter, window, held_entries = session.queue, session.waiter, session.core.window, []
+    submit_entry, wait_until, is_held = queue.submit_unconfirmed_entry, waiter.wait_until, window._is_held
+
+    def hold_and_submit(entry):
+        queue.channel.commands.append(lambda: held_entries.append(entry))
+        submit_entry(entry)
+
+    def release_and_wait(*arguments, **keywords):
+        queue.channel.post(held_entries.clear)
+        return wait_until(*arguments, **keywords)
+
+    monkeypatch.setattr(queue, "submit_unconfirmed_entry", hold_and_submit)
+    monkeypatch.setattr(waiter, "wait_until", release_and_wait)
+    monkeypatch.setattr(window, "_is_held", lambda entry, now: bool(held_entries) or is_held(entry, now))
 
 
 @contextmanager

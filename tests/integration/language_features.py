@@ -137,6 +137,36 @@ FEATURES = {
         ITEMS = [Options()]
         ITEMS[0].scale = 1
     """,
+    "sets in cycles": """
+        class Season(enum.Enum):
+            SPRING, SUMMER = 1, 2
+            def is_warm(self):
+                return self in WARM_SEASONS
+        WARM_SEASONS, CORRECTIONS, MONTHS = frozenset(Season), set(), {6, 7, 8}
+        class Correction:
+            def __init_subclass__(cls):
+                CORRECTIONS.add(cls)
+        class Bias(Correction): pass
+        class Drift(Correction): pass
+        def function(item):
+            names = [season.name for season in WARM_SEASONS], [part.__name__ for part in CORRECTIONS]
+            return names, type(MONTHS) is set
+        ITEMS = [0]
+    """,
+    "singletons": """
+        UNITS = {}
+        class Unit(str):
+            def __new__(cls, name):
+                return UNITS.setdefault(str(name), super().__new__(cls, name))
+            __eq__, __hash__ = object.__eq__, str.__hash__
+        class Configuration:
+            instance = None
+            def __new__(cls):
+                cls.instance = cls.instance or super().__new__(cls)
+                return cls.instance
+        Configuration().unit = Unit("K")
+        function, ITEMS = (lambda item: Configuration().unit), [0]
+    """,
     "slots": """
         @dataclasses.dataclass(slots=True)
         class Result:
@@ -178,7 +208,8 @@ FEATURES = {
             return "other"
         @function.register
         def describe_float(item: float):
-            return "float"
+            return getattr(describe_item, "units", None)
+        describe_item, function.units = function, "Pa"
         ITEMS = [1, 1.0]
     """,
     "globals": """

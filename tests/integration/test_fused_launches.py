@@ -276,7 +276,7 @@ def test_interrupt_of_a_running_chain_keeps_the_launches_before_it(repeating_cli
         return tile + 1
 
     def interrupt_chain():
-        wait_until(lambda: repeating_client.session.core.window.prediction_count > 10)
+        wait_until(lambda: len(repeating_client.session.core.window.running_predictions) > 10)
         os.kill(os.getpid(), signal.SIGINT)
 
     array, returned_count, thread = create_array(), 0, threading.Thread(target=interrupt_chain)

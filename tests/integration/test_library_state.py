@@ -8,6 +8,7 @@ import pytest
 import scipy.linalg
 
 import reorder as ro
+from tests.executor_support import ExecutorProcess
 
 
 def test_a_failed_launch_leaves_no_change_in_an_installed_library(client):
@@ -78,3 +79,16 @@ def test_a_function_whose_library_needs_a_writable_tile_runs_once(client, capsys
 
     assert ro.map_blocks(fill_tile, ro.asarray([np.nan]), dtype=float).item() == 0
     assert capsys.readouterr().out == "called\n"
+
+
+@pytest.mark.long
+def test_a_discarded_function_that_only_captures_an_array_costs_no_executor(tmp_path):
+    def read_process_id(**options):
+        executor.run_task(lambda tile: tile * 0 + os.getpid(), **options)
+        return executor.values[0]
+
+    weights = np.ones(1)
+    with ExecutorProcess(tmp_path) as executor:
+        process_id = read_process_id(sequence=1)
+        executor.run_task(lambda tile: tile * weights, sequence=2)
+        assert read_process_id(sequence=3, squashed_sequence=2) == process_id

@@ -1,6 +1,8 @@
 """A task loads one copy of the user's objects, with the structure that they have in the client."""
 
+import functools
 import importlib
+import mimetypes
 import os
 import pickle
 import sys
@@ -290,3 +292,35 @@ def test_the_assigned_globals_of_a_source_module_share_their_objects(client, def
     module = define_program(source, "source")
     module.ACTIVE, module.WEIGHTS[module.LOW] = module.LOW, 2
     assert ro.map(module.function, [0]) == [(True, 2)]
+
+
+def test_generated_closures_have_the_variables_of_their_iteration(client):
+    assert ro.map(lambda item: item(), (lambda: slope for slope in range(3))) == [0, 1, 2]  # noqa: B023
+
+
+def test_a_cached_setup_function_runs_in_each_task(client):
+    @functools.cache
+    def register_type():
+        mimetypes.add_type("application/x-own", ".own_grib")
+
+    register_type()
+    assert ro.map(lambda name: register_type() or mimetypes.guess_type(name)[0], ["a.own_grib"]) == [
+        "application/x-own"
+    ]
+
+
+def test_a_string_may_mention_a_global_that_cannot_be_captured(client, define_program):
+    module = define_program("function = lambda item: eval('height + 1', {'height': item})", "script")
+    module.height = ro.ones(2)
+    assert ro.map(module.function, [1]) == [2]
+
+
+@pytest.mark.long
+def test_a_large_global_of_a_source_module_may_refer_to_another(client, define_program):
+    source = """
+        class Part: pass
+        grid, model = Part(), Part()
+        model.grid, model.weights = grid, np.ones(5_000_000)
+        def function(item): return model.grid is grid
+    """
+    assert ro.map(define_program(source, "module").function, [0]) == [True]

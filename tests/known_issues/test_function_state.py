@@ -105,3 +105,8 @@ def test_stored_bytecode_without_a_version_is_refused_by_another_python(monkeypa
     monkeypatch.setattr(code_loading, "PYTHON_VERSION", (3, 99))
     with suppress(RuntimeError):
         assert not code_loading.create_function(marshal.dumps((lambda: 0).__code__), {})
+
+
+def test_a_captured_set_of_objects_has_the_exact_type(client):
+    value_types = {int, float}
+    assert ro.map(lambda _: type(value_types) is set, [0]) == [True]

@@ -33,3 +33,20 @@ def test_a_compiled_function_may_use_classes_and_modules_of_the_user(client, wri
     """
     write_module("own_constants", "OFFSET = 0").OFFSET = 10
     assert ro.map(write_module("own_kernels", source).add_offset, [100]) == [111]
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("name", ["use_class", "use_helper"])
+def test_a_module_may_register_classes_and_helpers(client, write_module, name):
+    source = """
+        import numba, numba.experimental, numba.extending
+        @numba.experimental.jitclass([("storage", numba.int64)])
+        class Bucket:
+            def __init__(self, storage): self.storage = storage + 1
+        def use_class(value): return Bucket(value).storage
+        @numba.extending.register_jitable
+        def add_one(value): return value + 1
+        @numba.njit
+        def use_helper(value): return add_one(value)
+    """
+    assert ro.map(getattr(write_module("own_buckets", source), name), [1]) == [2]

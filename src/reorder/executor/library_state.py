@@ -13,7 +13,7 @@ from reorder.user_code.package_state import PackageState
 class LibraryState:
     def __init__(self) -> None:
         self._epoch, self._stateful_sequence = 0, -1
-        """Both are of the youngest launch that has run here and that is not stateless."""
+        """Both are of the youngest launch that has run here and that can change the process."""
         self._sequence = -1
         self._code_digest = 0
         """Both are of the youngest launch that has run here and that can change a library."""
@@ -23,7 +23,11 @@ class LibraryState:
         self._checked_launch: tuple[int, int] | None = None
 
     def record_task(self, request: TaskRequest, manifest: CodeManifest) -> None:
-        self._epoch, self._stateful_sequence = request.epoch, max(self._stateful_sequence, request.sequence)
+        if manifest.can_change_process:
+            self._epoch, self._stateful_sequence = (
+                request.epoch,
+                max(self._stateful_sequence, request.sequence),
+            )
         if manifest.can_change_libraries and request.sequence >= self._sequence:
             self._sequence, self._code_digest = request.sequence, manifest.code_digest
 

@@ -110,12 +110,12 @@ def _check_patches(payload: Payload) -> Payload:
     manifest = payload.get_manifest()
     if (
         manifest
-        and manifest.is_stateless
+        and not manifest.can_change_process
         and manifest.platform_globals
         and get_platform_watch(manifest).patches
     ):
         data = payload.data[: _find_manifest_offset(payload.data)]
-        return _append_manifest(data, replace(manifest, is_stateless=False))
+        return _append_manifest(data, replace(manifest, is_stateless=False, can_change_process=True))
     return payload
 
 

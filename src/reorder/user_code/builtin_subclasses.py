@@ -6,8 +6,10 @@ Stored array descriptions can name the public functions of this module.
 
 import copyreg
 from collections import OrderedDict, deque
+from contextlib import suppress
 from typing import Any
 
+from reorder.user_code.task_scope import get_task_scope
 from reorder.user_code.user_modules import is_user_code
 
 _BUILTIN_TYPES = (bytes, complex, deque, dict, float, frozenset, int, list, set, str, tuple)
@@ -41,6 +43,9 @@ def reduce_builtin_subclass(value: Any) -> Any:
     state = value if is_own_namespace else state
     if constructor is vars(copyreg)["__newobj__"]:
         arguments = arguments[1:]
+        with suppress(Exception):  # A result that its class interns must resolve to the client's instance.
+            if get_task_scope() is not None and value_type.__new__(value_type, *arguments) is value:
+                return NotImplemented
     elif not (is_constructed and constructor is value_type):
         return NotImplemented
     contents = state, list(elements or ()), list(_get_inherited(value_type, "items")(value) if pairs else ())

@@ -6,9 +6,18 @@ Stored array descriptions can name the public functions of this module.
 import gc
 from collections.abc import Callable
 from functools import lru_cache, partial, update_wrapper
+from types import FunctionType, ModuleType
 from typing import Any
 
-MAX_SENT_ENTRIES = 4096
+import numpy as np
+
+from reorder.user_code.code_facts import analyze_code, get_function_state
+from reorder.user_code.object_graph import SCALAR_TYPES
+from reorder.user_code.purity import is_stateless
+
+MAX_SENT_ENTRIES = 1024
+MAX_SENT_OBJECTS = 8192
+MAX_SENT_BYTES = 8 << 20
 
 Entry = tuple[tuple[Any, ...], dict[str, Any], Any]
 """The arguments, the keywords and the result of a call."""
@@ -32,6 +41,44 @@ def read_cache_entries(function: Any) -> list[Entry]:
         if key in cache:  # Otherwise the hash of an argument has changed.
             entries.append((arguments, keywords, function(*arguments, **keywords)))
     return entries
+
+
+def list_plain_data(value: object) -> list[Any] | None:
+    """Return value and its parts, or None unless it is a few numbers, strings and arrays in containers."""
+    items: list[Any] = [value]
+    for item in items:
+        if type(item) in (dict, list, tuple) and len(items) + len(item) <= MAX_SENT_OBJECTS:
+            items += [*item, *item.values()] if type(item) is dict else item
+        elif type(item) is np.ndarray or issubclass(type(item), np.generic):
+            if item.dtype.hasobject:
+                return None
+        elif type(item) not in SCALAR_TYPES:
+            return None
+    return items
+
+
+def select_sent_entries(function: Any) -> list[Entry]:
+    """Each task calls the function for any other result, which may be a handle or stand for an effect."""
+    if not function.cache_info().currsize or _depends_only_on_arguments(function):
+        return []
+    entries, byte_count = [], 0
+    for entry in read_cache_entries(function):
+        if not isinstance(entry[2], bool | None) and (items := list_plain_data(entry)):
+            entries.append(entry)
+            byte_count += sum(
+                len(item) if type(item) in (str, bytes) else getattr(item, "nbytes", 8) for item in items
+            )
+    return entries if byte_count <= MAX_SENT_BYTES else []
+
+
+def _depends_only_on_arguments(cached_function: Any) -> bool:
+    function = cached_function.__wrapped__
+    if type(function) is not FunctionType or not is_stateless(function):
+        return False
+    _, global_values, cell_values, _ = get_function_state(
+        function, analyze_code(function.__code__, function.__code__.co_filename)
+    )
+    return not cell_values and all(type(value) is ModuleType for value in global_values.values())
 
 
 def create_fillable_cache(function: Callable[..., Any], parameters: dict[str, Any]) -> Any:

@@ -4,12 +4,12 @@ from inspect import CO_VARARGS, CO_VARKEYWORDS
 from types import FunctionType
 from typing import Any, NamedTuple
 
+import numpy as np
 from xxhash import xxh3_128
 
-from reorder.user_code.cache_entries import Entry, read_cache_entries
+from reorder.user_code.cache_entries import Entry, list_plain_data, read_cache_entries
 from reorder.user_code.object_graph import (
     CACHED_FUNCTION_TYPE,
-    SCALAR_TYPES,
     Marker,
     Site,
     iterate_objects,
@@ -18,7 +18,6 @@ from reorder.user_code.object_graph import (
 from reorder.user_code.value_identity import identify_keys, identify_value, is_process_number
 
 MAX_CACHED_TABLES = 64
-MAX_TABLE_ITEMS = 4096
 
 
 class ExpectedValue(NamedTuple):
@@ -80,13 +79,10 @@ def read_cached_tables(function: Any) -> list[Entry]:
 
 
 def _is_plain_data(value: object) -> bool:
-    items: list[Any] = [value]
-    for item in items:
-        if type(item) in (dict, list, tuple) and len(items) + len(item) <= MAX_TABLE_ITEMS:
-            items += [*item, *item.values()] if type(item) is dict else item
-        elif type(item) not in SCALAR_TYPES or is_process_number(item):
-            return False
-    return True
+    items = list_plain_data(value)
+    return items is not None and not any(
+        type(item) is np.ndarray or is_process_number(item) for item in items
+    )
 
 
 def write_cached_entries(cached_function: Any, entries: list[Entry]) -> None:

@@ -31,6 +31,8 @@ class _LoadOrder(IntEnum):
     DATA = 1
     USER_CODE = 2
     USER_INSTANCE = 3
+    ALLOCATOR = 4
+    """The __new__ of a singleton or of interned instances needs the registry that holds them."""
 
 
 def describe_class(
@@ -82,7 +84,10 @@ def list_class_assignments(
     first_attributes = {}
     for name, value in attributes.items():
         is_method = any(method in method_states for method in list_methods(value))
-        if is_method or not (order := _find_load_order(value, class_object)):
+        if name == "__new__":
+            call = PickledCall(class_loading.set_class_attributes, class_object, {name: value})
+            later_calls.append((_LoadOrder.ALLOCATOR, call))
+        elif is_method or not (order := _find_load_order(value, class_object)):
             first_attributes[name] = value
         else:
             order = _LoadOrder.CONSTANT if list_methods(value) else order

@@ -18,7 +18,7 @@ from xxhash import xxh3_64
 
 from reorder.user_code.code_facts import CodeFacts, analyze_code
 from reorder.user_code.package_scope import STATELESS_PACKAGES, is_inspected_module
-from reorder.user_code.purity import is_stateless
+from reorder.user_code.purity import is_self_contained, is_stateless
 from reorder.user_code.random_streams import is_global_generator
 from reorder.user_code.untracked_access import OPENING_NAMES, UPDATE_MODES, has_untracked_file_access
 from reorder.user_code.user_modules import (
@@ -94,6 +94,8 @@ class CodeManifest(Struct, frozen=True, array_like=True, gc=False):
     """Its pickle holds values that its bytecode does not name, which make_function_key does not cover."""
     has_untracked_file_access: bool = False
     """As in untracked_access.py."""
+    can_change_process: bool = True
+    """False if purity.is_self_contained proves that a task leaves nothing in its executor."""
 
     @property
     def packages(self) -> set[str]:
@@ -109,7 +111,11 @@ def merge_manifests(first: CodeManifest, second: CodeManifest) -> CodeManifest:
             return tuple(sorted({*left, *right}))
         return xxh3_64(f"{left} {right}".encode()).intdigest() if type(left) is int else left | right
 
-    return replace(CodeManifest(*map(merge_fields, astuple(first), astuple(second))), is_stateless=False)
+    return replace(
+        CodeManifest(*map(merge_fields, astuple(first), astuple(second))),
+        is_stateless=False,
+        can_change_process=True,
+    )
 
 
 def declare_irreproducible(function: Callable[_Parameters, _Result]) -> Callable[_Parameters, _Result]:
@@ -283,6 +289,7 @@ class Classifier:
             tuple(sorted(self.names | self._defined_names)) if has_third_party else (),
             not self.names.isdisjoint(ENVIRONMENT_NAMES),
             has_indirect_values=self.has_indirect_values,
+            can_change_process=bool(sources) or not is_self_contained(function),
             has_untracked_file_access=has_untracked_file_access(
                 set(map(get_package_name, library_modules)),
                 self.names | self._defined_names | self._file_modes,

@@ -30,7 +30,7 @@ from cloudpickle.cloudpickle import (
 )
 
 from reorder.user_code import class_loading, code_loading
-from reorder.user_code.cache_entries import create_fillable_cache, fill_cache, read_cache_entries
+from reorder.user_code.cache_entries import create_fillable_cache, fill_cache, select_sent_entries
 from reorder.user_code.captures import check_capturable
 from reorder.user_code.class_pickling import describe_class, list_class_assignments, list_methods
 from reorder.user_code.classification import Classifier, CodeManifest
@@ -129,9 +129,8 @@ class CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         captures_modules: bool,
         is_nested: bool = False,
         renews_locks: bool = False,
-        buffer: io.BytesIO | None = None,
     ) -> None:
-        self._buffer = buffer or io.BytesIO()
+        self._buffer = io.BytesIO()
         super().__init__(self._buffer)
         self._captures_modules = captures_modules
         self._is_nested = is_nested
@@ -153,14 +152,14 @@ class CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         """They are pickled without their state, which their class sets."""
         self._cells: dict[int, PickledCall] = {}
         self._substitutes = Substitutes()
-        self.sends_caches = get_task_scope() is None
+        self.follows_strings = True
         self.arrays: list[Any] = []
         self.shared_base_ids: set[int] = set()
         """Of the arrays whose views are pickled as views."""
         self._seed_sequences: list[np.random.SeedSequence] = []
         self._saved_keys: set[object] = set()
         """Of what _list_indirect_values has returned, and the names of the modules that were restored."""
-        self._module_objects: dict[int, tuple[str, str, int]] = {}
+        self._module_objects: dict[int, tuple[str]] = {}
         self.watched_ids: dict[int, bool] = {}
         """The value becomes True once the object with that id is pickled."""
 
@@ -262,17 +261,15 @@ class CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         return reduce_standard_object(value)
 
     def _reduce_cached_function(self, function: Any) -> tuple[Any, ...]:
-        """Each task computes the entries again that cannot be pickled, such as open files."""
         self._classifier.record_cached_function(function.__wrapped__)
         arguments = (function.__wrapped__, function.cache_parameters())
-        entries = read_cache_entries(function) if self.sends_caches else []
+        entries = select_sent_entries(function) if get_task_scope() is None else []
         attributes = {
             name: item
             for name, item in vars(function).items()
             if not name.startswith(("__", "cache_parameters"))
         }
-        state = entries if entries and _can_send_entries(entries) else [], attributes
-        return create_fillable_cache, arguments, state, None, None, fill_cache
+        return create_fillable_cache, arguments, (entries, attributes), None, None, fill_cache
 
     def _has_unvisited_class(self, value: object) -> bool:
         return type(value) not in self._visited_classes and is_user_code(type(value))
@@ -339,6 +336,10 @@ class CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         ):
             # Unpickling can call the function, so these cannot wait for _PendingAttributes.
             state[3].append(PickledCall(code_loading.set_module_attributes, attributes))
+        if self._is_nested and self._captures_modules:
+            for value in [*global_values.values(), *(item for *_, item in attributes)]:
+                if type(value) is FunctionType and self._is_captured(value):
+                    raise pickle.PicklingError(f"a copy of {value.__qualname__} is not registered with Numba")
         self._substitutes.add_user_values(state)
         self._variables += [
             (function.__qualname__, name, value) for name, value in (global_values | cells).items()
@@ -414,6 +415,8 @@ class CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
 
     def _reduce_class(self, class_object: type) -> Any:
         self._visited_classes.add(class_object)
+        if is_numba_object(class_object) and self._is_captured(class_object):
+            raise pickle.PicklingError(f"Numba has compiled {class_object.__qualname__}")
         reduction = (_dynamic_class_reduce if self._is_captured(class_object) else _class_reduce)(
             class_object
         )
@@ -527,6 +530,7 @@ class CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
                 and not is_installed_module(namespace.get("__name__"))
             ):
                 names = select_script_globals(namespace, facts, classifier.list_strings())
+                names = [name for name in names if self.follows_strings and _can_capture(namespace[name])]
                 values[function, *names] = PickledCall(
                     code_loading.add_script_globals,
                     self._namespaces[id(namespace)],
@@ -545,18 +549,11 @@ class CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         return new_values
 
 
-class _LimitedBuffer(io.BytesIO):
-    def write(self, data: Any) -> int:
-        if self.tell() + memoryview(data).nbytes > MAX_SENT_CACHE_BYTES:
-            raise pickle.PicklingError(f"the pickle exceeds MAX_SENT_CACHE_BYTES={MAX_SENT_CACHE_BYTES}")
-        return super().write(data)
-
-
-def _can_send_entries(entries: object) -> bool:
-    pickler = CodePickler(captures_modules=True, buffer=_LimitedBuffer())
-    pickler.sends_caches = False
+def _can_capture(value: object) -> bool:
+    pickler = CodePickler(captures_modules=False)
+    pickler.follows_strings = False
     with suppress(Exception):
-        return bool(pickler.pickle_value(entries))
+        return bool(pickler.pickle_value(value))
     return False
 
 

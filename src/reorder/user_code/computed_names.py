@@ -11,6 +11,7 @@ from reorder.user_code.user_modules import is_user_module
 IMPORTING_NAMES = frozenset(["modules", "import_module", "__import__"])
 _GLOBAL_REFLECTION_NAMES = IMPORTING_NAMES | {"globals", "eval", "exec", "__subclasses__"}
 _IDENTIFIER = re.compile(r"\w+")
+_QUERY_VARIABLE = re.compile(r"@(\w+)")
 
 
 class UnsentGlobal:
@@ -44,7 +45,9 @@ def looks_up_globals(facts: CodeFacts) -> bool:
 
 def select_script_globals(namespace: dict[str, Any], facts: CodeFacts, strings: Iterable[str]) -> list[str]:
     """Return the globals that strings mention, and all numbers if the code of facts can list them."""
-    words = {word for text in (*facts.strings, *strings) for word in _IDENTIFIER.findall(text)}
+    has_builtin = can_list_globals(facts) or not {"eval", "exec"}.isdisjoint(facts.global_names)
+    pattern = _IDENTIFIER if has_builtin else _QUERY_VARIABLE
+    words = {word for text in (*facts.strings, *strings) for word in pattern.findall(text)}
     number_types = (NoneType, bool, int, float) if can_list_globals(facts) else ()
     return [
         name

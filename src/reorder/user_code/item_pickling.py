@@ -10,15 +10,18 @@ import random
 import sys
 from collections import Counter
 from collections.abc import Sequence
-from types import BuiltinFunctionType, ModuleType
+from types import BuiltinFunctionType, CellType, FunctionType, ModuleType
 from typing import Any, NamedTuple
 
 import numpy as np
 
+from reorder.user_code.code_facts import analyze_code, get_function_state
+from reorder.user_code.code_loading import set_function_state
 from reorder.user_code.code_pickling import CodePickler
 from reorder.user_code.named_callables import is_numba_object
 from reorder.user_code.object_graph import CACHED_FUNCTION_TYPE, SCALAR_TYPES, is_code
 from reorder.user_code.random_streams import is_global_generator, reduce_generator
+from reorder.user_code.reductions import list_function_arguments
 from reorder.user_code.user_modules import get_package_name, is_user_code
 
 _PICKLING_PACKAGES = sys.stdlib_module_names | {"cloudpickle", "numpy", "reorder"}
@@ -31,6 +34,18 @@ class SharedObjects:
         self.forced_ids: set[int] = set()
         """Of the objects that are shared although they are no code."""
         self._indices: dict[int, int] = {}
+        self._templates: dict[tuple[int, int], FunctionType] = {}
+
+    def get_template(self, function: FunctionType) -> FunctionType:
+        """Return a function with only the code and the globals of function, and share it."""
+        code, namespace = function.__code__, function.__globals__
+        if (key := (id(code), id(namespace))) not in self._templates:
+            template = self._templates[key] = FunctionType(
+                code, namespace, closure=tuple(CellType() for _ in code.co_freevars)
+            )
+            self._indices[id(template)] = len(self.values)
+            self.values.append(template)
+        return self._templates[key]
 
     def find_index(self, value: Any) -> int | None:
         """Return None for a value that belongs in the pickle of an item."""
@@ -49,6 +64,8 @@ def _is_shared_code(value: Any) -> bool:
         return is_numba_object(value)
     module = sys.modules.get(value.__module__)
     is_named = getattr(module, "__dict__", {}).get(value.__qualname__) is value
+    if type(value) is FunctionType and "<" in value.__qualname__ and not vars(value):
+        return False  # Its variables belong to the item.
     return not is_named or is_user_code(value) or get_package_name(value.__module__) not in _PICKLING_PACKAGES
 
 
@@ -89,8 +106,29 @@ class _ItemPickler(CodePickler):
         self._generators.append(generator)
         return NotImplemented
 
+    def _reduce_function(self, function: FunctionType) -> Any:
+        if not self._is_copied(function):
+            return NotImplemented
+        facts = analyze_code(function.__code__, function.__code__.co_filename)
+        attributes, _, cell_values, submodules = get_function_state(function, facts)
+        state = attributes, dict[str, Any](), cell_values, submodules
+        self._substitutes.add_user_values(state)
+        cells = list_function_arguments(function, None, self._cells)[2]
+        return (
+            copy_function,
+            (self._shared.get_template(function), cells),
+            state,
+            None,
+            None,
+            set_function_state,
+        )
+
     def _has_unvisited_class(self, value: object) -> bool:
         return False
+
+
+def copy_function(template: FunctionType, cells: tuple[CellType, ...]) -> FunctionType:
+    return FunctionType(template.__code__, template.__globals__, closure=cells)
 
 
 def pickle_item(

@@ -69,7 +69,7 @@ class ItemState(NamedTuple):
 
 ModuleState = dict[tuple[str, ...], ItemState]
 """By path of attribute names."""
-Locations = dict[int, tuple[str, str, int]]
+Locations = dict[int, tuple[str]]
 """By id, the arguments of get_module_object for each object whose copy would not be equal."""
 
 
@@ -170,7 +170,7 @@ def _add_locations(locations: Locations, module_name: str, path: tuple[str, ...]
     if len(path) == 1:
         for index, item in enumerate(_list_elements(vars(sys.modules[module_name])[path[0]])):
             if _is_compared_by_identity(type(item)):
-                locations.setdefault(id(item), (module_name, path[0], index))
+                locations.setdefault(id(item), (f"{module_name}:{path[0]}:{index}",))
 
 
 def _is_compared_by_identity(value_type: Any) -> bool:
@@ -179,8 +179,10 @@ def _is_compared_by_identity(value_type: Any) -> bool:
     )
 
 
-def get_module_object(module_name: str, name: str, index: int) -> Any:
-    return _list_elements(getattr(import_module(module_name), name))[index]
+def get_module_object(location: str) -> Any:
+    """location is one string, because an interned name would share its memo entry in only one process."""
+    module_name, name, index = location.split(":")
+    return _list_elements(getattr(import_module(module_name), name))[int(index)]
 
 
 def _list_elements(value: Any) -> list[Any]:

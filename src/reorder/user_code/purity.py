@@ -8,6 +8,7 @@ import builtins
 import dis
 import math
 import time
+from collections.abc import Callable
 from functools import lru_cache, partial
 from types import CodeType, EllipsisType, FunctionType, NoneType
 from typing import Any
@@ -63,12 +64,29 @@ _ATTRIBUTE_LOADS = ("LOAD_ATTR", "LOAD_METHOD")
 
 def is_stateless(function: object) -> bool:
     """Return whether function and all values that it can reach are provably free of state and effects."""
+    return _has_only_known_parts(function, _list_parts)
+
+
+def is_self_contained(function: object) -> bool:
+    """Like is_stateless, but allow arrays and containers, of which each task unpickles its own copies."""
+    return _has_only_known_parts(function, _list_data_parts)
+
+
+def _list_data_parts(value: Any) -> list[Any] | None:
+    if type(value) is np.ndarray and not value.dtype.hasobject:
+        return []
+    if type(value) in (dict, list, set, frozenset):
+        return list(value.items() if type(value) is dict else value)
+    return _list_parts(value)
+
+
+def _has_only_known_parts(function: object, list_parts: Callable[[Any], list[Any] | None]) -> bool:
     pending, visited = [function], dict[int, object]()
     while pending:
         if id(value := pending.pop()) in visited:
             continue
         visited[id(value)] = value
-        if len(visited) + len(pending) > MAX_EXAMINED_OBJECTS or (parts := _list_parts(value)) is None:
+        if len(visited) + len(pending) > MAX_EXAMINED_OBJECTS or (parts := list_parts(value)) is None:
             return False
         pending += parts
     return True

@@ -26,7 +26,7 @@ from reorder.user_code.code_loading import PYTHON_VERSION, create_cell, select_l
 from reorder.user_code.user_modules import is_installed_module, is_user_code
 
 MAX_UNUSED_BASE_BYTES = 1 << 20
-_DISPATCHER_CODE = singledispatch(print).__code__  # type: ignore[attr-defined]
+_DISPATCHER: Any = singledispatch(print)
 _TYPE_ALIAS_TYPE: Any = getattr(typing, "TypeAliasType", None)
 """None before Python 3.12."""
 _LAZY_IMPORT_TYPE: Any = getattr(types, "LazyImportType", None)
@@ -188,10 +188,23 @@ def create_view(base: NDArray[Any], shape: Any, dtype: Any, offset: int, strides
 
 def reduce_dispatcher(function: FunctionType) -> tuple[Any, ...] | None:
     """Return None unless function is a result of functools.singledispatch."""
-    if function.__code__ is not _DISPATCHER_CODE:
+    if function.__code__ is not _DISPATCHER.__code__:
         return None
     registry = dict(vars(function)["registry"])
-    return singledispatch, (vars(function)["__wrapped__"],), registry, None, None, register_implementations
+    attributes = {name: item for name, item in vars(function).items() if name not in vars(_DISPATCHER)}
+    return (
+        singledispatch,
+        (vars(function)["__wrapped__"],),
+        (registry, attributes),
+        None,
+        None,
+        set_dispatcher_state,
+    )
+
+
+def set_dispatcher_state(dispatcher: Any, state: tuple[dict[type, Any], dict[str, Any]]) -> None:
+    register_implementations(dispatcher, state[0])
+    vars(dispatcher).update(state[1])
 
 
 def register_implementations(dispatcher: Any, registry: dict[type, Callable[..., Any]]) -> None:

@@ -9,11 +9,14 @@ import math
 import pickle
 from collections.abc import Iterable, Iterator
 from functools import partial
+from operator import is_
 from types import SimpleNamespace
 from typing import Any
 
 import numpy as np
 
+from reorder.user_code.cache_entries import list_plain_data
+from reorder.user_code.object_graph import SCALAR_TYPES
 from reorder.user_code.reductions import PickledCall
 from reorder.user_code.user_modules import is_user_code
 
@@ -47,10 +50,30 @@ class CapturedFrozenSet(_ClientOrder, frozenset[Any]):
     base_type = frozenset
 
 
-def create_set(elements: list[Any], is_frozen: bool) -> Any:
-    result = (CapturedFrozenSet if is_frozen else CapturedSet)(elements)
+def create_set(elements: tuple[Any, ...], is_frozen: bool) -> Any:
+    """The result has the exact built-in type if that has the same order in this process."""
+    result = (frozenset if is_frozen else set)(elements)
+    if all(map(is_, result, elements)):
+        return result
+    ordered = (CapturedFrozenSet if is_frozen else CapturedSet)(elements)
+    ordered.order = elements
+    return ordered
+
+
+def fill_set(result: CapturedSet, elements: tuple[Any, ...]) -> None:
+    result.update(elements)
     result.order = elements
-    return result
+
+
+class _PickledSet:
+    def __init__(self, value: set[Any] | frozenset[Any]) -> None:
+        self._value = value
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        elements, is_frozen = tuple(self._value), type(self._value) is frozenset
+        if is_frozen or list_plain_data(elements) or SCALAR_TYPES.issuperset(map(type, elements)):
+            return create_set, (elements, is_frozen)
+        return CapturedSet, (), elements, None, None, fill_set  # An element may refer to the set.
 
 
 def get_nan(is_numpy: bool) -> float:
@@ -67,13 +90,13 @@ class Substitutes:
     def __init__(self) -> None:
         self._pending: list[Any] = []
         self._user_values: dict[int, Any] = {}
-        self._calls: dict[int, PickledCall] = {}
+        self._calls: dict[int, object] = {}
         """By the id of the value that each stands for."""
 
     def add_user_values(self, values: Iterable[Any]) -> None:
         self._pending += values
 
-    def find_substitute(self, value: Any) -> PickledCall | None:
+    def find_substitute(self, value: Any) -> object:
         if not (id(value) in _NAN_IDS or (type(value) in (set, frozenset) and len(value) > 1)):
             return None
         while self._pending and id(value) not in self._user_values:
@@ -81,11 +104,7 @@ class Substitutes:
                 self._user_values[id(item)] = item
                 self._pending += gc.get_referents(item) if _is_user_container(type(item)) else ()
         if id(value) in self._user_values and id(value) not in self._calls:
-            self._calls[id(value)] = (
-                substitute_nan(value)
-                if type(value) is float
-                else PickledCall(create_set, list(value), type(value) is frozenset)
-            )
+            self._calls[id(value)] = substitute_nan(value) if type(value) is float else _PickledSet(value)
         return self._calls.get(id(value))
 
     def wrap_pickle(self, data: bytes) -> bytes:

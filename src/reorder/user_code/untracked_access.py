@@ -4,6 +4,7 @@ Such a function runs only at its line: it is not predicted, deferred or adopted 
 """
 
 import os
+import re
 import sys
 from collections.abc import Collection, Set
 from contextlib import suppress
@@ -20,9 +21,9 @@ OPENING_NAMES = frozenset(
 )
 UPDATE_MODES = frozenset(["r+", "r+b", "rb+", "a+", "a+b", "ab+"])
 """A change of a file that a task both reads and writes could be the launch's own."""
-_UNTRACKED_NAMES = OPENING_NAMES.union(
-    ["HDFStore", "O_RDWR", "memmap", "open_memmap", "read_feather", "read_hdf", "read_orc", "read_parquet"]
-)
+_UNTRACKED_NAMES = OPENING_NAMES.union(["HDFStore", "read_feather", "read_hdf", "read_orc", "read_parquet"])
+_UPDATING_NAMES = frozenset(["O_RDWR", "memmap", "open_memmap"])
+_OPENING_FUNCTION = re.compile("open|load|File")
 _TRACKED_PACKAGES = frozenset(
     [
         "bottleneck",
@@ -47,11 +48,11 @@ _COMPILED_READERS = frozenset(
 
 def has_untracked_file_access(packages: Set[str], names: Collection[str]) -> bool:
     """packages are those that the function names, and names are its globals, attributes and file modes."""
-    if (
-        "ctypes" in packages
-        or "h5netcdf" in packages
-        or not (_UNTRACKED_NAMES | UPDATE_MODES).isdisjoint(names)
-    ):
+    if not packages.isdisjoint(["ctypes", "h5netcdf"]) or not _UPDATING_NAMES.isdisjoint(names):
+        return True
+    if not UPDATE_MODES.isdisjoint(names) and any(map(_OPENING_FUNCTION.search, names)):
+        return True
+    if packages - sys.stdlib_module_names and not _UNTRACKED_NAMES.isdisjoint(names):
         return True
     if any(map(_has_compiled_files, packages - _TRACKED_PACKAGES - sys.stdlib_module_names)):
         return True
