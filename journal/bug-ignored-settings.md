@@ -9,10 +9,9 @@ launch (`second_launch_loses_dask_option`), `np.pi` (`assigned_constant_of_numpy
 **Cause.** Each was excluded from the settings, or applied once and then reset.
 
 **Fix.** Stateless launches carry the print options. Options are assigned per task. Named globals of `numpy` and `math` are
-compared with their values at import, and a function under another name is sent. A function that names no engine follows all
-installed ones.
+compared with their values at import, and a function under another name is sent. An engine counts if it recognizes a named path.
 
-**Failed attempts.** None.
+**Failed attempts.** Following all engines made a launch raise for unrelated changes in rioxarray's dependencies.
 
 **Cost.** Each stateless launch reads the print options.
 

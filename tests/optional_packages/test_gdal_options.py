@@ -6,13 +6,15 @@ import pytest
 import reorder as ro
 
 rasterio = pytest.importorskip("rasterio")
+DatasetReader = pytest.importorskip("rasterio._io").DatasetReaderBase
 rioxarray = pytest.importorskip("rioxarray")
 
 
 @pytest.mark.long
 def test_readers_and_functions_have_the_gdal_options_of_their_line(client, tmp_path):
     def read_value(_):
-        with rasterio.open(path) as raster:
+        # rasterio.open reaches botocore, which moto changes in a way that cannot be sent.
+        with DatasetReader(str(path)) as raster:
             return raster.read(1)[0, 0].item()
 
     path, value = tmp_path / "elevation.asc", 16777217.25

@@ -7,6 +7,7 @@ import os
 import re
 import sys
 from collections.abc import Callable, Iterable
+from contextlib import suppress
 from functools import cache, wraps
 from importlib import metadata
 from types import CodeType, FunctionType, ModuleType
@@ -157,6 +158,12 @@ def _list_engines() -> tuple[metadata.EntryPoint, ...]:
     return tuple(metadata.entry_points(group="xarray.backends"))
 
 
+def _can_open_any(engine: metadata.EntryPoint, paths: Iterable[bytes]) -> bool:
+    with suppress(Exception):  # xarray also skips an engine whose guess fails.
+        return any(map(engine.load()().guess_can_open, map(os.fsdecode, paths)))
+    return False
+
+
 class Classifier:
     """Receives everything that a pickler encounters in one function."""
 
@@ -264,9 +271,10 @@ class Classifier:
             imported_names = find_imported_names(code, sys.modules[name].__package__)
             self.record_modules(item for item in imported_names if not is_user_module(item))
         if not OPENING_NAMES.isdisjoint(self.names | self._defined_names):
-            engines = [engine for engine in _list_engines() if engine.name in self._identifiers]
-            for engine in engines or _list_engines():
-                if is_inspected_module(engine.module):
+            for engine in _list_engines():
+                if is_inspected_module(engine.module) and (
+                    engine.name in self._identifiers or _can_open_any(engine, self.list_named_paths())
+                ):
                     self.record_definition(engine.module, engine.attr or "")
         can_assign = self._has_attribute_store or not self.names.isdisjoint(_MUTATION_NAMES)
         packages = set(map(get_package_name, self._defining_module_names.union(self._module_names)))
