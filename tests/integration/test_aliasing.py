@@ -106,7 +106,28 @@ def test_metadata_is_read_only(client, name, value):
         setattr(ro.asarray(VALUES), name, value)
 
 
-def test_failed_assignment_to_a_dataset_changes_no_variable(any_mode_client, tmp_path):
+@pytest.mark.long
+def test_assignment_to_a_dataset_needs_room_for_one_variable():
+    source = xr.Dataset({name: (("time", "x"), np.ones((250, 1000))) for name in "abcdefghij"})
+    options = {"executors_per_node": 1, "memory_limit": "64MiB", "disk_limit": "16MiB"}
+    with ro.LocalCluster(nodes=2, **options) as cluster, ro.connect(cluster.address):
+        dataset = source.chunk(time=50).persist()
+        dataset[{"x": 0}] = np.nan
+        assert dataset["j"].count() == 250 * 999
+
+
+SEQUENTIAL_MARKS = [
+    pytest.mark.long,
+    pytest.mark.xfail(strict=True, raises=AssertionError, reason="no room for both versions"),
+]
+
+
+@pytest.mark.parametrize("has_capacity", [True, pytest.param(False, marks=SEQUENTIAL_MARKS)])
+def test_failed_assignment_to_a_dataset_changes_no_variable(
+    any_mode_client, tmp_path, monkeypatch, has_capacity
+):
+    if not has_capacity:
+        monkeypatch.setattr("reorder.xarray.compat.datasets._can_store_copies", lambda arrays: False)
     source = xr.Dataset({name: ("x", np.ones(4)) for name in "tu"})
     source.to_zarr(tmp_path / "source", consolidated=False)
     (tmp_path / "source/u/c/0").write_bytes(b"damaged")

@@ -75,3 +75,17 @@ def test_function_with_object_results_fails_as_a_launch(client, capsys):
     array[2] = 3
     assert array.map_blocks(format_tile, dtype=object).tolist() == ["1", "2", "3"]
     assert capsys.readouterr().out == "object\n" * 3
+
+
+def test_periodic_overlap_names_its_tile(client, tmp_path):
+    source = open_values(tmp_path / "source", np.arange(-1, 11), (4,))
+    with pytest.raises(ValueError, match="negative") as caught:
+        source.rechunk(4).map_overlap(check_tile, depth=1, boundary="periodic")
+    assert ro.get_fault(caught.value).tile_slices == (slice(0, 4),)
+
+
+def test_list_operand_keeps_the_indexers(client):
+    data = xr.DataArray([[1, 1], [1, -1]], dims=("time", "level")).chunk(1)
+    with pytest.raises(ValueError, match="negative") as caught:
+        xr.apply_ufunc(check_tile, data, [0, 0], dask="parallelized")
+    assert ro.get_fault(caught.value).indexers == {"time": slice(1, 2), "level": slice(0, 2)}

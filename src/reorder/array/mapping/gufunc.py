@@ -16,6 +16,7 @@ from reorder.array.mapping.user_launch import UserCall, launch_user_function
 from reorder.primitives.kernel_results import cast_result
 from reorder.primitives.masks import convert_unmasked
 from reorder.primitives.stage import AxisMap, Operand, make_identity_axes
+from reorder.primitives.tiling import make_single_tile
 
 _ARGUMENTS = r"\((?:\w+(?:,\w+)*,?)?\)(?:,\((?:\w+(?:,\w+)*,?)?\))*"
 
@@ -78,10 +79,14 @@ def apply_gufunc(
     positions = _resolve_core_axes(input_cores, output_cores, axes, axis, keepdims)
     sizes = dict(output_sizes or {})
     inputs: list[tuple[Any, Sequence[Any]]] = []
+    whole_axis_count = 0
     for argument, core, core_axes in zip(args, input_cores, positions, strict=False):
         value: Any = convert_input(argument)
         if value.ndim < len(core):
             raise ValueError(f"an input of shape={value.shape} has too few axes for signature={signature!r}")
+        if isinstance(argument, tuple | list) and not (vectorize or isinstance(value, Array)):
+            # It can be a set of parameters or an operand. Both work if each task receives all of it.
+            whole_axis_count = max(whole_axis_count, value.ndim - len(core))
         value = np.moveaxis(value, core_axes, range(-len(core), 0))
         for index, name in enumerate(core, -len(core)):
             if sizes.setdefault(name, value.shape[index]) != value.shape[index]:
@@ -135,7 +140,11 @@ def apply_gufunc(
         if value.dtype.hasobject and not value.ndim and not isinstance(argument, Array | np.ndarray)
     ]:
         kernel = partial(_call_with_objects, kernel, objects)
-    tiles = choose_loop_tiles(inputs, loop_labels)
+    split_count = len(loop_labels) - whole_axis_count
+    tiles = (
+        *choose_loop_tiles(inputs, loop_labels[:split_count]),
+        *make_single_tile(loop_shape[split_count:]),
+    )
     call = UserCall(
         "apply_gufunc",
         kernel,

@@ -109,7 +109,7 @@ class RegionMatcher:
                 has_unknown_operand = True
                 continue
             for argument in () if has_unknown_operand else arguments:
-                if argument.expression is not None:
+                if argument.dimensions is not None:
                     continue
                 if argument.shape == expression.shape:
                     return argument, region

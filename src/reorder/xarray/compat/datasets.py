@@ -11,9 +11,10 @@ from xarray.core import duck_array_ops
 from reorder.array.core.array import Array
 from reorder.array.core.dispatch import compute_dask_operands
 from reorder.array.core.lowering import create_snapshot
+from reorder.array.core.materialization import MaterializationPolicy
 from reorder.array.core.writing import check_writeable
 from reorder.driver.frontend.deferred import DeferredBlock
-from reorder.primitives.expressions import has_source
+from reorder.primitives.expressions import get_nbytes, has_source
 from reorder.xarray.compat.patching import Original, Patch
 from reorder.xarray.foreign_operands import is_foreign_array
 
@@ -57,7 +58,7 @@ def assign_selection(original: Original, dataset: Any, key: Any, value: Any) -> 
         else {}
     )
     sessions = {array.session for array in arrays.values()}
-    if len(sessions) != 1 or len(dataset) < 2:
+    if len(sessions) != 1 or len(dataset) < 2 or not _can_store_copies(list(arrays.values())):
         original(dataset, key, value)
         return
     key = compute_dask_operands(dict(key))
@@ -77,6 +78,13 @@ def assign_selection(original: Original, dataset: Any, key: Any, value: Any) -> 
         with session.begin_launch("setitem") as launch:
             for register, copy in copies.items():
                 launch.assign(register, copy.get_expression(), is_write=True)
+
+
+def _can_store_copies(arrays: list[Array]) -> bool:
+    expressions = [register.get_value().expression for register in {array.register for array in arrays}]
+    nbytes = sum(get_nbytes(item) for item in expressions if not has_source(item))
+    with (session := arrays[0].session).get_lock():
+        return MaterializationPolicy(session).can_store(nbytes)
 
 
 PATCHES = [Patch(xr.Dataset, "reduce", reduce_dataset), Patch(xr.Dataset, "__setitem__", assign_selection)]
