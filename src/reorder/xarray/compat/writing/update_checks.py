@@ -140,10 +140,9 @@ def check_coordinates(
 ) -> None:
     """Raise if the update would give other lengths or labels to values that it does not replace."""
     dataset, stored = update.datasets[path], update.open_stored(path)
-    for dimension in dataset.sizes.keys() & stored.sizes.keys():
-        length = dataset.sizes[dimension] + (stored.sizes[dimension] if dimension == append_dim else 0)
-        if length == stored.sizes[dimension] or (dimension == append_dim and len(update.datasets) == 1):
-            continue  # The groups of a tree may be appended to one by one.
+    for dimension in (dataset.sizes.keys() & stored.sizes.keys()) - {append_dim}:
+        if (length := dataset.sizes[dimension]) == stored.sizes[dimension]:
+            continue
         is_index_kept = dimension in stored.variables and dimension not in decoded
         if (
             kept_name := dimension
