@@ -43,6 +43,20 @@ def test_flat_sort_across_the_tiles_of_an_unstored_result_is_refused(field, monk
 
 
 @pytest.mark.long
+def test_one_costly_block_does_not_get_a_launch_refused(tmp_path, monkeypatch):
+    zarr.create_array(tmp_path, shape=(4096, 128, 128), chunks=(2, 128, 128), dtype="f4")
+    with (
+        ro.LocalCluster(2, "256MiB", executors_per_node=1, disk_limit="1MiB") as cluster,
+        ro.connect(cluster.address, max_block_elements=1 << 15),
+    ):
+        field = ro.from_zarr(tmp_path)
+        field = np.concatenate([field[:2048], np.sort(field, axis=0)[2000:2001], field[2049:]])
+        forbid_launches(monkeypatch)
+        with pytest.raises(pytest.fail.Exception, match="was admitted"):
+            field.max()
+
+
+@pytest.mark.long
 def test_chain_that_needs_a_new_executor_within_each_task_is_refused(shared_cluster, tmp_path):
     def set_option(tile):
         dask.config.set(scheduler="synchronous")

@@ -10,6 +10,7 @@ from reorder.primitives.shared_reads import has_kernel
 from reorder.primitives.stage import Stage
 from reorder.protocol.grid import Region, get_bounds, get_region_shape, is_empty_region
 
+MAX_SAMPLE_BLOCKS = 9
 MAX_REPETITION_FACTOR = 1000
 MIN_REFUSED_ELEMENTS = 1 << 33
 """Per executor. Less work ends within minutes, however much of it is repeated."""
@@ -19,11 +20,13 @@ def describe_excess_work(stages: Sequence[Stage], executor_count: int, run_count
     """Return why run_count runs of stages, whose passes have been planned, must be refused."""
     if not any(has_kernel(operand.expression) for stage in stages for operand in stage.operands):
         return None
-    element_count = run_count * sum(map(_estimate_stage, stages))
-    if element_count < MIN_REFUSED_ELEMENTS * executor_count:
-        return None
-    if (factor := element_count // _count_distinct_elements(stages)) <= MAX_REPETITION_FACTOR:
-        return None
+    # The blocks of a stage can differ in cost, so more of them must confirm an excess.
+    for sample_count in (1, MAX_SAMPLE_BLOCKS):
+        element_count = run_count * sum(_estimate_stage(stage, sample_count) for stage in stages)
+        if element_count < MIN_REFUSED_ELEMENTS * executor_count:
+            return None
+        if (factor := element_count // _count_distinct_elements(stages)) <= MAX_REPETITION_FACTOR:
+            return None
     return (
         f"would read or compute its unstored inputs about {factor:,} times, above the limit of "
         f"{MAX_REPETITION_FACTOR:,}, because its intermediate results need different axes and do not fit "
@@ -46,12 +49,15 @@ def _count_distinct_elements(stages: Sequence[Stage]) -> int:
     return sum(sizes.values())
 
 
-def _estimate_stage(stage: Stage) -> int:
-    block_count = stage.loop.placement.block_count
-    box = stage.loop.get_tile_ranges(block_count // 2)
-    return block_count * sum(
-        _estimate_region(item.expression, item.get_region(stage.loop, box)) for item in stage.operands
-    )
+def _estimate_stage(stage: Stage, sample_count: int) -> int:
+    """A block that is not sampled counts like the cheapest that is."""
+    loop, block_count = stage.loop, stage.loop.placement.block_count
+    blocks = {(2 * index + 1) * block_count // (2 * sample_count) for index in range(sample_count)}
+    counts = [
+        sum(_estimate_region(item.expression, item.get_region(loop, box)) for item in stage.operands)
+        for box in map(loop.get_tile_ranges, blocks)
+    ]
+    return sum(counts) + (block_count - len(counts)) * min(counts)
 
 
 def _estimate_region(node: Expression, region: Region) -> int:
