@@ -90,7 +90,35 @@ def test_fault_late_in_a_chain_repeats_few_tiles(run, inject_fault, max_repeated
 
 @pytest.mark.parametrize("is_input_committed", [True, False])
 @pytest.mark.parametrize("returns_in_time", [False, True])
-def test_survivors_run_tasks_while_a_second_node_is_silent(is_input_committed, returns_in_time, monkeypatch):
+def test_survivors_run_tasks_while_a_second_node_is_silent(is_input_committed, returns_in_time):
+    run = CountedRun(0, "deferred", commit_interval=1000)
+    statistics = driver_adapter.get_statistics(run.backend.core)
+    silent_process = run.cluster.nodes["node-5"].process
+    expected = np.arange(TILE_COUNT).reshape(SHAPE)
+    array = apply_slow_function(ro.asarray(expected, chunks=1), 0)
+    array.compute()
+    if is_input_committed:
+        run.session.sync()
+    kill_node(run.cluster)
+    run.backend.sleep(0.001)
+    silent_process.pause()
+    array = apply_slow_function(array, 1)
+    run.backend.sleep(1.2)
+    assert statistics["recoveries"] == 1
+    assert run.run_counts.total() > TILE_COUNT
+    if returns_in_time:
+        silent_process.resume()
+    np.testing.assert_array_equal(array, 9 * expected + 1)
+    assert statistics["replays_full"] == 0
+    assert run.count_repeated_tiles() <= 3 * NODE_TILE_COUNT
+    front_end_adapter.abandon_session(run.session)
+
+
+@pytest.mark.parametrize("is_input_committed", [True, False])
+@pytest.mark.parametrize("returns_in_time", [False, True])
+def test_later_launch_runs_while_the_listing_waits_for_a_silent_node(
+    is_input_committed, returns_in_time, monkeypatch
+):
     for replacement in driver_adapter.get_replay_constants("restricted"):
         monkeypatch.setattr(*replacement)
     run = CountedRun(0, "deferred", mean_task_time=0.03, commit_interval=1000)
