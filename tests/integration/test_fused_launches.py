@@ -238,13 +238,17 @@ def test_output_appears_once_and_in_order(fusing_client, capsys):
     def advance_tile(tile):
         if tile[0, 0] in (14, 20010, 20016, 25):
             print(int(tile[0, 0]))
+        if tile[0, 0] == 12:
+            warnings.warn("step 12", stacklevel=1)
         return tile + 1
 
     array = create_array()
-    with force_chain(fusing_client):
-        for _ in iterate_steps(20):
-            array = ro.map_blocks(advance_tile, array, dtype=float)
-    np.testing.assert_array_equal(array, VALUES + 20)
+    with warnings.catch_warnings(record=True, action="always") as records:
+        with force_chain(fusing_client):
+            for _ in iterate_steps(20):
+                array = ro.map_blocks(advance_tile, array, dtype=float)
+        np.testing.assert_array_equal(array, VALUES + 20)
+    assert [str(record.message) for record in records] == ["step 12"]
     assert capsys.readouterr().out.split() == ["20010", "14", "20016"]
     assert get_fusion_counts(fusing_client) == (0, 0)
 
