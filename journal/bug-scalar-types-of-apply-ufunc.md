@@ -7,6 +7,7 @@
 - **Fix:** The patch of `apply_ufunc` converts back the arguments that unchunked xarray passes as Python scalars.
 - **Failed attempts:** Probing the dtype in each tile (`vectorize_calls_first_element_twice`,
   `vectorize_narrows_tiles_to_float32`).
-- **Cost:** Without `output_dtypes`, a scalar function has 64-bit results.
+- **Cost:** Without `output_dtypes`, narrow dtypes take one more launch on the first element, as in NumPy
+  (`vectorize_widens_float32_results`).
 - **Test:** `tests/integration/test_value_conversions.py`:
   `test_apply_ufunc_passes_the_scalar_types_of_unchunked_xarray`.

@@ -6,4 +6,4 @@
 - **Fix:** The scalars make a basic indexer. Only `xr.concat` counts as opened.
 - **Failed attempts:** Marking all joins of xarray (`write_through_view_of_rolled_variable_is_lost`).
 - **Cost:** None measured.
-- **Test:** The last three tests of `tests/integration/test_aliasing.py`.
+- **Test:** The tests of `isel`, `np.stack` and `roll` in `tests/integration/test_aliasing.py`.

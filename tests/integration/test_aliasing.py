@@ -154,3 +154,22 @@ def test_rolled_variable_is_an_ordinary_array(open_dataset):
     rolled = open_dataset()["t"].roll(x=1)
     rolled.isel(time=0)[:] = -1
     assert rolled.min() == -1
+
+
+def test_reshaped_array_is_a_view_of_its_opened_variable(open_dataset):
+    opened = open_dataset()["t"]
+    copy, flat = opened.copy(deep=False), opened.data.reshape(-1)
+    flat[0] = -1
+    opened[0, 1] = -2
+    assert opened.values[0, :2].tolist() == flat[:2].tolist() == [-1, -2]
+    assert_array_equal(copy.values, VALUES)
+
+
+@pytest.mark.long
+@pytest.mark.xfail(strict=True, raises=ro.DiscardedArrayError, reason="xarray rebinds the variables")
+def test_discarded_addition_to_a_dataset_keeps_its_values(client):
+    dataset = xr.Dataset({"t": ("x", ro.zeros(4))})
+    with pytest.raises(ZeroDivisionError), ro.deferred():
+        ro.zeros(4).map_blocks(lambda tile: 1 // 0, dtype=float)
+        dataset += 1
+    assert not dataset["t"].values.any()

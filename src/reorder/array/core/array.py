@@ -23,6 +23,7 @@ from reorder.array.core.views import (
     get_component_dtype,
     get_view_tiles,
 )
+from reorder.driver.frontend.atomic import apply_steps, plan_assignments
 from reorder.driver.frontend.session import Session
 from reorder.driver.launch import Register
 from reorder.primitives.expressions import Expression
@@ -67,6 +68,7 @@ class Array(NDArrayOperatorsMixin):
 
     __slots__ = (
         "__weakref__",
+        "_alias_group",
         "_dtype",
         "_is_opened",
         "_register_tiles",
@@ -89,6 +91,8 @@ class Array(NDArrayOperatorsMixin):
         self._is_opened = False
         self.is_lazy_copy = False
         """It takes a register of its own before it is written, if another array has the same."""
+        self._alias_group: object = None
+        """The same for a lazy copy and its views, which take the new register together."""
         self._register_tiles = tiles
         self._tiles: Grid | None = tiles
 
@@ -131,6 +135,7 @@ class Array(NDArrayOperatorsMixin):
         result.views = append_view(self.views, view, self.register_shape)
         result.writeable = writeable and self.writeable
         result.is_opened_variable, result.is_lazy_copy = self.is_opened_variable, self.is_lazy_copy
+        result._alias_group = self._alias_group
         if result.views:
             result._tiles = None
         self.register.track_view(self, result)
@@ -141,6 +146,7 @@ class Array(NDArrayOperatorsMixin):
         result = type(self)(self.register, self.shape, self.dtype, self._register_tiles)
         result.views, result._tiles, result.writeable = self.views, self._tiles, self.writeable
         self.is_lazy_copy = result.is_lazy_copy = result.is_opened_variable = True
+        result._alias_group = object()
         self.register.track_view(self, result)
         return result
 
@@ -149,13 +155,25 @@ class Array(NDArrayOperatorsMixin):
         if not self.is_lazy_copy:
             return
         shared = self.register
-        references = list((shared.view_references or {}).values())
-        if shared.has_copies or sum(reference() is not None for reference in references) > 1:
+        tracked = [reference() for reference in list((shared.view_references or {}).values())]
+        others = [array for array in tracked if array is not None and array is not self]
+        aliases = [self, *(array for array in others if array._alias_group is self._alias_group)]
+        register = shared
+        if shared.has_copies or len(aliases) <= len(others):
             with self.session.begin_launch("copy") as launch:
                 value = shared.get_value()
                 register = launch.create_register(value.expression, value.tiles)
-            shared.has_copies, register.fallback, self.register = True, shared, register
-        self.is_lazy_copy = False
+            shared.has_copies, register.fallback = True, shared
+            base, *views = sorted(aliases, key=lambda array: len(array.views))
+            for view in views:
+                register.track_view(base, view)
+        apply_steps(
+            [
+                step
+                for array in aliases
+                for step in plan_assignments(array, register=register, is_lazy_copy=False)
+            ]
+        )
 
     @property  # type: ignore[misc]
     def __class__(self) -> type:
