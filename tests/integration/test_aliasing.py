@@ -107,13 +107,18 @@ def test_metadata_is_read_only(client, name, value):
 
 
 @pytest.mark.long
-def test_assignment_to_a_dataset_needs_room_for_one_variable():
+def test_assignment_to_a_dataset_needs_room_for_one_variable(tmp_path):
     source = xr.Dataset({name: (("time", "x"), np.ones((250, 1000))) for name in "abcdefghij"})
     options = {"executors_per_node": 1, "memory_limit": "64MiB", "disk_limit": "16MiB"}
     with ro.LocalCluster(nodes=2, **options) as cluster, ro.connect(cluster.address):
         dataset = source.chunk(time=50).persist()
         dataset[{"x": 0}] = np.nan
         assert dataset["j"].count() == 250 * 999
+        source.to_netcdf(tmp_path / "data.nc")
+        dataset = xr.open_dataset(tmp_path / "data.nc", chunks={"time": 50})
+        for factor in (2, 3):
+            dataset[{"time": slice(240)}] = source.isel(time=slice(240)) * factor
+        assert dataset["j"][0, 0] == 3
 
 
 SEQUENTIAL_MARKS = [

@@ -81,8 +81,10 @@ def assign_selection(original: Original, dataset: Any, key: Any, value: Any) -> 
 
 
 def _can_store_copies(arrays: list[Array]) -> bool:
-    expressions = [register.get_value().expression for register in {array.register for array in arrays}]
-    nbytes = sum(get_nbytes(item) for item in expressions if not has_source(item))
+    nbytes = 0
+    for value in {array.register.get_value() for array in arrays}:
+        patch_bytes = sum(version.nbytes for version in set(value.versions))
+        nbytes += patch_bytes if has_source(value.expression) else get_nbytes(value.expression)
     with (session := arrays[0].session).get_lock():
         return MaterializationPolicy(session).can_store(nbytes)
 
