@@ -18,9 +18,12 @@ late (`generated_closures_all_see_last_value`, `retry_of_closure_items_reuses_no
 stays a plain set. An item holds its closures' variables. `__new__` is set last. What Numba has registered travels as source.
 A function that is provably stateless except for captured arrays costs no executor.
 
-**Failed attempts.** None.
+**Failed attempts.** See the last paragraph.
 
 **Cost.** None.
 
 **Test.** `tests/integration/test_object_graph.py`, `test_library_state.py` and
 `tests/optional_packages/test_numba_functions.py`.
+
+The first repair was too broad in four cases, which a test of the later fixes found: `edited_result_of_cached_getter_is_dropped`,
+`cached_setup_changes_own_global_twice`, `named_tuple_constant_of_own_class_fails` and `lambda_item_loses_identity`. They pass too.

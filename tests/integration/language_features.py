@@ -167,6 +167,26 @@ FEATURES = {
         Configuration().unit = Unit("K")
         function, ITEMS = (lambda item: Configuration().unit), [0]
     """,
+    "constant of a named tuple": """
+        class Point(typing.NamedTuple):
+            x: int
+            y: int
+            def measure_offset(self):
+                return self.x - ORIGIN.x
+        ORIGIN = Point(1, 1)
+        function, ITEMS = (lambda item: Point(item, item).measure_offset()), [3]
+    """,
+    "changed caches": """
+        FACTORS = []
+        @functools.cache
+        def register_factors():
+            FACTORS.append(2)
+        @functools.cache
+        def get_settings():
+            return {"gain": 1}
+        get_settings()["gain"] = register_factors() or 7
+        function, ITEMS = (lambda item: register_factors() or sum(FACTORS) * get_settings()["gain"]), [0]
+    """,
     "slots": """
         @dataclasses.dataclass(slots=True)
         class Result:

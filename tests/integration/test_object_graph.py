@@ -324,3 +324,8 @@ def test_a_large_global_of_a_source_module_may_refer_to_another(client, define_p
         def function(item): return model.grid is grid
     """
     assert ro.map(define_program(source, "module").function, [0]) == [True]
+
+
+def test_a_lambda_that_is_an_item_keeps_its_identity(client):
+    weights = {lambda: 0: 1, lambda: 1: 5}
+    assert ro.map(lambda model: weights.get(model), list(weights)) == [1, 5]

@@ -14,6 +14,7 @@ import numpy as np
 from reorder.user_code.code_facts import analyze_code, get_function_state
 from reorder.user_code.object_graph import SCALAR_TYPES
 from reorder.user_code.purity import is_stateless
+from reorder.user_code.user_modules import find_imported_names
 
 MAX_SENT_ENTRIES = 1024
 MAX_SENT_OBJECTS = 8192
@@ -57,28 +58,32 @@ def list_plain_data(value: object) -> list[Any] | None:
     return items
 
 
-def select_sent_entries(function: Any) -> list[Entry]:
+def select_sent_entries(cached_function: Any) -> list[Entry]:
     """Each task calls the function for any other result, which may be a handle or stand for an effect."""
-    if not function.cache_info().currsize or _depends_only_on_arguments(function):
+    function = cached_function.__wrapped__
+    if not (all_entries := read_cache_entries(cached_function)):
         return []
+    is_repeatable = uses_only_data = False
+    if type(function) is FunctionType:
+        code = function.__code__
+        _, global_values, cell_values, _ = get_function_state(function, analyze_code(code, code.co_filename))
+        variables = [*global_values.values(), *cell_values.values()]
+        is_repeatable = is_stateless(function) and all(type(value) is ModuleType for value in variables)
+        # The effects of such a function are in its variables, which travel too.
+        uses_only_data = bool(list_plain_data(variables)) and not find_imported_names(code, None)
     entries, byte_count = [], 0
-    for entry in read_cache_entries(function):
-        if not isinstance(entry[2], bool | None) and (items := list_plain_data(entry)):
+    for entry in all_entries:
+        if (isinstance(entry[2], bool | None) and not uses_only_data) or not (
+            items := list_plain_data(entry)
+        ):
+            continue
+        is_mutable = any(type(item) in (dict, list, np.ndarray) for item in list_plain_data(entry[2]) or ())
+        if is_mutable or not is_repeatable:
             entries.append(entry)
             byte_count += sum(
                 len(item) if type(item) in (str, bytes) else getattr(item, "nbytes", 8) for item in items
             )
     return entries if byte_count <= MAX_SENT_BYTES else []
-
-
-def _depends_only_on_arguments(cached_function: Any) -> bool:
-    function = cached_function.__wrapped__
-    if type(function) is not FunctionType or not is_stateless(function):
-        return False
-    _, global_values, cell_values, _ = get_function_state(
-        function, analyze_code(function.__code__, function.__code__.co_filename)
-    )
-    return not cell_values and all(type(value) is ModuleType for value in global_values.values())
 
 
 def create_fillable_cache(function: Callable[..., Any], parameters: dict[str, Any]) -> Any:

@@ -84,7 +84,7 @@ def list_class_assignments(
     first_attributes = {}
     for name, value in attributes.items():
         is_method = any(method in method_states for method in list_methods(value))
-        if name == "__new__":
+        if name == "__new__" and not _has_new_arguments(class_object):
             call = PickledCall(class_loading.set_class_attributes, class_object, {name: value})
             later_calls.append((_LoadOrder.ALLOCATOR, call))
         elif is_method or not (order := _find_load_order(value, class_object)):
@@ -117,6 +117,11 @@ def list_class_assignments(
         if issubclass(class_object, base) and base not in class_object.__mro__
     ]
     return calls + [call for _, call in sorted(later_calls, key=lambda item: item[0])]
+
+
+def _has_new_arguments(class_object: type) -> bool:
+    names = ("__getnewargs__", "__getnewargs_ex__")
+    return any(type(getattr(class_object, name, None)) is FunctionType for name in names)
 
 
 def _find_load_order(value: object, class_object: type) -> _LoadOrder:

@@ -96,7 +96,8 @@ class _ItemPickler(CodePickler):
         if type(value) in SCALAR_TYPES or type(value) is tuple:
             return super().persistent_id(value)
         index = self._shared.find_index(value)
-        if index is None and not (is_code(value) or issubclass(type(value), BuiltinFunctionType | np.dtype)):
+        is_named = is_code(value) and "<" not in getattr(value, "__qualname__", "")
+        if index is None and not (is_named or issubclass(type(value), BuiltinFunctionType | np.dtype)):
             self._mutable_objects[id(value)] = value
         return super().persistent_id(value) if index is None else index
 
