@@ -95,6 +95,17 @@ def test_healthy_nodes_finish_their_tiles_while_a_former_lease_expires():
     assert executions and not any(execution.is_killed for execution in executions)
 
 
+def test_cancellation_returns_if_a_killed_executor_does_not_exit():
+    run = EffectRun(0)
+    with run.connect(mode="deferred") as session:
+        _result = launch_tiles(seconds=inf)
+        run.backend.sleep(1)
+        for node in run.cluster.nodes.values():
+            node.kill_task = lambda slot: None
+        assert session.cancel().error_type == "LaunchCancelledError"
+        assert run.get_running_effects()
+
+
 def test_join_repeats_no_finished_fast_tile():
     run = EffectRun(0, mean_task_time=0.0001)
     with run.connect(mode="deferred") as session:

@@ -23,6 +23,8 @@ USER_KILL_DELAY = 0.04
 """Seconds that a squashed task may stay in one tile. A new executor has to fault in all its memory again."""
 BUILTIN_KILL_DELAY = 0.4
 """The same for a built-in kernel, which cannot stop between tiles but whose work is bounded."""
+EXIT_TIMEOUT_SECONDS = 5.0
+"""A killed executor runs no further code, so nothing waits longer than this for its last system call."""
 PREEMPTION_DELAY = 0.5
 """Seconds that a ready task waits for a core that a later tile holds."""
 STALL_SECONDS = 2.0
@@ -152,6 +154,7 @@ class IssueQueue:
         victims = []
         for slot, task in self.running.items():
             task.attempt.record_tile(tick.current_tiles[slot], tick.now)
+            task.attempt.is_exit_overdue = tick.now >= task.attempt.exit_deadline
             if task.state is DETACHED:
                 launch, stage_index = task.attempt.replay or (None, 0)
                 task.priority = (launch.sequence, stage_index, task.key[2]) if launch else _LAST_PRIORITY
@@ -173,11 +176,14 @@ class IssueQueue:
                 victims.append(slot)
         for slot in victims:
             self.running[slot].attempt.is_killed = True
+            self.running[slot].attempt.exit_deadline = tick.now + EXIT_TIMEOUT_SECONDS
         return [KillTask(slot) for slot in victims]
 
     def get_stale_effect_tasks(self) -> list[Task]:
         return [
-            task for task in self.running.values() if task.is_cancelled and task.launch.command.side_effects
+            task
+            for task in self.running.values()
+            if task.is_cancelled and task.launch.command.side_effects and not task.attempt.is_exit_overdue
         ]
 
     def has_only_stalled_tasks(self, now: float) -> bool:

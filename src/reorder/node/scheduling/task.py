@@ -1,7 +1,7 @@
 """The kinds of task on a node. Only a task that is a whole block of this node's shards names blocks."""
 
 from functools import lru_cache
-from math import prod
+from math import inf, prod
 
 from reorder.node.scheduling.checks import ReuseCheck
 from reorder.node.scheduling.launch import NodeLaunch
@@ -26,6 +26,9 @@ class Attempt:
     is_splitting = False
     """The executor has been asked to stop after its tile, so that the other tiles run as subtasks."""
     is_killed = False
+    exit_deadline = inf
+    is_exit_overdue = False
+    """It was killed, and is still in an uninterruptible system call."""
     tile = -1
     sample: tuple[float, int] | None = None
     """When the task was first seen past its first tile, and the rank of the tile that it was in."""
