@@ -151,3 +151,29 @@ def test_failed_file_system_is_reported_and_memory_stays_usable(tmp_path, monkey
         monkeypatch.undo()
         harness.advance_time(6)
         harness.wait_until(lambda: harness.store.get_disk_error() is None)
+
+
+def test_missing_directory_is_a_failed_disk(tmp_path):
+    with StoreHarness(tmp_path / "blocks") as harness:
+        harness.put(KEY, BLOCK_BYTES)
+        harness.directory.rmdir()
+        assert harness.persist([KEY]) is not None
+        harness.wait_until(harness.store.get_disk_error)
+        assert "No such file" in harness.store.get_disk_error()
+
+
+@pytest.mark.parametrize("block_count", [1, 32])
+def test_durable_batch_waits_for_the_disk_in_bounded_steps(tmp_path, monkeypatch, block_count):
+    step_sizes = [0]
+
+    def record_range(descriptor, offset, nbytes, wait):
+        step_sizes[-1] += nbytes
+        step_sizes.extend([0] * wait)
+
+    monkeypatch.setattr("reorder.storage.segment_writer.MAX_QUEUED_BYTES", 64 * KIB)
+    monkeypatch.setattr("reorder.storage.segment_writer.start_writeback", record_range)
+    with StoreHarness(tmp_path) as harness:
+        for index in range(block_count):
+            harness.put((1, index), MIB // block_count)
+        assert harness.persist(harness.store.get_keys()) is None
+    assert max(step_sizes) < 128 * KIB < MIB < sum(step_sizes)

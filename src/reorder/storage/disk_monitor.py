@@ -1,6 +1,7 @@
 """Detects a file system that has failed or has stopped completing writes."""
 
 import errno
+import os
 import tempfile
 from pathlib import Path
 
@@ -14,7 +15,7 @@ STALL_TIMEOUT_SECONDS = 60.0
 MAX_TICK_SECONDS = 1.0
 """A longer gap between ticks is a pause of this process, and not of the disk."""
 
-_FAILURE_ERRORS = {errno.EIO, errno.EROFS, errno.EUCLEAN}
+_SHORTAGE_ERRORS = {errno.ENOSPC, errno.EDQUOT, errno.EMFILE, errno.ENFILE, errno.ENOMEM}
 
 
 class DiskMonitor:
@@ -51,10 +52,12 @@ class DiskMonitor:
 
     def _probe_directory(self) -> str | None:
         try:
-            tempfile.TemporaryFile(dir=self._directory).close()
+            with tempfile.TemporaryFile(buffering=0, dir=self._directory) as file:
+                file.write(b"probe")
+                os.fdatasync(file.fileno())
         except OSError as error:
-            if error.errno in _FAILURE_ERRORS:
-                return f"cannot create a file in {self._directory}: {error.strerror}"
+            if error.errno not in _SHORTAGE_ERRORS:
+                return f"cannot write a file in {self._directory}: {error.strerror}"
         return None
 
     def _finish_probe(self, error: str | None) -> None:

@@ -5,6 +5,7 @@ segments would exhaust them, and it holds the GIL during madvise.
 """
 
 import ctypes
+import errno
 import mmap
 import os
 from ctypes import c_int, c_long, c_size_t, c_void_p
@@ -15,6 +16,7 @@ MADV_COLLAPSE = 25
 _MAP_FIXED = 0x10
 _PUNCH_HOLE_KEEP_SIZE = 0x03
 _SYNC_FILE_RANGE_WRITE = 0x02
+_SYNC_FILE_RANGE_WAIT_AFTER = 0x04
 _MAP_FAILED = c_void_p(-1).value
 
 _libc = ctypes.CDLL(None, use_errno=True)
@@ -86,9 +88,13 @@ def punch_hole(descriptor: int, offset: int, nbytes: int) -> None:
     _libc.fallocate(descriptor, _PUNCH_HOLE_KEEP_SIZE, offset, nbytes)
 
 
-def start_writeback(descriptor: int) -> None:
-    """Start to write the dirty pages of a file without waiting. A later fsync reports any error."""
-    _libc.sync_file_range(descriptor, 0, 0, _SYNC_FILE_RANGE_WRITE)
+def start_writeback(descriptor: int, offset: int, nbytes: int, *, wait: bool) -> None:
+    """Write the dirty pages of a file range. An error that this raises is not reported by a later fsync."""
+    flags = _SYNC_FILE_RANGE_WRITE | (_SYNC_FILE_RANGE_WAIT_AFTER if wait else 0)
+    if _libc.sync_file_range(descriptor, offset, nbytes, flags) and wait:
+        code = ctypes.get_errno()
+        if code not in (errno.ENOSYS, errno.EINVAL, errno.ESPIPE, errno.EOPNOTSUPP):
+            raise OSError(code, os.strerror(code))
 
 
 def round_up(nbytes: int, multiple: int) -> int:

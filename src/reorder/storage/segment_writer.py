@@ -20,6 +20,8 @@ from reorder.storage.segment import (
 )
 
 FILE_SYSTEM_RESERVE_BYTES = 1 << 30
+MAX_QUEUED_BYTES = 16 << 20
+"""A durable batch waits for the disk after this many bytes, so that a slow disk shows its progress."""
 
 
 @dataclass(slots=True)
@@ -59,17 +61,30 @@ def write_optional_batch(directory: Path, jobs: list[WriteJob], reserve_bytes: i
 
 def write_durable_batch(directory: Path, jobs: list[WriteJob]) -> None:
     """Run all jobs, then fsync their files and the directory, so that they share a journal commit."""
+    queued_bytes = 0
+
+    def write_ranges(job: WriteJob, descriptor: int) -> None:
+        nonlocal queued_bytes
+        file_bytes = os.fstat(descriptor).st_size
+        for offset in range(0, file_bytes, MAX_QUEUED_BYTES):
+            queued_bytes += (nbytes := min(MAX_QUEUED_BYTES, file_bytes - offset))
+            is_queue_full = queued_bytes >= MAX_QUEUED_BYTES
+            _run_sync_step(
+                job, partial(start_writeback, offset=offset, nbytes=nbytes, wait=is_queue_full), descriptor
+            )
+            queued_bytes = 0 if is_queue_full else queued_bytes
+
     for job in jobs:
         try:
             _run_job(directory, job)
             if job.location is not None and not job.is_cancelled:
-                _sync_path(job.location.path, start_writeback)
+                _sync_path(job.location.path, partial(write_ranges, job))
         except (OSError, CorruptSegmentError) as error:
             job.error = error
     for job in jobs:
         if job.location is not None and job.error is None and not job.is_cancelled:
             try:
-                _sync_path(job.location.path, partial(_sync_segment, job))
+                _sync_path(job.location.path, partial(_run_sync_step, job, os.fsync))
             except (OSError, CorruptSegmentError) as error:
                 job.error = error
     try:
@@ -102,9 +117,9 @@ def _run_job(directory: Path, job: WriteJob) -> None:
             job.created_paths[key] = path
 
 
-def _sync_segment(job: WriteJob, descriptor: int) -> None:
+def _run_sync_step(job: WriteJob, synchronize: Callable[[int], None], descriptor: int) -> None:
     try:
-        os.fsync(descriptor)
+        synchronize(descriptor)
     except OSError:
         job.has_sync_failed = True
         raise
