@@ -2,6 +2,7 @@ import asyncio
 import errno
 import os
 import shutil
+import threading
 from contextlib import closing
 from types import SimpleNamespace
 
@@ -10,6 +11,7 @@ import pytest
 from reorder.consensus import disk as disk_module
 from reorder.consensus.disk import FileDisk
 from reorder.consensus.log import Log, LogEntry, LogSnapshot
+from tests.support import wait_until
 
 
 class MemoryDisk:
@@ -140,3 +142,22 @@ def test_failed_write_is_acknowledged_only_after_a_retry(tmp_path, monkeypatch, 
             assert (disk.error, disk.read()) == (None, (b"first second third", True))
 
     asyncio.run(write_during_failure())
+
+
+def test_stalled_write_is_an_error_until_it_finishes(tmp_path, monkeypatch):
+    can_finish = threading.Event()
+    monkeypatch.setattr(disk_module, "WRITE_TIMEOUT", 0.01)
+    monkeypatch.setattr(os, "fdatasync", lambda _: can_finish.wait())
+
+    async def write_during_stall():
+        is_durable = asyncio.Event()
+        with closing(FileDisk(tmp_path)) as disk:
+            disk.write(b"first", True, True, is_durable.set)
+            try:
+                assert "has not finished" in wait_until(lambda: disk.error)
+            finally:
+                can_finish.set()
+            await is_durable.wait()
+            assert disk.error is None
+
+    asyncio.run(write_during_stall())

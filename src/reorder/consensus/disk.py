@@ -5,8 +5,10 @@ import fcntl
 import logging
 import os
 import threading
+import time
 from collections.abc import Callable
 from contextlib import suppress
+from math import inf
 from pathlib import Path
 from queue import SimpleQueue
 from typing import NamedTuple
@@ -16,6 +18,9 @@ from reorder.linux import read_boot_id
 logger = logging.getLogger(__name__)
 
 RETRY_INTERVAL = 0.5
+WRITE_TIMEOUT = 45.0
+MIN_BYTES_PER_SECOND = 1 << 18
+"""A write counts as failed while it exceeds WRITE_TIMEOUT plus its time at this rate."""
 _STAMP_BYTES = 160
 
 
@@ -40,7 +45,8 @@ class FileDisk:
     def __init__(self, directory: Path) -> None:
         directory.mkdir(mode=0o700, parents=True, exist_ok=True)
         self._log_path = directory / "record.log"
-        self.error: str | None = None
+        self._write_error: str | None = None
+        self._write_deadline = inf
         self._boot_id = read_boot_id()
         self._stamp_descriptor = os.open(directory / "record.stamp", os.O_RDWR | os.O_CREAT, 0o600)
         try:
@@ -56,6 +62,12 @@ class FileDisk:
         self._queue: SimpleQueue[_Write | None] = SimpleQueue()
         self._thread = threading.Thread(target=self._run_writer, name="log-writer", daemon=True)
         self._thread.start()
+
+    @property
+    def error(self) -> str | None:
+        if time.monotonic() > self._write_deadline:
+            return f"a write to {self._log_path} has not finished within {WRITE_TIMEOUT:.0f} s"
+        return self._write_error
 
     def read(self) -> tuple[bytes, bool]:
         has_valid_stamp = os.pread(self._stamp_descriptor, _STAMP_BYTES, 0) == self._make_stamp()
@@ -98,21 +110,24 @@ class FileDisk:
             try:
                 self._write_batch(writes)
             except OSError as error:
-                if self.error is None:
+                if self._write_error is None:
                     logger.error("Cannot write %s, and does not vote until it can: %s", self._log_path, error)
-                self.error = f"cannot write {self._log_path}: {error}"
+                self._write_error = f"cannot write {self._log_path}: {error}"
                 self._is_closing.wait(RETRY_INTERVAL)
                 continue
-            if self.error is not None:
+            finally:
+                self._write_deadline = inf
+            if self._write_error is not None:
                 logger.info("Wrote %s again", self._log_path)
-            self.error = None
+            self._write_error = None
             self._loop.call_soon_threadsafe(_report_durable, writes)
             writes = []
 
     def _write_batch(self, writes: list[_Write]) -> None:
         first = max((index for index, write in enumerate(writes) if write.replace), default=0)
         data = b"".join([write.data for write in writes[first:]])
-        is_replacement = writes[first].replace or self.error is not None
+        self._write_deadline = time.monotonic() + WRITE_TIMEOUT + len(data) / MIN_BYTES_PER_SECOND
+        is_replacement = writes[first].replace or self._write_error is not None
         if is_replacement:
             if not writes[first].replace:
                 data = self._log_path.read_bytes()[: self._synced_bytes] + data
