@@ -14,7 +14,7 @@ late (`generated_closures_all_see_last_value`, `retry_of_closure_items_reuses_no
 
 **Cause.** Each fix applied to more objects than it could copy faithfully.
 
-**Fix.** Only cache entries of plain data are sent. A set of objects exists before its elements, and one in the right order
+**Fix.** Only cache entries of plain data are sent, if the function uses no library but NumPy. A set of objects exists before its elements, and one in the right order
 stays a plain set. An item holds its closures' variables. `__new__` is set last. What Numba has registered travels as source.
 A function that is provably stateless except for captured arrays costs no executor.
 

@@ -302,6 +302,7 @@ def test_a_cached_setup_function_runs_in_each_task(client):
     @functools.cache
     def register_type():
         mimetypes.add_type("application/x-own", ".own_grib")
+        return ""
 
     register_type()
     assert ro.map(lambda name: register_type() or mimetypes.guess_type(name)[0], ["a.own_grib"]) == [

@@ -4,9 +4,10 @@ Stored array descriptions can name the public functions of this module.
 """
 
 import gc
+import math
 from collections.abc import Callable
 from functools import lru_cache, partial, update_wrapper
-from types import FunctionType, ModuleType
+from types import FunctionType
 from typing import Any
 
 import numpy as np
@@ -61,21 +62,21 @@ def list_plain_data(value: object) -> list[Any] | None:
 def select_sent_entries(cached_function: Any) -> list[Entry]:
     """Each task calls the function for any other result, which may be a handle or stand for an effect."""
     function = cached_function.__wrapped__
-    if not (all_entries := read_cache_entries(cached_function)):
+    if type(function) is not FunctionType or not cached_function.cache_info().currsize:
         return []
-    is_repeatable = uses_only_data = False
-    if type(function) is FunctionType:
-        code = function.__code__
-        _, global_values, cell_values, _ = get_function_state(function, analyze_code(code, code.co_filename))
-        variables = [*global_values.values(), *cell_values.values()]
-        is_repeatable = is_stateless(function) and all(type(value) is ModuleType for value in variables)
-        # The effects of such a function are in its variables, which travel too.
-        uses_only_data = bool(list_plain_data(variables)) and not find_imported_names(code, None)
+    code = function.__code__
+    _, global_values, cell_values, _ = get_function_state(function, analyze_code(code, code.co_filename))
+    variables = [
+        value
+        for value in (*global_values.values(), *cell_values.values())
+        if value is not np and value is not math
+    ]
+    if find_imported_names(code, None) or not list_plain_data(variables):
+        return []  # It may configure a library, and that effect would not travel with its result.
+    is_repeatable = not variables and is_stateless(function)
     entries, byte_count = [], 0
-    for entry in all_entries:
-        if (isinstance(entry[2], bool | None) and not uses_only_data) or not (
-            items := list_plain_data(entry)
-        ):
+    for entry in read_cache_entries(cached_function):
+        if not (items := list_plain_data(entry)):
             continue
         is_mutable = any(type(item) in (dict, list, np.ndarray) for item in list_plain_data(entry[2]) or ())
         if is_mutable or not is_repeatable:
