@@ -152,3 +152,10 @@ def test_a_source_module_cannot_truncate_a_file_again(client, write_module):
         with pytest.raises(RuntimeError, match="would truncate"):
             ro.map(module.log_item, [0])
     assert Path("run.log").read_text() == "calibrated\n"
+
+
+def test_the_directory_of_a_source_module_does_not_count_as_read(client, write_module, tmp_path):
+    module = write_module(
+        "own_scales", "class Model: pass\nMODEL = Model()\ndef get_scale(): return eval('2')"
+    )
+    assert read_deferred(client, module.get_scale, (tmp_path / "notes").touch) == 2

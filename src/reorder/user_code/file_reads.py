@@ -17,6 +17,7 @@ from contextlib import AbstractContextManager, contextmanager, suppress
 from dataclasses import dataclass, field
 from functools import wraps
 from pathlib import Path
+from traceback import walk_stack
 from types import FrameType
 from typing import Any, NamedTuple
 
@@ -280,7 +281,7 @@ class FileReadDetector:
 def _record_read(accesses: FileAccesses, argument: object, is_listed: bool) -> bool:
     """Return whether argument is the path of a file of the user."""
     path = _make_absolute_path(argument)
-    if path is None or _is_system_path(path):
+    if path is None or _is_system_path(path) or _is_classifying_module():
         return False
     if path not in accesses.read_paths and (libraries := _list_calling_libraries()):
         # Libraries look for configuration files, such as .numba_config.yaml, that rarely exist.
@@ -314,6 +315,11 @@ def _make_absolute_path(argument: object) -> str | None:
 def _is_system_path(path: str) -> bool:
     prefixes = _SYSTEM_PREFIXES + list_installed_directories()
     return (path + os.sep).startswith(prefixes) or "/__pycache__" in path or is_installed_path(path)
+
+
+def _is_classifying_module() -> bool:
+    """is_user_module looks for an installer's metadata beside a module, on which no result depends."""
+    return any(frame.f_code is is_user_module.__code__ for frame, _ in walk_stack(sys._getframe()))
 
 
 def _list_calling_libraries() -> set[str]:
