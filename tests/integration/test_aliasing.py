@@ -178,3 +178,26 @@ def test_discarded_addition_to_a_dataset_keeps_its_values(client):
         ro.zeros(4).map_blocks(lambda tile: 1 // 0, dtype=float)
         dataset += 1
     assert not dataset["t"].values.any()
+
+
+def test_write_reaches_the_dataset_after_its_variable_is_assigned_to_itself(open_dataset):
+    dataset = open_dataset()
+    dataset["t"] = variable = dataset["t"]
+    variable[0] = -1
+    assert dataset["t"].values[0, 0] == -1
+
+
+@pytest.mark.long
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the result counts as an opened variable")
+@pytest.mark.parametrize(
+    "derive_variable",
+    [
+        lambda data: data.stack(cell=[...]).unstack(),
+        lambda data: data.conj(),
+    ],
+    ids=["unstack", "conj"],
+)
+def test_selection_of_a_rearranged_opened_variable_is_an_alias(open_dataset, derive_variable):
+    derived = derive_variable(open_dataset()["t"])
+    derived[0][:] = -1
+    assert derived.min() == -1

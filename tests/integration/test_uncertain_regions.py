@@ -89,3 +89,12 @@ def test_list_operand_keeps_the_indexers(client):
     with pytest.raises(ValueError, match="negative") as caught:
         xr.apply_ufunc(check_tile, data, [0, 0], dask="parallelized")
     assert ro.get_fault(caught.value).indexers == {"time": slice(1, 2), "level": slice(0, 2)}
+
+
+@pytest.mark.long
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a placeholder operand comes first")
+def test_first_input_of_an_overlap_on_a_file_is_its_tile(client, tmp_path):
+    source = open_values(tmp_path / "source", np.arange(-1, 11), (4,))
+    with pytest.raises(ValueError, match="negative") as caught:
+        source.rechunk(4).map_overlap(check_tile, depth=1, boundary="periodic")
+    assert ro.get_fault(caught.value).inputs[0].min() == -1

@@ -221,3 +221,9 @@ def test_vectorized_result_is_converted_as_declared(client, result, expected):
 def test_periods_accept_distributed_offsets(client):
     days, offsets = pd.period_range("2000", periods=4, freq="D"), np.arange(4).astype("m8[D]")
     assert (days + ro.asarray(offsets)).equals(days + offsets)
+
+
+@pytest.mark.long
+@pytest.mark.xfail(strict=True, raises=ValueError, reason="xarray declares one part too few")
+def test_split_of_chunked_strings(client):
+    assert xr.DataArray(["a b", "c d e"]).chunk(1).str.split("part").values[1, 2] == "e"

@@ -41,7 +41,11 @@ def join_opened_variables(original: Original, variables: Any, *args: Any, **opti
 def update_in_place(original: Original, data: Any, other: Any) -> None:
     """update builds every Variable again. Those that it does not assign must keep their Arrays."""
     other = other if isinstance(other, Mapping) else dict(other)
-    arrays = {name: item._data for name, item in data.variables.items() if name not in other}
+    arrays = {
+        name: item._data
+        for name, item in data.variables.items()
+        if name not in other or getattr(getattr(other[name], "variable", None), "_data", None) is item._data
+    }
     original(data, other)
     for name, item in data.variables.items():
         old, new = arrays.get(name), item._data
