@@ -139,3 +139,14 @@ def test_one_fault_during_a_drain_or_an_orderly_stop_loses_nothing(tmp_path, see
         timer.join()
     with start_cluster(tmp_path, 4, hosts=4) as cluster:
         check_range(cluster, seed, 1 << 23)
+
+
+def test_node_whose_files_were_deleted_starts_after_an_orderly_stop(tmp_path):
+    with start_cluster(tmp_path) as cluster:
+        publish_range(cluster, 0)
+        wait_until(lambda: cluster.get_status().driver is None)
+        status, path = cluster.get_status(), tmp_path / "node-0/blocks/identity"
+        wait_until(lambda: f",{status.epoch},{status.cut_number}]" in path.read_text())
+        path.unlink()
+    with start_cluster(tmp_path) as cluster:
+        check_range(cluster, 0)

@@ -5,10 +5,11 @@ import os
 import random
 import tempfile
 import threading
+from unittest.mock import Mock
 
 import pytest
 
-from reorder.storage.interface import CorruptSegmentError
+from reorder.storage.interface import CorruptSegmentError, StorageFullError
 from reorder.storage.mapper import LocationMapper
 from tests.unit.storage_harness import KIB, MIB, StoreHarness, corrupt_file, make_bytes
 
@@ -177,3 +178,11 @@ def test_durable_batch_waits_for_the_disk_in_bounded_steps(tmp_path, monkeypatch
             harness.put((1, index), MIB // block_count)
         assert harness.persist(harness.store.get_keys()) is None
     assert max(step_sizes) < 128 * KIB < MIB < sum(step_sizes)
+
+
+def test_failed_overflow_file_is_a_failed_disk(tmp_path, monkeypatch):
+    with StoreHarness(tmp_path, 0) as harness:
+        monkeypatch.setattr(os, "posix_fallocate", Mock(side_effect=OSError(errno.EIO, "Input/output error")))
+        with pytest.raises(StorageFullError):
+            harness.put(KEY, BLOCK_BYTES)
+        harness.wait_until(harness.store.get_disk_error)

@@ -72,6 +72,11 @@ class DiskIdentity:
             data = json.encode(_Content(self._node_id, position)).ljust(_FILE_BYTES)
             store.submit_write(partial(self._write_file, data, is_new_epoch))
 
+    def rewrite_file(self, store: BlockStore) -> None:
+        """The file may have been deleted, together with the segments that a final save writes again."""
+        position, self._position = self._position, None
+        self.record_position(position, store)
+
     def _write_file(self, data: bytes, is_durable: bool) -> None:
         flags = os.O_WRONLY | os.O_CREAT | (os.O_SYNC if is_durable else 0)
         try:

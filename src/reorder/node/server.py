@@ -128,6 +128,7 @@ class NodeServer:
         cause = self._find_handover_failure() if keys else None
         if cause is not None or not config.is_directory_temporary:
             if self._machine.view is not None:  # Otherwise the disk is as this process found it.
+                self._disk_identity.rewrite_file(self._store)
                 is_drained = isinstance(notice, Shutdown) and notice.is_drained
                 with suppress(NodeStopError) if is_drained else nullcontext():
                     await save_blocks(self._store, keys)

@@ -21,8 +21,9 @@ _SHORTAGE_ERRORS = {errno.ENOSPC, errno.EDQUOT, errno.EMFILE, errno.ENFILE, errn
 class DiskMonitor:
     """One bad sector or a lack of space is no failure of the disk, so an error only triggers a probe."""
 
-    def __init__(self, directory: Path, writer: WorkerPool) -> None:
+    def __init__(self, directory: Path, overflow_descriptor: int, writer: WorkerPool) -> None:
         self._directory = directory
+        self._overflow_descriptor = overflow_descriptor
         self._writer = writer
         self._is_probing = False
         self._probe_error: str | None = None
@@ -52,6 +53,8 @@ class DiskMonitor:
 
     def _probe_directory(self) -> str | None:
         try:
+            # The overflow file stays on a failed file system after another has been mounted over it.
+            os.posix_fallocate(self._overflow_descriptor, 0, 1)
             with tempfile.TemporaryFile(buffering=0, dir=self._directory) as file:
                 file.write(b"probe")
                 os.fdatasync(file.fileno())

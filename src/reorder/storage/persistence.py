@@ -64,7 +64,7 @@ class Persistence:
         self._uptime = 0.0
         self._retry_time = 0.0
         self._credit_bytes = 0.0
-        self.monitor = DiskMonitor(directory, writer)
+        self.monitor = DiskMonitor(directory, table.overflow.descriptor, writer)
         self.on_loss: Callable[[], None] = lambda: None
 
     def enqueue(self, block: Block) -> None:
