@@ -10,6 +10,8 @@
 - **Fix:** Workers assign only to Zarr arrays that the write creates in a new or replaced store or group that they can reach. All
   other blocks return to the client, from one computation. With `safe_chunks=False`, assignments take a lock.
 - **Failed attempts:** Computing batches of blocks repeated shared tasks, so the variables of a stochastic run disagreed.
+  The client took a block's region from its computed shape, so a block of another shape than declared left gaps
+  (`dask_block_of_wrong_shape_is_written`, found by the test of the later fixes). It now raises.
 - **Cost:** Those writes are limited by the client's bandwidth.
 - **Test:** `tests/integration/test_deferred_writes.py`: `test_blocks_of_worker_processes_keep_the_rest_of_a_chunk`;
   `tests/optional_packages/test_distributed_writes.py`.

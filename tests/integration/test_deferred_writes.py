@@ -3,6 +3,7 @@
 import pickle
 
 import dask
+import dask.array
 import netCDF4
 import numpy as np
 import pytest
@@ -130,3 +131,20 @@ def test_blocks_of_worker_processes_keep_the_rest_of_a_chunk(tmp_path):
     with dask.config.set(scheduler="processes", num_workers=1):
         update.to_zarr(url, mode="a", region={"x": slice(1, 6)})
     assert xr.open_zarr(url).v.values.tolist() == [1, 0, 1, 2, 3, 4, 1, 1]
+
+
+@pytest.mark.long
+def test_blocks_of_worker_processes_must_have_the_declared_shape(tmp_path):
+    differences = dask.array.arange(6.0, chunks=3).map_blocks(np.diff, dtype=float)
+    with dask.config.set(scheduler="processes", num_workers=1), pytest.raises(ValueError, match="for chunks"):
+        xr.Dataset({"v": ("x", differences)}).to_netcdf(tmp_path / "a.nc")
+    assert not (tmp_path / "a.nc").exists()
+
+
+@pytest.mark.parametrize("engine", ["netcdf4", "scipy"])
+def test_second_update_accepts_an_added_coordinate(tmp_path, engine):
+    expected, path = make_vector([1.0, 2.0]).assign_coords(x=[10, 20]), tmp_path / "a.nc"
+    pending = expected.drop_vars("x").chunk().to_netcdf(path, engine=engine, compute=False)
+    expected[["x"]].to_netcdf(path, engine=engine, mode="a")
+    pending.compute()
+    xr.testing.assert_equal(xr.load_dataset(path), expected)

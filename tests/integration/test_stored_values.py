@@ -86,6 +86,15 @@ def test_scipy_writes_a_chunked_scalar_and_mixed_python_numbers(tmp_path):
     xr.testing.assert_equal(xr.load_dataset(tmp_path / "a.nc"), dataset.compute())
 
 
+@pytest.mark.parametrize("values", [[2**60 + 1, None], [np.int64(-(2**53) - 1), np.nan]])
+def test_object_integers_are_not_rounded_to_float64(tmp_path, values):
+    path, encoding = tmp_path / "a.nc", {"v": {"dtype": "int64", "_FillValue": -1}}
+    make_vector([2**60, None]).to_netcdf(path, encoding=encoding)
+    with pytest.raises(ValueError, match="cannot be stored exactly"):
+        make_vector(np.array(values, object)).to_netcdf(path, encoding=encoding)
+    assert xr.load_dataset(path, mask_and_scale=False).v.values.tolist() == [2**60, -1]
+
+
 def test_mask_does_not_inherit_netcdf_packing(tmp_path):
     make_vector([101.0, 102.0]).to_netcdf(tmp_path / "a.nc", encoding={"v": PACKING})
     assert_refused(make_vector([True, False]), tmp_path / "a.nc", "cannot be stored", mode="a")

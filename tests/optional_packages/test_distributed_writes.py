@@ -51,3 +51,18 @@ def test_netcdf_file_takes_dask_and_reorder_variables(dask_client, tmp_path):
     xr.Dataset(variables).to_netcdf(tmp_path / "a.nc")
     for name in variables:
         np.testing.assert_array_equal(xr.load_dataset(tmp_path / "a.nc")[name], np.arange(400_000))
+
+
+def test_block_that_differs_from_its_declared_shape_is_refused(dask_client, tmp_path):
+    make_dataset().to_netcdf(path := tmp_path / "a.nc")
+    differences = dask.array.arange(6.0, chunks=3).map_blocks(np.diff, dtype=float)
+    with pytest.raises(ValueError, match=r"shape=\(2,\) for chunks with shape=\(3,\)"):
+        xr.Dataset({"v": ("x", differences)}).to_netcdf(path)
+    xr.testing.assert_equal(xr.load_dataset(path), make_dataset())
+
+
+@pytest.mark.parametrize("array_type", ["reorder", "dask"])
+def test_deferred_h5netcdf_write_with_index_coordinates(dask_client, tmp_path, array_type):
+    dataset = make_dataset().chunk(chunked_array_type=array_type)
+    dataset.to_netcdf(tmp_path / "a.nc", engine="h5netcdf", compute=False).compute()
+    xr.testing.assert_equal(xr.load_dataset(tmp_path / "a.nc"), make_dataset())

@@ -46,7 +46,7 @@ def store_dask_arrays(writes: Sequence[Any], options: dict[str, Any], allows_wor
     elif _fits_in_memory(sum(array.nbytes for array in arrays)):
         del options["lock"]
         for write, values in zip(writes, compute(*arrays, **options), strict=True):
-            _assign_block(write, (0,) * write.array.ndim, values)
+            _assign_block(write, [slice(0, length) for length in write.array.shape], values)
     else:
         options["scheduler"] = "threads"
         dask.array.store(arrays, targets, regions=regions, **options)
@@ -56,11 +56,16 @@ def _fits_in_memory(byte_count: int) -> bool:
     return byte_count <= psutil.virtual_memory().available // 4
 
 
-def _assign_block(write: Any, offsets: Sequence[int], values: Any) -> None:
-    if (values := np.asanyarray(values)).size:
-        starts = map(sum, zip(write.get_starts(), offsets, strict=True))
-        key = tuple(slice(start, start + length) for start, length in zip(starts, values.shape, strict=True))
-        write.target[key or ...] = values
+def _assign_block(write: Any, slices: Sequence[slice], values: Any) -> None:
+    """Assign values, which Dask computed for write.array[slices]. Axes of length 1 may differ."""
+    values, shape = np.asanyarray(values), tuple(part.stop - part.start for part in slices)
+    if 0 in shape and not values.size:
+        return
+    if [length for length in values.shape if length != 1] != [length for length in shape if length != 1]:
+        raise ValueError(f"Dask computed values with shape={values.shape} for chunks with shape={shape}")
+    parts = zip(write.get_starts(), slices, strict=True)
+    key = tuple(slice(start + part.start, start + part.stop) for start, part in parts)
+    write.target[key or ...] = values.reshape(shape)
 
 
 def _wait_for_client(block: Any, key_prefix: str) -> Any:
@@ -82,7 +87,7 @@ def _stream_blocks(client: Any, writes: Sequence[Any]) -> None:
         for index, slices in zip(np.ndindex(array.numblocks), slices_from_chunks(array.chunks), strict=True):
             key = (prefix, number, *index)
             graph[key] = (partial(_wait_for_client, key_prefix=prefix), (array.name, *index))
-            positions[key] = write, [part.start for part in slices]
+            positions[key] = write, slices
     merged_graph = HighLevelGraph.from_collections(prefix, graph, arrays)
     futures = client.get(arrays[0].__dask_optimize__(merged_graph, list(graph)), list(graph), sync=False)
     try:

@@ -82,8 +82,7 @@ def encode_variable(variable: xr.Variable, name: Hashable, coders: Any = None) -
     """Like xarray's encode_cf_variable. The tasks that write a chunked variable encode and check it."""
     is_numeric = np.dtype(variable.encoding.get("dtype", object)).kind in "biufc"
     if variable.dtype.kind == "O" and is_numeric and not holds_times(variable):
-        numbers = pd.to_numeric(variable.values.ravel()).reshape(variable.shape)
-        variable = xr.Variable(variable.dims, numbers, variable.attrs, variable.encoding)
+        variable = _convert_objects(variable, name)
     if not variable.size or not _can_lose_values(variable):
         return _encode_unchecked(_widen_strings(variable, name), name=name, coders=coders)
     if variable.chunks is None:
@@ -97,6 +96,20 @@ def encode_variable(variable: xr.Variable, name: Hashable, coders: Any = None) -
     is_coerced = coders is None and (holds_times(variable) or encoder.dtype.name in _nc3_dtype_coercions)
     array = map_elements(encoder, variable.data, encoder.dtype, is_coerced)
     return xr.Variable(variable.dims, array, template.attrs, template.encoding)
+
+
+def _convert_objects(variable: xr.Variable, name: Hashable) -> xr.Variable:
+    """Return variable with a numeric dtype. A None or a float makes that float64, which rounds integers."""
+    objects, dtype = variable.values.ravel(), np.dtype(variable.encoding["dtype"])
+    numbers = pd.to_numeric(objects)
+    if numbers.dtype.kind == "f" and dtype.kind in "iu" and _get_packing(variable.encoding) == (1, 0):
+        for index in np.flatnonzero(np.isfinite(numbers) & (abs(numbers) >= 2**53)):
+            if int(objects[index]) != int(numbers[index]):
+                raise ValueError(
+                    f"variable {name!r} has the value {objects[index]}, which cannot be stored exactly from "
+                    f"an object array that converts to float64; fill missing values and cast to dtype={dtype}"
+                )
+    return xr.Variable(variable.dims, numbers.reshape(variable.shape), variable.attrs, variable.encoding)
 
 
 def _widen_strings(variable: xr.Variable, name: Hashable) -> xr.Variable:

@@ -230,16 +230,20 @@ def _stage_file(item: NetcdfWrite, attempt: Attempt) -> None:
 
 
 def _describe_format(store: Any, name: str) -> list[Any]:
-    """Return what gives the encoded values of a variable their meaning and their labels."""
-    variable = store.open_store_variable(name, (stored := store.ds.variables)[name])
-    indexes = [
-        store.open_store_variable(dim, stored[dim]) for dim in variable.dims if dim != name and dim in stored
-    ]
-    labels = [hash_labels(index.values) for index in indexes if index.ndim == 1]
+    """Return what gives the encoded values of a variable their meaning."""
+    variable = store.open_store_variable(name, store.ds.variables[name])
     attributes = describe_decoding(variable.attrs)
     if "since" not in attributes["units"] and "dtype" not in variable.attrs:
         del attributes["units"]
-    return [variable.dims, variable.dtype.newbyteorder("="), attributes, labels]
+    return [variable.dims, variable.dtype.newbyteorder("="), attributes]
+
+
+def _hash_indexes(store: Any, name: str) -> dict[str, int]:
+    """Return the hash of the labels of each dimension of the variable name that has a coordinate."""
+    stored = store.ds.variables
+    dims = [dim for dim in stored[name].dimensions if dim != name and dim in stored]
+    indexes = {dim: store.open_store_variable(dim, stored[dim]) for dim in dims}
+    return {dim: hash_labels(index.values) for dim, index in indexes.items() if index.ndim == 1}
 
 
 class _DeferredVariable(NamedTuple):
@@ -252,10 +256,15 @@ class _DeferredVariable(NamedTuple):
     created_shape: tuple[int, ...]
     """An unlimited dimension has length 0 until one of its variables is written."""
     stored_format: list[Any]
+    label_hashes: dict[str, int]
 
     def reopen_target(self, root: Any, path: str) -> ArrayWrite:
         store = root if self.group is None else root.get_child_store(self.group)
-        if self.name in store.ds.variables and _describe_format(store, self.name) == self.stored_format:
+        if (
+            self.name in store.ds.variables
+            and _describe_format(store, self.name) == self.stored_format
+            and self.label_hashes.items() <= _hash_indexes(store, self.name).items()
+        ):
             target = self.target_type(self.name, store)
             lengths = zip(target.shape, self.created_shape, self.array.shape, strict=True)
             if all(length in expected for length, *expected in lengths):
@@ -274,9 +283,9 @@ class _DeferredFile(NamedTuple):
         for array, target, _ in writes:
             store, name = target.datastore, target.variable_name
             group, stored_format = getattr(store, "_group", None), _describe_format(store, name)
-            array = detach_from_files(array, replaced_paths)
+            array, label_hashes = detach_from_files(array, replaced_paths), _hash_indexes(store, name)
             self.variables.append(
-                _DeferredVariable(array, type(target), group, name, target.shape, stored_format)
+                _DeferredVariable(array, type(target), group, name, target.shape, stored_format, label_hashes)
             )
 
     def write_values(self, collector: TaskWriteCollector) -> None:
@@ -285,6 +294,7 @@ class _DeferredFile(NamedTuple):
             key: self.options.get(key) for key in ("engine", "format", "invalid_netcdf", "auto_complex")
         }
         with (
+            handle_writes(collector),  # Without a handler, the store would take a lock of dask.distributed.
             _open_staged_file(collector.attempt.staged_path, {**options, "mode": "a"}) as (target, options),
             closing(writers.get_writable_netcdf_store(target, autoclose=False, **options)) as root,
         ):
