@@ -95,6 +95,17 @@ def test_object_integers_are_not_rounded_to_float64(tmp_path, values):
     assert xr.load_dataset(path, mask_and_scale=False).v.values.tolist() == [2**60, -1]
 
 
+@pytest.mark.parametrize("is_computed", [True, False])
+def test_scipy_scalar_does_not_overwrite_a_record(tmp_path, is_computed):
+    expected, path = make_vector([1.0, 2.0, 3.0]).assign(height=7.5), tmp_path / "a.nc"
+    pending = expected.chunk().to_netcdf(path, engine="scipy", unlimited_dims=["x"], compute=is_computed)
+    if not is_computed:
+        pending.compute()
+    xr.testing.assert_identical(xr.load_dataset(path, engine="scipy"), expected)
+    xr.Dataset(attrs={"title": "updated"}).to_netcdf(path, engine="scipy", mode="a")
+    xr.testing.assert_equal(xr.load_dataset(path, engine="netcdf4"), expected)
+
+
 def test_mask_does_not_inherit_netcdf_packing(tmp_path):
     make_vector([101.0, 102.0]).to_netcdf(tmp_path / "a.nc", encoding={"v": PACKING})
     assert_refused(make_vector([True, False]), tmp_path / "a.nc", "cannot be stored", mode="a")

@@ -99,3 +99,11 @@ def test_interrupt_does_not_separate_a_raster_from_its_sidecar_file(tmp_path):
     with interrupt_after_first_rename():
         make_raster(2, origin=100).rio.to_raster(path)
     assert read_value_and_origin(path) == (2, 100)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a URL or a /vsi path is written in place")
+def test_failed_write_to_a_virtual_file_system_keeps_the_old_raster(tmp_path):
+    make_raster(7).rio.to_raster(path := f"/vsimem/{tmp_path.name}.tif")
+    with pytest.raises(ValueError, match="cannot be stored"):
+        make_raster(300, "f8").rio.to_raster(path, dtype="uint8")
+    assert read_value_and_origin(path) == (7, 0)

@@ -140,7 +140,7 @@ def round_trip_netcdf(draw):
     return open_file(draw, path)
 
 
-@register_property("ScipyDataStore.prepare_variable", seed_count=3)
+@register_property("ScipyDataStore.prepare_variable", "order_scalar_variables", seed_count=3)
 def round_trip_classic_netcdf(draw):
     draw.distribute(draw.draw_dataset(["f8", "i4"])).to_netcdf(path := draw.make_path(), engine="scipy")
     return open_file(draw, path)
