@@ -79,7 +79,17 @@ def test_random_reuse_of_results_at_each_capacity(open_field, seed):  # noqa: F8
         "area",
     }  # The grid is as small as their reach.
     functions = [function for name, function in (STEPS | LOOP_BODIES).items() if name not in spatial_names]
+    check_random_reuse(open_field, seed, functions)
 
+
+@pytest.mark.long
+@pytest.mark.timeout(45, func_only=True)
+@pytest.mark.xfail(raises=pytest.fail.Exception, reason="it neither ends nor is refused within the timeout")
+def test_random_reuse_with_spatial_operations(open_field):  # noqa: F811
+    check_random_reuse(open_field, 2, list((STEPS | LOOP_BODIES).values()))
+
+
+def check_random_reuse(open_field, seed, functions):  # noqa: F811
     def run_program(capacity_bytes):
         rng = np.random.default_rng(seed)
         fields = [open_field(rng.choice(list(LAYOUTS)), capacity_bytes)]
