@@ -58,5 +58,8 @@ The soak now also samples the server, its largest child and the number of childr
 
 ## Not shown
 
+A soak of 60 minutes (7ec5032; 386 cycles, 522 node failures, 3 nodes) passed. The driver took 140.4 MB after 12 minutes and
+143.3 MB at the end, which is about 10 KB per cycle. It had not clearly levelled off.
+
 The caches of grids and function records, and the driver's loaded payloads, take thousands of cycles to fill. Their bounds
 come from the code. No soak was long enough to reach them, so one of 75 minutes will still rise by a few KB per cycle and process.
