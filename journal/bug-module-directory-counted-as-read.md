@@ -6,7 +6,7 @@
 
 **Cause.** Classifying the module in a task listed its directory for an installer's metadata.
 
-**Fix.** Accesses below `is_user_module` are not recorded.
+**Fix.** Accesses below `is_user_module` are not recorded, nor is SQLite's `:memory:`, which had the same effect.
 
 **Failed attempts.** None.
 

@@ -154,8 +154,18 @@ def test_a_source_module_cannot_truncate_a_file_again(client, write_module):
     assert Path("run.log").read_text() == "calibrated\n"
 
 
-def test_the_directory_of_a_source_module_does_not_count_as_read(client, write_module, tmp_path):
-    module = write_module(
-        "own_scales", "class Model: pass\nMODEL = Model()\ndef get_scale(): return eval('2')"
-    )
-    assert read_deferred(client, module.get_scale, (tmp_path / "notes").touch) == 2
+def test_the_directory_of_a_module_and_a_database_in_memory_do_not_count_as_read(
+    client, write_module, tmp_path
+):
+    source = """
+        import contextlib, sqlite3
+        class Scales(dict):
+            def __setitem__(self, name, value): super().__setitem__(name, value)
+        SCALES = Scales(ocean=2)
+        def get_scale():
+            with contextlib.closing(sqlite3.connect(":memory:")):
+                return SCALES["ocean"]
+    """
+    get_scale = write_module("own_scales", source).get_scale
+    for path in (tmp_path / "notes", Path("notes")):
+        assert read_deferred(client, get_scale, path.touch) == 2

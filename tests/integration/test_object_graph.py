@@ -330,3 +330,16 @@ def test_a_large_global_of_a_source_module_may_refer_to_another(client, define_p
 def test_a_lambda_that_is_an_item_keeps_its_identity(client):
     weights = {lambda: 0: 1, lambda: 1: 5}
     assert ro.map(lambda model: weights.get(model), list(weights)) == [1, 5]
+
+
+GENERATED_MODELS_SOURCE = """
+    def generate_models(slopes):
+        global SLOPE
+        for SLOPE in slopes:
+            yield lambda: SLOPE
+"""
+
+
+def test_generated_lambdas_have_the_global_numbers_of_their_iteration(client, define_program):
+    models = define_program(GENERATED_MODELS_SOURCE, "script").generate_models(range(3))
+    assert ro.map(lambda model: model(), models) == [0, 1, 2]

@@ -18,6 +18,7 @@ from tests.integration.test_installed_packages import client as client
 from tests.integration.test_installed_packages import cluster as cluster
 from tests.integration.test_installed_packages import install_module as install_module
 from tests.integration.test_installed_packages import root as root
+from tests.integration.test_object_graph import GENERATED_MODELS_SOURCE
 from tests.integration.test_user_modules import write_module as write_module
 
 pytestmark = [pytest.mark.long, pytest.mark.xfail(strict=True, raises=AssertionError)]
@@ -110,3 +111,8 @@ def test_stored_bytecode_without_a_version_is_refused_by_another_python(monkeypa
 def test_a_captured_set_of_objects_has_the_exact_type(client):
     value_types = {int, float}
     assert ro.map(lambda _: type(value_types) is set, [0]) == [True]
+
+
+def test_generated_lambdas_have_the_global_objects_of_their_iteration(client, write_module):
+    models = write_module("own_models", GENERATED_MODELS_SOURCE).generate_models([[0], [1]])
+    assert ro.map(lambda model: model(), models) == [[0], [1]]

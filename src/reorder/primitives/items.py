@@ -36,7 +36,7 @@ _LENGTH = struct.Struct("<Q")
 
 def pack_items(function: Callable[[Any], Any], items: Iterable[Any]) -> tuple[Payload, list[PickledItem]]:
     """Return the kernel and the items. Both are pickled again if they turn out to have data in common."""
-    shared, values, pickled_items = SharedObjects(), [], []
+    shared, values, pickled_items = SharedObjects(not isinstance(items, Sequence)), [], []
     for item in items:  # An iterator may change an item after it has yielded it.
         values.append(item)
         pickled_items.append(pickle_item(item, shared))

@@ -274,7 +274,7 @@ class FileReadDetector:
                 with self.pause_watching():
                     for path in list_named_files([directory], includes_entries=True):
                         accesses.read_paths.setdefault(path, False)
-        else:
+        elif (event, arguments[0]) != ("sqlite3.connect", ":memory:"):
             accesses.has_opened |= self._record_read(accesses, arguments[0], is_listed=False)
 
 

@@ -22,6 +22,7 @@ from reorder.user_code.named_callables import is_numba_object
 from reorder.user_code.object_graph import CACHED_FUNCTION_TYPE, SCALAR_TYPES, is_code
 from reorder.user_code.random_streams import is_global_generator, reduce_generator
 from reorder.user_code.reductions import list_function_arguments
+from reorder.user_code.task_scope import get_task_scope
 from reorder.user_code.user_modules import get_package_name, is_user_code
 
 _PICKLING_PACKAGES = sys.stdlib_module_names | {"cloudpickle", "numpy", "reorder"}
@@ -29,7 +30,9 @@ _PICKLING_PACKAGES = sys.stdlib_module_names | {"cloudpickle", "numpy", "reorder
 
 
 class SharedObjects:
-    def __init__(self) -> None:
+    def __init__(self, is_lazy: bool) -> None:
+        self.is_lazy = is_lazy
+        """The items come from an iterator, which can assign globals between them."""
         self.values: list[Any] = []
         self.forced_ids: set[int] = set()
         """Of the objects that are shared although they are no code."""
@@ -111,13 +114,18 @@ class _ItemPickler(CodePickler):
         if not self._is_copied(function):
             return NotImplemented
         facts = analyze_code(function.__code__, function.__code__.co_filename)
-        attributes, _, cell_values, submodules = get_function_state(function, facts)
+        attributes, global_values, cell_values, submodules = get_function_state(function, facts)
+        scalars = {
+            name: value
+            for name, value in global_values.items()
+            if self._shared.is_lazy and type(value) in SCALAR_TYPES
+        }
         state = attributes, dict[str, Any](), cell_values, submodules
         self._substitutes.add_user_values(state)
         cells = list_function_arguments(function, None, self._cells)[2]
         return (
             copy_function,
-            (self._shared.get_template(function), cells),
+            (self._shared.get_template(function), cells, scalars),
             state,
             None,
             None,
@@ -128,7 +136,11 @@ class _ItemPickler(CodePickler):
         return False
 
 
-def copy_function(template: FunctionType, cells: tuple[CellType, ...]) -> FunctionType:
+def copy_function(
+    template: FunctionType, cells: tuple[CellType, ...], global_values: dict[str, Any]
+) -> FunctionType:
+    if get_task_scope() is not None:
+        template.__globals__.update(global_values)
     return FunctionType(template.__code__, template.__globals__, closure=cells)
 
 
