@@ -86,7 +86,7 @@ def test_random_reuse_of_results_at_each_capacity(open_field, seed):  # noqa: F8
 @pytest.mark.timeout(45, func_only=True)
 @pytest.mark.xfail(raises=pytest.fail.Exception, reason="it neither ends nor is refused within the timeout")
 def test_random_reuse_with_spatial_operations(open_field):  # noqa: F811
-    check_random_reuse(open_field, 2, list((STEPS | LOOP_BODIES).values()))
+    check_random_reuse(open_field, 3, list((STEPS | LOOP_BODIES).values()))
 
 
 def check_random_reuse(open_field, seed, functions):  # noqa: F811
