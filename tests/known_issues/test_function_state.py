@@ -19,6 +19,7 @@ from tests.integration.test_installed_packages import cluster as cluster
 from tests.integration.test_installed_packages import install_module as install_module
 from tests.integration.test_installed_packages import root as root
 from tests.integration.test_object_graph import GENERATED_MODELS_SOURCE
+from tests.integration.test_object_graph import define_program as define_program
 from tests.integration.test_user_modules import write_module as write_module
 
 pytestmark = [pytest.mark.long, pytest.mark.xfail(strict=True, raises=AssertionError)]
@@ -116,3 +117,17 @@ def test_a_captured_set_of_objects_has_the_exact_type(client):
 def test_generated_lambdas_have_the_global_objects_of_their_iteration(client, write_module):
     models = write_module("own_models", GENERATED_MODELS_SOURCE).generate_models([[0], [1]])
     assert ro.map(lambda model: model(), models) == [[0], [1]]
+
+
+REFUSED_PROGRAMS = {
+    "pandas eval": "import pandas\nSCALE = 2\nfunction = lambda item: pandas.eval('SCALE + 0')",
+    "msgspec": "import msgspec\nclass Point(msgspec.Struct): x: int\nfunction = lambda item: Point(2).x",
+}
+
+
+@pytest.mark.parametrize("name", REFUSED_PROGRAMS)
+def test_a_valid_function_of_the_script_does_not_raise(client, define_program, name):
+    function, results = define_program(REFUSED_PROGRAMS[name], "script").function, None
+    with suppress(NameError, TypeError, AttributeError):
+        results = ro.map(function, [0])
+    assert results == [function(0)]
