@@ -1,5 +1,6 @@
 """State that a function sees in the client, but not in its tasks."""
 
+import builtins
 import importlib
 import logging
 import marshal
@@ -8,8 +9,10 @@ import time
 from contextlib import suppress
 from pathlib import Path
 
+import nbformat
 import numpy as np
 import pytest
+from nbclient import NotebookClient
 
 import reorder as ro
 from reorder.user_code import code_loading
@@ -122,6 +125,15 @@ def test_generated_lambdas_have_the_global_objects_of_their_iteration(client, wr
 REFUSED_PROGRAMS = {
     "pandas eval": "import pandas\nSCALE = 2\nfunction = lambda item: pandas.eval('SCALE + 0')",
     "msgspec": "import msgspec\nclass Point(msgspec.Struct): x: int\nfunction = lambda item: Point(2).x",
+    "interning": """
+class Unit:
+    instances = {}
+    def __new__(cls, scale): return cls.instances.setdefault(scale, super().__new__(cls))
+    def __init__(self, scale): self.scale = scale
+    def __getnewargs__(self): return (self.scale,)
+unit = Unit(2)
+function = lambda item: unit.scale
+""",
 }
 
 
@@ -131,3 +143,24 @@ def test_a_valid_function_of_the_script_does_not_raise(client, define_program, n
     with suppress(NameError, TypeError, AttributeError):
         results = ro.map(function, [0])
     assert results == [function(0)]
+
+
+def test_a_name_that_was_added_to_builtins_reaches_tasks(client, monkeypatch):
+    monkeypatch.setattr(builtins, "ADDED_SCALE", 2, raising=False)
+    results = None
+    with suppress(NameError):
+        results = ro.map(lambda _: ADDED_SCALE, [0])  # noqa: F821
+    assert results == [2]
+
+
+def test_a_curried_function_runs_from_a_notebook():
+    cell = """
+import operator, reorder, toolz
+with reorder.LocalCluster(1, executors_per_node=1) as cluster, reorder.connect(cluster.address):
+    reorder.map(toolz.curry(operator.add, 1), [1])
+"""
+    notebook = nbformat.v4.new_notebook(cells=[nbformat.v4.new_code_cell(cell)])
+    NotebookClient(notebook, allow_errors=True).execute()
+    assert not [
+        output.evalue for output in notebook.cells[0].outputs if output.get("ename") == "PicklingError"
+    ]
