@@ -71,3 +71,16 @@ def test_durable_array_stays_while_its_successor_depends_on_a_file(cluster, tmp_
         total = total + ro.from_zarr(tmp_path / "day")
         client.sync()
         assert [array.max().item() for array in client.recover_arrays().values()] == [1]
+
+
+@pytest.mark.long
+def test_withheld_array_has_the_write_that_preceded_its_drop(cluster, tmp_path):
+    with ro.connect(cluster.address, commit_interval=600) as client:
+        total = upload_ones()
+        client.sync(durable=True)
+        ro.to_zarr(total, tmp_path / "day")
+        opened = ro.from_zarr(tmp_path / "day")
+        total += 1
+        total = total + opened
+        client.sync()
+        assert [array.max().item() for array in client.recover_arrays().values()] == [2]

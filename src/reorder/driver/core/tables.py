@@ -87,6 +87,8 @@ class RenameTables:
         self.retired = dict(self.committed)
         self.withheld = {key: self.retired.pop(key) for key in sorted(self._committed_withheld_keys)}
         """Dropped durable arrays that stay in the catalog, because a successor cannot be saved."""
+        self._last_values: dict[str, Value] = {}
+        """The uncommitted values of dropped durable arrays, until the next cut decides what to withhold."""
         self._reference_counts = Counter(
             version for value in self.committed.values() for version in value.versions
         )
@@ -130,13 +132,24 @@ class RenameTables:
                 self.retired[key] = value
                 for version in value.versions:
                     counts[version] += 1
-            if old_value is not None:
+            is_durable_drop = key in self.durability.lineage.root_keys and self._is_dropped(key)
+            if old_value is not None and is_durable_drop and old_value is not self.committed.get(key):
+                self._last_values[key] = old_value
+            elif old_value is not None:
                 for version in old_value.versions:
                     counts[version] -= 1
                 unreferenced += old_value.versions
             if value is not None or old_value is not None:
                 self._changed_keys[key] = None
         self._remove_unreferenced(unreferenced)
+
+    def _release_value(self, value: Value) -> None:
+        self._reference_counts.subtract(value.versions)
+        self._remove_unreferenced(value.versions)
+
+    def _get_next_value(self, key: str) -> Value | None:
+        """Return the value that the next cut gives to key."""
+        return self.retired.get(key, self.withheld.get(key))
 
     def _remove_unreferenced(self, versions: Iterable[Version]) -> None:
         counts = self._reference_counts
@@ -174,7 +187,7 @@ class RenameTables:
         for key in self._changed_keys:
             if key in ignored_keys:
                 continue
-            value, old_value = self.retired.get(key), self.committed.get(key)
+            value, old_value = self._get_next_value(key), self.committed.get(key)
             if value is not None and (old_value is None or old_value.expression is not value.expression):
                 # A copy of a lost array is lost too, and must not block the commits of other arrays.
                 is_required = key.startswith(PUBLISHED_PREFIX) or key in self.durability.keys
@@ -197,9 +210,9 @@ class RenameTables:
         durability = self.durability
         successors = self._find_successors([*self._get_dropped_durable_keys(), *self.withheld])
         return {key: value for key, value in successors.items() if self._can_save(key)} | {
-            key: self.retired[key]
+            key: value
             for key in self._changed_keys
-            if key in durability.keys and key in self.retired
+            if key in durability.keys and (value := self._get_next_value(key)) is not None
         }
 
     @property
@@ -236,9 +249,8 @@ class RenameTables:
             ):
                 del self.withheld[key]
                 self._changed_keys[key] = None
-                self._reference_counts.subtract(value.versions)
-                self._remove_unreferenced(value.versions)
-        dropped_keys = self._get_dropped_durable_keys()
+                self._release_value(value)
+        dropped_keys = [key for key in self._get_dropped_durable_keys() if key not in self.withheld]
         unsaved = {
             key: value
             for key, value in self._find_successors(dropped_keys).items()
@@ -247,12 +259,21 @@ class RenameTables:
         for key in dropped_keys if unsaved else ():
             value, affected = self.committed[key], self.durability.lineage.find_successors([key], unsaved)
             if not all(map(self._can_save, affected)) or _becomes_unstored(value, affected.values()):
-                self.withheld[key] = value
-                del self._changed_keys[key]
-                self._reference_counts.update(value.versions)
-                for version in self._removed.keys() & value.versions:
-                    del self._removed[version]
-                    self.reclaimable_bytes -= version.nbytes
+                self._withhold_drop(key)
+        while self._last_values:
+            self._release_value(self._last_values.popitem()[1])
+
+    def _withhold_drop(self, key: str) -> None:
+        """A write that precedes the drop commits all the same."""
+        if key in self._last_values and not self.durability.is_lost(self._last_values[key]):
+            self.withheld[key] = self._last_values.pop(key)
+            return
+        value = self.withheld[key] = self.committed[key]
+        del self._changed_keys[key]
+        self._reference_counts.update(value.versions)
+        for version in self._removed.keys() & value.versions:
+            del self._removed[version]
+            self.reclaimable_bytes -= version.nbytes
 
     def restore_withheld_values(self) -> dict[str, Value]:
         """Undo the withheld drops. The caller creates the registers."""
@@ -266,7 +287,7 @@ class RenameTables:
         self._update_withheld_drops()
         self._restored_keys.clear()
         values = {
-            key: self.retired.get(key)
+            key: self._get_next_value(key)
             for key in self._changed_keys
             if key in self.retired or key in self.committed
         }
