@@ -126,7 +126,13 @@ class RenameTables:
         for record in entry.records:
             if record.stage.base is not None:
                 self.usage.record_partial_write(record.stage, record.stage.base)
-        for key, value in entry.writes.items():
+        updates = [
+            (key, value)
+            for key, value in (entry.dropped_values or {}).items()
+            if key in self.durability.lineage.root_keys
+            and all(version in counts or version in self._added for version in value.versions)
+        ]
+        for key, value in (*updates, *entry.writes.items()):
             old_value = self.retired.pop(key, None)
             if value is not None:
                 self.retired[key] = value

@@ -141,10 +141,11 @@ class LaunchQueue:
     def add_safe_launch(
         self,
         origin: Origin,
-        writes: Iterable[tuple[Register, Value]],
+        writes: Sequence[tuple[Register, Value]],
         record: LogRecord,
         extra_steps: Sequence[Step] = (),
     ) -> None:
+        record.updated_keys = tuple([register.key for register, _ in writes if register.value])
         steps = self._plan_writes(origin, writes)
         steps += (
             (self.batch.append, record),
