@@ -15,3 +15,5 @@
 - **Cost:** Those writes are limited by the client's bandwidth.
 - **Test:** `tests/integration/test_deferred_writes.py`: `test_blocks_of_worker_processes_keep_the_rest_of_a_chunk`;
   `tests/optional_packages/test_distributed_writes.py`.
+
+The test of the file fixes found the failed attempt (`dask_write_computes_shared_task_per_variable`).

@@ -12,3 +12,5 @@
 - **Cost:** Floating-point values for such a variable are compared one by one, not by their extremes.
 - **Test:** `tests/integration/test_stored_values.py`: `test_update_that_would_decode_differently_is_refused`,
   `test_fractions_are_rounded_only_to_a_requested_integer_dtype`.
+
+The test of the file fixes found two wrong refusals, which are fixed (`chosen_integer_encoding_of_opened_variable_is_refused`, `object_numbers_with_float_encoding_are_refused`).

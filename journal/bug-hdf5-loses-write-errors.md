@@ -8,3 +8,5 @@
 - **Failed attempts:** None.
 - **Cost:** Each write of HDF5 calls into Python, and a failed write is reported only at its end.
 - **Test:** `tests/integration/test_write_failures.py`: `test_write_error_below_hdf5_is_raised`.
+
+The test of the file fixes found that the guarded file could not be pickled beside a Dask client (`h5netcdf_write_fails_with_dask_client`), which is fixed.

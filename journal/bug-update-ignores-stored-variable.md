@@ -14,3 +14,5 @@
 - **Cost:** Two decodings per block, only if the attributes differ.
 - **Test:** `tests/integration/test_stored_values.py`: the tests of dimensions, character arrays, strings and updates that would
   decode differently.
+
+The test of the file fixes found the failed attempt (`netcdf_new_variable_is_refused_beside_time_bounds`).

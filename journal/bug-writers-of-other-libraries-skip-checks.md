@@ -11,3 +11,5 @@
 - **Cost:** Dask data for Icechunk passes through the client.
 - **Test:** `tests/integration/test_stored_values.py`: `test_dask_to_zarr_checks_the_cast_to_an_existing_array`,
   `test_to_icechunk_is_a_checked_transaction_for_numpy_and_dask_data`.
+
+The test of the file fixes found the failed attempt (`icechunk_second_group_cannot_be_written`).
