@@ -1,9 +1,9 @@
 """State that a function sees in the client, but not in its tasks."""
 
 import builtins
-import importlib
 import logging
 import marshal
+import subprocess
 import sys
 import time
 from contextlib import suppress
@@ -65,13 +65,23 @@ def test_a_replaced_handle_without_a_path_reaches_tasks(client, write_module):
     assert ro.map(module.take_number, [0]) == [2]
 
 
-def test_a_module_with_a_computed_name_has_the_clients_globals(client, write_module, tmp_path):
-    def get_scale(index):
-        sys.path.append(str(tmp_path))
-        return importlib.import_module(f"own_scenario_{index}").SCALE
+COMPUTED_IMPORT_PROGRAM = """
+import importlib, os, sys
+import own_scenario_1, reorder
+directory, own_scenario_1.SCALE = os.getcwd(), 2
+def get_scale(index):
+    sys.path.append(directory)
+    return importlib.import_module(f"own_scenario_{index}").SCALE
+with reorder.LocalCluster(1, executors_per_node=1) as cluster, reorder.connect(cluster.address):
+    print(reorder.map(get_scale, [1]))
+"""
 
-    write_module("own_scenario_1", "SCALE = 1").SCALE = 2
-    assert ro.map(get_scale, [1]) == [2]
+
+def test_a_module_with_a_computed_name_has_the_clients_globals(tmp_path):
+    """Such a function can use any loaded package, so its process must not have the state of other tests."""
+    (tmp_path / "own_scenario_1.py").write_text("SCALE = 1")
+    command = [sys.executable, "-c", COMPUTED_IMPORT_PROGRAM]
+    assert subprocess.check_output(command, cwd=tmp_path, text=True) == "[2]\n"
 
 
 def test_a_successful_launch_leaves_no_change_in_numpy(client):
