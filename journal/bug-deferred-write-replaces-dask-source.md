@@ -6,6 +6,5 @@
 - **Fix:** A Dask array whose graph names a replaced file or Zarr array is loaded first, or refused if it exceeds a quarter of the
   free memory. Refusing all Dask data over an existing target would break the rerun of a template.
 - **Failed attempts:** None.
-- **Cost:** One traversal of the graph per variable when a target is replaced. A path that a task computes when it runs is not
-  found.
+- **Cost:** One traversal of the graph per variable when a target is replaced. [Computed paths](bug-deferred-write-computed-path.md) are a separate bug.
 - **Test:** `tests/integration/test_deferred_writes.py`: `test_dask_data_survives_the_replacement_of_its_source`.

@@ -148,3 +148,39 @@ def test_second_update_accepts_an_added_coordinate(tmp_path, engine):
     expected[["x"]].to_netcdf(path, engine=engine, mode="a")
     pending.compute()
     xr.testing.assert_equal(xr.load_dataset(path), expected)
+
+
+@pytest.mark.parametrize(("method", "engine"), [("to_zarr", "zarr"), ("to_netcdf", "netcdf4")])
+def test_dask_task_reads_the_replaced_file_by_a_computed_path(tmp_path, method, engine):
+    calls = []
+
+    def read_values(directory):
+        calls.append(None)
+        return xr.load_dataset(f"{directory}/a", engine=engine).v.values
+
+    getattr(xr.Dataset({"v": ("x", np.ones(3))}), method)(tmp_path / "a")
+    values = dask.array.from_delayed(dask.delayed(read_values)(tmp_path), (3,), float).rechunk(2)
+    dataset = xr.Dataset({"v": ("x", values + 1), "total": ((), values.sum())})
+    getattr(dataset, method)(tmp_path / "a", mode="w", compute=False).compute()
+    stored = xr.load_dataset(tmp_path / "a", engine=engine)
+    assert (stored.v.values.tolist(), stored.total.item(), len(calls)) == ([2, 2, 2], 3, 1)
+
+
+def test_template_whose_tasks_raise_replaces_a_store(tmp_path):
+    for length in (2, 3):
+        values = dask.array.from_delayed(dask.delayed(lambda: 1 / 0)(), (length,), float)
+        pending = xr.Dataset({"v": ("x", values)}).to_zarr(tmp_path, mode="w", compute=False)
+    assert xr.open_zarr(tmp_path).sizes == {"x": 3}
+    with pytest.raises(ZeroDivisionError):
+        pending.compute()
+
+
+def test_template_with_stateless_functions_is_not_computed(tmp_path):
+    xr.Dataset({"v": ("x", np.ones(3))}).to_netcdf(tmp_path / "a.nc")
+    template = xr.open_dataset(tmp_path / "a.nc", chunks=2, chunked_array_type="dask")
+    template = xr.apply_ufunc(
+        lambda values: values + 1, template - template.mean(), dask="parallelized", output_dtypes=[float]
+    )
+    with dask.config.set(scheduler=lambda *args, **options: pytest.fail("the template was computed")):
+        for _ in range(2):
+            template.to_zarr(tmp_path / "b", mode="w", compute=False)

@@ -1,5 +1,6 @@
 """rio.to_raster publishes a complete raster with its sidecar files, or changes nothing."""
 
+import http.server
 import threading
 
 import dask
@@ -10,6 +11,7 @@ import xarray as xr
 from tests.integration.test_file_updates import read_files
 from tests.integration.test_write_failures import interrupt_after_first_rename
 
+rasterio = pytest.importorskip("rasterio")
 rioxarray = pytest.importorskip("rioxarray")
 
 pytestmark = [pytest.mark.usefixtures("client"), pytest.mark.filterwarnings("ignore")]
@@ -101,9 +103,64 @@ def test_interrupt_does_not_separate_a_raster_from_its_sidecar_file(tmp_path):
     assert read_value_and_origin(path) == (2, 100)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a URL or a /vsi path is written in place")
 def test_failed_write_to_a_virtual_file_system_keeps_the_old_raster(tmp_path):
     make_raster(7).rio.to_raster(path := f"/vsimem/{tmp_path.name}.tif")
     with pytest.raises(ValueError, match="cannot be stored"):
         make_raster(300, "f8").rio.to_raster(path, dtype="uint8")
     assert read_value_and_origin(path) == (7, 0)
+
+
+def test_virtual_file_system_gets_the_sidecar_files_of_the_new_raster_only(tmp_path):
+    make_raster(1, origin=100).rio.to_raster(path := f"/vsimem/{tmp_path.name}", driver="PNG")
+    assert read_value_and_origin(path) == (1, 100)
+    make_raster(2).rio.to_raster(path, driver="GTiff")
+    assert read_value_and_origin(path) == (2, 0)
+
+
+def test_memory_file_is_written_by_its_name(tmp_path):
+    with rasterio.MemoryFile() as file:
+        make_raster(1).rio.to_raster(file.name)
+        make_raster(2).rio.to_raster(file.name, append_subdataset=True)
+        (path := tmp_path / "a.tif").write_bytes(file.read())
+    assert [read_value_and_origin(f"GTIFF_DIR:{index}:{path}")[0] for index in (1, 2)] == [1, 2]
+
+
+@pytest.mark.long
+def test_refused_upload_keeps_the_old_raster(tmp_path, monkeypatch):
+    objects = {}
+
+    class ObjectHandler(http.server.BaseHTTPRequestHandler):
+        protocol_version = "HTTP/1.1"
+
+        def handle_request(self):
+            data, status = self.rfile.read(int(self.headers.get("Content-Length", 0))), 404
+            if self.command == "PUT":
+                status = 200 if objects.setdefault(self.path, data) == data else 403
+            elif self.command == "DELETE":
+                objects.pop(self.path, None)
+            self.send_response(status)
+            self.send_header("Content-Length", "0")
+            self.end_headers()
+
+        do_DELETE = do_GET = do_HEAD = do_PUT = handle_request
+
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), ObjectHandler) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        variables = {"ACCESS_KEY_ID": "dummy", "SECRET_ACCESS_KEY": "dummy", "EC2_METADATA_DISABLED": "true"}
+        variables |= {
+            "S3_ENDPOINT": f"127.0.0.1:{server.server_port}",
+            "HTTPS": "NO",
+            "VIRTUAL_HOSTING": "NO",
+        }
+        for name, value in variables.items():
+            monkeypatch.setenv(f"AWS_{name}", value)
+        try:
+            make_raster(1).rio.to_raster(url := "s3://bucket/a.tif", driver="COG")
+            with pytest.raises(ValueError, match="cannot be stored"):
+                make_raster(300, "f8").rio.to_raster(url, driver="COG", dtype="uint8")
+            with pytest.raises(OSError, match="cannot write"):
+                make_raster(2).rio.to_raster(url, driver="COG")
+        finally:
+            server.shutdown()
+    (path := tmp_path / "a.tif").write_bytes(objects["/bucket/a.tif"])
+    assert read_value_and_origin(path) == (1, 0)

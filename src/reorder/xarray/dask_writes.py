@@ -7,10 +7,12 @@ import os
 import sys
 import time
 import uuid
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
 from functools import partial
+from types import FunctionType
 from typing import Any
+from weakref import WeakValueDictionary
 
 import cloudpickle
 import dask
@@ -27,11 +29,23 @@ from dask.local import get_sync
 from reorder.files.locations import resolve_location
 from reorder.files.object_store.clients import make_client
 from reorder.files.zarr_keys import is_at_or_below
+from reorder.user_code.purity import is_stateless
 
 MAX_WAITING_BLOCKS = 8
 """Per worker of dask.distributed, the finished blocks that the client has not yet written."""
 
 _POLL_SECONDS = 0.02
+
+_KNOWN_PACKAGES = {
+    *(sys.stdlib_module_names - {"glob", "posixpath"}),
+    *("affine", "bottleneck", "cfgrib", "cftime", "cloudpickle", "cytoolz", "dask", "distributed", "flox"),
+    *("fsspec", "gcsfs", "h5netcdf", "h5py", "icechunk", "netCDF4", "numbagg", "numcodecs", "numpy"),
+    *("obstore", "pandas", "rasterio", "reorder", "rioxarray", "s3fs", "scipy", "toolz", "xarray", "zarr"),
+}
+"""Their functions and classes open only the paths that a graph passes to them."""
+
+_loaded_values: WeakValueDictionary[int, Any] = WeakValueDictionary()
+"""By id, the NumPy arrays that pending writes hold in place of Dask graphs."""
 
 
 def store_dask_arrays(writes: Sequence[Any], options: dict[str, Any], allows_workers: bool) -> None:
@@ -105,9 +119,13 @@ class _PathFinder(cloudpickle.Pickler):
     def __init__(self, add_path: Callable[[str], None]) -> None:
         super().__init__(io.BytesIO())
         self._add_path = add_path
+        self.user_code: dict[int, object] = {}
 
     def persistent_id(self, value: Any) -> Any:
         """A result other than None ends the traversal at value."""
+        if isinstance(value, FunctionType | type):
+            is_known = str(value.__module__).partition(".")[0] in _KNOWN_PACKAGES
+            self.user_code.update({} if is_known else {id(value): value})
         if isinstance(value, zarr.Array):
             location, path = resolve_location(value.store_path)
             self._add_path(
@@ -129,19 +147,46 @@ class _PathFinder(cloudpickle.Pickler):
         return object, ()  # An open file or a lock. An open file keeps its contents when it is replaced.
 
 
-def load_if_dependent(array: Any, replaced_paths: Sequence[str]) -> Any:
-    """Return array, in memory if its graph names a file that is at or below one of replaced_paths."""
+def _inspect_graph(array: Any, replaced_paths: Sequence[str]) -> tuple[bool, bool]:
+    """Return whether the graph names a file at or below replaced_paths, and whether it may compute a path."""
     names: set[str] = set()
-    _PathFinder(names.add).dump(array.dask.cull_layers(array.__dask_layers__()))
+    (finder := _PathFinder(names.add)).dump(array.dask.cull_layers(array.__dask_layers__()))
     paths = {
         name if "://" in name else os.path.realpath(os.path.expanduser(name))
         for name in (name.removeprefix("file://") for name in names if name and "\0" not in name)
     }
-    if not any(is_at_or_below(path.rstrip("/"), replaced) for path in paths for replaced in replaced_paths):
-        return array
-    if not _fits_in_memory(array.nbytes):
+    is_named = any(is_at_or_below(path.rstrip("/"), item) for path in paths for item in replaced_paths)
+    return is_named, not all(map(is_stateless, finder.user_code.values()))
+
+
+def _load_arrays(arrays: Mapping[int, Any]) -> dict[int, Any]:
+    """Compute arrays as one graph, so that a task that they share runs once."""
+    loaded = {}
+    for (index, array), result in zip(arrays.items(), compute(*arrays.values()), strict=True):
+        values = np.asarray(result)
+        # from_array would copy values, and the copy would not count in _loaded_values.
+        name = f"loaded-{uuid.uuid4().hex}"
+        blocks = zip(np.ndindex(array.numblocks), slices_from_chunks(array.chunks), strict=True)
+        graph = {(name, *position): values[(*slices, ...)] for position, slices in blocks}
+        _loaded_values.update({id(block): block for block in graph.values()})
+        loaded[index] = dask.array.Array(graph, name, array.chunks, dtype=values.dtype)
+    return loaded
+
+
+def load_if_dependent(arrays: Mapping[int, Any], replaced_paths: Sequence[str]) -> dict[int, Any]:
+    """Return, in memory, those of arrays that may read a file at or below one of replaced_paths."""
+    findings = {index: _inspect_graph(array, replaced_paths) for index, array in arrays.items()}
+    readers = {index: arrays[index] for index, (is_named, _) in findings.items() if is_named}
+    candidates = {index: arrays[index] for index, finding in findings.items() if any(finding)}
+    if len(candidates) > len(readers) and _fits_in_memory(
+        sum(array.nbytes for array in (*candidates.values(), *_loaded_values.values()))
+    ):
+        # The tasks of a template may raise on purpose. Any other error recurs when the write is computed.
+        with suppress(Exception):
+            return _load_arrays(candidates)
+    if readers and not _fits_in_memory(byte_count := sum(array.nbytes for array in readers.values())):
         raise ValueError(
-            f"a Dask array with nbytes={array.nbytes} reads one of {replaced_paths}, which compute=False "
+            f"Dask arrays with nbytes={byte_count} read one of {replaced_paths}, which compute=False "
             "would replace first; pass compute=True"
         )
-    return dask.array.from_array(np.asarray(array), array.chunks, name=False)
+    return _load_arrays(readers)

@@ -91,11 +91,16 @@ def write_through_client(
         manager.store(arrays, targets, regions=regions, **{"lock": None, **(options or {})})
 
 
-def detach_from_files(array: Any, replaced_paths: Sequence[str]) -> Any:
-    """Return array with values that outlast replaced_paths. WriteBarrier does that for an Array."""
-    if not replaced_paths or isinstance(array, Array) or not is_duck_dask_array(array):
-        return array
-    return importlib.import_module(_DASK_MODULE).load_if_dependent(array, replaced_paths)
+def detach_from_files(writes: Sequence[ArrayWrite], replaced_paths: Sequence[str]) -> list[ArrayWrite]:
+    """Return writes with values that outlast replaced_paths. WriteBarrier does that for an Array."""
+    arrays = {
+        index: write.array
+        for index, write in enumerate(writes)
+        if not isinstance(write.array, Array) and is_duck_dask_array(write.array)
+    }
+    if arrays and replaced_paths:
+        arrays = importlib.import_module(_DASK_MODULE).load_if_dependent(arrays, replaced_paths)
+    return [write._replace(array=arrays.get(index, write.array)) for index, write in enumerate(writes)]
 
 
 def _refuse_remote_write() -> None:

@@ -280,10 +280,10 @@ class _DeferredFile(NamedTuple):
     variables: list[_DeferredVariable]
 
     def add_writes(self, replaced_paths: Sequence[str], writes: list[ArrayWrite]) -> None:
-        for array, target, _ in writes:
+        for array, target, _ in detach_from_files(writes, replaced_paths):
             store, name = target.datastore, target.variable_name
             group, stored_format = getattr(store, "_group", None), _describe_format(store, name)
-            array, label_hashes = detach_from_files(array, replaced_paths), _hash_indexes(store, name)
+            label_hashes = _hash_indexes(store, name)
             self.variables.append(
                 _DeferredVariable(array, type(target), group, name, target.shape, stored_format, label_hashes)
             )

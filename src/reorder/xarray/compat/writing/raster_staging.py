@@ -3,9 +3,11 @@
 import os
 import shutil
 import sys
+import tempfile
 from contextlib import ExitStack, suppress
 from contextvars import ContextVar
 from functools import partial
+from importlib import import_module
 from pathlib import Path
 from typing import Any
 
@@ -15,6 +17,7 @@ from reorder.files.posix.staging import begin_attempt, publish_files
 from reorder.files.sessions import WriteBarrier
 from reorder.xarray.compat.patching import Original, Patch
 from reorder.xarray.compat.writing.raster_checks import RasterCheck
+from reorder.xarray.compat.writing.raster_uploads import remove_file, upload_file
 from reorder.xarray.foreign_operands import is_foreign_array
 from reorder.xarray.storing import PendingWrite
 
@@ -45,9 +48,14 @@ def write_raster(original: Original, self: Any, raster_path: Any, **options: Any
     check = RasterCheck(data.name, nodata, options, is_written_by_dask)
     with ExitStack() as stack:
         stack.callback(_current_check.reset, _current_check.set(check))
-        if (path := _find_local_path(raster_path)) is None:
-            return original(self, raster_path, **options)
-        _stage_raster(partial(original, self, **options), path, check)
+        write = partial(original, self, **options)
+        if (path := _find_local_path(raster_path)) is not None:
+            _stage_raster(write, path, check)
+        elif _is_virtual_path(raster_path) and not options.get("opener"):
+            stage = import_module("rasterio.env").ensure_env_with_credentials(_stage_virtual_raster)
+            stage(os.fspath(raster_path), write, check)
+        else:
+            return write(raster_path)
     return None
 
 
@@ -59,6 +67,30 @@ def _find_local_path(raster_path: Any) -> Path | None:
         return None
     path = Path(name.removeprefix("file://"))
     return Path(resolve_path(path.parent), path.name) if path.parent.is_dir() and not path.is_dir() else None
+
+
+def _is_virtual_path(raster_path: Any) -> bool:
+    name = os.fspath(raster_path) if isinstance(raster_path, str | os.PathLike) else ""
+    return is_remote_url(name) or (name.startswith("/vsi") and not name.startswith("/vsistdout"))
+
+
+def _stage_virtual_raster(url: str, write: Original, check: RasterCheck) -> None:
+    target, barrier = import_module("rasterio._path")._parse_path(url).as_vsi(), WriteBarrier()
+    prefix, _, name = target.rpartition("/")
+    with tempfile.TemporaryDirectory(prefix="reorder-staging-") as directory:
+        new_path, datasets = Path(directory, name), import_module("rasterio.shutil")
+        if "append_subdataset" in map(str.lower, check.options) and datasets.exists(target):
+            datasets.copyfiles(target, new_path)
+        write(new_path)
+        check.check_files(new_path, sys.modules["rasterio"].open)
+        barrier.commit_launches()
+        sources = filter(Path.is_file, Path(directory).rglob("*"))
+        # The upload of the raster is the likeliest to fail, and must do so before a sidecar file has changed.
+        for source in sorted(sources, key=lambda path: path != new_path):
+            upload_file(source, f"{prefix}/{source.relative_to(directory)}")
+        for suffix in _SIDECAR_SUFFIXES:
+            if not os.path.exists(f"{new_path}{suffix}"):
+                remove_file(target + suffix)
 
 
 def _stage_raster(write: Original, path: Path, check: RasterCheck) -> None:

@@ -72,7 +72,7 @@ def write_zarr(write: Callable[..., Any], data: Tree, store: Any, options: dict[
                 else transaction.store.replaced_prefixes | list_unchunked_paths(data, group)
             )
             replaced_paths = list(map(transaction.get_path, prefixes))
-            writes = [item._replace(array=detach_from_files(item.array, replaced_paths)) for item in writes]
+            writes = detach_from_files(writes, replaced_paths)
             deferred_writes = [_DeferredWrite.capture(item) for item in writes]
         transaction.commit()
     if not is_computed:
