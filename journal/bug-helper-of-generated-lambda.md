@@ -1,11 +1,20 @@
-# The helper of a generated lambda sees the last value of a global (open)
+# Calls of `ro.map` saw the last value of a variable that the iterator changes
 
-**Found by:** test of the last fixes.
+**Found by.** test of the last fixes.
 
-**Symptom:** A generator assigns a global between the lambdas that it yields to `ro.map`. If they read it through another function, all get its last value. b7238fd was correct.
+**Symptom.** A generator assigned a global between its items. Helpers of the yielded lambdas, and the mapped function, got
+its last value (`helper_of_generated_lambda_sees_last_global`). b7238fd was right for the lambdas.
 
-**Cause:** An item carries only the scalars that its own code names. The helper is pickled after the iteration.
+**Cause.** All code travels with the kernel, which is pickled after the iteration.
 
-**Fix:** None yet. The scalars would have to be collected from every function that the item reaches.
+**Fix.** `VariableRecorder` compares the variables that the function and the items reach at each item. The kernel carries the
+earlier values of those that changed, and a task assigns them before each call.
 
-**Test:** `test_the_helper_of_a_generated_lambda_has_the_global_of_its_iteration` in `tests/known_issues/test_map_items.py`, as an expected failure.
+**Failed attempts.** Carrying the scalars that a lambda names in its item missed helpers and objects. A self-contained pickle
+per item, as in b7238fd, would split the object graph again. Open: a change in place to a library's object beyond
+`MAX_COMPARED_BYTES`. Its pickle also changes when it fills a cache, so a comparison would refuse valid programs.
+
+**Cost.** Up to 8 MiB of captured data is pickled for each item of an iterator. Lists, other built-in containers and arrays
+cost nothing.
+
+**Test.** `tests/integration/test_map_iterators.py`.

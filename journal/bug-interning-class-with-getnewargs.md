@@ -1,11 +1,17 @@
-# A class that interns its instances and has `__getnewargs__` fails in tasks (open)
+# A class that interns its instances and has `__getnewargs__` failed in tasks
 
-**Found by:** test of the last fixes.
+**Found by.** test of the last fixes.
 
-**Symptom:** Every task raises `AttributeError` for the class attribute that holds the instances. It is a regression of fcd87ee, and b7238fd was correct for a subclass of `str`.
+**Symptom.** Every task raised `AttributeError` for the attribute that holds the instances
+(`interning_class_with_getnewargs_fails`).
 
-**Cause:** `list_class_assignments` sets `__new__` first for such a class, so loading the instances calls it before the attribute exists.
+**Cause.** Loading the registry called `__new__`, which reads the registry.
 
-**Fix:** None yet. The container would have to be assigned before its instances are loaded.
+**Fix.** Until its class is complete, an instance is allocated by the `__new__` of its built-in base. A class with its own
+`__getstate__` or `__reduce__` keeps its reduction.
 
-**Test:** `test_an_interning_class_with_getnewargs_loads_in_tasks` in `tests/known_issues/test_map_items.py`, as an expected failure.
+**Failed attempts.** Setting `__new__` last broke named tuples, whose arguments only their own `__new__` accepts.
+
+**Cost.** None.
+
+**Test.** `test_an_interning_class_with_getnewargs_loads_in_tasks`.

@@ -1,11 +1,16 @@
-# A lambda item resets a global that the task has initialized (open)
+# A lambda item reset a global that the task had initialized
 
-**Found by:** test of the last fixes.
+**Found by.** test of the last fixes.
 
-**Symptom:** If the items of `ro.map` are lambdas from an iterator or a dictionary view, only the first item of each task sees a scalar global that the function sets on its first call.
+**Symptom.** Only the first item of each task saw a global that the function sets on its first call
+(`lambda_item_resets_initialized_global`).
 
-**Cause:** `copy_function` writes the scalars of each item into the shared globals, even if the iterator never changed them. It is a regression of 2186322.
+**Cause.** `copy_function` wrote the scalars of each item into the shared globals, even if the iterator never changed them.
 
-**Fix:** None yet. An item should carry only the scalars that changed during the iteration.
+**Fix.** A task assigns only the variables that changed during the iteration, and only when their value does.
 
-**Test:** `test_a_lambda_item_keeps_a_global_that_the_task_initialized` in `tests/known_issues/test_map_items.py`, as an expected failure.
+**Failed attempts.** None.
+
+**Cost.** None.
+
+**Test.** `tests/integration/test_map_iterators.py`.

@@ -6,10 +6,10 @@
 
 **Cause.** The set was rebuilt under the nodes' hash seed.
 
-**Fix.** A set of the user's code arrives as a subclass that iterates in the client's order.
+**Fix.** A set of the user's code iterates in the client's order.
 
 **Failed attempts.** None.
 
-**Cost.** `type(names) is set` is false in a task.
+**Cost.** A large or frozen set is a subclass: see [its type](bug-type-of-captured-sets.md).
 
 **Test.** `tests/integration/test_object_graph.py`.

@@ -1,11 +1,15 @@
-# `rerun_task` gives a generated lambda the last value of a global (open)
+# `rerun_task` gave a generated lambda the last value of a global
 
-**Found by:** test of the last fixes.
+**Found by.** test of the last fixes.
 
-**Symptom:** A generator assigns a global between the lambdas that it yields to `ro.map`. One of them raises, but `fault.rerun_task()` returns. b7238fd was correct.
+**Symptom.** The task raised, but `fault.rerun_task()` returned (`rerun_of_generated_lambda_sees_last_global`).
 
-**Cause:** `copy_function` applies the scalars of an item only in a task scope.
+**Cause.** The values of an item were assigned only in a task.
 
-**Fix:** None yet. The rerun would have to apply them without changing the globals of the client.
+**Fix.** `assign_variables` also runs in the client, and restores the variables after the call.
 
-**Test:** `test_rerun_of_a_generated_lambda_raises_the_error_of_its_task` in `tests/known_issues/test_map_items.py`, as an expected failure.
+**Failed attempts.** None.
+
+**Cost.** None.
+
+**Test.** `tests/integration/test_map_iterators.py`.

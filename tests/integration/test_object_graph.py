@@ -332,14 +332,29 @@ def test_a_lambda_that_is_an_item_keeps_its_identity(client):
     assert ro.map(lambda model: weights.get(model), list(weights)) == [1, 5]
 
 
-GENERATED_MODELS_SOURCE = """
-    def generate_models(slopes):
-        global SLOPE
-        for SLOPE in slopes:
-            yield lambda: SLOPE
-"""
+@pytest.mark.parametrize("registry", ["cls.instances", "INSTANCES"])
+@pytest.mark.parametrize(("base", "arguments"), [("str", "cls, name"), ("object", "cls")])
+@pytest.mark.parametrize("location", ["script", "module"])
+def test_an_interning_class_with_getnewargs_loads_in_tasks(
+    client, define_program, location, base, arguments, registry
+):
+    source = f"""
+        INSTANCES = {{}}
+        class Unit({base}):
+            instances = {{}}
+            def __new__(cls, name): return {registry}.setdefault(name, super().__new__({arguments}))
+            def __init__(self, name): self.name = name
+            def __getnewargs__(self): return (self.name,)
+        KELVIN = Unit("K")
+        def function(name): return Unit(name) is KELVIN and KELVIN.name == name and KELVIN
+    """
+    module = define_program(source, location)
+    assert ro.map(module.function, ["K"])[0] is module.KELVIN
 
 
-def test_generated_lambdas_have_the_global_numbers_of_their_iteration(client, define_program):
-    models = define_program(GENERATED_MODELS_SOURCE, "script").generate_models(range(3))
-    assert ro.map(lambda model: model(), models) == [0, 1, 2]
+@pytest.mark.parametrize("length", [2, 3, 7, 20, 64])
+def test_a_captured_set_has_the_exact_type_and_the_clients_order(client, length):
+    values = {int, *map(str, range(length - 1))}
+    assert ro.map(lambda _: (type(values) is set, list(values), "0" in values), [0]) == [
+        (True, list(values), True)
+    ]

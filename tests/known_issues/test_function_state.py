@@ -21,7 +21,6 @@ from tests.integration.test_installed_packages import client as client
 from tests.integration.test_installed_packages import cluster as cluster
 from tests.integration.test_installed_packages import install_module as install_module
 from tests.integration.test_installed_packages import root as root
-from tests.integration.test_object_graph import GENERATED_MODELS_SOURCE
 from tests.integration.test_object_graph import define_program as define_program
 from tests.integration.test_user_modules import write_module as write_module
 
@@ -122,28 +121,14 @@ def test_stored_bytecode_without_a_version_is_refused_by_another_python(monkeypa
         assert not code_loading.create_function(marshal.dumps((lambda: 0).__code__), {})
 
 
-def test_a_captured_set_of_objects_has_the_exact_type(client):
-    value_types = {int, float}
+def test_a_large_captured_set_has_the_exact_type(client):
+    value_types = {int, *range(64)}
     assert ro.map(lambda _: type(value_types) is set, [0]) == [True]
-
-
-def test_generated_lambdas_have_the_global_objects_of_their_iteration(client, write_module):
-    models = write_module("own_models", GENERATED_MODELS_SOURCE).generate_models([[0], [1]])
-    assert ro.map(lambda model: model(), models) == [[0], [1]]
 
 
 REFUSED_PROGRAMS = {
     "pandas eval": "import pandas\nSCALE = 2\nfunction = lambda item: pandas.eval('SCALE + 0')",
     "msgspec": "import msgspec\nclass Point(msgspec.Struct): x: int\nfunction = lambda item: Point(2).x",
-    "interning": """
-class Unit:
-    instances = {}
-    def __new__(cls, scale): return cls.instances.setdefault(scale, super().__new__(cls))
-    def __init__(self, scale): self.scale = scale
-    def __getnewargs__(self): return (self.scale,)
-unit = Unit(2)
-function = lambda item: unit.scale
-""",
 }
 
 

@@ -3,8 +3,9 @@
 import io
 import pickle
 import struct
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence, Sized
 from functools import partial
+from types import SimpleNamespace
 from typing import Any
 
 import cloudpickle
@@ -24,6 +25,12 @@ from reorder.user_code.item_pickling import (
     pickle_item,
 )
 from reorder.user_code.reductions import reduce_extended_instance
+from reorder.user_code.variable_history import (
+    VariableHistory,
+    VariableRecorder,
+    assign_variables,
+    check_source_owners,
+)
 
 MAX_RESULT_BYTES = 64 << 20
 INDEX_BYTES = 8
@@ -36,10 +43,17 @@ _LENGTH = struct.Struct("<Q")
 
 def pack_items(function: Callable[[Any], Any], items: Iterable[Any]) -> tuple[Payload, list[PickledItem]]:
     """Return the kernel and the items. Both are pickled again if they turn out to have data in common."""
-    shared, values, pickled_items = SharedObjects(not isinstance(items, Sequence)), [], []
+    shared, values, pickled_items = SharedObjects(), [], []
+    recorder = VariableRecorder(function)
     for item in items:  # An iterator may change an item after it has yielded it.
         values.append(item)
+        shared_count = len(shared.values)
         pickled_items.append(pickle_item(item, shared))
+        if _can_run_code(items):
+            recorder.record_item(shared.values[shared_count:])
+    apply = partial(apply_to_item, function)
+    if histories := recorder.finish_recording():
+        apply = partial(apply_with_variables, recorder.root, histories)
     common_ids = find_common_generators(pickled_items)
     # Pickling the kernel advances the generators that it reaches.
     states = [
@@ -47,7 +61,9 @@ def pack_items(function: Callable[[Any], Any], items: Iterable[Any]) -> tuple[Pa
         for item in pickled_items
     ]
     watched_ids = {key: key in common_ids for item in pickled_items for key in item.mutable_objects}
-    kernel = pack_watched_object(partial(apply_to_item, function, tuple(shared.values)), watched_ids)
+    kernel = pack_watched_object(partial(apply, tuple(shared.values)), watched_ids)
+    if histories and (manifest := kernel.get_manifest()):
+        check_source_owners(histories, manifest.sources)
     if not (forced_ids := {key for key, is_shared in watched_ids.items() if is_shared}):
         return kernel, pickled_items
     indices = [
@@ -58,7 +74,12 @@ def pack_items(function: Callable[[Any], Any], items: Iterable[Any]) -> tuple[Pa
     shared.forced_ids = forced_ids
     for index in indices:
         pickled_items[index] = pickle_item(values[index], shared, states[index])
-    return pack_object(partial(apply_to_item, function, tuple(shared.values))), pickled_items
+    return pack_object(partial(apply, tuple(shared.values))), pickled_items
+
+
+def _can_run_code(items: Iterable[Any]) -> bool:
+    """Return False if iterating over items certainly calls no function of the user."""
+    return not (isinstance(items, Sized) and type(items).__module__ in ("builtins", "numpy"))
 
 
 def _is_unchanged(value: object, item: PickledItem, shared: SharedObjects) -> bool:
@@ -126,3 +147,14 @@ def apply_to_item(
         )
     send_result(data)
     return np.ones(1, bool)
+
+
+def apply_with_variables(
+    root: SimpleNamespace,
+    histories: list[VariableHistory],
+    shared_values: Sequence[Any],
+    encoded_item: NDArray[np.uint8],
+) -> NDArray[np.bool_]:
+    """Like apply_to_item, with the root and the histories of a VariableRecorder."""
+    with assign_variables(histories, int.from_bytes(encoded_item.data[:INDEX_BYTES])):
+        return apply_to_item(root.function, shared_values, encoded_item)

@@ -93,6 +93,19 @@ def _is_complete(class_object: type) -> bool:
     return class_object in _original_classes or (scope is not None and scope.classes.get(class_object, False))
 
 
+def allocate_instance(
+    class_object: Any,
+    base: Any,
+    base_arguments: tuple[Any, ...],
+    constructor: Any,
+    arguments: tuple[Any, ...],
+) -> Any:
+    """The __new__ of an incomplete class may need the registry that is being loaded, so that of base runs."""
+    return (
+        constructor(*arguments) if _is_complete(class_object) else base.__new__(class_object, *base_arguments)
+    )
+
+
 @contextmanager
 def use_captured_attributes() -> Iterator[None]:
     """Until the context exits, unpickling gives the client's own classes the pickled data attributes."""

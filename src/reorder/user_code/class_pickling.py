@@ -18,6 +18,7 @@ from reorder.user_code.reductions import PickledCall
 from reorder.user_code.user_modules import is_user_code
 
 MAX_RANKED_OBJECTS = 64
+_NEW_ARGUMENT_METHODS = ("__getnewargs__", "__getnewargs_ex__")
 _ENUM_MEMBER_ATTRIBUTES = frozenset(["_name_", "_sort_order_", "_inverted_", "__objclass__"])
 _REGISTERED_BASES: list[Any] = [
     *(getattr(numbers, name) for name in numbers.__all__),
@@ -120,8 +121,29 @@ def list_class_assignments(
 
 
 def _has_new_arguments(class_object: type) -> bool:
-    names = ("__getnewargs__", "__getnewargs_ex__")
-    return any(type(getattr(class_object, name, None)) is FunctionType for name in names)
+    return any(type(getattr(class_object, name, None)) is FunctionType for name in _NEW_ARGUMENT_METHODS)
+
+
+def reduce_with_new_arguments(value: Any) -> Any:
+    """Return NotImplemented unless value has __getnewargs__, and a copy is complete without its __new__."""
+    class_object: Any = type(value)
+    base = next(item for item in class_object.__mro__ if "__new__" in vars(item) and not is_user_code(item))
+    if (
+        not any(is_user_code(getattr(class_object, name, None)) for name in _NEW_ARGUMENT_METHODS)
+        or base not in (object, bytes, complex, float, int, str, tuple)
+        or any(
+            getattr(class_object, name) is not getattr(object, name)
+            for name in ("__reduce__", "__reduce_ex__", "__getstate__")
+        )
+    ):
+        return NotImplemented
+    constructor, arguments, *state = value.__reduce_ex__(4)
+    base_arguments = () if base is object else base.__getnewargs__(value)
+    return (
+        class_loading.allocate_instance,
+        (class_object, base, base_arguments, constructor, arguments),
+        *state,
+    )
 
 
 def _find_load_order(value: object, class_object: type) -> _LoadOrder:

@@ -32,7 +32,12 @@ from cloudpickle.cloudpickle import (
 from reorder.user_code import class_loading, code_loading
 from reorder.user_code.cache_entries import create_fillable_cache, fill_cache, select_sent_entries
 from reorder.user_code.captures import check_capturable
-from reorder.user_code.class_pickling import describe_class, list_class_assignments, list_methods
+from reorder.user_code.class_pickling import (
+    describe_class,
+    list_class_assignments,
+    list_methods,
+    reduce_with_new_arguments,
+)
 from reorder.user_code.classification import Classifier, CodeManifest
 from reorder.user_code.code_facts import CodeFacts, analyze_code, get_function_state
 from reorder.user_code.computed_names import (
@@ -258,6 +263,10 @@ class CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         elif self._has_unvisited_class(value):
             # The class may refer to value, whose state would then be set twice.
             return code_loading.select_last, (value_type, value)
+        elif value_type in self._copied_classes and (
+            (reduction := reduce_with_new_arguments(value)) is not NotImplemented
+        ):
+            return reduction
         return reduce_standard_object(value)
 
     def _reduce_cached_function(self, function: Any) -> tuple[Any, ...]:

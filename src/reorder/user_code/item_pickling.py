@@ -4,8 +4,6 @@ Each item has a pickle of its own, which refers by index to the objects that tra
 code, the objects that the function reaches too, and the generators that several items hold.
 """
 
-import io
-import pickle
 import random
 import sys
 from collections import Counter
@@ -22,17 +20,15 @@ from reorder.user_code.named_callables import is_numba_object
 from reorder.user_code.object_graph import CACHED_FUNCTION_TYPE, SCALAR_TYPES, is_code
 from reorder.user_code.random_streams import is_global_generator, reduce_generator
 from reorder.user_code.reductions import list_function_arguments
-from reorder.user_code.task_scope import get_task_scope
 from reorder.user_code.user_modules import get_package_name, is_user_code
+from reorder.user_code.variable_history import ReferenceUnpickler
 
 _PICKLING_PACKAGES = sys.stdlib_module_names | {"cloudpickle", "numpy", "reorder"}
 """An item names their definitions itself, so that a retry with other types of data has the same kernel."""
 
 
 class SharedObjects:
-    def __init__(self, is_lazy: bool) -> None:
-        self.is_lazy = is_lazy
-        """The items come from an iterator, which can assign globals between them."""
+    def __init__(self) -> None:
         self.values: list[Any] = []
         self.forced_ids: set[int] = set()
         """Of the objects that are shared although they are no code."""
@@ -114,18 +110,13 @@ class _ItemPickler(CodePickler):
         if not self._is_copied(function):
             return NotImplemented
         facts = analyze_code(function.__code__, function.__code__.co_filename)
-        attributes, global_values, cell_values, submodules = get_function_state(function, facts)
-        scalars = {
-            name: value
-            for name, value in global_values.items()
-            if self._shared.is_lazy and type(value) in SCALAR_TYPES
-        }
+        attributes, _, cell_values, submodules = get_function_state(function, facts)
         state = attributes, dict[str, Any](), cell_values, submodules
         self._substitutes.add_user_values(state)
         cells = list_function_arguments(function, None, self._cells)[2]
         return (
             copy_function,
-            (self._shared.get_template(function), cells, scalars),
+            (self._shared.get_template(function), cells),
             state,
             None,
             None,
@@ -136,11 +127,7 @@ class _ItemPickler(CodePickler):
         return False
 
 
-def copy_function(
-    template: FunctionType, cells: tuple[CellType, ...], global_values: dict[str, Any]
-) -> FunctionType:
-    if get_task_scope() is not None:
-        template.__globals__.update(global_values)
+def copy_function(template: FunctionType, cells: tuple[CellType, ...]) -> FunctionType:
     return FunctionType(template.__code__, template.__globals__, closure=cells)
 
 
@@ -161,18 +148,9 @@ def find_common_generators(items: Sequence[PickledItem]) -> set[int]:
     return {key for key, count in counts.items() if count > 1}
 
 
-class _ItemUnpickler(pickle.Unpickler):
-    shared_values: Sequence[Any]
-
-    def persistent_load(self, key: Any) -> Any:
-        """key is an index of shared_values, or a substitute."""
-        return self.shared_values[key] if type(key) is int else key
-
-
 def load_item(data: bytes, shared_values: Sequence[Any]) -> tuple[Any, list[Any], tuple[bytes, ...]]:
     """Return the item, its own generators, and its strings that could name a file."""
-    unpickler = _ItemUnpickler(io.BytesIO(data))
-    unpickler.shared_values = shared_values
+    unpickler = ReferenceUnpickler(data, shared_values)
     item, (states, named_paths) = unpickler.load(), unpickler.load()
     for generator, state in states:
         generator.__setstate__(state)

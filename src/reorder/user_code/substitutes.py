@@ -18,8 +18,11 @@ import numpy as np
 from reorder.user_code.cache_entries import list_plain_data
 from reorder.user_code.object_graph import SCALAR_TYPES
 from reorder.user_code.reductions import PickledCall
+from reorder.user_code.set_layout import fill_in_order
 from reorder.user_code.user_modules import is_user_code
 
+MAX_LAYOUT_COST = 64**2
+"""The sum of the squared lengths of the sets of one pickle that fill_in_order builds."""
 _NAN_IDS = (id(np.nan), id(math.nan))
 
 
@@ -66,11 +69,13 @@ def fill_set(result: CapturedSet, elements: tuple[Any, ...]) -> None:
 
 
 class _PickledSet:
-    def __init__(self, value: set[Any] | frozenset[Any]) -> None:
-        self._value = value
+    def __init__(self, value: set[Any] | frozenset[Any], has_exact_type: bool) -> None:
+        self._value, self._has_exact_type = value, has_exact_type
 
     def __reduce__(self) -> tuple[Any, ...]:
         elements, is_frozen = tuple(self._value), type(self._value) is frozenset
+        if self._has_exact_type:
+            return set, (), elements, None, None, fill_in_order
         if is_frozen or list_plain_data(elements) or SCALAR_TYPES.issuperset(map(type, elements)):
             return create_set, (elements, is_frozen)
         return CapturedSet, (), elements, None, None, fill_set  # An element may refer to the set.
@@ -92,6 +97,7 @@ class Substitutes:
         self._user_values: dict[int, Any] = {}
         self._calls: dict[int, object] = {}
         """By the id of the value that each stands for."""
+        self._layout_cost = 0
 
     def add_user_values(self, values: Iterable[Any]) -> None:
         self._pending += values
@@ -104,8 +110,13 @@ class Substitutes:
                 self._user_values[id(item)] = item
                 self._pending += gc.get_referents(item) if _is_user_container(type(item)) else ()
         if id(value) in self._user_values and id(value) not in self._calls:
-            self._calls[id(value)] = substitute_nan(value) if type(value) is float else _PickledSet(value)
+            self._calls[id(value)] = substitute_nan(value) if type(value) is float else self._wrap_set(value)
         return self._calls.get(id(value))
+
+    def _wrap_set(self, value: set[Any] | frozenset[Any]) -> _PickledSet:
+        has_exact_type = type(value) is set and self._layout_cost + len(value) ** 2 <= MAX_LAYOUT_COST
+        self._layout_cost += len(value) ** 2 if has_exact_type else 0
+        return _PickledSet(value, has_exact_type)
 
     def wrap_pickle(self, data: bytes) -> bytes:
         """Return a plain pickle, given one whose persistent ids are results of find_substitute."""

@@ -1,0 +1,17 @@
+# A captured set had another type in tasks (partly open)
+
+**Found by.** test of the function fixes.
+
+**Symptom.** `type(names) is set` was false for a set of strings or objects (`captured_set_has_another_type`).
+
+**Cause.** A subclass kept the client's order, which depends on its hash seed and its addresses.
+
+**Fix.** `fill_in_order` builds a built-in set with that order. It blocks hash slots with temporary integers.
+
+**Failed attempts.** The same for large sets: the table grows with the square of the length, to gigabytes for a few thousand
+elements. A `frozenset` cannot drop the integers. Both remain subclasses, since a wrong order mislabels results in plain use.
+
+**Cost.** Each task rebuilds the table, which takes about 10 ms for 64 strings.
+
+**Test.** `test_a_captured_set_has_the_exact_type_and_the_clients_order`; `test_a_large_captured_set_has_the_exact_type` is
+an expected failure.

@@ -1,0 +1,275 @@
+"""Replays in tasks what the iterator of reorder.map's items assigns between them.
+
+The kernel is pickled after the iteration. It carries the earlier values of each variable that has changed.
+A variable is a global or a cell of the user's functions, or an attribute of a module, class or instance.
+"""
+
+import io
+import pickle
+import sys
+from bisect import bisect_right
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import ExitStack, contextmanager, suppress
+from dataclasses import dataclass, field
+from enum import Enum
+from types import FunctionType, ModuleType, SimpleNamespace
+from typing import Any
+
+import cloudpickle
+import numpy as np
+from xxhash import xxh3_128_digest
+
+from reorder.user_code.captures import check_capturable
+from reorder.user_code.code_facts import analyze_code
+from reorder.user_code.module_state import _RESERVED_ATTRIBUTE, locate_module_objects
+from reorder.user_code.named_callables import is_numba_object
+from reorder.user_code.object_graph import CACHED_FUNCTION_TYPE, SCALAR_TYPES, Marker, is_code, write_member
+from reorder.user_code.random_streams import GENERATOR_TYPES
+from reorder.user_code.reductions import reduce_standard_object
+from reorder.user_code.substitutes import Substitutes
+from reorder.user_code.task_scope import get_task_scope
+from reorder.user_code.user_modules import find_imported_names, is_user_code, is_user_module
+
+MAX_COMPARED_BYTES = 8 << 20
+"""Of the values that are pickled again for each item. The others are compared only after the iteration."""
+BYTES_PER_OBJECT = 1 << 10
+"""The size of an array that takes as long to compare as any other object."""
+MAX_HISTORY_BYTES = 64 << 20
+_ADVICE = "Put the value in the item, or pass list(items) if all calls may see its last value"
+_REFERENCED_TYPES = (CACHED_FUNCTION_TYPE, Enum, np.ufunc, np.random.Generator, np.random.SeedSequence)
+
+VariableKey = str | int
+"""A name, or the index of a cell."""
+
+
+def _read_variable(owner: Any, key: VariableKey) -> Any:
+    if isinstance(key, str):
+        return (owner.__globals__ if type(owner) is FunctionType else vars(owner)).get(key, Marker.ABSENT)
+    with suppress(ValueError):  # The cell is empty.
+        return owner.__closure__[key].cell_contents
+    return Marker.ABSENT
+
+
+def _write_variable(owner: Any, key: VariableKey, value: Any) -> None:
+    if isinstance(key, int):
+        owner.__closure__[key].cell_contents = value
+        if value is Marker.ABSENT:
+            del owner.__closure__[key].cell_contents
+    elif type(owner) is FunctionType:
+        write_member(owner.__globals__, (key,), value)
+    else:
+        write_member(owner, key, value)
+
+
+def _is_plain_instance(value: object) -> bool:
+    """Return whether value has a class of the user, and its pickle consists of its __dict__."""
+    bases = [base for base in type(value).__mro__ if base.__module__ not in ("abc", "typing")][:-1]
+    names = ("__slots__", "__getstate__", "__setstate__", "__reduce__", "__reduce_ex__")
+    return bool(bases) and all(is_user_code(base) and vars(base).keys().isdisjoint(names) for base in bases)
+
+
+def _is_referenced(value: object) -> bool:
+    """Return whether value must keep its identity, and therefore travels in the kernel's object graph."""
+    has_identity = type(value) is object or issubclass(type(value), (*_REFERENCED_TYPES, *GENERATOR_TYPES))
+    return has_identity or is_code(value) or is_numba_object(value) or _is_plain_instance(value)
+
+
+class _ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
+    def __init__(self, value: object) -> None:
+        super().__init__(buffer := io.BytesIO())
+        self.references: list[Any] = []
+        self.cost_bytes = 0
+        self.data: bytes | None = None
+        """None if value cannot be pickled."""
+        self._substitutes = Substitutes()
+        self._substitutes.add_user_values([value])
+        with suppress(Exception):
+            self.dump(value)
+            self.data = buffer.getvalue()
+        self.cost_bytes += buffer.tell()
+
+    def persistent_id(self, value: object) -> object:
+        self.cost_bytes += BYTES_PER_OBJECT
+        if type(value) in SCALAR_TYPES or not _is_referenced(value):
+            return self._substitutes.find_substitute(value)
+        self.references.append(value)
+        return len(self.references) - 1
+
+    def reducer_override(self, value: Any) -> Any:
+        check_capturable(value)
+        return reduce_standard_object(value)
+
+    def compute_digest(self) -> bytes:
+        return xxh3_128_digest(self.data or b"") + xxh3_128_digest(repr([*map(id, self.references)]).encode())
+
+
+class ReferenceUnpickler(pickle.Unpickler):
+    def __init__(self, data: bytes, references: Sequence[Any]) -> None:
+        super().__init__(io.BytesIO(data))
+        self._references = references
+
+    def persistent_load(self, key: Any) -> Any:
+        """key is an index of references, or a substitute."""
+        return self._references[key] if type(key) is int else key
+
+
+@dataclass
+class VariableHistory:
+    owner: Any
+    key: VariableKey
+    first_indices: list[int] = field(default_factory=list)
+    """Of the first item that sees each of versions."""
+    versions: list[tuple[bytes | None, list[Any]]] = field(default_factory=list)
+    """The data and the references of a _ValuePickler."""
+    assigned_version: int = -1
+
+    def get_name(self) -> str:
+        return self.key if isinstance(self.key, str) else str(self.owner.__code__.co_freevars[self.key])
+
+    def make_error(self, reason: str) -> pickle.PicklingError:
+        return pickle.PicklingError(
+            f"the iterator of map's items changes the variable {self.get_name()!r}, which the calls can use, "
+            f"but {reason}. {_ADVICE}"
+        )
+
+
+@dataclass
+class _Observation:
+    history: VariableHistory
+    value: Any = None
+    digest: bytes = b""
+    is_compared: bool = True
+    """value is pickled for each item, also if the variable has not been assigned."""
+    cost_bytes: int = 0
+
+
+class VariableRecorder:
+    def __init__(self, function: object) -> None:
+        self.root = SimpleNamespace(function=function)
+        """The arguments of a partial can change too, so function is a variable itself."""
+        self._observations = [_Observation(VariableHistory(self.root, "function"))]
+        self._owners: dict[int, Any] = {}
+        self._variable_ids: set[tuple[int, VariableKey | None]] = set()
+        self._modules: list[ModuleType] = []
+        self._attribute_owners: list[Any] = []
+        self._names: set[str] = set()
+        self._index = self._compared_bytes = self._history_bytes = 0
+
+    def record_item(self, new_code: Iterable[Any]) -> None:
+        """Call this when an item has been yielded, with the code that no earlier item holds."""
+        self._add_owners(new_code)
+        for owner in self._attribute_owners:  # The iterator may have added attributes.
+            self._add_variables(owner, vars(owner), was_absent=True)
+        for observation in self._observations:  # The loop appends to the list.
+            self._observe_variable(observation, is_final=False)
+        self._index += 1
+
+    def finish_recording(self) -> list[VariableHistory]:
+        """Return the variables that have changed."""
+        for observation in self._observations if self._index else ():
+            self._observe_variable(observation, is_final=True)
+        histories = [item.history for item in self._observations if len(item.history.versions) > 1]
+        for history in histories:
+            if history.first_indices[-1] == self._index:
+                del history.first_indices[-1], history.versions[-1]
+            if any(data is None for data, _ in history.versions):
+                raise history.make_error("one of its values cannot be pickled")
+        return histories
+
+    def _observe_variable(self, observation: _Observation, is_final: bool) -> None:
+        history = observation.history
+        value = _read_variable(history.owner, history.key)
+        is_skipped = value is observation.value and not observation.is_compared
+        if is_skipped and not is_final:
+            return
+        pickler = _ValuePickler(value)
+        observation.value = value
+        if (digest := pickler.compute_digest()) == observation.digest:
+            return
+        # The pickle of a library's object also changes when it fills a cache.
+        if is_skipped and issubclass(type(value), np.ndarray | dict | list | set | bytearray):
+            raise history.make_error("it is too large to copy for each item")
+        if is_skipped and len(history.versions) == 1:
+            return
+        self._history_bytes += len(history.versions[-1][0] or b"") if history.versions else 0
+        if self._history_bytes > MAX_HISTORY_BYTES:
+            raise history.make_error(f"the earlier values exceed MAX_HISTORY_BYTES={MAX_HISTORY_BYTES}")
+        history.first_indices.append(self._index)
+        history.versions.append((pickler.data, pickler.references))
+        self._compared_bytes -= observation.cost_bytes
+        is_constant = type(value) in SCALAR_TYPES or _is_referenced(value)
+        is_affordable = self._compared_bytes + pickler.cost_bytes <= MAX_COMPARED_BYTES
+        observation.digest, observation.is_compared = digest, is_affordable and not is_constant
+        observation.cost_bytes = pickler.cost_bytes if observation.is_compared else 0
+        self._compared_bytes += observation.cost_bytes
+        self._add_owners(item for item in pickler.references if is_constant or is_affordable or is_code(item))
+
+    def _add_owners(self, owners: Iterable[Any]) -> None:
+        for owner in owners:
+            if id(owner) in self._owners:
+                continue
+            self._owners[id(owner)] = owner
+            if type(owner) is FunctionType and is_user_code(owner):
+                self._add_function(owner)
+            elif type(owner) in (FunctionType, CACHED_FUNCTION_TYPE):
+                self._add_owners([vars(owner).get("__wrapped__")])
+            elif type(owner) is ModuleType and is_user_code(owner):
+                self._modules.append(owner)
+                self._add_variables(owner, sorted(self._names))
+            elif is_user_code(owner) or _is_plain_instance(owner):
+                self._attribute_owners.append(owner)
+                self._add_variables(owner, vars(owner))
+                methods = [item for item in vars(owner).values() if type(item) is FunctionType]
+                self._add_owners([type(owner), *(owner.__mro__ if isinstance(owner, type) else ()), *methods])
+
+    def _add_function(self, function: FunctionType) -> None:
+        code = function.__code__
+        facts = analyze_code(code, code.co_filename)
+        self._add_variables(function, [*facts.global_names, *range(len(code.co_freevars))])
+        for module in self._modules:
+            self._add_variables(module, sorted(facts.names - self._names))
+        self._names |= facts.names
+        imported_names = find_imported_names(code, function.__globals__.get("__package__"))
+        self._add_owners(sys.modules[name] for name in imported_names if is_user_module(name))
+
+    def _add_variables(self, owner: Any, keys: Iterable[VariableKey], was_absent: bool = False) -> None:
+        namespace = owner.__globals__ if type(owner) is FunctionType else vars(owner)
+        holder_id = id(owner if isinstance(owner, type) else namespace)
+        for key in keys:
+            variable_id = (id(owner.__closure__[key]), None) if isinstance(key, int) else (holder_id, key)
+            if variable_id not in self._variable_ids and not _is_reserved(owner, str(key)):
+                self._variable_ids.add(variable_id)
+                self._observations.append(_Observation(history := VariableHistory(owner, key)))
+                if was_absent:
+                    pickler = _ValuePickler(Marker.ABSENT)
+                    history.first_indices, history.versions = [0], [(pickler.data, pickler.references)]
+
+
+def _is_reserved(owner: object, name: str) -> bool:
+    return name.endswith("__") or (isinstance(owner, type) and bool(_RESERVED_ATTRIBUTE.fullmatch(name)))
+
+
+def check_source_owners(histories: Sequence[VariableHistory], source_names: Iterable[str]) -> None:
+    """Raise if a task would assign to a copy of a global of a module that travels as source."""
+    global_ids = {id(value) for name in source_names for value in vars(sys.modules[name]).values()}
+    copied_ids = global_ids - locate_module_objects(source_names).keys()
+    for history in histories:
+        if not is_code(history.owner) and id(history.owner) in copied_ids:
+            raise history.make_error("its object belongs to a module that travels as source")
+
+
+@contextmanager
+def assign_variables(histories: Sequence[VariableHistory], index: int) -> Iterator[None]:
+    """Give the variables their values for the item at index. In the client, the context restores them."""
+    with ExitStack() as stack:
+        for history in histories:
+            version = max(bisect_right(history.first_indices, index) - 1, 0)
+            if get_task_scope() is None:
+                original = _read_variable(history.owner, history.key)
+                stack.callback(_write_variable, history.owner, history.key, original)
+            elif version == history.assigned_version:
+                continue
+            history.assigned_version = version
+            data, references = history.versions[version]
+            _write_variable(history.owner, history.key, ReferenceUnpickler(data or b"", references).load())
+        yield
