@@ -46,6 +46,61 @@ def server_directory(monkeypatch):
         yield Path(directory)
 
 
+def write_equally_dated_files(directory):
+    for name in ("old", "new"):
+        (directory / name).mkdir()
+        (directory / name / "a.nc").write_text(name)
+        os.utime(directory / name / "a.nc", (10**9, 10**9))
+        # This returns once the file clock has advanced, so the ctimes differ.
+        fingerprints.take_fingerprint(str(directory / name / "a.nc"))
+
+
+def assert_replacement_raises(directory, renamed_path):
+    fingerprint = fingerprints.take_fingerprint(str(directory / "old/a.nc"))
+    fingerprint.check()
+    (directory / "old" / renamed_path).rename(directory / "replaced")
+    (directory / "new" / renamed_path).rename(directory / "old" / renamed_path)
+    with pytest.raises(SourceChangedError, match="was modified"):
+        fingerprint.check()
+
+
+@pytest.mark.parametrize("renamed_path", ["a.nc", "."])
+def test_renaming_in_the_clock_tick_of_the_opening_raises(tmp_path, monkeypatch, renamed_path):
+    write_equally_dated_files(tmp_path)
+    # The precise clock leads the file clock, here by more than the test takes.
+    clock = types.SimpleNamespace(**vars(time) | {"time_ns": lambda: time.time_ns() + OFFSET_SECONDS * 10**9})
+    monkeypatch.setattr(fingerprints, "time", clock)
+    assert_replacement_raises(tmp_path, renamed_path)
+
+
+def test_renaming_in_the_second_of_the_opening_raises_with_truncated_times(tmp_path, monkeypatch):
+    def read_truncated_status(path):
+        status = os.lstat(path)
+        times = {name: getattr(status, name) // 10**9 * 10**9 for name in ("st_ctime_ns", "st_mtime_ns")}
+        return types.SimpleNamespace(st_mode=status.st_mode, **times)
+
+    write_equally_dated_files(tmp_path)
+    system = types.SimpleNamespace(**vars(os) | {"lstat": read_truncated_status})
+    monkeypatch.setattr(fingerprints, "os", system)
+    assert_replacement_raises(tmp_path, "a.nc")
+
+
+@pytest.mark.parametrize("renamed_path", ["a.nc", "."])
+def test_renaming_on_a_late_server_raises(server_directory, renamed_path):
+    write_equally_dated_files(server_directory)
+    assert_replacement_raises(server_directory, renamed_path)
+
+
+def test_copy_that_precedes_the_opening_is_accepted(tmp_path):
+    write_equally_dated_files(tmp_path)
+    fingerprint = fingerprints.take_fingerprint(str(tmp_path / "old/a.nc"))
+    copy_fingerprint = fingerprint._replace(path=str(tmp_path / "new/a.nc"))
+    copy_fingerprint.check()
+    os.utime(tmp_path / "new/a.nc", (10**9, 10**9))
+    with pytest.raises(SourceChangedError, match="was modified"):
+        copy_fingerprint.check()
+
+
 @pytest.mark.parametrize("link_name", ["c", "c/0"])
 def test_change_behind_a_link_from_a_local_directory_raises(tmp_path, server_directory, link_name):
     (server_directory / "c").mkdir()

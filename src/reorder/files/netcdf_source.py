@@ -94,7 +94,7 @@ class NetcdfSource:
         """See input_keys.IdentifiableSource."""
         self.fingerprint.check()
         status = read_status(self.path)
-        if status.st_ctime_ns > self.fingerprint.opening_time:
+        if status.st_ctime_ns > max(self.fingerprint.opening_time, self.fingerprint.change_time or 0):
             return None
         return (
             replace(self, fingerprint=self.fingerprint._replace(opening_time=0)),

@@ -47,6 +47,7 @@ class FileFingerprint(NamedTuple):
     state: tuple[int, int, int]
     """The inode number, size and mtime."""
     opening_time: int = 0
+    """Less than any time that this host's file clock gives after the opening."""
     change_time: int | None = None
     """The ctime. Descriptions from before release 0.4 lack it."""
     sources: tuple["FileFingerprint", ...] = ()
@@ -86,8 +87,18 @@ class FileFingerprint(NamedTuple):
         )
 
     def _was_moved(self) -> bool:
-        paths = (Path(self.path), *Path(self.path).parents)
-        return any(was_moved_after(os.lstat(path), self.opening_time) for path in paths)
+        """A server's times cannot be compared with opening_time, but all hosts see the same ctime."""
+        status = os.stat(self.path)
+        if _is_network_mount(status.st_dev) and self.change_time not in (None, status.st_ctime_ns):
+            return True
+        return any(
+            was_moved_after(item, self.opening_time - _get_truncation_error(item.st_ctime_ns))
+            for item in map(os.lstat, (Path(self.path), *Path(self.path).parents))
+        )
+
+
+def _get_truncation_error(file_time: int) -> int:
+    return 0 if file_time % _SECOND_NANOSECONDS else _SECOND_NANOSECONDS
 
 
 def check_absence(paths: Iterable[str]) -> None:
@@ -119,6 +130,7 @@ def get_file_state(path: str) -> tuple[int, int, int]:
 
 
 def take_fingerprint(path: str) -> FileFingerprint:
+    opening_time = time.clock_gettime_ns(_CLOCK_REALTIME_COARSE) - 1
     status, now = read_status(path), time.time_ns()
     file_time = status.st_mtime_ns
     for value in (file_time, status.st_ctime_ns):
@@ -127,7 +139,7 @@ def take_fingerprint(path: str) -> FileFingerprint:
         not _is_from_earlier_tick(path, status) or abs(now - file_time) < _MAX_CLOCK_SKEW_NANOSECONDS
     ):
         _wait_for_server_tick(file_time)
-    return FileFingerprint(path, (status.st_ino, status.st_size, file_time), now, status.st_ctime_ns)
+    return FileFingerprint(path, (status.st_ino, status.st_size, file_time), opening_time, status.st_ctime_ns)
 
 
 def _is_from_earlier_tick(path: str, status: os.stat_result) -> bool:
