@@ -1,11 +1,18 @@
-# Three kinds of valid function raise at their launch (open)
+# Valid functions raised at their launch
 
-**Found by:** test of the later fixes (`toolz_curry_fails_in_notebook`, and an interning class); client test (a name added to `builtins`).
+**Found by.** test of the later fixes (`toolz_curry_fails_in_notebook`); client test (a name added to `builtins`).
 
-**Symptom:** The launch raises. No value is wrong.
+**Symptom.** The launch raised for `toolz.curry` in a notebook, an addition to `builtins`, a global named only in
+`pandas.eval`, and a package that keeps an event loop in a context variable.
 
-**Cause:** toolz keys a table by `builtins.input`, which ipykernel replaces, so the table counts as a change that cannot be sent. The interning `__new__` runs before its registry is loaded. Additions to `builtins` are not captured.
+**Cause.** toolz keys a table by `builtins.input`, which ipykernel replaces. The two kinds of name were not captured.
+`ContextVar.set` did not count as a write by the package.
 
-**Fix:** None yet; there was no time.
+**Fix.** That key is not compared, both kinds of name travel as globals, and an unpicklable value that a function without
+parameters can have set stays in the client.
 
-**Test:** `tests/known_issues/test_function_state.py`, as expected failures.
+**Failed attempts.** None.
+
+**Cost.** None.
+
+**Test.** `tests/integration/test_indirect_state.py`.

@@ -123,9 +123,9 @@ def test_a_chain_of_links_and_a_swapped_directory_are_checked(client, path, chan
 
 
 def test_a_function_that_writes_elsewhere_has_its_listing_checked(client, tmp_path):
-    def count_files():
+    def count_files(list_directory=os.listdir):  # A function that names listdir is not deferred.
         (tmp_path / "report").write_text("done")
-        return len(os.listdir())
+        return len(list_directory())
 
     with pytest.raises(ro.SourceChangedError):
         read_deferred(client, count_files, Path("next_year").touch, side_effects=True)

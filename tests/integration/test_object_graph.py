@@ -1,8 +1,8 @@
 """A task loads one copy of the user's objects, with the structure that they have in the client."""
 
+import csv
 import functools
 import importlib
-import mimetypes
 import os
 import pickle
 import sys
@@ -301,13 +301,11 @@ def test_generated_closures_have_the_variables_of_their_iteration(client):
 def test_a_cached_setup_function_runs_in_each_task(client):
     @functools.cache
     def register_type():
-        mimetypes.add_type("application/x-own", ".own_grib")
+        csv.register_dialect("own_table", delimiter=";")
         return ""
 
     register_type()
-    assert ro.map(lambda name: register_type() or mimetypes.guess_type(name)[0], ["a.own_grib"]) == [
-        "application/x-own"
-    ]
+    assert ro.map(lambda name: register_type() or csv.get_dialect(name).delimiter, ["own_table"]) == [";"]
 
 
 def test_a_string_may_mention_a_global_that_cannot_be_captured(client, define_program):

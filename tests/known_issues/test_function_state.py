@@ -1,22 +1,18 @@
 """State that a function sees in the client, but not in its tasks."""
 
-import builtins
-import logging
-import marshal
+import os
 import subprocess
 import sys
 import time
 from contextlib import suppress
 from pathlib import Path
 
-import nbformat
 import numpy as np
 import pytest
-from nbclient import NotebookClient
 
 import reorder as ro
-from reorder.user_code import code_loading
 from tests.integration.test_function_files import read_deferred
+from tests.integration.test_indirect_state import COMPUTED_IMPORT_PROGRAM
 from tests.integration.test_installed_packages import client as client
 from tests.integration.test_installed_packages import cluster as cluster
 from tests.integration.test_installed_packages import install_module as install_module
@@ -25,11 +21,6 @@ from tests.integration.test_object_graph import define_program as define_program
 from tests.integration.test_user_modules import write_module as write_module
 
 pytestmark = [pytest.mark.long, pytest.mark.xfail(strict=True, raises=AssertionError)]
-
-
-def test_unnamed_state_of_a_platform_package_reaches_tasks(client, caplog):
-    caplog.set_level(logging.DEBUG, "own_project")
-    assert ro.map(lambda name: logging.getLogger(name).level, ["own_project"]) == [logging.DEBUG]
 
 
 def test_a_changed_cached_object_of_a_package_reaches_tasks(install_module):
@@ -56,33 +47,6 @@ def test_a_large_cache_of_the_user_reaches_tasks(client, write_module):
     assert ro.map(lambda index: module.get_field()[index], [0]) == [1]
 
 
-def test_a_replaced_handle_without_a_path_reaches_tasks(client, write_module):
-    module = write_module(
-        "own_handles", "NUMBERS = (1 for _ in range(9))\ndef take_number(_): return next(NUMBERS)"
-    )
-    module.NUMBERS = (2 for _ in range(9))
-    assert ro.map(module.take_number, [0]) == [2]
-
-
-COMPUTED_IMPORT_PROGRAM = """
-import importlib, os, sys
-import own_scenario_1, reorder
-directory, own_scenario_1.SCALE = os.getcwd(), 2
-def get_scale(index):
-    sys.path.append(directory)
-    return importlib.import_module(f"own_scenario_{index}").SCALE
-with reorder.LocalCluster(1, executors_per_node=1) as cluster, reorder.connect(cluster.address):
-    print(reorder.map(get_scale, [1]))
-"""
-
-
-def test_a_module_with_a_computed_name_has_the_clients_globals(tmp_path):
-    """Such a function can use any loaded package, so its process must not have the state of other tests."""
-    (tmp_path / "own_scenario_1.py").write_text("SCALE = 1")
-    command = [sys.executable, "-c", COMPUTED_IMPORT_PROGRAM]
-    assert subprocess.check_output(command, cwd=tmp_path, text=True) == "[2]\n"
-
-
 def test_a_successful_launch_leaves_no_change_in_numpy(client):
     def count_items(_):
         return len(np.polynomial.Chebyshev([1])._superscript_mapping)
@@ -106,19 +70,12 @@ def test_a_computed_path_is_checked_although_the_clock_of_the_client_is_ahead(cl
 
 
 def test_a_directory_into_which_a_deferred_function_writes_is_checked(client, tmp_path):
-    def count_inputs():
+    def count_inputs(list_directory=os.listdir):
         (tmp_path / "report").write_text("done")
-        return len(list(tmp_path.glob("*.input")))
+        return list_directory(tmp_path).count("next.input")
 
     with suppress(ro.SourceChangedError):
         assert read_deferred(client, count_inputs, (tmp_path / "next.input").touch, side_effects=True) == 0
-
-
-def test_stored_bytecode_without_a_version_is_refused_by_another_python(monkeypatch):
-    """The pickles of releases up to 0.3.0 pass only these two arguments."""
-    monkeypatch.setattr(code_loading, "PYTHON_VERSION", (3, 99))
-    with suppress(RuntimeError):
-        assert not code_loading.create_function(marshal.dumps((lambda: 0).__code__), {})
 
 
 def test_a_large_captured_set_has_the_exact_type(client):
@@ -127,7 +84,6 @@ def test_a_large_captured_set_has_the_exact_type(client):
 
 
 REFUSED_PROGRAMS = {
-    "pandas eval": "import pandas\nSCALE = 2\nfunction = lambda item: pandas.eval('SCALE + 0')",
     "msgspec": "import msgspec\nclass Point(msgspec.Struct): x: int\nfunction = lambda item: Point(2).x",
 }
 
@@ -140,22 +96,23 @@ def test_a_valid_function_of_the_script_does_not_raise(client, define_program, n
     assert results == [function(0)]
 
 
-def test_a_name_that_was_added_to_builtins_reaches_tasks(client, monkeypatch):
-    monkeypatch.setattr(builtins, "ADDED_SCALE", 2, raising=False)
-    results = None
-    with suppress(NameError):
-        results = ro.map(lambda _: ADDED_SCALE, [0])  # noqa: F821
-    assert results == [2]
+def test_unnamed_state_of_a_platform_package_reaches_tasks(client, monkeypatch):
+    monkeypatch.setitem(np.typecodes, "Float", "d")
+    assert ro.map(lambda name: getattr(np, name)["Float"], ["typecodes"]) == ["d"]
 
 
-def test_a_curried_function_runs_from_a_notebook():
-    cell = """
-import operator, reorder, toolz
-with reorder.LocalCluster(1, executors_per_node=1) as cluster, reorder.connect(cluster.address):
-    reorder.map(toolz.curry(operator.add, 1), [1])
-"""
-    notebook = nbformat.v4.new_notebook(cells=[nbformat.v4.new_code_cell(cell)])
-    NotebookClient(notebook, allow_errors=True).execute()
-    assert not [
-        output.evalue for output in notebook.cells[0].outputs if output.get("ename") == "PicklingError"
-    ]
+def test_a_replaced_handle_without_a_path_reaches_tasks(client, write_module):
+    source = """
+        def generate_numbers(number): yield number
+        NUMBERS = generate_numbers(1)
+        def take_number(_): return next(NUMBERS)
+    """
+    module = write_module("own_handles", source)
+    module.NUMBERS = module.generate_numbers(2)
+    assert ro.map(module.take_number, [0]) == [2]
+
+
+def test_a_module_whose_whole_name_is_computed_has_the_clients_globals(tmp_path):
+    (tmp_path / "own_scenario_1.py").write_text("SCALE = 1")
+    program = COMPUTED_IMPORT_PROGRAM.replace('f"own_', 'f"{chr(111)}wn_')
+    assert subprocess.check_output([sys.executable, "-c", program], cwd=tmp_path, text=True) == "[2]\n"

@@ -1,5 +1,7 @@
 """pint's application registry cannot be pickled."""
 
+import pickle
+
 import pytest
 
 import reorder as ro
@@ -8,9 +10,16 @@ pint = pytest.importorskip("pint")
 
 
 @pytest.mark.long
-@pytest.mark.xfail(strict=True, raises=AssertionError)
-def test_a_redefined_unit_reaches_tasks(client):
+def test_a_redefined_unit_or_another_system_raises(client, monkeypatch):
+    def count_days(year_count):
+        return pint.Quantity(year_count, "year").to("day").magnitude
+
     context = pint.Context()
     context.redefine("year = 360 * day")
-    with pint.get_application_registry().context(context):
-        assert ro.map(lambda count: pint.Quantity(count, "year").to("day").magnitude, [1]) == [360]
+    monkeypatch.setattr(pint.application_registry, "_registry", registry := pint._DEFAULT_REGISTRY)
+    with registry.context(context), pytest.raises(pickle.PicklingError, match="redefined units"):
+        ro.map(count_days, [1])
+    assert ro.map(count_days, [1]) == [365.25]
+    monkeypatch.setattr(registry, "default_system", "cgs")
+    with pytest.raises(pickle.PicklingError, match="default_system"):
+        ro.map(count_days, [1])

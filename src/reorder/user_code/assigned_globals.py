@@ -54,6 +54,7 @@ from reorder.user_code.package_code import (
     is_filled_on_demand,
     is_hash_name,
     is_named_by_package,
+    is_set_by_package,
     is_stored_by_constructor,
     is_written_by_package,
     is_written_only_by_setters,
@@ -327,6 +328,8 @@ def _check_is_handle(change: Change, error: Exception) -> None:
         return
     if type(change.value) is MethodType and change.fresh_text == "builtins:method":
         return  # Its object belongs to a platform package, and has a history of its own.
+    if type(change.value) is ContextVar and is_set_by_package(site.packages, site.name):
+        return  # Such as the event loop of a thread.
     is_class_attribute = issubclass(type(resolve_path(change.owner_path)), type)
     if is_class_attribute and is_stored_by_constructor(site.packages, site.name):
         return  # The first instance creates what all of them share, as tqdm does with its thread.

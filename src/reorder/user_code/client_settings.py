@@ -4,6 +4,7 @@ They can contain credentials. They travel with each launch, and are part of no s
 """
 
 import os
+import pickle
 import posix
 import re
 import sys
@@ -24,6 +25,7 @@ from reorder.user_code.library_settings import (
     is_equal,
     read_library_options,
 )
+from reorder.user_code.package_scope import find_dependencies
 from reorder.user_code.package_versions import PackageVersions, find_package_versions
 from reorder.user_code.user_modules import is_third_party_path
 
@@ -90,6 +92,7 @@ def capture_settings(manifest: CodeManifest, is_deferred: bool = False) -> bytes
         data = _pickle_changes("numpy", LIBRARIES["numpy"].read_options(sys.modules["numpy"]))
         return msgpack.encode(ClientSettings(options={"numpy": data})) if data else b""
     variables = record_changed_variables()
+    _check_unit_registry(manifest)
     assignments = pickle_assigned_globals(manifest)
     named = {name for name in map(os.fsencode, manifest.named_variables) if name in variables}
     named |= variables.keys() & assignments.named_variables
@@ -100,7 +103,8 @@ def capture_settings(manifest: CodeManifest, is_deferred: bool = False) -> bytes
         {
             name: data
             for name, options in read_library_options().items()
-            if (data := _pickle_changes(name, options))
+            if (name in manifest.library_modules or not LIBRARIES[name].is_sent_if_named)
+            and (data := _pickle_changes(name, options))
         },
         assignments.lasting,
         assignments.per_task,
@@ -112,6 +116,28 @@ def capture_settings(manifest: CodeManifest, is_deferred: bool = False) -> bytes
         capture_named_files(manifest) if is_deferred else NamedFiles(),
     )
     return b"" if settings == _NO_SETTINGS else msgpack.encode(settings)
+
+
+def _check_unit_registry(manifest: CodeManifest) -> None:
+    """Raise for the changes to pint's unpicklable registry without which a task would give other numbers."""
+    if (pint := sys.modules.get("pint")) is None:
+        return
+    state = vars(
+        registry := pint.application_registry.get()
+    )  # An attribute would initialize a lazy registry.
+    is_redefined = "_active_ctx" in state and any(
+        item.redefinitions for item in state["_active_ctx"].contexts
+    )
+    has_other_system = (
+        registry is pint._DEFAULT_REGISTRY and state.get("_default_system_name", "mks") != "mks"
+    )
+    if (is_redefined or has_other_system) and "pint" in find_dependencies(
+        manifest.packages, follows_platform=False
+    ):
+        raise pickle.PicklingError(
+            "the program has redefined units or changed default_system in pint's application registry, which "
+            "cannot be sent to the nodes. Make that change only inside the function"
+        )
 
 
 @lru_cache(maxsize=1024)

@@ -1,18 +1,24 @@
 """Finds what a function's bytecode uses, and the values that it refers to."""
 
+import builtins
 import dis
 import marshal
 import sys
 from contextlib import suppress
 from functools import lru_cache
+from itertools import takewhile
 from types import CodeType, FunctionType, ModuleType
 from typing import Any, NamedTuple
 
-from reorder.user_code.user_modules import iterate_code
+from reorder.user_code.user_modules import is_user_code, iterate_code
 
 _GLOBAL_OPERATIONS = frozenset(
     ["LOAD_GLOBAL", "STORE_GLOBAL", "DELETE_GLOBAL", "LOAD_NAME", "LOAD_FROM_DICT_OR_GLOBALS"]
 )
+_STANDARD_BUILTINS = frozenset(takewhile("open".__ne__, vars(builtins))).union(
+    ["open", "copyright", "credits", "exit", "help", "license", "quit", "display", "get_ipython"]
+)
+"""The interpreter adds open last. The others belong to site and IPython."""
 _FUNCTION_ATTRIBUTES = (
     "__name__",
     "__qualname__",
@@ -64,6 +70,10 @@ def read_annotations(owner: Any) -> Any:
     return owner.__annotations__
 
 
+def _is_added_builtin(name: str) -> bool:
+    return name not in _STANDARD_BUILTINS and name in vars(builtins) and not name.startswith("_")
+
+
 def get_function_state(function: FunctionType, facts: CodeFacts) -> tuple[Any, ...]:
     """Return the attributes, globals, cell contents and used submodules of function.
 
@@ -71,6 +81,9 @@ def get_function_state(function: FunctionType, facts: CodeFacts) -> tuple[Any, .
     """
     namespace, code = function.__globals__, function.__code__
     global_values = {name: namespace[name] for name in facts.global_names if name in namespace}
+    for name in facts.global_names:
+        if name not in namespace and _is_added_builtin(name) and is_user_code(function):
+            global_values[name] = vars(builtins)[name]
     cell_values = {}
     for index, cell in enumerate(function.__closure__ or ()):
         with suppress(ValueError):  # The cell is empty.

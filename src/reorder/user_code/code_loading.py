@@ -15,6 +15,7 @@ from importlib.util import spec_from_file_location
 from types import CellType, FunctionType, ModuleType
 from typing import Any, NoReturn
 
+from reorder.user_code.bytecode_check import has_native_bytecode
 from reorder.user_code.class_loading import create_class as create_class
 from reorder.user_code.class_loading import set_class_state as set_class_state
 from reorder.user_code.computed_names import UnsentGlobal
@@ -122,6 +123,11 @@ def create_function(
         raise RuntimeError(
             f"the function was stored with the bytecode of Python {expected}, which Python {actual} cannot "
             f"run. Start the cluster and the client with Python {expected}, and write the array to a file"
+        )
+    if python_version is None and not has_native_bytecode(code_data):
+        raise RuntimeError(
+            "the function was stored with the bytecode of another minor version of Python. Start the cluster "
+            "and the client with that version, and write the array to a file"
         )
     code = _load_code(code_data)
     namespace = owner if isinstance(owner, dict) else vars(owner)

@@ -45,6 +45,7 @@ from reorder.user_code.computed_names import (
     can_list_globals,
     list_class_names,
     list_imported_user_modules,
+    list_prefixed_user_modules,
     looks_up_globals,
     select_script_globals,
 )
@@ -530,6 +531,8 @@ class CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         module_names = []
         if not classifier.names.isdisjoint(IMPORTING_NAMES):
             module_names = list(filter(is_user_module, classifier.list_strings()))
+            for facts in self._copied_functions.values():
+                module_names += list_prefixed_user_modules(facts)
             self._exposed_modules.update({sys.modules[name]: None for name in module_names})
         for function, facts in self._copied_functions.items():
             namespace = function.__globals__

@@ -1,6 +1,7 @@
 """Finds the globals that a function can use without naming them in its bytecode."""
 
 import re
+import sys
 from collections.abc import Iterable
 from types import ModuleType, NoneType
 from typing import Any, NoReturn
@@ -46,7 +47,11 @@ def looks_up_globals(facts: CodeFacts) -> bool:
 def select_script_globals(namespace: dict[str, Any], facts: CodeFacts, strings: Iterable[str]) -> list[str]:
     """Return the globals that strings mention, and all numbers if the code of facts can list them."""
     has_builtin = can_list_globals(facts) or not {"eval", "exec"}.isdisjoint(facts.global_names)
-    pattern = _IDENTIFIER if has_builtin else _QUERY_VARIABLE
+    modules = [item for item in map(namespace.get, facts.global_names) if type(item) is ModuleType]
+    has_pandas_eval = "eval" in facts.names and "pandas" in facts.names.union(
+        item.__name__ for item in modules
+    )
+    pattern = _IDENTIFIER if has_builtin or has_pandas_eval else _QUERY_VARIABLE
     words = {word for text in (*facts.strings, *strings) for word in pattern.findall(text)}
     number_types = (NoneType, bool, int, float) if can_list_globals(facts) else ()
     return [
@@ -64,6 +69,14 @@ def list_imported_user_modules(namespace: dict[str, Any]) -> list[str]:
         if type(value) is ModuleType or issubclass(type(value), type)
     ]
     return [str(name) for name in dict.fromkeys(names) if is_user_module(name)]
+
+
+def list_prefixed_user_modules(facts: CodeFacts) -> list[str]:
+    """Return the user's modules that the code of facts may import by a name such as f"scenario_{index}"."""
+    prefixes = tuple(text for item in facts.strings if len(text := re.split("[{%]", item)[0]) > 1)
+    if facts.names.isdisjoint(IMPORTING_NAMES):
+        return []
+    return [name for name in list(sys.modules) if name.startswith(prefixes) and is_user_module(name)]
 
 
 def list_class_names(module: ModuleType) -> list[str]:

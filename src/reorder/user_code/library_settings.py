@@ -20,6 +20,15 @@ Changes = dict[tuple[str, ...], Any]
 """By path of keys."""
 
 _LOCALE_CATEGORIES = ("LC_COLLATE", "LC_MONETARY", "LC_NUMERIC", "LC_TIME")
+_DEFAULT_FILL_VALUES = {
+    "b": True,
+    "c": 1e20 + 0j,
+    "f": 1e20,
+    "i": 999999,
+    "u": 999999,
+    "S": b"N/A",
+    "U": "N/A",
+}
 _DECIMAL_OPTIONS = ("prec", "rounding", "Emin", "Emax", "capitals", "clamp")
 
 
@@ -38,6 +47,8 @@ class Library(NamedTuple):
     """False for the top-level keys that configure the client's process rather than results."""
     is_context_local: bool = False
     """The options are context variables, which end with the task's context."""
+    is_sent_if_named: bool = False
+    """Only a function that names the module receives the options."""
 
 
 def _read_xarray_defaults(module: Any) -> Options:
@@ -65,7 +76,47 @@ def _write_gdal_options(module: Any, options: Options) -> None:
         module.defenv(**options)
 
 
+def _list_loggers(module: Any) -> list[Any]:
+    loggers = list(module.root.manager.loggerDict.values())
+    return [module.root, *(item for item in loggers if isinstance(item, module.Logger))]
+
+
+def _read_logging_options(module: Any) -> Options:
+    levels = {logger.name: logger.level for logger in _list_loggers(module) if logger.level}
+    return {"levels": levels, "disable": module.root.manager.disable}
+
+
+def _write_logging_options(module: Any, options: Options) -> None:
+    for logger in [*_list_loggers(module), *map(module.getLogger, options["levels"])]:
+        logger.level = options["levels"].get(logger.name, module.NOTSET)
+    module.disable(options["disable"])  # This also clears the caches of all loggers.
+
+
+def _write_mime_types(module: Any, options: Options) -> None:
+    module._db, module.inited = None, False
+    module._default_mime_types()
+    for extension, mime_type in options.items():
+        module.add_type(mime_type, extension)
+
+
 LIBRARIES = {
+    "logging": Library(
+        _read_logging_options,
+        lambda module: {"levels": {"root": module.WARNING}, "disable": module.NOTSET},
+        _write_logging_options,
+        is_sent_if_named=True,
+    ),
+    "mimetypes": Library(
+        lambda module: dict(module._db.types_map[True]) if module._db else {},
+        lambda module: {},
+        _write_mime_types,
+        is_sent_if_named=True,
+    ),
+    "numpy.ma.core": Library(
+        lambda module: {kind: module.default_filler[kind] for kind in _DEFAULT_FILL_VALUES},
+        lambda module: _DEFAULT_FILL_VALUES,
+        lambda module, options: module.default_filler.update(options),
+    ),
     "numpy": Library(
         lambda module: module.get_printoptions(),
         lambda module: Context().run(module.get_printoptions),

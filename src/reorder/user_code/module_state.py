@@ -15,7 +15,7 @@ from contextlib import suppress
 from contextvars import ContextVar
 from functools import cached_property, partial, reduce
 from importlib import import_module
-from types import FunctionType, ModuleType
+from types import FunctionType, GeneratorType, ModuleType
 from typing import Any, NamedTuple
 
 import cloudpickle
@@ -29,7 +29,7 @@ from xxhash import xxh3_128_intdigest
 from reorder.user_code.captures import check_capturable
 from reorder.user_code.code_facts import analyze_code, get_function_state
 from reorder.user_code.code_loading import create_function, set_function_state
-from reorder.user_code.object_graph import CACHED_FUNCTION_TYPE
+from reorder.user_code.object_graph import CACHED_FUNCTION_TYPE, SCALAR_TYPES
 from reorder.user_code.random_streams import GENERATOR_TYPES, reduce_generator
 from reorder.user_code.reductions import (
     PickledCall,
@@ -247,6 +247,18 @@ def _list_contents(value: object) -> list[Any]:
     """Return what the user can have changed inside an object. A library's own fields differ by process."""
     if isinstance(value, ContextVar):
         return [value.get(None)]
+    if isinstance(value, GeneratorType):
+        return [
+            value.gi_code.co_qualname,
+            *(item for item in value.gi_code.co_consts if type(item) in SCALAR_TYPES),
+        ]
+    if (sqlite3 := sys.modules.get("sqlite3")) and isinstance(value, sqlite3.Connection):
+        with suppress(sqlite3.Error):  # The connection is closed.
+            return [
+                os.fsdecode(path)
+                for *_, path in sqlite3.Cursor(value).execute("PRAGMA database_list")
+                if path
+            ]
     for name in () if is_user_module(type(value).__module__) else _PATH_ATTRIBUTES:
         with suppress(Exception):
             path = getattr(value, name)

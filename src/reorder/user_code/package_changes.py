@@ -25,6 +25,8 @@ from reorder.user_code.value_identity import STANDARD_STREAM_TEXT, identify_keys
 
 MAX_DEPTH = 100
 """A deeper object is sent as a whole."""
+_BUILTIN_INDEX_MODULES = ("toolz._signatures",)
+"""Their tables are keyed by built-in functions, which a notebook and its debugger replace."""
 
 Path = tuple[Key, ...]
 """The name of a module, followed by the keys of members."""
@@ -87,7 +89,7 @@ class PackageComparison:
         """By index in fresh.objects: the path of an executor's object, and the client's equivalent."""
         self._fresh = fresh
         for name, descriptions in fresh.modules.items():
-            if name in reachable.globals:
+            if name in reachable.globals and name not in _BUILTIN_INDEX_MODULES:
                 module, names = sys.modules[name], reachable.globals[name]
                 members = read_module_members(module)
                 deleted_names = descriptions.keys() - members.keys()

@@ -147,6 +147,12 @@ def is_written_by_package(packages: frozenset[str], name: str) -> bool:
     return any(_iterate_writers(packages, name))
 
 
+def is_set_by_package(packages: frozenset[str], name: str) -> bool:
+    """Return whether a function without parameters sets the ContextVar name."""
+    users = _list_users(packages, name, len(sys.modules))
+    return any("set" in item.mentioned_names and not item.has_parameters for item in users)
+
+
 def is_stored_by_constructor(packages: frozenset[str], name: str) -> bool:
     users = _list_users(packages, name, len(sys.modules))
     return any(item.name in _CONSTRUCTORS and name in item.stored_names for item in users)

@@ -23,6 +23,8 @@ UPDATE_MODES = frozenset(["r+", "r+b", "rb+", "a+", "a+b", "ab+"])
 """A change of a file that a task both reads and writes could be the launch's own."""
 _UNTRACKED_NAMES = OPENING_NAMES.union(["HDFStore", "read_feather", "read_hdf", "read_orc", "read_parquet"])
 _UPDATING_NAMES = frozenset(["O_RDWR", "memmap", "open_memmap"])
+_LISTING_NAMES = frozenset(["glob", "iglob", "iterdir", "listdir", "rglob", "scandir"])
+"""A new entry of a directory could be the launch's own."""
 _OPENING_FUNCTION = re.compile("open|load|File")
 _TRACKED_PACKAGES = frozenset(
     [
@@ -49,6 +51,8 @@ _COMPILED_READERS = frozenset(
 def has_untracked_file_access(packages: Set[str], names: Collection[str]) -> bool:
     """packages are those that the function names, and names are its globals, attributes and file modes."""
     if not packages.isdisjoint(["ctypes", "h5netcdf"]) or not _UPDATING_NAMES.isdisjoint(names):
+        return True
+    if not _LISTING_NAMES.isdisjoint(names) or ("walk" in names and "os" in names):
         return True
     if not UPDATE_MODES.isdisjoint(names) and any(map(_OPENING_FUNCTION.search, names)):
         return True
