@@ -121,13 +121,7 @@ def test_assignment_to_a_dataset_needs_room_for_one_variable(tmp_path):
         assert dataset["j"][0, 0] == 3
 
 
-SEQUENTIAL_MARKS = [
-    pytest.mark.long,
-    pytest.mark.xfail(strict=True, raises=AssertionError, reason="no room for both versions"),
-]
-
-
-@pytest.mark.parametrize("has_capacity", [True, pytest.param(False, marks=SEQUENTIAL_MARKS)])
+@pytest.mark.parametrize("has_capacity", [True, pytest.param(False, marks=pytest.mark.long)])
 def test_failed_assignment_to_a_dataset_changes_no_variable(
     any_mode_client, tmp_path, monkeypatch, has_capacity
 ):
@@ -171,7 +165,6 @@ def test_reshaped_array_is_a_view_of_its_opened_variable(open_dataset):
 
 
 @pytest.mark.long
-@pytest.mark.xfail(strict=True, raises=ro.DiscardedArrayError, reason="xarray rebinds the variables")
 def test_discarded_addition_to_a_dataset_keeps_its_values(client):
     dataset = xr.Dataset({"t": ("x", ro.zeros(4))})
     with pytest.raises(ZeroDivisionError), ro.deferred():
@@ -188,16 +181,26 @@ def test_write_reaches_the_dataset_after_its_variable_is_assigned_to_itself(open
 
 
 @pytest.mark.long
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the result counts as an opened variable")
 @pytest.mark.parametrize(
     "derive_variable",
     [
         lambda data: data.stack(cell=[...]).unstack(),
         lambda data: data.conj(),
+        lambda data: data.stack(cell=["x"]),
     ],
-    ids=["unstack", "conj"],
+    ids=["unstack", "conj", "stack"],
 )
 def test_selection_of_a_rearranged_opened_variable_is_an_alias(open_dataset, derive_variable):
-    derived = derive_variable(open_dataset()["t"])
+    derived = derive_variable(opened := open_dataset()["t"])
     derived[0][:] = -1
     assert derived.min() == -1
+    assert_array_equal(opened.values, VALUES)
+
+
+def test_rows_of_an_opened_array_are_aliases(open_dataset):
+    dataset = open_dataset()
+    copy = dataset.copy()
+    for row in dataset["t"].data:
+        row += 1
+    assert_array_equal(dataset["t"].values, VALUES + 1)
+    assert_array_equal(copy["t"].values, VALUES)

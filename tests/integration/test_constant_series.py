@@ -43,6 +43,20 @@ def test_rolling_mean_is_exact(field):
 
 
 @pytest.mark.long_except("1", "2")
+def test_weighted_mean_is_exact(field):
+    days, loaded = xr.DataArray(28 + np.arange(240) % 4, dims="time"), field.compute()
+    for compute_mean in (
+        lambda data: data.weighted(days).mean("time"),
+        lambda data: data.weighted(days / 7).mean("time", skipna=False),
+        lambda data: np.average(data.data, 0, days.values / 7),
+    ):
+        actual, expected = np.asarray(compute_mean(field)), np.asarray(compute_mean(loaded))
+        constants = loaded.max("time").where(~np.isnan(expected)).values
+        assert_array_equal(actual[:, :CONSTANT_COUNT], constants[:, :CONSTANT_COUNT])
+        assert_allclose(actual, expected, rtol=1e-12, strict=True)
+
+
+@pytest.mark.long_except("1", "2")
 def test_covariance_is_zero(field):
     index = xr.DataArray(np.random.default_rng(0).normal(20, 1, 240).astype(field.dtype), dims="time")
     covariance = xr.cov(field, index, "time").values

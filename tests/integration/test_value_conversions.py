@@ -224,6 +224,5 @@ def test_periods_accept_distributed_offsets(client):
 
 
 @pytest.mark.long
-@pytest.mark.xfail(strict=True, raises=ValueError, reason="xarray declares one part too few")
 def test_split_of_chunked_strings(client):
     assert xr.DataArray(["a b", "c d e"]).chunk(1).str.split("part").values[1, 2] == "e"

@@ -206,6 +206,19 @@ def partition_strings(draw):
     return getattr(names, draw.choose("partition", "rpartition"))("part", draw.choose(" ", "o", "kj"))
 
 
+@register_property("StringAccessor._splitter", seed_count=6)
+def split_strings(draw):
+    names = draw.distribute(draw.draw_array([draw.choose("U", "S")])).str
+    return getattr(names, draw.choose("split", "rsplit"))("part", draw.choose(None, "o"), draw.choose(-1, 1))
+
+
+@register_property("Variable.stack", "Variable.unstack", "Dataset._calculate_binary_op", seed_count=6)
+def add_to_stacked_dataset(draw):
+    dataset = draw.distribute(draw.draw_array(["f8"])).to_dataset(name="field").stack(cell=["y", "x"])
+    dataset += 1
+    return dataset.unstack()
+
+
 @register_property("conventions.encode_cf_variable", seed_count=6)
 def encode_times_with_fill_value(draw):
     days = draw.draw_array(["f8"]).variable.round() * np.timedelta64(86400, "s")

@@ -332,7 +332,7 @@ class Array(NDArrayOperatorsMixin):
         return self.shape[0]
 
     def __iter__(self) -> Iterator["Array"]:
-        return map(self.__getitem__, range(len(self)))
+        return (IMPLEMENTATIONS["Array.get_row"](self, index) for index in range(len(self)))
 
     def __contains__(self, value: Any) -> bool:
         return bool((self == value).any())
@@ -449,7 +449,9 @@ class Array(NDArrayOperatorsMixin):
         self[...] = value
 
     def conj(self) -> "Array":
-        return np.conjugate(self) if self.dtype.kind in "cO" else self  # type: ignore[return-value, unused-ignore]
+        if self.dtype.kind in "cO":
+            return np.conjugate(self)  # type: ignore[return-value, no-any-return, unused-ignore]
+        return self.copy() if self.is_opened_variable else self
 
     def compress(self, condition: Any, axis: int | None = None) -> "Array":
         return IMPLEMENTATIONS[np.compress](condition, self, axis)  # type: ignore[no-any-return]

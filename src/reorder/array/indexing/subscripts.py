@@ -73,6 +73,16 @@ def get_item(array: Array, key: Any) -> Array:
         return gather_points(view, *_expand_masks(parsed))
 
 
+@implements("Array.get_row")
+def get_row(array: Array, index: int) -> Array:
+    """Return an item of iter(array). It aliases an opened variable too, since no loop assigns it back."""
+    if array.ndim == 1 or not array.is_opened_variable:
+        return get_item(array, index)
+    row = array.make_view(parse_key(index, array.shape).view)
+    row.is_opened_variable, row.is_lazy_copy = False, True
+    return row
+
+
 @implements("Array.__setitem__")
 def set_item(array: Array, key: Any, value: Any) -> None:
     check_writeable(array)

@@ -288,7 +288,7 @@ def average(
     weights = align_weights(weights, array.shape, axis)
     dtype = np.result_type(array.dtype, weights.dtype, *(["f8"] if array.dtype.kind in "biu" else []))
     plan = plan_reduction(
-        WeightedMeanReducer(dtype),
+        WeightedMeanReducer(dtype, tracks_constants=array.dtype.kind == dtype.kind == "f"),
         tuple(sorted(axes)),
         array.ndim,
         [array.dtype, weights.dtype],
@@ -298,10 +298,11 @@ def average(
     return tuple(results) if returned else results[0]
 
 
-def average_valid_elements(array: Array, weights: Any, axes: AxisTuple) -> Array:
-    """Return the mean along axes of the elements that are not NaN. weights broadcast against array."""
+def average_valid_elements(array: Array, weights: Any, axes: AxisTuple, skips_nan: bool) -> Array:
+    """Return the mean along axes, or NaN if the weights sum to zero. weights broadcast against array."""
     weights = convert_input(weights)
     dtype = np.result_type(array.dtype, weights.dtype)
     input_dtypes = [array.dtype, weights.dtype]
-    plan = plan_reduction(ValidWeightedMeanReducer(dtype), axes, array.ndim, input_dtypes, [dtype])
+    reducer = ValidWeightedMeanReducer(dtype, tracks_constants=True, skips_nan=skips_nan)
+    plan = plan_reduction(reducer, axes, array.ndim, input_dtypes, [dtype])
     return launch_reduction("weighted mean", plan, array, [weights], False, False)[0]

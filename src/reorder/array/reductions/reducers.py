@@ -207,11 +207,11 @@ class MeanReducer:
             warnings.warn("Mean of empty slice", RuntimeWarning, stacklevel=1)
         with np.errstate(invalid="ignore" if self.skips_nan and is_empty else None):
             mean = total / count
-        return (
-            np.where(np.isfinite(mean) & (abs(state[2]) > 0), state[2], mean)
-            if self.tracks_constants
-            else mean
-        )
+        return _restore_constants(mean, state[2]) if self.tracks_constants else mean
+
+
+def _restore_constants(mean: NDArray[Any], constants: NDArray[Any]) -> NDArray[Any]:
+    return np.where(np.isfinite(mean) & (abs(constants) > 0), constants, mean)
 
 
 def _find_constants(values: NDArray[Any], axes: AxisTuple, mask: Any, count: NDArray[Any]) -> NDArray[Any]:
@@ -236,17 +236,33 @@ def _find_equal_extrema(
 
 @dataclass(frozen=True)
 class WeightedMeanReducer:
-    """State: (weighted sum, sum of weights)."""
+    """State: (weighted sum, sum of weights), and with tracks_constants (has values, their shared value)."""
 
     dtype: np.dtype[Any]
+    tracks_constants: bool = False
 
     def reduce(self, axes: AxisTuple, region: Region, values: NDArray[Any], extra: Any = True) -> State:
+        sums = self._sum_values(axes, values, extra)
+        if not self.tracks_constants:
+            return sums
+        count = count_valid(values.shape, axes, find_valid(values, True, skips_nan=True))
+        return *sums, count > 0, _find_constants(values, axes, True, count)
+
+    def _sum_values(self, axes: AxisTuple, values: NDArray[Any], extra: Any) -> State:
         return sum_axes(np.multiply(values, extra, dtype=self.dtype), axes), sum_axes(extra, axes, self.dtype)
 
     def merge(self, axes: AxisTuple, state: State) -> State:
-        return tuple([sum_axes(part, axes) for part in state])
+        sums = tuple([sum_axes(part, axes) for part in state[:2]])
+        if not self.tracks_constants:
+            return sums
+        constants = _find_equal_extrema(np.minimum, np.maximum, state[3], axes, state[2])
+        return *sums, _reduce_axes(np.logical_or, state[2], axes), constants
 
     def finish(self, state: State) -> NDArray[Any]:
+        mean = self._divide_sums(state)
+        return _restore_constants(mean, state[3]) if self.tracks_constants else mean
+
+    def _divide_sums(self, state: State) -> NDArray[Any]:
         if not state[1].all():
             raise ZeroDivisionError("Weights sum to zero, can't be normalized")
         return np.asarray(state[0] / state[1])
@@ -256,11 +272,13 @@ class WeightedMeanReducer:
 class ValidWeightedMeanReducer(WeightedMeanReducer):
     """Skips NaN and its weight. The mean is NaN where the remaining weights sum to zero."""
 
-    def reduce(self, axes: AxisTuple, region: Region, values: NDArray[Any], extra: Any = True) -> State:
+    skips_nan: bool = True
+
+    def _sum_values(self, axes: AxisTuple, values: NDArray[Any], extra: Any) -> State:
         # Along an axis on which the weights are broadcast, adding first saves most multiplications.
         constant_axes = tuple(axis for axis in axes if not extra.strides[axis])
         weights = extra[tuple(slice(1 if axis in constant_axes else None) for axis in range(extra.ndim))]
-        valid = find_valid(values, True, skips_nan=True)
+        valid = find_valid(values, True, self.skips_nan)
         totals, counts = zero_invalid(values, valid), valid
         if constant_axes:
             totals = sum_axes(totals, constant_axes, self.dtype)
@@ -269,7 +287,7 @@ class ValidWeightedMeanReducer(WeightedMeanReducer):
             sum_axes(np.multiply(part, weights, dtype=self.dtype), axes) for part in (totals, counts)
         )
 
-    def finish(self, state: State) -> NDArray[Any]:
+    def _divide_sums(self, state: State) -> NDArray[Any]:
         return np.asarray(state[0] / np.where(state[1] != 0, state[1], np.nan))
 
 

@@ -12,6 +12,7 @@ from xarray.core import duck_array_ops, variable
 from xarray.structure import concat, merge
 
 from reorder.array.core.array import Array
+from reorder.array.core.lowering import create_snapshot
 from reorder.xarray.compat.patching import Original, Patch
 
 
@@ -35,6 +36,14 @@ def join_opened_variables(original: Original, variables: Any, *args: Any, **opti
         result._data.is_opened_variable = all(
             type(item._data) is Array and item._data.is_opened_variable for item in variables
         )
+    return result
+
+
+def copy_reshaped_variable(original: Original, *args: Any, **options: Any) -> Any:
+    """Without chunks, stack and unstack load the values, so a selection of their result is an alias."""
+    result = original(*args, **options)
+    if type(result._data) is Array and result._data.is_opened_variable:
+        result._data = create_snapshot(result._data)
     return result
 
 
@@ -62,6 +71,7 @@ PRIVATE_ATTRIBUTES = ["xarray:Variable._data"]
 PATCHES = [
     Patch(concat, "concat_vars", join_opened_variables),
     *[Patch(owner, "update", update_in_place) for owner in (xr.Coordinates, xr.Dataset, xr.DataTree)],
+    *[Patch(xr.Variable, name, copy_reshaped_variable) for name in ("stack", "unstack")],
     Patch(variable, "as_compatible_data", share_until_written),
     *[
         Patch(module, "lazy_array_equiv", compare_without_reading)

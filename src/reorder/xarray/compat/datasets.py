@@ -58,10 +58,14 @@ def assign_selection(original: Original, dataset: Any, key: Any, value: Any) -> 
         else {}
     )
     sessions = {array.session for array in arrays.values()}
-    if len(sessions) != 1 or len(dataset) < 2 or not _can_store_copies(list(arrays.values())):
+    if len(sessions) != 1 or len(dataset) < 2:
         original(dataset, key, value)
         return
     key = compute_dask_operands(dict(key))
+    if not _can_store_copies(list(arrays.values())):
+        _check_sources(arrays, dataset._setitem_check(key, value))
+        original(dataset, key, value)
+        return
     values = dataset._setitem_check(key, value)
     for name, array in arrays.items():
         check_writeable(array)
@@ -80,6 +84,18 @@ def assign_selection(original: Original, dataset: Any, key: Any, value: Any) -> 
                 launch.assign(register, copy.get_expression(), is_write=True)
 
 
+def _check_sources(targets: Mapping[Any, Array], values: Mapping[Any, Any]) -> None:
+    """Evaluate the lazy values that the assignments will store, so that an error precedes the first write."""
+    for name, target in targets.items():
+        value = values[name].variable._data
+        if (
+            type(value) is Array
+            and has_source(value.get_expression())
+            and not has_source(target.get_expression())
+        ):
+            int(np.count_nonzero(value == value))
+
+
 def _can_store_copies(arrays: list[Array]) -> bool:
     nbytes = 0
     for value in {array.register.get_value() for array in arrays}:
@@ -89,5 +105,21 @@ def _can_store_copies(arrays: list[Array]) -> bool:
         return MaterializationPolicy(session).can_store(nbytes)
 
 
-PATCHES = [Patch(xr.Dataset, "reduce", reduce_dataset), Patch(xr.Dataset, "__setitem__", assign_selection)]
+def wait_before_rebinding(original: Original, *args: Any, **options: Any) -> Any:
+    """An in-place operator replaces the variables of a Dataset by the result, which no rollback can undo."""
+    result = original(*args, **options)
+    if options.get("inplace"):
+        for session in {
+            item._data.session for item in result.variables.values() if type(item._data) is Array
+        }:
+            with session.get_lock():
+                session.wait_until_observable()
+    return result
+
+
+PATCHES = [
+    Patch(xr.Dataset, "reduce", reduce_dataset),
+    Patch(xr.Dataset, "__setitem__", assign_selection),
+    Patch(xr.Dataset, "_calculate_binary_op", wait_before_rebinding),
+]
 PRIVATE_ATTRIBUTES = ["xarray:Dataset._setitem_check", "xarray:Variable._data"]

@@ -27,7 +27,7 @@ FEATURES = (
     Feature(f"{_PACKAGE}.other_managers", "combining with Dask arrays"),
     Feature(f"{_PACKAGE}.rolling", "rolling"),
     Feature(f"{_PACKAGE}.series", "interp, ffill, bfill, polyfit and quantile"),
-    Feature(f"{_PACKAGE}.strings", "str.partition"),
+    Feature(f"{_PACKAGE}.strings", "str.partition and str.split"),
     Feature(f"{_PACKAGE}.statistics", "weighted means, cov and corr", ("xarray:corr",)),
     Feature(
         f"{_PACKAGE}.aliasing",

@@ -15,18 +15,19 @@ from xarray.core.utils import parse_dims_as_set
 from reorder.array.core.array import Array
 from reorder.array.reductions.covariance import covary_valid_elements
 from reorder.array.reductions.functions import average_valid_elements
-from reorder.primitives.expressions import has_source
 from reorder.xarray.compat.patching import Original, Patch
 from reorder.xarray.objects import is_distributed
 
 
 def average_weighted(original: Original, weighted: Any, da: Any, dim: Any = None, skipna: Any = None) -> Any:
     weights = weighted.weights
-    is_single_pass = _can_reduce_together(da, weights) and has_source(da.data.get_expression())
-    if not is_single_pass or not (skipna or skipna is None):
+    if type(da.variable._data) is Array and da.dtype.kind == "f" and weights.dtype.kind in "biu":
+        weights = weights.astype(np.result_type(da.dtype, int if weights.dtype == bool else weights.dtype))
+    if not _can_reduce_together(da, weights):
         return original(weighted, da, dim, skipna)
     join: Any = "exact" if OPTIONS["arithmetic_join"] == "exact" else "inner"
-    mean = _reduce_together(average_valid_elements, xr.align(da, weights, join=join, copy=False), dim)
+    reduce = partial(average_valid_elements, skips_nan=bool(skipna or skipna is None))
+    mean = _reduce_together(reduce, xr.align(da, weights, join=join, copy=False), dim)
     return original(weighted, da, dim, skipna) if mean is None else mean
 
 
