@@ -5,5 +5,5 @@
 - **Cause:** A repair that found no space announced the block as lost, and readers took the answer of the primary as final.
 - **Fix:** After `Missing`, readers ask every holder and former holder. The lack of space fails only the present waiters, as `ClusterMemoryError`, and the next one tries again.
 - **Failed attempts:** None.
-- **Cost:** A task that has to run on the full node still raises `ClusterMemoryError`.
+- **Cost:** None. [Tasks](bug-full-node-keeps-shards.md) have their own fix.
 - **Test:** `test_reads_use_the_backup_while_the_primary_has_no_space`.

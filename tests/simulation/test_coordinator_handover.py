@@ -193,3 +193,52 @@ def test_node_holds_no_shard_while_its_disk_has_failed(cluster, failure_count, h
         report_repaired(*nodes)
         cluster.scheduler.run_for(2)
         assert (len(get_holder_ids(cluster)), get_stopped_indices(cluster)) == (expected_count, [])
+
+
+@pytest.mark.parametrize(("free_bytes", "holder_count"), [(99, 4), (100, 3)])
+def test_full_node_holds_no_shard_if_the_others_have_space(free_bytes, holder_count):
+    cluster = LinkCluster(node_count=0, expected_node_count=4)
+    for index in range(4):
+        cluster.start_node(index, disk_bytes=1000).link.set_metrics({"disk_free_bytes": free_bytes})
+    cluster.scheduler.run_until(cluster.is_settled)
+    cluster.nodes[0].link.set_metrics({"disk_missing_bytes": 100})
+    cluster.scheduler.run_for(3)
+    epoch = cluster.get_record().epoch
+    cluster.nodes[1].link.set_metrics({"disk_free_bytes": 50})
+    cluster.coordinators.kill_replica(cluster.coordinators.get_leader().replica.address)
+    cluster.scheduler.run_for(15)
+    assert (len(get_holder_ids(cluster)), cluster.get_record().epoch) == (holder_count, epoch)
+    cluster.nodes[0].link.set_metrics({})
+    cluster.scheduler.run_for(3)
+    assert (len(get_holder_ids(cluster)), get_stopped_indices(cluster)) == (4, [])
+
+
+def test_node_is_no_primary_while_its_repair_lacks_space(cluster):
+    initial_shards, (node, *others) = list(cluster.get_record().shards), cluster.nodes.values()
+    node.link.set_metrics({"shards_without_space": 1})
+    for _ in range(3):
+        report_repaired(*others)
+        cluster.scheduler.run_for(3)
+        assert all(shard.holders[0] != "node-0" for shard in cluster.get_record().shards)
+    node.link.set_metrics({})
+    report_repaired(node)
+    cluster.scheduler.run_for(3)
+    assert (cluster.get_record().shards, cluster.get_record().epoch) == (initial_shards, 3)
+
+
+@pytest.mark.parametrize("replica_count", [1, 2, 3])
+@pytest.mark.parametrize("host", ["host-0", "host-4"])
+def test_each_shard_has_a_holder_with_a_data_directory(replica_count, host):
+    cluster = LinkCluster(has_data_directory=True, replica_count=replica_count)
+    cluster.scheduler.run_until(cluster.is_settled)
+    for change_members in (
+        lambda: cluster.start_node(4, has_data_directory=True, host=host),
+        cluster.nodes[1].process.kill,
+        lambda: cluster.start_node(5, has_data_directory=True),
+    ):
+        change_members()
+        cluster.scheduler.run_until(cluster.is_settled)
+        for shard in cluster.get_record().shards:
+            holders = [cluster.get_record().members[node_id] for node_id in shard.holders]
+            assert any(holder.has_data_directory for holder in holders)
+            assert len({holder.host for holder in holders}) == replica_count

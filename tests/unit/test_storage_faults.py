@@ -186,3 +186,21 @@ def test_failed_overflow_file_is_a_failed_disk(tmp_path, monkeypatch):
         with pytest.raises(StorageFullError):
             harness.put(KEY, BLOCK_BYTES)
         harness.wait_until(harness.store.get_disk_error)
+
+
+def test_shortage_lasts_until_the_file_system_has_room_for_the_former_blocks(tmp_path, monkeypatch):
+    def measure_space(free_bytes):
+        monkeypatch.setattr("shutil.disk_usage", lambda _: Mock(free=free_bytes))
+        harness.wait_until(
+            lambda: harness.advance_time(1) or harness.get_metric("disk_free_bytes") == free_bytes
+        )
+        return harness.get_metric("disk_missing_bytes")
+
+    with StoreHarness(tmp_path, 0) as harness:
+        put_overflow_block(harness, KEY)
+        monkeypatch.setattr(os, "posix_fallocate", Mock(side_effect=OSError(errno.ENOSPC, "No space")))
+        with pytest.raises(StorageFullError):
+            harness.store.allocate(BLOCK_BYTES)
+        harness.store.discard(KEY)
+        assert measure_space(2 * BLOCK_BYTES - 1) > 2 * BLOCK_BYTES
+        assert measure_space(3 * BLOCK_BYTES) == 0

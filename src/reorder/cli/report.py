@@ -49,6 +49,7 @@ def format_status(status: ClusterStatus, node_limit: int | None = None) -> str:
             _format_usage([entry], "disk_used_bytes", lambda member: member.disk_bytes),
             f"{entry.heartbeat_age:.1f} s ago"
             + (", draining" if entry.is_draining else "")
+            + (", disk full" if entry.metrics.get("disk_missing_bytes") else "")
             + (", disk failed" if entry.disk_error else ""),
         )
         for entry in status.members[:node_limit]

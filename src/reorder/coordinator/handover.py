@@ -6,8 +6,8 @@ node waits until the driver is idle. A drain is two epochs:
 1. The node stays a member but holds no shard, and the new holders copy from it.
 2. Once they have every committed block that still exists, the node leaves and is told to stop.
 
-A node whose disk has failed takes only the first step. A node gets its shards back if the cause of its drain
-ends or, unless it got SIGTERM, if fewer than replica_count other members remain.
+A node whose disk has failed or is full takes only the first step. A node gets its shards back if the cause of
+its drain ends or, unless it got SIGTERM, if fewer than replica_count other members remain.
 """
 
 from collections.abc import Mapping
@@ -17,6 +17,7 @@ from reorder.coordinator.record import Record
 from reorder.coordinator.repair import RepairTracker
 from reorder.coordinator.session import PeerSession
 from reorder.coordinator.shard_map import ShardRecord, spread_old_shards
+from reorder.coordinator.shortage import ShortageTracker
 from reorder.protocol.cluster import Member
 from reorder.protocol.coordination import DrainRequest, DriverHeartbeat, NodeHeartbeat
 
@@ -26,6 +27,7 @@ COMMIT_TIMEOUT = 10.0
 """A drain waits at most this long for the driver to commit."""
 REQUEST_TIMEOUT = 5.0
 """A new leader waits this long to learn the cause of a drain that is in the record."""
+SHORTAGE_INTERVAL = 0.25
 REBALANCE_INTERVAL = 1.0
 MIN_REBALANCE_FRACTION = 0.05
 """Arrays with at most one block per executor are moved only if they take this share of the memory."""
@@ -40,12 +42,15 @@ class Handover:
         self._repair = repair
         self._start_time = now
         self._members: dict[str, Member] = {}
-        """The incarnations to which the three causes of a drain below apply."""
+        """The incarnations to which the causes of a drain below apply."""
         self._stopping_ids: set[str] = set()
         """Members that got SIGTERM."""
         self._ordered_ids: set[str] = set()
         """Members that a DrainRequest has named."""
         self.disk_errors: dict[str, str] = {}
+        self._full_ids: set[str] = set()
+        self._shortages = ShortageTracker(record, repair)
+        self._shortage_deadline = 0.0
         self._selected_ids: set[str] = set()
         """Members that should hold no shard."""
         self._leaving_ids: set[str] = set()
@@ -90,11 +95,14 @@ class Handover:
                 self._stopping_ids.discard(node_id)
                 self._ordered_ids.discard(node_id)
                 self.disk_errors.pop(node_id, None)
+                self._full_ids.discard(node_id)
+        self._shortages.handle_epoch()
         self._members, self._request_time = dict(members), inf
         self._select_members(now)
         self._rebalance_deadline, self._balanced_shard_count = now + REBALANCE_INTERVAL, 0
 
     def handle_heartbeat(self, heartbeat: NodeHeartbeat, now: float) -> None:
+        self._shortages.handle_heartbeat(heartbeat, now)
         node_id = heartbeat.member.node_id
         if heartbeat.is_draining and node_id not in self._stopping_ids:
             self._stopping_ids.add(node_id)
@@ -130,6 +138,8 @@ class Handover:
         self._leaving_ids = node_ids if len(node_ids) <= max_count else set(self._stopping_ids)
         node_ids = self._leaving_ids | self.disk_errors.keys()
         self._selected_ids = node_ids if len(node_ids) <= max_count else self._leaving_ids
+        if len(node_ids := self._selected_ids | self._full_ids) <= max_count:
+            self._selected_ids = node_ids
         requested_ids = self._selected_ids.difference(self._record.draining_ids)
         if not requested_ids <= self._requested_ids:
             self._last_request_time = now
@@ -138,6 +148,19 @@ class Handover:
             self._request_time = inf
         elif not self.requests_commit:
             self._request_commit(now)
+
+    def check_shortages(self, now: float) -> list[ShardRecord] | None:
+        """Select the full members for a drain. Return a map if primaries should change without one."""
+        if now < self._shortage_deadline:
+            return None
+        self._shortage_deadline = now + SHORTAGE_INTERVAL
+        if (full_ids := self._shortages.select_evacuated_ids(self._selected_ids, now)) != self._full_ids:
+            self._full_ids = full_ids
+            self._select_members(now)
+        if self.requests_commit:
+            return None
+        shards = self._shortages.plan_demotion(now)
+        return self._shortages.plan_promotion() if shards is None and self._is_driver_idle(-inf) else shards
 
     def get_cancelled_ids(self, now: float) -> list[str]:
         """Return the members that should get their shards back now."""
@@ -148,7 +171,7 @@ class Handover:
     def get_starting_ids(self, now: float) -> list[str]:
         """Return the members whose shards should move now. A failed disk may be what delays the commit."""
         is_due = self._requested_ids and (
-            not self._requested_ids.isdisjoint(self.disk_errors)
+            not self._requested_ids.isdisjoint(self._full_ids.union(self.disk_errors))
             or (now - self._last_request_time >= DRAIN_DEBOUNCE and self._has_driver_committed(now))
         )
         return sorted(self._requested_ids) if is_due and self.has_receivers else []

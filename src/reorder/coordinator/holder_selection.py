@@ -169,6 +169,23 @@ class HolderSelector:
             costs = self._get_backup_costs(number) if holders else self._get_primary_costs(number)
             self._add_holder(number, self._choose_cheapest(number, costs, previous_ids))
 
+    def require_holder(self, number: int, node_ids: set[str], previous_ids: tuple[str, ...]) -> None:
+        """Make one of node_ids a holder. It replaces the holder on its own host, or else the last backup."""
+        holders, hosts = self.holder_lists[number], self._hosts
+        if not node_ids.isdisjoint(holders):
+            return
+        self._get_counts()
+        costs = (self._loads + 1) / self._quotas
+        candidate_ids = sorted(node_ids.intersection(previous_ids) or node_ids)
+        added_id = min(candidate_ids, key=lambda node_id: costs[self._indices[node_id]])
+        removed_id = max(reversed(holders), key=lambda node_id: hosts[node_id] == hosts[added_id])
+        new_ids = [added_id if node_id == removed_id else node_id for node_id in holders]
+        while holders:
+            self._count_holder(number, holders[-1], -1)
+            holders.pop()
+        for node_id in new_ids:
+            self._add_holder(number, node_id)
+
     def _add_allowed_holders(self, number: int, node_ids: tuple[str, ...]) -> None:
         holders, hosts = self.holder_lists[number], self._hosts
         for node_id in node_ids:

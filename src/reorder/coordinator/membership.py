@@ -212,7 +212,8 @@ class Membership:
             return None
         driver, replica_count = self.driver_slot.planned_driver, self._settings.replica_count
         return self._record.plan_epoch(
-            EpochPlan("; ".join(reasons), driver, replica_count, list(causes), joined)
+            EpochPlan("; ".join(reasons), driver, replica_count, list(causes), joined),
+            self._settings.has_data_directory,
         )
 
     def _plan_handover(self, now: float) -> StartEpoch | None:
@@ -220,7 +221,9 @@ class Membership:
         if self._debounce_deadlines:
             return None
         plan = EpochPlan("", self._record.driver, self._settings.replica_count)
-        if node_ids := self._handover.get_cancelled_ids(now):
+        if shards := self._handover.check_shortages(now):
+            plan.reason, plan.reordered_shards = "changed the primaries after a shortage of space", shards
+        elif node_ids := self._handover.get_cancelled_ids(now):
             plan.reason = f"returned the shards of {_list_names(node_ids)}"
             plan.joined_members = [self._record.members[node_id] for node_id in node_ids]
         elif node_ids := self._handover.get_starting_ids(now):
@@ -232,7 +235,7 @@ class Membership:
             plan.reason, plan.rebalanced_shards = "moved shards to the nodes that have joined", shards
         else:
             return None
-        return self._record.plan_epoch(plan)
+        return self._record.plan_epoch(plan, self._settings.has_data_directory)
 
     # Events
 

@@ -74,6 +74,8 @@ class EpochPlan(Struct):
     """The members that start to drain."""
     rebalanced_shards: list[ShardRecord] | None = None
     is_drain_complete: bool = False
+    reordered_shards: list[ShardRecord] | None = None
+    """The present map with another order of holders."""
 
 
 class Record(Struct):
@@ -141,7 +143,8 @@ class Record(Struct):
             removed_ids.add(version_id)
         return unknown_ids
 
-    def plan_epoch(self, plan: EpochPlan) -> StartEpoch:
+    def plan_epoch(self, plan: EpochPlan, is_persistent: bool = False) -> StartEpoch:
+        """is_persistent means that this record outlasts a stop of the cluster."""
         joined = sort_members(plan.joined_members)
         joined_ids = {member.node_id for member in joined}
         members = self._get_next_members(plan.removed_ids, joined)
@@ -152,12 +155,14 @@ class Record(Struct):
         layer_count = self.shards_per_executor
         if joined and not self.shards:
             layer_count = choose_shards_per_executor(joined)
-        shards = self.shards
+        shards = plan.reordered_shards or self.shards
         if plan.rebalanced_shards is not None:
             shards, joined_ids = plan.rebalanced_shards, {member.node_id for member in holders}
         if plan.removed_ids or plan.draining_ids or joined_ids or plan.replica_count != self.replica_count:
             full_ids = self._find_full_members()
-            shards = update_shard_map(shards, holders, joined_ids, plan.replica_count, layer_count, full_ids)
+            shards = update_shard_map(
+                shards, holders, joined_ids, plan.replica_count, layer_count, full_ids, is_persistent
+            )
         changed_shards = {
             number: shard
             for number, shard in enumerate(shards)

@@ -40,8 +40,11 @@ class RepairTracker:
         return shards
 
     def is_repaired(self, number: int) -> bool:
+        return 0 < len(self._record.shards[number].holders) == len(self.get_repaired_holders(number))
+
+    def get_repaired_holders(self, number: int) -> list[str]:
         holders = self._record.shards[number].holders
-        return bool(holders) and all(number in self._repaired_shards.get(node_id, ()) for node_id in holders)
+        return [node_id for node_id in holders if number in self._repaired_shards.get(node_id, ())]
 
     def is_copied(self, number: int) -> bool:
         """Return whether the holders of a shard have each of its blocks that any member has."""

@@ -52,11 +52,13 @@ def update_shard_map(
     replica_count: int,
     layer_count: int = 1,
     full_ids: Container[str] = (),
+    is_persistent: bool = False,
 ) -> list[ShardRecord]:
     """Return the map for members, of which joined_ids were not members in the previous epoch.
 
     A former holder keeps a shard until it is copied, so two members without free space that exchange shards
     would wait for each other. Therefore full_ids receive no backup for the sake of balance alone.
+    With is_persistent, each shard gets a holder with a data directory, if any member has one.
     """
     shards = _add_preferred_primaries(shards, members, joined_ids, layer_count)
     selector = HolderSelector(members, len(shards), replica_count, layer_count)
@@ -70,6 +72,10 @@ def update_shard_map(
     if joined_ids:
         selector.move_excess_backups(full_ids)
         selector.spread_partners(full_ids)
+    persistent_ids = {member.node_id for member in members if member.has_data_directory}
+    if is_persistent and persistent_ids:
+        for number in numbers:
+            selector.require_holder(number, persistent_ids, shards[number].holders)
     return [
         _set_holders(shard, tuple(holders))
         for shard, holders in zip(shards, selector.holder_lists, strict=True)

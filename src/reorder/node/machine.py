@@ -2,6 +2,7 @@
 
 import logging
 from functools import partial
+from math import inf
 from operator import attrgetter
 from typing import Protocol, assert_never
 
@@ -33,6 +34,7 @@ from reorder.protocol.messages import (
     Command,
     DefinePayloads,
     Dispatch,
+    FaultKind,
     Free,
     InterruptedTile,
     KeepBlocks,
@@ -50,6 +52,9 @@ from reorder.storage.interface import Store
 
 logger = logging.getLogger(__name__)
 _needs_frequent_ticks = attrgetter("needs_frequent_ticks")
+
+SHORTAGE_TIMEOUT = 5.0
+"""A node without space delays its fault for this long, because the leader may give its shards to others."""
 
 
 class Executors(Protocol):
@@ -83,6 +88,7 @@ class _EpochState:
         """Includes each live version that has committed in this epoch and has a block on this node."""
         self.repaired_shards: list[int] = []
         """Not yet reported. The report lets a drained node leave, so it waits for that node's results."""
+        self.shortage_deadline = inf
 
 
 class NodeMachine:
@@ -201,6 +207,8 @@ class NodeMachine:
         self._is_progress_due = True
         if self._epoch is not None:
             self._epoch.transfers.repair.handle_tick(now)
+            if self._epoch.shortage_deadline != inf and not self._has_shortage(self._epoch):
+                self._epoch.shortage_deadline = inf
 
     def handle_busy_tick(self, now: float) -> None:
         current_tiles = {
@@ -231,11 +239,23 @@ class NodeMachine:
                 epoch.repaired_shards = []
             if epoch.transfers.repair.lacks_only_lost_blocks:
                 self.link.report_lost_remainder(epoch.context.epoch)
-        if epoch.parent is not None:
+        if epoch.parent is not None and not self._should_delay_report(epoch, now):
             if byte_count := self.traffic.take_bytes():
                 epoch.context.tree.statistics["bytes_transferred"] += byte_count
             epoch.context.tree.send_report(epoch.parent, now, self._is_progress_due)
         self._is_progress_due = False
+
+    def _should_delay_report(self, epoch: _EpochState, now: float) -> bool:
+        for fault in (epoch.context.tree.launches.fault, epoch.context.tree.replicas.fault):
+            if fault is not None and fault.kind == FaultKind.STORAGE_FULL and self._has_shortage(epoch):
+                epoch.shortage_deadline = min(epoch.shortage_deadline, now + SHORTAGE_TIMEOUT)
+                return now < epoch.shortage_deadline
+        return False
+
+    def _has_shortage(self, epoch: _EpochState) -> bool:
+        """Return whether the file system is full, or a shard of which this is the primary does not fit."""
+        primaries = map(epoch.context.view.get_primary_index, epoch.transfers.repair.blocked_shards)
+        return bool(self._store.get_metrics().get("disk_missing_bytes")) or epoch.context.index in primaries
 
     def get_committed_keys(self) -> list[BlockKey]:
         """Return the keys of the store that have committed, and those whose commit may be in progress."""

@@ -12,6 +12,7 @@ from reorder.storage.disk_monitor import STALL_TIMEOUT_SECONDS, DiskMonitor
 from reorder.storage.interface import CorruptSegmentError
 from reorder.storage.segment import get_segment_disk_bytes
 from reorder.storage.segment_writer import WriteJob, write_durable_batch, write_optional_batch
+from reorder.storage.space_monitor import SpaceMonitor
 from reorder.storage.table import BlockTable
 from reorder.storage.workers import WorkerPool
 
@@ -47,12 +48,14 @@ class Persistence:
         directory: Path,
         table: BlockTable,
         writer: WorkerPool,
+        space: SpaceMonitor,
         discard_cached_blocks: Callable[[], None],
     ) -> None:
         self._discard_cached_blocks = discard_cached_blocks
         self._directory = directory
         self._table = table
         self._writer = writer
+        self._space = space
         self._requests: deque[_Request] = deque()
         self._batch: dict[Block, WriteJob] = {}
         self._batch_count = 0
@@ -247,6 +250,8 @@ class Persistence:
     def _finish_batch(self, request: _Request | None, _: None) -> None:
         batch, self._batch, self._is_batch_awaited = self._batch, {}, False
         for block, job in batch.items():
+            if request is not None:
+                self._space.record_error(job.error)
             self._finish_job(block, job, request)
         self.start_batch()
 

@@ -17,6 +17,7 @@ from reorder.storage.mapping import round_up
 from reorder.storage.overflow_checksums import OverflowChecksums
 from reorder.storage.persistence import Persistence
 from reorder.storage.segment import SegmentFile, get_segment_disk_bytes, map_segment, scan_segments
+from reorder.storage.space_monitor import SpaceMonitor
 from reorder.storage.table import BlockTable
 from reorder.storage.workers import Result, Scheduler, WorkerPool
 
@@ -51,8 +52,9 @@ class BlockStore:
         self._overflow = OverflowArena(self._directory, disk_bytes, cleaner)
         self._memory = MemoryArena(memory_bytes)
         self._table = BlockTable(self._memory, self._overflow, disk_bytes, cleaner)
+        self._space = SpaceMonitor(self._directory, self._table, cleaner)
         self._persistence = Persistence(
-            self._directory, self._table, writer, partial(self.discard_version, CACHE_VERSION_ID)
+            self._directory, self._table, writer, self._space, partial(self.discard_version, CACHE_VERSION_ID)
         )
         self._overflow_checksums = OverflowChecksums(self._table, copiers, self._persistence.discard_block)
         self._read_callbacks: dict[Block, list[Callable[[memoryview | None], None]]] = {}
@@ -236,6 +238,7 @@ class BlockStore:
         if self._first_tick_time is None:
             self._first_tick_time = now
         self._persistence.handle_tick(now - self._first_tick_time)
+        self._space.handle_tick(now - self._first_tick_time)
         self._memory.trim(now - self._first_tick_time)
 
     def get_unbacked_bytes(self) -> int:
@@ -256,6 +259,8 @@ class BlockStore:
             "memory_used_bytes": self._memory.allocator.used_bytes,
             "memory_peak_bytes": self._memory.peak_bytes,
             "disk_used_bytes": self._table.segment_bytes + self._overflow.used_bytes,
+            "disk_free_bytes": self._space.free_bytes,
+            "disk_missing_bytes": self._space.get_missing_bytes(),
             "spilled_bytes": self._table.evicted_bytes + self._overflow.used_bytes,
             "block_count": self._table.key_count,
         }
@@ -319,6 +324,7 @@ class BlockStore:
             offset = overflow.allocate(size) if self._persistence.reclaim_disk(size) else None
         except OSError as error:
             offset, cause = None, f"the file system reports: {error.strerror}"
+            self._space.record_error(error, size)
             self._persistence.monitor.start_probe()
         if offset is None:
             metrics = self.get_metrics()

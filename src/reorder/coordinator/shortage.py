@@ -1,0 +1,117 @@
+"""The leader's response to members that lack space for their shards, according to their metrics."""
+
+from collections.abc import Container
+
+from msgspec.structs import replace
+
+from reorder.coordinator.record import Record
+from reorder.coordinator.repair import RepairTracker
+from reorder.coordinator.shard_map import ShardRecord
+from reorder.protocol.cluster import Member
+from reorder.protocol.coordination import NodeHeartbeat
+
+SHORTAGE_DEBOUNCE = 1.5
+"""Within this time, the other members report the free space that they had after a shortage began."""
+
+
+class ShortageTracker:
+    def __init__(self, record: Record, repair: RepairTracker) -> None:
+        self._record = record
+        self._repair = repair
+        self._metrics: dict[Member, dict[str, float]] = {}
+        self._full_times: dict[Member, float] = {}
+        """Since when each member has reported a full file system."""
+        self._blocked_times: dict[Member, float] = {}
+        """Since when, in this epoch, each member has reported a repair that finds no space."""
+        self._evacuated_members: set[Member] = set()
+        self._demoted_primaries: dict[int, str] = {}
+        """Node id by shard number."""
+
+    def handle_epoch(self) -> None:
+        for member in self._metrics.keys() - self._record.members.values():
+            del self._metrics[member]
+            self._full_times.pop(member, None)
+        self._blocked_times = {}
+        self._demoted_primaries = {
+            number: node_id
+            for number, node_id in self._demoted_primaries.items()
+            if node_id in self._record.shards[number].holders[1:]
+        }
+
+    def handle_heartbeat(self, heartbeat: NodeHeartbeat, now: float) -> None:
+        member = heartbeat.member
+        self._metrics[member] = heartbeat.metrics
+        for times, name in (
+            (self._full_times, "disk_missing_bytes"),
+            (self._blocked_times, "shards_without_space"),
+        ):
+            if heartbeat.metrics.get(name):
+                times.setdefault(member, now)
+            elif times:
+                times.pop(member, None)
+
+    def select_evacuated_ids(self, unavailable_ids: Container[str], now: float) -> set[str]:
+        """Return the members that should hold no shard, because only the others have free space."""
+        record, full_members = self._record, self._full_times.keys()
+        self._evacuated_members = {
+            member
+            for member in full_members
+            if member in self._evacuated_members or member.node_id in record.draining_ids
+        }
+        if (
+            full_members - self._evacuated_members
+            and now - max(self._full_times.values()) >= SHORTAGE_DEBOUNCE
+            and self._can_evacuate(unavailable_ids)
+        ):
+            self._evacuated_members = set(full_members)
+        return {member.node_id for member in self._evacuated_members}
+
+    def _can_evacuate(self, unavailable_ids: Container[str]) -> bool:
+        """A receiver on the file system of a full member has less free space than that member misses."""
+        receivers = [
+            member
+            for member in self._record.members.values()
+            if member not in self._full_times and member.node_id not in unavailable_ids
+        ]
+        if len(receivers) < self._record.replica_count:
+            return False
+        missing_sizes = [self._get_metric(member, "disk_missing_bytes") for member in self._full_times]
+        used_bytes = sum(self._get_metric(member, "disk_used_bytes") for member in self._full_times)
+        share_bytes = (used_bytes + sum(missing_sizes)) / len(receivers)
+        min_free_bytes = max(share_bytes, *missing_sizes)
+        return all(
+            self._get_metric(member, "disk_free_bytes") >= min_free_bytes
+            and member.disk_bytes - self._get_metric(member, "disk_used_bytes") >= share_bytes
+            for member in receivers
+        )
+
+    def _get_metric(self, member: Member, name: str) -> float:
+        return self._metrics.get(member, {}).get(name, 0)
+
+    def plan_demotion(self, now: float) -> list[ShardRecord] | None:
+        """Return a map in which complete backups replace the primaries that have no space for a repair."""
+        blocked_ids = {
+            member.node_id for member, time in self._blocked_times.items() if now - time >= SHORTAGE_DEBOUNCE
+        }
+        if not blocked_ids:
+            return None
+        primaries = {}
+        for number, shard in enumerate(self._record.shards):
+            primary_id, complete_ids = shard.holders[0], self._repair.get_repaired_holders(number)
+            if primary_id in blocked_ids and complete_ids and primary_id not in complete_ids:
+                primaries[number] = complete_ids[0]
+                self._demoted_primaries.setdefault(number, primary_id)
+        return self._assign_primaries(primaries) if primaries else None
+
+    def plan_promotion(self) -> list[ShardRecord] | None:
+        """Return a map that undoes the demotions, once their shards are repaired."""
+        if self._demoted_primaries and all(map(self._repair.is_repaired, self._demoted_primaries)):
+            return self._assign_primaries(self._demoted_primaries)
+        return None
+
+    def _assign_primaries(self, primaries: dict[int, str]) -> list[ShardRecord]:
+        shards = list(self._record.shards)
+        for number, primary_id in primaries.items():
+            backup_ids = [node_id for node_id in shards[number].holders if node_id != primary_id]
+            shards[number] = replace(shards[number], holders=(primary_id, *backup_ids))
+        return shards
