@@ -4,6 +4,8 @@ import os
 import signal
 import subprocess
 import sys
+from datetime import UTC, datetime, timedelta
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -111,3 +113,39 @@ def test_joined_nodes_take_a_share_of_an_existing_array():
         wait_until(is_spread)
         cluster.kill_node(0)
         np.testing.assert_array_equal(array.compute(), values + 1)
+
+
+@pytest.mark.long
+def test_interrupt_cancels_a_drain(monkeypatch):
+    def interrupt_wait(*arguments):
+        wait_until(lambda: cluster.get_status().epoch_reason == "draining node-0")
+        raise KeyboardInterrupt
+
+    monkeypatch.setattr("reorder.coordinator.admin._wait_for_drain", interrupt_wait)
+    with ro.LocalCluster(3, failure_timeout=120, **SMALL) as cluster:
+        cluster.pause_node(1)
+        invoke_command(cluster, "drain", "node-0", exit_code=1)
+        wait_until(lambda: not any(entry.is_draining for entry in cluster.get_status().members))
+
+
+@pytest.mark.long
+def test_log_times_do_not_depend_on_the_time_zone(monkeypatch):
+    monkeypatch.setenv("TZ", "TEST-9")
+    with ro.LocalCluster(1, **SMALL) as cluster:
+        text = (cluster.node_directories[0] / "process.log").read_text()
+    line = next(line for line in text.splitlines() if "Starting node-0" in line)
+    assert abs(datetime.now(UTC) - datetime.fromisoformat(line[:23] + "Z")) < timedelta(hours=1)
+
+
+def test_watch_follows_replaced_coordinators(shared_cluster, monkeypatch):
+    def get_status(connection, timeout):
+        if connection.coordinators == ["127.0.0.1:1"]:
+            raise KeyboardInterrupt
+        return statuses.pop()
+
+    statuses = [shared_cluster.get_status()]
+    statuses[0].replicas = [Mock(address="127.0.0.1:1")]
+    monkeypatch.setattr("reorder.cli.admin.get_status", get_status)
+    monkeypatch.setattr("reorder.cli.admin.WATCH_INTERVAL_SECONDS", 0)
+    monkeypatch.setattr("reorder.cli.foreground.signal", Mock())
+    invoke_command(shared_cluster, "status", "--watch")

@@ -1,6 +1,9 @@
 """The position that a node derives from its directory."""
 
 from contextlib import closing
+from pathlib import Path
+
+import pytest
 
 from reorder.node.disk_identity import DiskIdentity
 from reorder.protocol.cluster import HistoryPosition
@@ -41,3 +44,14 @@ def test_segments_that_are_newer_than_the_identity_are_kept_but_not_used(tmp_pat
             identity.record_position(HistoryPosition(8, 9, 2), store)
         harness.restart()
         assert (harness.store.get_keys(), len(list(tmp_path.glob("*.orphan")))) == (KEYS[:1], 1)
+
+
+@pytest.mark.parametrize("damage_file", [Path.unlink, lambda path: path.write_bytes(bytes(512))])
+def test_position_survives_the_loss_of_the_identity_file(tmp_path, damage_file):
+    with StoreHarness(tmp_path) as harness:
+        DiskIdentity(tmp_path, "node-0").record_position(HistoryPosition(7, 6, 2), harness.store)
+        write_segments(harness)
+    damage_file(tmp_path / "identity")
+    assert DiskIdentity(tmp_path, "node-0").load_position() == HistoryPosition(7, 6, 2)
+    (tmp_path / "identity").write_text("\n")
+    assert DiskIdentity(tmp_path, "node-0").load_position() is None

@@ -19,6 +19,7 @@ from reorder.deploy.launcher import STOP_GRACE_SECONDS
 from reorder.deploy.temporary import is_directory_temporary
 from reorder.errors import ClusterError
 from reorder.node.stopping import SAVED_MARKER_NAME
+from reorder.protocol.coordination import ClusterStatus
 from reorder.transport.credentials import ConnectionInfo, read_connection_file
 
 WATCH_INTERVAL_SECONDS = 1.0
@@ -50,8 +51,15 @@ def show_status(connection_file: Path, watch: bool, as_json: bool, timeout: floa
             time.sleep(WATCH_INTERVAL_SECONDS)
 
 
-def _fetch_report(connection: ConnectionInfo, timeout: float, as_json: bool, node_limit: int | None) -> str:
+def _poll_status(connection: ConnectionInfo, timeout: float) -> ClusterStatus:
+    """Also update connection.coordinators, so that later calls follow a replacement."""
     status = get_status(connection, timeout)
+    connection.coordinators = [replica.address for replica in status.replicas]
+    return status
+
+
+def _fetch_report(connection: ConnectionInfo, timeout: float, as_json: bool, node_limit: int | None) -> str:
+    status = _poll_status(connection, timeout)
     if not as_json:
         return format_status(status, node_limit)
     # The wire form of ClusterStatus and Member is an array, without the names of the fields.
@@ -134,7 +142,7 @@ def serve_metrics(connection_file: Path, port: int, bind_host: str, timeout: flo
     """Serve the cluster's status at /metrics in Prometheus format, until Ctrl-C."""
     connection = read_connection_file(connection_file)
     registry = CollectorRegistry()
-    registry.register(StatusCollector(lambda: get_status(connection, timeout)))
+    registry.register(StatusCollector(lambda: _poll_status(connection, timeout)))
     with stop_on_signal():
         server, _ = start_http_server(port, bind_host, registry)
         click.echo(f"Serving http://{bind_host}:{server.server_port}/metrics")

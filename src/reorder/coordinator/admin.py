@@ -2,6 +2,7 @@
 
 import asyncio
 import secrets
+import threading
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -56,7 +57,7 @@ def request_shutdown(connection: ConnectionInfo, timeout: float = 10.0) -> None:
 def drain_nodes(connection: ConnectionInfo, node_ids: list[str], timeout: float) -> None:
     """Move the data of node_ids to the other members, and return once they have left the cluster.
 
-    If that fails, the nodes that have not left get their shards back.
+    If that fails or is interrupted, the nodes that have not left get their shards back.
     """
     members = {entry.member.node_id: entry.member for entry in get_status(connection, timeout).members}
     if unknown_ids := [node_id for node_id in node_ids if node_id not in members]:
@@ -64,7 +65,7 @@ def drain_nodes(connection: ConnectionInfo, node_ids: list[str], timeout: float)
     _send_command(connection, DrainRequest(node_ids), timeout)
     try:
         _wait_for_drain(connection, [members[node_id] for node_id in node_ids], timeout)
-    except ClusterError:
+    except (ClusterError, KeyboardInterrupt):
         with suppress(ClusterError):
             _send_command(connection, DrainRequest(node_ids, is_cancellation=True), timeout=10.0)
         raise
@@ -153,13 +154,15 @@ def _send_request(
 ) -> AdminReply:
     """Repeat request to every replica until describe_unmet_condition returns None for a leader's reply."""
     # A separate thread, because the caller's may already run an event loop, as in a notebook.
-    executor = ThreadPoolExecutor(1)
-    try:
-        return executor.submit(
-            asyncio.run, _poll_replicas(connection, request, timeout, describe_unmet_condition)
-        ).result()
-    finally:
-        executor.shutdown(wait=False)
+    is_cancelled = threading.Event()
+    with ThreadPoolExecutor(1) as executor:
+        try:
+            return executor.submit(
+                asyncio.run,
+                _poll_replicas(connection, request, timeout, describe_unmet_condition, is_cancelled),
+            ).result()
+        finally:
+            is_cancelled.set()  # An interrupted request must not be repeated after a later one.
 
 
 async def _poll_replicas(
@@ -167,6 +170,7 @@ async def _poll_replicas(
     request: AdminRequest,
     timeout: float,
     describe_unmet_condition: Callable[[AdminReply], str | None],
+    is_cancelled: threading.Event,
 ) -> AdminReply:
     loop = asyncio.get_running_loop()
     result: asyncio.Future[AdminReply] = loop.create_future()
@@ -197,7 +201,7 @@ async def _poll_replicas(
     with closing(
         Endpoint(connection.credentials, AdminReply, handle_reply, awaited_addresses.discard, name)
     ) as endpoint:
-        while loop.time() < deadline:
+        while loop.time() < deadline and not is_cancelled.is_set():
             for address in addresses - awaited_addresses:
                 awaited_addresses.add(address)
                 endpoint.send(address, request)

@@ -24,7 +24,15 @@ STOP_SIGNALS = {signal.SIGTERM, signal.SIGINT, signal.SIGHUP}
 
 LOG_TRIM_INTERVAL_SECONDS = 5.0
 
-_LOG_FORMAT = "%(asctime)s %(process)d %(levelname)s %(name)s: %(message)s"
+_LOG_FORMAT = "%(asctime)sZ %(process)d %(levelname)s %(name)s: %(message)s"
+
+
+def _configure_logging() -> None:
+    """Times are in UTC, so that the logs of several hosts can be merged."""
+    formatter, handler = logging.Formatter(_LOG_FORMAT), logging.StreamHandler()
+    formatter.converter = time.gmtime
+    handler.setFormatter(formatter)
+    logging.basicConfig(level=logging.INFO, handlers=[handler], force=True)
 
 
 def _leads_group(pid: int) -> bool:
@@ -159,7 +167,7 @@ class Supervisor:
             os.dup2(log_descriptor, 2)
             for descriptor in (log_descriptor, *self._private_descriptors):
                 os.close(descriptor)
-            logging.basicConfig(level=logging.INFO, format=_LOG_FORMAT, force=True)
+            _configure_logging()
             Path("/proc/self/comm").write_text(f"ro-{name}"[:15])
             lock_directory(directory)
             logger.info("Starting %s", name)

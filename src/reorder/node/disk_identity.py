@@ -29,6 +29,7 @@ class _Content(Struct):
 class DiskIdentity:
     def __init__(self, directory: Path, node_id: str) -> None:
         self._path = directory / _FILE_NAME
+        self._copy_path = self._path.with_suffix(".copy")
         self._node_id = node_id
         self._position: HistoryPosition | None = None
         self._has_failed = False
@@ -44,7 +45,7 @@ class DiskIdentity:
         if not (epoch := max(epochs.values(), default=0)):
             return None
         try:
-            content = json.decode(self._path.read_bytes(), type=_Content)
+            content = self._read_content()
         except FileNotFoundError:
             return HistoryPosition(0, epoch, 0)  # Releases up to 0.3 have neither this file nor tokens.
         except (DecodeError, UnicodeDecodeError):
@@ -62,6 +63,17 @@ class DiskIdentity:
             )
         self._position = content.position
         return content.position
+
+    def _read_content(self) -> _Content:
+        """The copy replaces a missing or corrupt file, but not one that an operator has emptied."""
+        with suppress(FileNotFoundError):
+            data = self._path.read_bytes()
+            try:
+                return json.decode(data, type=_Content)
+            except (DecodeError, UnicodeDecodeError):
+                if not (data.strip() and self._copy_path.exists()):
+                    raise
+        return json.decode(self._copy_path.read_bytes(), type=_Content)
 
     def record_position(self, position: HistoryPosition | None, store: BlockStore) -> None:
         """Write position. A new epoch is durable before any segment that the store writes later."""
@@ -84,8 +96,9 @@ class DiskIdentity:
                 with suppress(FileNotFoundError):
                     path.rename(path.with_suffix(".orphan"))
                 self.orphan_paths.remove(path)
-            with open(os.open(self._path, flags, 0o600), "wb") as file:
-                file.write(data)
+            for path in (self._path, self._copy_path):
+                with open(os.open(path, flags, 0o600), "wb") as file:
+                    file.write(data)
         except OSError as error:
             logger.debug("Cannot write %s: %s", self._path, error)
             self._has_failed = True
