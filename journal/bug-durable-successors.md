@@ -16,6 +16,5 @@
   An update through the client was lost in a restart (`update_through_client_loses_durable_array_in_restart`), so a lost array now
   succeeds each durable one of its shape.
 - **Cost:** Dropping a durable array raises `ClusterMemoryError` once if a live array that was computed from it does not fit on
-  disk. A value that passes through the client, as in `x = ro.asarray(np.asarray(x) + 1)`, has no recorded ancestor, so it is
-  saved only if it fits.
+  disk.
 - **Test:** `tests/simulation/test_durable_updates.py`.

@@ -46,17 +46,6 @@ def test_assignment_to_a_large_array_of_an_unlisted_store_outlasts_its_client(cl
         np.testing.assert_array_equal(values[1:].compute(), VALUES[1:])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="data flow through NumPy is not traced")
-def test_close_keeps_an_update_through_the_client_that_changes_the_shape():
-    run = DurableRun(0)
-    with run.connect() as session:
-        array = run.save_array()
-        array = ro.asarray(array.compute()[1:])
-        session.close()
-    with run.connect() as session:
-        assert session.recover_arrays()
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the catalog does not record shared blocks")
 def test_later_client_counts_shared_blocks_once():
     run = DurableRun(0)

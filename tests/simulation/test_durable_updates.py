@@ -228,6 +228,37 @@ def test_close_keeps_a_successor_whose_value_has_no_ancestor(case):
         assert read_available_values(session.recover_arrays().values()) == [(0 * VALUES).tolist()]
 
 
+@pytest.mark.parametrize("commit_interval", [0, 1000])
+@pytest.mark.parametrize("is_read_before_sync", [False, True])
+def test_close_keeps_an_update_through_the_client_that_changes_the_shape(
+    commit_interval, is_read_before_sync
+):
+    run = DurableRun(0)
+    with run.connect(commit_interval) as session:
+        array = ro.asarray(VALUES)
+        values = array.compute() if is_read_before_sync else None
+        session.sync(durable=True)
+        for _ in range(3):
+            result = ro.asarray(((array + 0).compute() if values is None else values)[1:]) * 2
+            _unrelated, values = ro.arange(5).persist(), None
+            array = result
+        session.close()
+    with run.connect() as session:
+        assert read_available_values(session.recover_arrays().values()) == [(8 * VALUES[3:]).tolist()]
+
+
+def test_update_through_the_client_that_does_not_fit_on_disk_is_rolled_back():
+    run = DurableRun(0)
+    with run.connect() as session:
+        array = run.save_array()
+        run.fill_disks()
+        array = ro.asarray(array.compute()[1:])
+        with pytest.raises(ro.ClusterMemoryError) as caught:
+            session.sync()
+        run.restart_nodes()
+        assert read_available_values(ro.get_fault(caught.value).arrays.values()) == [VALUES.tolist()]
+
+
 def test_drop_of_a_scalar_is_withheld_if_a_large_successor_does_not_fit():
     run = DurableRun(0)
     with run.connect() as session:

@@ -84,6 +84,7 @@ class RequestQueue:
         elif not request.missing_parts:
             request.finish()
         elif self.reader.request is None and dispatcher.can_dispatch:
+            self._tables.durability.lineage.record_read(request.versions.values())
             self.reader.send_pulls(request, dispatcher)
 
     def fail_reads(self, error: Exception) -> None:
