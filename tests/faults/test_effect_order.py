@@ -119,3 +119,23 @@ def test_cancellation_spares_the_background_process_of_an_earlier_launch(tmp_pat
         client.cancel()
         assert process.status() == psutil.STATUS_SLEEPING
         process.kill()
+
+
+def mark_tile_after_failure(tile, path, block_id=None):
+    if block_id == (0, 1):
+        raise ValueError("singular tile")
+    if block_id > (0, 1):
+        path.touch()  # A tile that never ends would hide the error here.
+    return tile
+
+
+@pytest.mark.long
+def test_one_core_runs_tiles_with_effects_in_order(tmp_path):
+    with (
+        ro.LocalCluster(nodes=1, executors_per_node=1, memory_limit="256MiB") as cluster,
+        ro.connect(cluster.address, min_block_elements=1, max_block_elements=3),
+    ):
+        values = ro.asarray(np.zeros((3, 2)), chunks=1)
+        with pytest.raises(ValueError, match="singular"):
+            values.map_blocks(mark_tile_after_failure, tmp_path / "late", dtype=float, side_effects=True)
+    assert not (tmp_path / "late").exists()

@@ -20,6 +20,7 @@ from reorder.primitives.planning import (
     get_output_blocks,
     plan_loop,
     plan_merged_loop,
+    plan_ordered_loop,
 )
 from reorder.primitives.recomputation import is_recomputed
 from reorder.primitives.stage import Axes, Loop, Operand, Output, Stage, make_identity_axes
@@ -254,11 +255,13 @@ class Launch:
         self, loop: Loop, kernel: Payload, operands: Sequence[Operand], outputs: Sequence[OutputSpec]
     ) -> Loop:
         """Return the loop of a user's function: one block if the function is cheap and its arrays small."""
+        if self.properties.has_side_effects:
+            # Such a task is never preempted, so none of its tiles may follow a tile of the next task.
+            return plan_ordered_loop(loop)
         cluster = self.session.cluster_shape
         if (
             not can_merge_blocks(loop, [operand.expression for operand in operands], cluster)
             or not 0 < sum([prod(output.shape) for output in outputs]) < cluster.small_element_count
-            or self.properties.has_side_effects
             or len(kernel.data) > MAX_MEASURED_KERNEL_BYTES
         ):
             return loop

@@ -134,6 +134,20 @@ def plan_merged_loop(tiles: Grid, operands: Sequence[Operand], cluster: ClusterS
     return _avoid_overloaded_shards(loop, cluster)
 
 
+def plan_ordered_loop(loop: Loop) -> Loop:
+    """Return loop with blocks that are no larger, and each of which is a range of tiles in C order."""
+    sizes = [max(size for size, _ in chunks) for chunks in loop.blocks]
+    if all(count == 1 or prod(sizes[:axis]) == 1 for axis, count in enumerate(get_chunk_counts(loop.blocks))):
+        return loop
+    counts = get_chunk_counts(loop.tiles)
+    blocks = tuple(
+        make_regular_chunks(count, min(count, max(1, prod(sizes) // prod(counts[axis + 1 :]))))
+        for axis, count in enumerate(counts)
+    )
+    placement = Placement(prod(get_chunk_counts(blocks)), loop.placement.shard_count, loop.placement.offset)
+    return Loop(loop.tiles, blocks, placement)
+
+
 def can_merge_blocks(loop: Loop, expressions: Sequence[Expression], cluster: ClusterShape) -> bool:
     """Return whether loop has several blocks, although expressions are small and read only small versions."""
     limit = cluster.small_element_count
