@@ -29,7 +29,7 @@ from reorder.driver.frontend.views import decode_views
 from reorder.driver.launch import Register
 from reorder.driver.runahead.controller import RunaheadController
 from reorder.driver.settings import Mode, Settings
-from reorder.files.selections import prepare_publication, store_selections
+from reorder.files.selections import prepare_publication, publish_values, save_arrays
 from reorder.notebook.cleanup import install_cell_cleanup
 from reorder.notebook.progress import ProgressBar
 from reorder.notebook.summaries import render_session
@@ -162,8 +162,9 @@ class Client:
         With durable=True, also wait until every live array is on the disks of its holders.
         """
         if durable:
-            store_selections(self.session)
-        self.session.sync(durable)
+            save_arrays(self.session)
+        else:
+            self.session.sync()
 
     def cancel(self) -> Fault | None:
         """Squash the oldest unfinished launch and every later one, as if it had failed.
@@ -205,14 +206,16 @@ class Client:
         if isinstance(array, Array):
             with self.session.get_lock():
                 array = prepare_publication(array)
-                self.session.publish(name, [(array.get_expression(), array.tiles)])
+                publish_values(self.session, name, [(array.get_expression(), array.tiles)])
             return
         pickled, arrays = importlib.import_module("reorder.xarray.publishing").split_object(array)
         header = make_literal(np.frombuffer(pickled, np.uint8))
         with self.session.get_lock():
             arrays = list(map(prepare_publication, arrays))
             values = [(item.get_expression(), item.tiles) for item in arrays]
-            self.session.publish(name, [(header, make_single_tile(header.shape)), *values], is_object=True)
+            publish_values(
+                self.session, name, [(header, make_single_tile(header.shape)), *values], is_object=True
+            )
 
     def get_published(self, name: str) -> Any:
         """Return a copy-on-write copy of what was published as name."""

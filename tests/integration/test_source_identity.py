@@ -108,6 +108,7 @@ def test_saved_selection_outlasts_its_file_and_a_variable_that_does_not_fit_does
     monkeypatch.setattr(
         MaterializationPolicy, "can_keep", lambda policy, expression: 10 not in expression.shape
     )
+    monkeypatch.setattr("reorder.files.selections.get_nbytes", lambda expression: 1 << 60)
     path, values = tmp_path / "a", np.arange(40.0).reshape(10, 4)
     dataset = xr.Dataset({"t": (("time", "x"), values), "start": ("time", xr.date_range("2000", periods=10))})
     dataset.to_zarr(path, zarr_format=2) if engine == "zarr" else dataset.to_netcdf(path, engine=engine)

@@ -1,9 +1,11 @@
 """Stores the values of files that publish and sync(durable=True) save, so that they outlast the files.
 
-A variable or a selection that does not fit stays a reference to its file.
+A variable or a selection that does not fit stays a reference to its file, and the call logs a warning.
 """
 
-from collections.abc import Iterator
+import logging
+from collections.abc import Container, Iterator, Sequence
+from contextlib import suppress
 from functools import reduce
 from math import prod
 
@@ -12,14 +14,26 @@ from reorder.array.core.lowering import create_array
 from reorder.array.core.materialization import MaterializationPolicy
 from reorder.array.core.redistribution import store_tiles
 from reorder.array.core.views import apply_view, get_view_tiles, make_region_view, select_region_expression
+from reorder.driver.core.limits import USABLE_STORAGE_FRACTION
+from reorder.driver.frontend import publication
 from reorder.driver.frontend.session import Session
 from reorder.driver.launch import Register
+from reorder.errors import ClusterMemoryError
 from reorder.files.patching import surround_patch
-from reorder.primitives.expressions import Expression, Source, has_source, is_derived, iterate_leaves
+from reorder.primitives.expressions import (
+    Expression,
+    Source,
+    get_nbytes,
+    has_source,
+    is_derived,
+    iterate_leaves,
+)
 from reorder.primitives.payload import Payload
 from reorder.primitives.remote import has_missing_source
-from reorder.protocol.grid import Region, get_region_shape, make_full_region, merge_regions
+from reorder.protocol.grid import Grid, Region, get_region_shape, make_full_region, merge_regions
 from reorder.protocol.version import encode_dtype
+
+_logger = logging.getLogger(__name__)
 
 
 def _iterate_source_regions(expression: Expression) -> Iterator[Region]:
@@ -57,29 +71,71 @@ def prepare_publication(array: Array) -> Array:
         return create_array(launch, store_tiles(launch, expression, array.tiles), array.tiles)
 
 
-def store_selections(session: Session) -> None:
-    """Store each live variable or selection that fits. Session.sync evaluates derived arrays."""
+def save_arrays(session: Session) -> None:
+    """Put every live array on disk. Large references come last, because derived arrays have to fit."""
     session.wait_until_observable()
     with session.lock:
-        regions: dict[Register, list[Region]] = {}
         unheld_keys = session.faults.get_unheld_keys() | set(session.registers.orphans)
-        for register in session.get_registers():
-            expression = register.get_value().expression
-            if register.key in unheld_keys or not has_source(expression) or is_derived(expression):
+        keys = {register.key for register in session.get_registers()} - unheld_keys
+        for register, region in _find_references(session, keys):
+            selection = _select_region(register, region)
+            if _reads_file(selection) and MaterializationPolicy(session).can_keep(selection):
+                _store_region(session, "sync", register, region)
+        session.sync(durable=True)
+        _store_large_references(session, keys, is_durable=True)
+
+
+def publish_values(
+    session: Session, name: str, values: Sequence[tuple[Expression, Grid]], is_object: bool = False
+) -> None:
+    """The arrays among values are results of prepare_publication."""
+    session.publish(name, values, is_object)
+    _store_large_references(session, publication.get_keys(name, len(values)), is_durable=False)
+
+
+def _store_large_references(session: Session, keys: Container[str], is_durable: bool) -> None:
+    """Store and commit each reference that fits. All else has committed, so a failure undoes nothing else."""
+    operation = "sync" if is_durable else "publish"
+    for register, region in _find_references(session, keys):
+        if not _reads_file(selection := _select_region(register, region)):
+            continue
+        free_bytes = session.get_free_bytes()
+        if is_durable and (view := session.channel.view):
+            disk_bytes = USABLE_STORAGE_FRACTION * view.compute_capacity(lambda member: member.disk_bytes)
+            free_bytes = min(free_bytes, int(disk_bytes) - session.channel.stored_bytes)
+        if (nbytes := get_nbytes(selection)) <= free_bytes:
+            with suppress(ClusterMemoryError):
+                _store_region(session, operation, register, region)
+                session.sync(is_durable)
                 continue
-            views = [reference() for reference in list((register.view_references or {}).values())]
-            boxes = [make_full_region(expression.shape)] if _is_selection(expression) or not views else []
-            boxes += [
-                _find_register_region(view, expression)
-                for view in views
-                if view is not None and _reads_file(view.get_expression())
-            ]
-            if boxes:
-                regions[register] = sorted(boxes, key=_count_elements, reverse=True)
-        # Small selections come first, so that a large variable does not take their storage.
-        for register in sorted(regions, key=lambda item: _count_elements(regions[item][-1])):
-            for region in regions[register]:
-                _store_region(session, register, region)
+        _logger.warning(
+            "%s has not stored the array from %s: its %s bytes do not fit in the cluster. It stays a "
+            "reference, and is lost if its file is changed or removed",
+            operation,
+            register.get_value().origin.label,
+            f"{nbytes:,}",
+        )
+
+
+def _find_references(session: Session, keys: Container[str]) -> list[tuple[Register, Region]]:
+    """Return the regions that the program holds of opened variables and selections, among keys."""
+    regions: dict[Register, list[Region]] = {}
+    for register in session.get_registers():
+        expression = register.get_value().expression
+        if register.key not in keys or not has_source(expression) or is_derived(expression):
+            continue
+        views = [reference() for reference in list((register.view_references or {}).values())]
+        boxes = [make_full_region(expression.shape)] if _is_selection(expression) or not views else []
+        boxes += [
+            _find_register_region(view, expression)
+            for view in views
+            if view is not None and _reads_file(view.get_expression())
+        ]
+        if boxes:
+            regions[register] = sorted(dict.fromkeys(boxes), key=_count_elements, reverse=True)
+    # Small selections come first, so that a large variable does not take their storage.
+    registers = sorted(regions, key=lambda item: _count_elements(regions[item][-1]))
+    return [(register, region) for register in registers for region in regions[register]]
 
 
 def _count_elements(region: Region) -> int:
@@ -94,13 +150,14 @@ def _find_register_region(view: Array, base: Expression) -> Region:
     return reduce(merge_regions, _iterate_source_regions(expression))
 
 
-def _store_region(session: Session, register: Register, region: Region) -> None:
-    """Do nothing if region is already stored or does not fit."""
+def _select_region(register: Register, region: Region) -> Expression:
+    return select_region_expression(register.get_value().expression, region)
+
+
+def _store_region(session: Session, operation: str, register: Register, region: Region) -> None:
     value = register.get_value()
-    selection = select_region_expression(value.expression, region)
-    if not (_reads_file(selection) and MaterializationPolicy(session).can_keep(selection)):
-        return
-    with session.begin_launch("sync", wait=True) as launch:
-        patch = store_tiles(launch, selection, get_view_tiles(value.tiles, make_region_view(region)))
+    with session.begin_launch(operation, wait=True) as launch:
+        tiles = get_view_tiles(value.tiles, make_region_view(region))
+        patch = store_tiles(launch, _select_region(register, region), tiles)
         full_region = make_full_region(value.expression.shape)
         launch.assign(register, surround_patch(patch, region, value.expression, full_region))

@@ -106,12 +106,13 @@ class MaterializationPolicy:
             return depth > MAX_STORED_DEPTH or term_count > SOFT_TERM_LIMIT
         if term_count > HARD_TERM_LIMIT + 4 * TERMS_PER_SOURCE * source_count or depth > HARD_DEPTH_LIMIT:
             return True
+        # A later client could neither read the source nor apply the assignments to a reopened one.
+        if type(expression) is Overlay and has_missing_source(expression):
+            return get_nbytes(expression) <= self._session.get_free_bytes()
         return (
             term_count > SOFT_TERM_LIMIT + TERMS_PER_SOURCE * source_count
             or depth > SOFT_DEPTH_LIMIT
             or _pins_excess(expression, MAX_PINNED_VERSIONS + 1)
-            # A later client could neither read the source nor apply the assignments to a reopened one.
-            or (type(expression) is Overlay and has_missing_source(expression))
         ) and self.can_keep(expression)
 
     def should_store_copy(self, expression: Expression) -> bool:

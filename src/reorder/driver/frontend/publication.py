@@ -25,6 +25,10 @@ def get_names(session: FrontEnd) -> list[str]:
     )
 
 
+def get_keys(name: str, value_count: int) -> set[str]:
+    return {_make_key(name, index) for index in range(value_count)}
+
+
 def write_values(
     session: FrontEnd, name: str, values: Sequence[tuple[Expression, Grid]], is_object: bool
 ) -> None:

@@ -1,0 +1,96 @@
+"""A value of a file is stored when it is saved, even if it takes most of the cluster."""
+
+import shutil
+
+import numpy as np
+import pytest
+
+import reorder as ro
+from reorder.primitives.public_pickles import MISSING_SOURCE_PICKLE
+from reorder.primitives.remote import PrivatePayload
+from tests.capacity_support import VALUES, connect_with_capacity, open_archive
+
+pytestmark = pytest.mark.long
+
+
+@pytest.fixture
+def cluster():
+    with ro.LocalCluster(nodes=1, executors_per_node=1, memory_limit="256MiB") as cluster:
+        yield cluster
+
+
+def list_capacities(error_type):
+    mark = pytest.mark.xfail(strict=True, raises=error_type, reason="no copy fits in the cluster")
+    return [1.2, pytest.param(0.9, marks=mark)]
+
+
+def save_array(client, values, operation):
+    if operation == "sync":
+        client.sync(durable=True)
+        return values
+    client.publish("values", values)
+    return client.get_published("values")
+
+
+@pytest.mark.parametrize("operation", ["sync", "publish"])
+@pytest.mark.parametrize("capacity", list_capacities(ro.SourceChangedError))
+def test_large_saved_variable_outlasts_its_file(cluster, tmp_path, operation, capacity, caplog):
+    with connect_with_capacity(cluster, capacity) as client:
+        values = save_array(client, open_archive(tmp_path), operation)
+        shutil.rmtree(tmp_path / "archive")
+        np.testing.assert_array_equal(values.compute(), VALUES)
+        np.testing.assert_array_equal(values + 1, VALUES + 1)
+    assert "stays a reference" not in caplog.text
+
+
+@pytest.mark.parametrize("operation", ["sync", "publish"])
+def test_variable_that_does_not_fit_is_reported(cluster, tmp_path, operation, caplog):
+    with connect_with_capacity(cluster, 0.9) as client:
+        np.testing.assert_array_equal(save_array(client, open_archive(tmp_path), operation), VALUES)
+    assert caplog.text.count("stays a reference") == 1
+
+
+def test_reference_does_not_take_the_storage_of_a_derived_array(cluster, tmp_path):
+    with connect_with_capacity(cluster, 1.5) as client:
+        values = open_archive(tmp_path)
+        derived = values + 1
+        client.sync(durable=True)
+        shutil.rmtree(tmp_path / "archive")
+        np.testing.assert_array_equal(derived, VALUES + 1)
+
+
+def test_variable_that_fits_only_in_memory_does_not_fail_a_durable_sync(tmp_path, caplog):
+    with (
+        ro.LocalCluster(nodes=1, executors_per_node=1, memory_limit="64MiB", disk_limit="32MiB") as cluster,
+        ro.connect(cluster.address) as client,
+    ):
+        ro.to_zarr(ro.ones(5 << 20, chunks=1 << 17), tmp_path / "ones")
+        values = ro.from_zarr(tmp_path / "ones")
+        client.sync(durable=True)
+        assert values.sum().item() == 5 << 20
+        assert not client.get_faults()
+    assert "stays a reference" in caplog.text
+
+
+@pytest.mark.parametrize("capacity", list_capacities(PermissionError))
+def test_assignment_to_a_large_array_of_an_unlisted_store_outlasts_its_client(cluster, tmp_path, capacity):
+    with connect_with_capacity(cluster, capacity) as client:
+        values = open_archive(tmp_path)
+        source = values.get_expression()
+        source.source = PrivatePayload(source.source.data, MISSING_SOURCE_PICKLE)
+        values[0] = 0
+        client.session.close(keep_arrays=True)
+    with ro.connect(cluster.address) as client:
+        (values,) = client.recover_arrays().values()
+        np.testing.assert_array_equal(values[1:].compute(), VALUES[1:])
+
+
+@pytest.mark.parametrize("capacity", [1.2, 2.1])
+def test_assigned_array_of_an_unlisted_store_can_be_updated(cluster, tmp_path, capacity):
+    with connect_with_capacity(cluster, capacity):
+        values = open_archive(tmp_path)
+        source = values.get_expression()
+        source.source = PrivatePayload(source.source.data, MISSING_SOURCE_PICKLE)
+        values[0] = 0
+        values += 1
+        np.testing.assert_array_equal(values[1:].compute(), VALUES[1:] + 1)
