@@ -13,5 +13,5 @@ for unrelated ones, and refusing the import would break programs whose modules a
 
 **Cost.** None.
 
-**Test.** `tests/integration/test_indirect_state.py`. The remainder is an expected failure in
+**Test.** `tests/integration/test_unnamed_state.py`. The remainder is an expected failure in
 `tests/known_issues/test_function_state.py`.

@@ -13,5 +13,5 @@ entries.
 
 **Cost.** Such functions are not deferred.
 
-**Test.** `tests/integration/test_indirect_state.py`. The remainder is an expected failure in
+**Test.** `tests/integration/test_unnamed_state.py`. The remainder is an expected failure in
 `tests/known_issues/test_function_state.py`.

@@ -15,4 +15,4 @@ parameters can have set stays in the client.
 
 **Cost.** None.
 
-**Test.** `tests/integration/test_indirect_state.py`.
+**Test.** `tests/integration/test_unnamed_state.py`.

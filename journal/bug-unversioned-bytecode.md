@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/integration/test_indirect_state.py`.
+**Test.** `tests/integration/test_unnamed_state.py`.

@@ -12,12 +12,12 @@ import pytest
 
 import reorder as ro
 from tests.integration.test_function_files import read_deferred
-from tests.integration.test_indirect_state import COMPUTED_IMPORT_PROGRAM
 from tests.integration.test_installed_packages import client as client
 from tests.integration.test_installed_packages import cluster as cluster
 from tests.integration.test_installed_packages import install_module as install_module
 from tests.integration.test_installed_packages import root as root
 from tests.integration.test_object_graph import define_program as define_program
+from tests.integration.test_unnamed_state import COMPUTED_IMPORT_PROGRAM
 from tests.integration.test_user_modules import write_module as write_module
 
 pytestmark = [pytest.mark.long, pytest.mark.xfail(strict=True, raises=AssertionError)]
