@@ -92,7 +92,6 @@ def test_list_operand_keeps_the_indexers(client):
 
 
 @pytest.mark.long
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a placeholder operand comes first")
 def test_first_input_of_an_overlap_on_a_file_is_its_tile(client, tmp_path):
     source = open_values(tmp_path / "source", np.arange(-1, 11), (4,))
     with pytest.raises(ValueError, match="negative") as caught:

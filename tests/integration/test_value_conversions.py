@@ -202,14 +202,33 @@ def test_shuffle_keeps_all_rows(client):
     assert np.unique(array).size == 16
 
 
-def test_vectorized_function_runs_once_per_element_in_double_precision(client, capsys):
-    """As in NumPy, the first element is evaluated again to find the dtype."""
-    data = xr.DataArray(np.array([0, 30, 50], "f4")).chunk(1)
-    actual = xr.apply_ufunc(
-        lambda x: print(x) or x + 2**31 if x else 2.0**31, data, dask="parallelized", vectorize=True
-    )
-    assert (actual.values - 2**31).tolist() == [0, 30, 50]
-    assert capsys.readouterr().out.split() == ["30.0", "50.0"]
+@pytest.mark.parametrize(("output_dtypes", "repeated"), [([float], []), (None, ["10.0"])])
+def test_vectorized_function_runs_once_per_element_in_double_precision(
+    client, capsys, output_dtypes, repeated
+):
+    """Without output_dtypes, np.vectorize also evaluates the first element again to find the dtype."""
+
+    def apply_function(data):
+        options = {"dask": "parallelized", "vectorize": True, "output_dtypes": output_dtypes}
+        result = xr.apply_ufunc(lambda x: print(x) or x + 2**31 - 2**31, data, **options)
+        return result.values.tolist(), sorted(capsys.readouterr().out.split())
+
+    data = xr.DataArray(np.array([10, 30, 50], "f4"))
+    expected = ([10, 30, 50], [*repeated, "10.0", "30.0", "50.0"])
+    assert apply_function(data.chunk(1)) == apply_function(data) == expected
+
+
+@pytest.mark.long
+@pytest.mark.filterwarnings("ignore:Consolidated metadata")
+@pytest.mark.parametrize(("method_name", "engine"), [("to_netcdf", "netcdf4"), ("to_zarr", "zarr")])
+def test_map_blocks_passes_encodings(client, tmp_path, method_name, engine):
+    def unpack_values(tile):
+        return tile["t"] / tile["t"].encoding.get("scale_factor", 1) + len(tile.encoding)
+
+    encoding = {"t": {"dtype": "i2", "scale_factor": 0.5, "_FillValue": -1}}
+    getattr(xr.Dataset({"t": ("x", np.arange(4.0))}), method_name)(tmp_path / "data", encoding=encoding)
+    data = xr.open_dataset(tmp_path / "data", engine=engine, chunks={"x": 2})
+    assert_array_equal(data.map_blocks(unpack_values).values, unpack_values(data).values)
 
 
 @pytest.mark.filterwarnings("ignore:Casting complex")

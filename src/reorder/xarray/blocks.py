@@ -37,6 +37,8 @@ class PartialObject(NamedTuple):
     names: tuple[Hashable, ...]
     coordinate_names: frozenset[Hashable]
     array_name: Hashable
+    encodings: dict[Hashable, dict[Any, Any]]
+    """Of the missing variables. Only tiles get them, since they may not suit the values of a result."""
 
     def assemble_object(self, arrays: Sequence[Any]) -> Labelled:
         """Return the object with arrays as its missing variables."""
@@ -68,6 +70,7 @@ def _remove_variables(data: Labelled, missing_names: Sequence[Hashable]) -> Part
         tuple(variables),
         frozenset(dataset.coords),
         data.name if isinstance(data, xr.DataArray) else None,
+        {name: variables[name].encoding for name in missing_names},
     )
 
 
@@ -80,7 +83,12 @@ class _PackedObject(NamedTuple):
         """The function may write to the variables that are not distributed, so they are copies."""
         whole: PartialObject = self.payload.load()
         tile = whole._replace(rest=whole.rest.isel(indexers, missing_dims="ignore").copy(deep=True))
-        return tile.assemble_object([next(arrays) for _ in tile.missing_variables])
+        result = tile.assemble_object([next(arrays) for _ in tile.missing_variables])
+        if isinstance(result, xr.Dataset):
+            result.encoding = whole.rest.encoding
+        for name, encoding in whole.encodings.items():
+            (result if name == VALUES_NAME else result[name]).encoding = encoding
+        return result
 
 
 @dataclass(frozen=True)

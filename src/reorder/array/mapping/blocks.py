@@ -18,6 +18,7 @@ from reorder.array.core.lowering import Tiled, make_literal
 from reorder.array.core.views import broadcast_expression
 from reorder.array.manipulation.joining import pad_expression
 from reorder.array.mapping.user_launch import UserCall, launch_user_function
+from reorder.driver.frontend.failed_launch import ANCHOR_DTYPE
 from reorder.primitives.execution import TaskContext
 from reorder.primitives.expressions import has_source
 from reorder.primitives.stage import Axes, AxisMap, Operand, map_tile_ranges
@@ -290,7 +291,7 @@ def _map_tiles(
             # The first operand determines the block layout and the slices that a fault reports.
             anchor = values[0].expression
             if has_source(anchor):
-                anchor = broadcast_expression(make_literal(np.zeros((), bool)), anchor.shape)
+                anchor = broadcast_expression(make_literal(np.zeros((), ANCHOR_DTYPE)), anchor.shape)
             operands.insert(0, Operand(anchor, tuple(axes[0])))
         return operands
 

@@ -2,6 +2,7 @@
 
 from typing import Any
 
+import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
@@ -21,6 +22,10 @@ def is_same_stage(first: StageRecord, second: StageRecord) -> bool:
     return first is second or bool(
         first.reported_operands and first.reported_operands is second.reported_operands
     )
+
+
+ANCHOR_DTYPE = np.dtype([("reorder_anchor", bool)])
+"""Of an operand that only determines the block layout. It is no input of the user's function."""
 
 
 class FailedLaunch:
@@ -89,6 +94,7 @@ class FailedLaunch:
         return [
             (self._inline_temporaries(item.expression), item.get_region(self.stage.loop, tile_ranges))
             for item in self._operands
+            if item.expression.dtype != ANCHOR_DTYPE
         ]
 
     def get_standalone_stage(self) -> Stage:
