@@ -1,6 +1,7 @@
 import gc
 import os
 import signal
+from contextlib import chdir
 from pathlib import Path
 
 import hypothesis
@@ -45,6 +46,13 @@ def freeze_imported_objects():
 def restore_error_state():
     """An interrupt that is injected into np.errstate.__exit__ would otherwise affect every later test."""
     with np.errstate():
+        yield
+
+
+@pytest.fixture(autouse=True)
+def restore_working_directory():
+    """The simulator's executors run in this process, and enter the working directory of each task."""
+    with chdir("."):
         yield
 
 
