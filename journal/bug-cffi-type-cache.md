@@ -1,0 +1,15 @@
+# A function that uses ecCodes was refused after the client had called it (open)
+
+**Found by.** second client test.
+
+**Symptom.** `PicklingError` for cffi's type cache (`eccodes_function_fails_on_cffi_type_cache`). b7238fd was correct.
+
+**Cause.** cffi fills that weak dictionary through an alias, so its entries counted as the program's changes.
+
+**Fix.** None yet. cffi and its parser would have to be platform packages.
+
+**Failed attempts.** None.
+
+**Cost.** None.
+
+**Test.** `tests/optional_packages/test_cffi_functions.py`, as an expected failure.

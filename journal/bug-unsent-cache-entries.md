@@ -1,0 +1,20 @@
+# Tasks compute some cached results again (open)
+
+**Found by.** client test; earlier records.
+
+**Symptom.** A large or non-plain entry of the user's cache, or a changed object in a package's cache, has another value in
+tasks.
+
+**Cause.** Only small entries of plain data travel.
+
+**Fix.** None. Whether an entry equals a new call is known only by repeating the call with its effects, and refusing every
+unsent entry would refuse each program that caches an open file.
+
+**Failed attempts.** Sending more entries skipped setup functions and copied objects whose identity matters
+(`cached_setup_function_never_runs_in_tasks`, `cached_quantity_belongs_to_another_registry`). Lifting only the limits on size
+has not been tried.
+
+**Cost.** None.
+
+**Test.** `test_a_large_cache_of_the_user_reaches_tasks` and `test_a_changed_cached_object_of_a_package_reaches_tasks`, as
+expected failures.
