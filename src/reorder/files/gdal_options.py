@@ -26,3 +26,8 @@ def capture_gdal_options(backend: object) -> GdalOptions:
 
 def apply_gdal_options(options: GdalOptions) -> AbstractContextManager[Any]:
     return import_module("rasterio").Env(**dict(options)) if options else nullcontext()
+
+
+def resolve_virtual_path(url: str) -> str:
+    """Return the /vsi path that rasterio passes to GDAL for url."""
+    return str(import_module("rasterio._path")._parse_path(url).as_vsi())

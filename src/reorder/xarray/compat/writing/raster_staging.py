@@ -12,6 +12,7 @@ from pathlib import Path
 from typing import Any
 
 from reorder.durability import sync_path
+from reorder.files.gdal_options import resolve_virtual_path
 from reorder.files.locations import is_remote_url, resolve_path
 from reorder.files.posix.staging import begin_attempt, publish_files
 from reorder.files.sessions import WriteBarrier
@@ -75,7 +76,7 @@ def _is_virtual_path(raster_path: Any) -> bool:
 
 
 def _stage_virtual_raster(url: str, write: Original, check: RasterCheck) -> None:
-    target, barrier = import_module("rasterio._path")._parse_path(url).as_vsi(), WriteBarrier()
+    target, barrier = resolve_virtual_path(url), WriteBarrier()
     prefix, _, name = target.rpartition("/")
     with tempfile.TemporaryDirectory(prefix="reorder-staging-") as directory:
         new_path, datasets = Path(directory, name), import_module("rasterio.shutil")
