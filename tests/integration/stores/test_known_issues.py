@@ -22,7 +22,6 @@ def test_uploads_of_a_killed_node_are_aborted(url, options):
     assert not list_uploads(url, options)
 
 
-@pytest.mark.xfail(strict=True, raises=OSError, reason="a stored source is sent to the nodes as it is")
 def test_published_reference_uses_the_credentials_of_a_later_client(
     client, cluster, url, options, monkeypatch
 ):
