@@ -6,6 +6,7 @@ import random
 import shutil
 import signal
 import threading
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 import numpy as np
@@ -15,7 +16,7 @@ from click.testing import CliRunner
 
 import reorder as ro
 from reorder.cli import main
-from reorder.coordinator.admin import request_shutdown
+from reorder.coordinator.admin import request_shutdown, wait_for_members
 from tests.support import wait_until
 from tests.unit.storage_harness import corrupt_file
 
@@ -139,6 +140,54 @@ def test_one_fault_during_a_drain_or_an_orderly_stop_loses_nothing(tmp_path, see
         timer.join()
     with start_cluster(tmp_path, 4, hosts=4) as cluster:
         check_range(cluster, seed, 1 << 23)
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_drain_of_the_only_copies_succeeds_only_after_their_handover(tmp_path, seed):
+    def has_reached_step():
+        status = cluster.get_status()
+        is_requested = any(entry.is_draining for entry in status.members)
+        return drain.done() or (is_requested if seed % 2 else status.epoch > initial_epoch)
+
+    leaving_index, receiver_index = random.Random(seed).sample(range(3), 2)
+    with start_cluster(tmp_path, 3, replicas=1) as cluster, ThreadPoolExecutor(1) as executor:
+        with ro.connect(cluster, min_block_elements=1) as client:
+            client.publish("result", ro.arange(seed, seed + 1000, chunks=10).persist())
+            client.sync(durable=True)
+        wait_until(lambda: cluster.get_status().driver is None)
+        initial_epoch = cluster.get_status().epoch
+        cluster.pause_node(receiver_index)
+        drain = executor.submit(cluster.drain_node, leaving_index)
+        wait_until(has_reached_step)
+        inject_fault, repair_fault = [
+            (cluster.kill_node, cluster.restart_node),
+            (cluster.pause_node, cluster.resume_node),
+            (lambda _: cluster.kill_coordinator(cluster.get_leader_index()), lambda _: None),
+        ][seed // 2]
+        inject_fault(leaving_index)
+        cluster.resume_node(receiver_index)
+        try:
+            drain.result()
+        except ro.ClusterError:
+            repair_fault(leaving_index)
+            wait_for_members(cluster.connection, 3)
+        else:
+            cluster.kill_node(leaving_index)
+            wait_for_members(cluster.connection, 2)
+        check_range(cluster, seed)
+
+
+@pytest.mark.parametrize("call_count", range(1, 10))
+def test_node_that_is_killed_at_any_step_of_its_final_save_is_repaired(tmp_path, monkeypatch, call_count):
+    monkeypatch.setenv("KILL_POINT", f"node-0:write_segment,_sync_path,_run_sync_step:{call_count}")
+    preload = ["tests.integration.kill_points"]
+    with start_cluster(tmp_path, preload=preload) as cluster, ro.connect(cluster) as client:
+        client.publish("result", ro.arange(1000, chunks=1000).persist())
+    assert [path.parent.name for path in tmp_path.glob("*/blocks-saved")] == ["node-1"]
+    with start_cluster(tmp_path) as cluster:
+        wait_until(lambda: not cluster.get_status().repairing_shard_count)
+        cluster.kill_node(1)
+        check_range(cluster, 0)
 
 
 def test_node_whose_files_were_deleted_starts_after_an_orderly_stop(tmp_path):

@@ -2,6 +2,8 @@
 
 import base64
 import json
+import shutil
+import signal
 import tarfile
 from pathlib import Path
 
@@ -15,13 +17,16 @@ from reorder.consensus.log import FORMAT_VERSION, Log
 from reorder.coordinator.record import Record, RecordCommand
 from reorder.deploy.directories import claim_directory
 from reorder.transport.credentials import Credentials, read_connection_file
-from tests.fixtures.write_cluster import OPTIONS
+from tests.fixtures.write_cluster import OPTIONS, SECRET
+from tests.support import wait_until
 from tests.unit.test_coordinator_log import MemoryDisk
 
 GRID = np.arange(480.0).reshape(24, 20) * 2
 
 
-COMMITS = ["7cd7d75", "9fe0683"]
+COMMITS = ["7cd7d75", "9fe0683", "b7238fd"]
+KILL_POINTS = [f"coordinator:_write_batch,_replace_log,_write_data:{count}" for count in range(1, 8)]
+KILL_POINTS += ["node:_write_file:1", "node:_write_file:2"]
 
 
 @pytest.fixture(params=COMMITS)
@@ -31,12 +36,12 @@ def commit(request):
 
 @pytest.fixture
 def stored_directory(tmp_path, commit):
-    """The archive has no keys, so the cluster gets a new secret and a key that does not match."""
+    """The archive has no keys, so the cluster gets SECRET and a key that does not match."""
     with tarfile.open(Path(__file__).parents[1] / f"fixtures/cluster-{commit}.tar.gz") as archive:
         archive.extractall(tmp_path, filter="data")
     credentials = Credentials.generate()
     replace_credentials(
-        tmp_path, secret=base64.b64encode(credentials.secret).decode(), private_key=credentials.private_key
+        tmp_path, secret=base64.b64encode(SECRET).decode(), private_key=credentials.private_key
     )
     return tmp_path
 
@@ -99,7 +104,32 @@ def test_coordinator_log_is_migrated(directory):
     assert Log(MemoryDisk(disk.content), lambda: None).get_entries(2) == log.get_entries(2)
 
 
-def test_cluster_opens_whole_and_keeps_working(directory, commit):
+@pytest.mark.long
+def test_cluster_opens_whole_and_keeps_working(directory, commit, tmp_path_factory, monkeypatch):
+    """The archive's ports are fixed, so the killed and the plain migration cannot be separate tests."""
+    killed_directory = shutil.copytree(directory, tmp_path_factory.mktemp("killed") / "data")
+    for kill_point in KILL_POINTS:
+        monkeypatch.setenv("KILL_POINT", kill_point)
+        run_until_killed(killed_directory)
+    for data_directory in (killed_directory, directory):
+        check_stored_cluster(data_directory, commit)
+
+
+def run_until_killed(directory):
+    """A node writes its identity after it has joined, so its kill can follow the return of LocalCluster."""
+    try:
+        cluster = ro.LocalCluster(
+            **OPTIONS, data_directory=directory, preload=["tests.integration.kill_points"]
+        )
+    except ro.ClusterError as error:
+        if f"exited with code {-signal.SIGKILL}" not in str(error):
+            raise
+    else:
+        with cluster:
+            wait_until(lambda: -signal.SIGKILL in cluster.launcher.get_exit_codes().values())
+
+
+def check_stored_cluster(directory, commit):
     with ro.LocalCluster(**OPTIONS, data_directory=directory) as cluster:
         with ro.connect(cluster.address) as client:
             check_published_arrays(client)
