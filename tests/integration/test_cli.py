@@ -222,17 +222,26 @@ def test_slurm_job_keeps_its_connection_file_when_the_first_host_stops(connectio
 
 
 @pytest.mark.long
-def test_node_without_receivers_keeps_its_temporary_directory(connection_file, start_command, tmp_path):
+@pytest.mark.parametrize("is_coordinator_stopped", [False, True])
+def test_node_without_receivers_keeps_its_temporary_directory(
+    connection_file, start_command, tmp_path, is_coordinator_stopped
+):
     with reserve_port("127.0.0.1", 0) as reservation:
         invoke_command("init", address := f"127.0.0.1:{reservation.getsockname()[1]}")
-        start_command("coordinator", address, "--bootstrap", "--replicas", 1)
+        arguments = ["coordinator", address, "--replicas", 1, "--data-directory", tmp_path / "coordinator"]
+        coordinator = start_command(*arguments, "--bootstrap")
         node = start_command("node", *SMALL, TMPDIR=str(tmp_path))
         with ro.connect(connection_file) as client:
             client.publish("result", ro.arange(1000).persist())
     directory = node.stdout.readline().split()[-1]
+    if is_coordinator_stopped:
+        coordinator.terminate()
+        assert coordinator.wait() == 0
     node.terminate()
     assert f"data_directory={directory}" in node.communicate()[0]
     assert node.returncode == 1
+    if is_coordinator_stopped:
+        start_command(*arguments)
     start_command("node", *SMALL, "--data-directory", directory)
     with ro.connect(connection_file) as client:
         assert client.get_published("result").sum().item() == 499_500

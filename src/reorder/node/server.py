@@ -151,7 +151,7 @@ class NodeServer:
         if not self._config.is_directory_temporary or self._config.is_batch_job:
             return None
         if notice is None:
-            return "the coordinators have no leader" if link.is_connected else None
+            return "the coordinators have no leader" if link.is_connected else "no coordinator is reachable"
         if isinstance(notice, Rejected):
             return notice.reason
         return "no other node remains" if notice.has_no_receivers else None
