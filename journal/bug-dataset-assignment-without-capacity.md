@@ -8,3 +8,4 @@
 - **Failed attempts:** One launch for all variables raises `ClusterMemoryError` for assignments that fit one at a time.
 - **Cost:** In that case the values are read twice.
 - **Test:** `tests/integration/test_aliasing.py`: `test_failed_assignment_to_a_dataset_changes_no_variable`.
+  The remainder is an expected failure, `test_late_error_of_an_assignment_without_capacity_changes_no_variable`.

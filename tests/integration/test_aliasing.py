@@ -8,6 +8,7 @@ import xarray as xr
 from numpy.testing import assert_array_equal
 
 import reorder as ro
+from reorder.xarray.compat import datasets
 from tests.support import mark_long_seeds
 
 VALUES = np.arange(24.0).reshape(6, 4)
@@ -134,6 +135,24 @@ def test_failed_assignment_to_a_dataset_changes_no_variable(
     with suppress(ro.CorruptSourceError, RuntimeError):
         target[{"x": slice(4)}] = xr.open_zarr(tmp_path / "source", consolidated=False)
         any_mode_client.sync()
+    assert not target.to_dataarray().values.any()
+
+
+@pytest.mark.long
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the old versions do not fit beside the new")
+def test_late_error_of_an_assignment_without_capacity_changes_no_variable(client, tmp_path, monkeypatch):
+    def check_and_damage_sources(*args):
+        check_sources(*args)
+        (tmp_path / "source/u/c/0").write_bytes(b"damaged")
+
+    check_sources = datasets._check_sources
+    monkeypatch.setattr(datasets, "_can_store_copies", lambda arrays: False)
+    monkeypatch.setattr(datasets, "_check_sources", check_and_damage_sources)
+    source = xr.Dataset({name: ("x", np.ones(4)) for name in "tu"})
+    source.to_zarr(tmp_path / "source", consolidated=False)
+    target = xr.Dataset({name: ("x", ro.asarray(np.zeros(8), chunks=2)) for name in "tu"})
+    with pytest.raises(RuntimeError):
+        target[{"x": slice(4)}] = xr.open_zarr(tmp_path / "source", consolidated=False)
     assert not target.to_dataarray().values.any()
 
 

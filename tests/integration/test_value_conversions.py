@@ -142,6 +142,13 @@ def test_empty_interpolation_table_raises_at_the_call(client):
         np.interp(ro.arange(4.0), [], [])
 
 
+@pytest.mark.parametrize("method", ["nearest", "zero", "slinear", "quadratic", "pchip"])
+def test_interpolation_of_float32_has_the_dtype_of_unchunked_xarray(client, method):
+    data = xr.DataArray(np.sqrt(np.arange(12, dtype="f4")).reshape(2, 6), {"x": np.arange(6.0)}, ("y", "x"))
+    actual, expected = (item.interp(x=[0.5, 2.25], method=method).values for item in (data.chunk(2), data))
+    assert_allclose(actual, expected, rtol=1e-12, strict=True)
+
+
 @pytest.mark.parametrize("has_empty_series", [False, True])
 def test_idxmax_has_the_labels_of_unchunked_xarray(client, has_empty_series):
     values = np.where([[has_empty_series], [False]], np.nan, VALUES)

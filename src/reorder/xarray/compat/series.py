@@ -35,12 +35,8 @@ def interpolate(original: Original, var: Any, indexes_coords: Any, method: str, 
     if type(var._data) is not Array:
         return original(var, indexes_coords, method, **options)
     # Releases of xarray that keep the dtype import astype. Earlier ones return float64 for NumPy data.
-    if (
-        method in ("linear", "cubic")
-        and var.dtype.char == "f"
-        and indexes_coords
-        and not hasattr(missing, "astype")
-    ):
+    scipy_keeps_dtype = method == "nearest" or (method == "pchip" and len(indexes_coords) > 1)
+    if not scipy_keeps_dtype and var.dtype.char == "f" and indexes_coords and not hasattr(missing, "astype"):
         var = var.astype(float)
     if (
         not (
