@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+import reorder as ro
 from reorder.primitives.execution import PartReader
 from reorder.primitives.expressions import (
     Expression,
@@ -83,10 +84,16 @@ def test_random_reuse_of_results_at_each_capacity(open_field, seed):  # noqa: F8
 
 
 @pytest.mark.long
-@pytest.mark.timeout(45, func_only=True)
-@pytest.mark.xfail(raises=pytest.fail.Exception, reason="it neither ends nor is refused within the timeout")
-def test_random_reuse_with_spatial_operations(open_field):  # noqa: F811
-    check_random_reuse(open_field, 3, list((STEPS | LOOP_BODIES).values()))
+@pytest.mark.parametrize("seed", [0, 1, 2, *range(4, 11)])
+def test_random_reuse_with_spatial_operations(open_field, seed):  # noqa: F811
+    check_random_reuse(open_field, seed, list((STEPS | LOOP_BODIES).values()))
+
+
+@pytest.mark.long
+def test_repeated_work_in_tiny_regions_is_refused(open_field):  # noqa: F811
+    """The read of this program evaluates 80 million terms, each for a dozen elements."""
+    with pytest.raises(ro.ClusterMemoryError, match="above the limit of 1,000"):
+        check_random_reuse(open_field, 3, list((STEPS | LOOP_BODIES).values()))
 
 
 def check_random_reuse(open_field, seed, functions):  # noqa: F811

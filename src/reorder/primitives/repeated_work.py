@@ -14,6 +14,8 @@ MAX_SAMPLE_BLOCKS = 9
 MAX_REPETITION_FACTOR = 1000
 MIN_REFUSED_ELEMENTS = 1 << 33
 """Per executor. Less work ends within minutes, however much of it is repeated."""
+CALL_OVERHEAD_ELEMENTS = 1 << 13
+"""Evaluating one term for a region of any size takes about as long as this many elements."""
 
 
 def describe_excess_work(stages: Sequence[Stage], executor_count: int, run_count: int = 1) -> str | None:
@@ -22,9 +24,10 @@ def describe_excess_work(stages: Sequence[Stage], executor_count: int, run_count
         return None
     # The blocks of a stage can differ in cost, so more of them must confirm an excess.
     for sample_count in (1, MAX_SAMPLE_BLOCKS):
-        element_count = run_count * sum(_estimate_stage(stage, sample_count) for stage in stages)
-        if element_count < MIN_REFUSED_ELEMENTS * executor_count:
+        cost = run_count * sum(_estimate_stage(item, sample_count, CALL_OVERHEAD_ELEMENTS) for item in stages)
+        if cost < MIN_REFUSED_ELEMENTS * executor_count:
             return None
+        element_count = run_count * sum(_estimate_stage(stage, sample_count, 0) for stage in stages)
         if (factor := element_count // _count_distinct_elements(stages)) <= MAX_REPETITION_FACTOR:
             return None
     return (
@@ -49,23 +52,28 @@ def _count_distinct_elements(stages: Sequence[Stage]) -> int:
     return sum(sizes.values())
 
 
-def _estimate_stage(stage: Stage, sample_count: int) -> int:
+def _estimate_stage(stage: Stage, sample_count: int, overhead: int) -> int:
     """A block that is not sampled counts like the cheapest that is."""
     loop, block_count = stage.loop, stage.loop.placement.block_count
     blocks = {(2 * index + 1) * block_count // (2 * sample_count) for index in range(sample_count)}
     counts = [
-        sum(_estimate_region(item.expression, item.get_region(loop, box)) for item in stage.operands)
+        sum(
+            _estimate_region(item.expression, item.get_region(loop, box), overhead) for item in stage.operands
+        )
         for box in map(loop.get_tile_ranges, blocks)
     ]
     return sum(counts) + (block_count - len(counts)) * min(counts)
 
 
-def _estimate_region(node: Expression, region: Region) -> int:
-    """Return the elements that are decoded or computed. One cell of a kernel stands for the others."""
+def _estimate_region(node: Expression, region: Region, overhead: int) -> int:
+    """Return the elements that are decoded or computed, plus overhead for each term that is evaluated.
+
+    One cell of a kernel stands for the others.
+    """
     if is_empty_region(region):
         return 0
     if type(node) is Source:
-        return count_decoded_elements(node, region)
+        return overhead + count_decoded_elements(node, region)
     cell_count, element_count = 1, 0
     if is_kernel(node):
         ranges = []
@@ -80,6 +88,7 @@ def _estimate_region(node: Expression, region: Region) -> int:
             ]
         if not (element_count := prod(get_region_shape(computed))):
             return 0
+    element_count += overhead * (1 + node.term_count if type(node) is Graph else 1)
     return cell_count * (
-        element_count + sum(_estimate_region(*item) for item in node.get_continued_regions(region))
+        element_count + sum(_estimate_region(*item, overhead) for item in node.get_continued_regions(region))
     )
