@@ -1,4 +1,4 @@
-# A recovered reference to S3 ignores the client's credentials (open)
+# A recovered reference to S3 ignores the client's credentials
 
 **Found by:** connector test (`s3_published_array_ignores_later_credentials`).
 
@@ -6,6 +6,10 @@
 
 **Cause:** The variables are added when a source is opened, and a stored source goes to the nodes as it is.
 
-**Fix:** None yet; there was no time. `publish` now stores an array that fits, which is enough for the script, but a larger one is still affected. The driver would have to add the variables when it decodes the description.
+**Fix:** The driver adds the variables to the pickle of each s3fs file system when it decodes the catalog. The stored form keeps none.
 
-**Test:** `tests/integration/stores/test_known_issues.py`, as an expected failure.
+**Failed attempts:** None.
+
+**Cost:** If such variables are set, connecting parses each stored S3 source once.
+
+**Test:** `tests/integration/stores/test_credentials.py`

@@ -6,12 +6,12 @@
 
 **Cause:** Versions were compared by order, and a missing time was 0.
 
-**Fix:** The metadata's version must be equal, unless its time shows a later append. Without times, opening requests the ETag of every chunk. Otherwise it asks which of the first 64 chunks exist.
+**Fix:** The metadata's version must be equal, unless its time shows a later append. Without times, opening requests the ETag of every chunk. Otherwise it asks which chunks exist: all up to 1,024, and the first 64 of a larger array. For a bucket that cannot be listed, a complete probe keeps the versions too, because S3 may date an object by the start of its multipart upload.
 
-**Still open:** The removal of a later chunk. HTTP has no listing, and Zarr omits chunks of fill values, so only one request per chunk at opening can tell. That would be millions of requests to a public archive. The test has an expected failure for it.
+**Still open:** The removal of a later chunk of such a larger array. HTTP has no listing, and Zarr omits chunks of fill values, so after the removal every response equals that of a store which never had the chunk. Only one request per chunk at opening can tell. That would be millions of requests to a public archive. The test has an expected failure for it.
 
 **Failed attempts:** 256 probes, 128 at a time, made opening take 3 to 4 s on Python's HTTP server.
 
-**Cost:** Up to 64 requests per array at opening. One more request per read, and one per chunk at opening for a server without times.
+**Cost:** Up to 1,024 requests per array at opening. One more request per read, and one per chunk at opening for a server without times.
 
 **Test:** `tests/integration/test_opened_versions.py`

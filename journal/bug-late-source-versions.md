@@ -10,6 +10,8 @@
 
 **Failed attempts:** Loading the scalars after chunking left a window, which the test of moments found. Comparing all attributes was rejected, because stale consolidated titles are harmless and common. The test of the file fixes found that the program's own updates then broke a loop over slabs (`own_write_breaks_dataset_that_is_chunked_later`), so those discard the recorded version.
 
-**Cost:** One more read of metadata per variable. Opening without `chunks=` lists up to 20,000 chunks. Beyond that, on a server, chunks are still versioned at `.chunk()`: such archives are opened that way to avoid the listing.
+**Cost:** One more read of metadata per variable. Opening without `chunks=` lists up to 20,000 chunks. Beyond that it reads the server's time and waits one second, and each read of a chunk takes one more request, for its modification time.
+
+**Still open:** A chunk of such an archive that is removed before `.chunk()`, or changed on a store without times. A removed object has no time, so only a listing at opening could tell, and such archives are opened that way to avoid the listing.
 
 **Test:** `tests/integration/test_opened_versions.py`

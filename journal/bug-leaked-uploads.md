@@ -1,4 +1,4 @@
-# The multipart uploads of a dead node stay (open)
+# The multipart uploads of a dead node stay
 
 **Found by:** earlier records (`killed_node_leaks_multipart_uploads`).
 
@@ -6,6 +6,10 @@
 
 **Cause:** A task can record the id of an upload only after it has created the upload.
 
-**Fix:** None yet; there was no time. S3's listing of uploads shows no metadata, so aborting every other upload of a written key would discard the write of a concurrent program. It may be safe while the staging area shows no other attempt.
+**Fix:** The listing that confirms a write's uploads also yields the other uploads to the same keys. They are aborted after the publication, if no staging area of the store, or of a group above or below it, holds an object. Otherwise they may be a concurrent writer's, and are left to a later write.
 
-**Test:** `tests/integration/stores/test_known_issues.py`, as an expected failure.
+**Failed attempts:** None.
+
+**Cost:** One listing per level of the store, only if there are such uploads. Another tool's concurrent multipart upload of the same chunk fails with an error.
+
+**Test:** `tests/integration/stores/test_orphaned_uploads.py`

@@ -217,10 +217,22 @@ def test_selection_is_read_from_a_store_that_refuses_its_range(tmp_path, is_http
 
 @pytest.mark.long
 @pytest.mark.parametrize(
-    "index", [1, pytest.param(299, marks=pytest.mark.xfail(strict=True, reason="only 64 chunks are probed"))]
+    ("length", "index"),
+    [
+        (300, 1),
+        (300, 299),
+        (1100, 1),
+        pytest.param(
+            1100,
+            299,
+            marks=pytest.mark.xfail(
+                strict=True, raises=pytest.fail.Exception, reason="only 64 chunks are probed"
+            ),
+        ),
+    ],
 )
-def test_chunk_that_is_removed_from_a_server_is_detected(tmp_path, index):
-    zarr.create_array(tmp_path, data=np.ones(300), chunks=(1,))
+def test_chunk_that_is_removed_from_a_server_is_detected(tmp_path, length, index):
+    zarr.create_array(tmp_path, shape=(length,), dtype=float, chunks=(1,))[:300] = 1
     with serve_directory(tmp_path) as url:
         array = ro.from_zarr(url)
         (tmp_path / f"c/{index}").unlink()
@@ -235,14 +247,26 @@ class DirectoryStore(zarr.storage.WrapperStore):
 
 @pytest.mark.long
 @pytest.mark.parametrize(
-    "is_path_known", [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="no versions"))]
+    ("is_path_known", "length"),
+    [
+        (True, 4),
+        (True, 4000),
+        (False, 4),
+        pytest.param(
+            False,
+            4000,
+            marks=pytest.mark.xfail(
+                strict=True, raises=pytest.fail.Exception, reason="too many chunks for digests"
+            ),
+        ),
+    ],
 )
-def test_changed_chunk_of_a_custom_store_is_detected(tmp_path, is_path_known):
-
-    stored = zarr.create_array(path := str(tmp_path / "array"), data=np.ones(4), chunks=(2,))
+def test_changed_chunk_of_a_custom_store_is_detected(tmp_path, is_path_known, length):
+    stored = zarr.create_array(path := str(tmp_path / "array"), shape=(length,), dtype=float, chunks=(2,))
+    stored[:4] = 1
     store = DirectoryStore(zarr.storage.MemoryStore(read_only=True))
     store.path_parts = [path] if is_path_known else [path[:-1], path[-1]]
-    array = ro.from_zarr(store)
+    array = ro.from_zarr(store)[:4]
     assert array.sum().item() == 4
     stored[2:] = 2
     with pytest.raises(SourceChangedError, match="c/1 was modified"):
@@ -250,9 +274,7 @@ def test_changed_chunk_of_a_custom_store_is_detected(tmp_path, is_path_known):
 
 
 @pytest.mark.long
-@pytest.mark.parametrize(
-    "is_opened_first", [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, raises=OSError))]
-)
+@pytest.mark.parametrize("is_opened_first", [True, False])
 def test_repository_with_a_relative_path_is_read_from_another_directory(
     tmp_path, monkeypatch, is_opened_first
 ):
@@ -264,16 +286,29 @@ def test_repository_with_a_relative_path_is_read_from_another_directory(
     array = ro.from_zarr(store := repository.readonly_session("main").store, "t")
     monkeypatch.chdir("repository")
     assert (array if is_opened_first else ro.from_zarr(store, "t")).sum().item() == 4
+    ro.to_zarr(array + 1, (session := repository.writable_session("main")).store, overwrite=True)
+    session.commit("Replace the array")
+    assert zarr.open_array(repository.readonly_session("main").store, mode="r")[:].tolist() == [2] * 4
 
 
 @pytest.mark.long
-@pytest.mark.xfail(strict=True, reason="a large archive on a server is examined only when it is chunked")
-def test_changed_chunk_of_a_large_archive_is_detected_after_an_opening_without_chunks(tmp_path):
+@pytest.mark.parametrize(
+    "value",
+    [
+        1,
+        pytest.param(
+            0,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="a removed chunk has no time"),
+        ),
+    ],
+)
+def test_changed_chunk_of_a_large_archive_is_detected_after_an_opening_without_chunks(tmp_path, value):
     options = {"shape": (30_000,), "chunks": (1,), "dtype": float, "dimension_names": ["x"]}
     stored = zarr.create_array(tmp_path, name="t", **options)
+    stored[0] = 1 - value
     zarr.consolidate_metadata(tmp_path)
     with serve_directory(tmp_path) as url:
         opened = xr.open_zarr(url, chunks=None)
-        stored[0] = 1
+        stored[0] = value
         with contextlib.suppress(SourceChangedError):
-            assert opened.t[:2].chunk().sum().item() == 0
+            assert opened.t[:2].chunk().sum().item() == 1 - value

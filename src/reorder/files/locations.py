@@ -10,23 +10,14 @@ from zarr.abc.store import Store
 from zarr.storage import FsspecStore, LocalStore, MemoryStore, ObjectStore, StorePath
 
 from reorder.primitives.public_pickles import remove_credentials
-from reorder.user_code.client_settings import get_changed_variable_names
+from reorder.primitives.s3_variables import add_s3_variables
 
 Location = str | Store
 """The resolved path of a directory, or any other store."""
 
 _FILE_URL_PATTERN = re.compile(r"^(file|local)://")
 _CHAINED_URL_PATTERN = re.compile(r"\w+::")
-_S3_CREDENTIAL_OPTIONS = ("anon", "aws_access_key_id", "key", "profile", "session", "username")
-_S3_VARIABLE_GROUPS = (
-    (
-        {"AWS_ACCESS_KEY_ID": "key", "AWS_SECRET_ACCESS_KEY": "secret", "AWS_SESSION_TOKEN": "token"},
-        _S3_CREDENTIAL_OPTIONS,
-    ),
-    ({"AWS_PROFILE": "profile"}, _S3_CREDENTIAL_OPTIONS),
-    ({"AWS_ENDPOINT_URL": "endpoint_url", "AWS_ENDPOINT_URL_S3": "endpoint_url"}, ("endpoint_url",)),
-)
-"""The option of each variable, and the options that take precedence over the group."""
+_CACHED_URL_PATTERN = re.compile(r"(?:simple|file)cache::((gc?s|https?|s3a?)://.*)")
 
 
 def resolve_path(path: str | os.PathLike[str]) -> str:
@@ -47,23 +38,15 @@ def is_remote_url(path: Any) -> bool:
 def complete_storage_options(url: str, storage_options: Mapping[str, Any] | None) -> dict[str, Any]:
     """With a higher max_concurrency, s3fs asks for the size of each object before it reads it."""
     options = dict(storage_options or {})
+    if match := _CACHED_URL_PATTERN.fullmatch(url):
+        # zarr-python makes only the cache asynchronous, and then calls the inner file system on its own loop.
+        inner_options = {"asynchronous": True, **options.get(match[2], {})}
+        return {**options, match[2]: complete_storage_options(match[1], inner_options)}
     return (
         {"max_concurrency": 1, **add_s3_variables(options)}
         if url.startswith(("s3://", "s3a://"))
         else options
     )
-
-
-def add_s3_variables(options: Mapping[str, Any]) -> dict[str, Any]:
-    """Return the options of s3fs with the AWS_* variables that this program has set, which nodes lack."""
-    given = {**(options.get("client_kwargs") or {}), **options}
-    given_names = {name for name, value in given.items() if value}
-    changed_names, completed = get_changed_variable_names(), dict(options)
-    for variables, overriding_names in _S3_VARIABLE_GROUPS:
-        if not changed_names.isdisjoint(variables) and given_names.isdisjoint(overriding_names):
-            completed |= {option: os.environ[name] for name, option in variables.items() if os.getenv(name)}
-            given_names.update(name for name, value in completed.items() if value)
-    return completed
 
 
 def resolve_location(store: Any, storage_options: Mapping[str, Any] | None = None) -> tuple[Location, str]:

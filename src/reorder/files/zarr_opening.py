@@ -144,7 +144,9 @@ def make_source(array: zarr.Array[Any], listing: PrefetchedListing | None = None
         if has_lock:
             # The listing may show a part of an update that began after the store was opened.
             wait_for_publication(client)
-            snapshot = take_object_snapshot(client, array.path, metadata_name, file_bytes)
+            snapshot = take_object_snapshot(
+                client, array.path, metadata_name, file_bytes, None, _iterate_chunk_names(array)
+            )
             document = wait_for(client.read_object(metadata_key))
     if (
         document is None

@@ -320,6 +320,7 @@ def begin_transaction(
                 isinstance(client, IcechunkClient)
                 and not client.get_session().has_uncommitted_changes
                 and (fork := client.fork_session()) is not None
+                and not client.has_relative_path()  # A node would resolve it against its own directory.
             ):
                 area = IcechunkStagingArea(client, directory, fork)
             else:

@@ -11,9 +11,10 @@ import numpy as np
 import pytest
 import s3fs
 import xarray as xr
+import zarr
 
 import reorder as ro
-from reorder.files.locations import add_s3_variables
+from reorder.primitives.s3_variables import add_s3_variables
 from tests.integration.stores.s3_requests import SECRET, VALUES, read_objects
 from tests.log_support import append_decompressed_streams, read_coordinator_files, read_log
 
@@ -147,3 +148,23 @@ def test_credentials_of_a_session_reach_the_tasks_and_no_coordinator(url, option
     array = ro.from_zarr(url, storage_options=session_options)
     assert array.sum().item() == VALUES.sum()
     assert SECRET.encode() not in array.get_expression().source.public_payload.data
+
+
+@pytest.mark.long
+def test_published_reference_uses_the_credentials_of_a_later_client(
+    client, cluster, url, options, monkeypatch, caplog
+):
+    zarr.create_array(url, shape=(1 << 32,), chunks=(1 << 20,), dtype="u1", storage_options=options)[0] = 1
+    # An array that fits would be stored, and the later client would not read the bucket.
+    with monkeypatch.context() as patch:
+        patch.setattr("reorder.files.selections.get_nbytes", lambda *args: 1 << 60)
+        client.publish("archive", ro.from_zarr(url, storage_options=options))
+    assert "It stays a reference" in caplog.text
+    client.close()
+    monkeypatch.setenv("AWS_ACCESS_KEY_ID", options["key"])
+    monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", options["secret"])
+    with ro.connect(cluster.address) as later_client:
+        try:
+            assert later_client.get_published("archive")[0].item() == 1
+        finally:
+            later_client.unpublish("archive")

@@ -21,6 +21,7 @@ from reorder.errors import ClusterError
 from reorder.primitives.expressions import Expression, Stored, iterate_leaves, migrate_expressions
 from reorder.primitives.payload import REFERENCE_PREFIX, Payload
 from reorder.primitives.remote import PrivatePayload, RemotePayload
+from reorder.primitives.s3_variables import add_s3_variables_to_pickle
 from reorder.protocol.cluster import Binding, Catalog
 from reorder.protocol.grid import Grid
 
@@ -175,9 +176,10 @@ def _resolve_payload(
     catalog: Catalog, payloads: dict[str, Payload], used_keys: set[str], _: type, data: bytes
 ) -> Payload:
     if not data.startswith(REFERENCE_PREFIX):
-        is_remote = data.startswith(_REMOTE_PREFIX)
-        data = _migrate_source(data.removeprefix(_REMOTE_PREFIX))
-        return RemotePayload(data, data) if is_remote else Payload(data)
+        if not data.startswith(_REMOTE_PREFIX):
+            return Payload(_migrate_source(data))
+        data = data.removeprefix(_REMOTE_PREFIX)
+        return RemotePayload(_migrate_source(add_s3_variables_to_pickle(data)), _migrate_source(data))
     used_keys.add(key := _get_payload_key(data))
     if key not in payloads:
         payloads[key] = _resolve_payload(

@@ -160,10 +160,20 @@ class IcechunkClient(StoreClient):
 
     @property
     def is_readable_by_tasks(self) -> bool:
-        return self.fork_session() is not None
+        if (fork := self.fork_session()) is None:
+            return False
+        # Icechunk pickles a path as it was given, and does not tell against which directory it resolved it.
+        path = self._find_relative_path()
+        return path is None or os.path.exists(f"{path}/snapshots/{fork.snapshot_id}")
 
     def has_relative_path(self) -> bool:
-        return _RELATIVE_REPOSITORY_PATTERN.search(pickle.dumps(self.fork_session().store)) is not None
+        return self._find_relative_path() is not None
+
+    def _find_relative_path(self) -> str | None:
+        if match := _RELATIVE_REPOSITORY_PATTERN.search(data := pickle.dumps(self.fork_session().store)):
+            length = match[1][1] if len(match[1]) == 2 else match[1][0] & 0x1F
+            return data[match.end(1) : match.end(1) + length].decode()
+        return None
 
     def list_virtual_files(self) -> set[str]:
         """Return the URLs of the files that hold virtual chunks. A snapshot does not fix their contents."""

@@ -15,11 +15,13 @@ from weakref import WeakSet
 from zarr.abc.store import ByteRequest, OffsetByteRequest, RangeByteRequest, SuffixByteRequest
 from zarr.storage import FsspecStore
 
-from reorder.files.locations import add_s3_variables, get_protocols, is_cache, join_key
+from reorder.files.backend_source import ReaderIdentity, identify_reader
+from reorder.files.locations import get_protocols, is_cache, join_key
 from reorder.files.object_store.event_loop import MAX_CONCURRENT_COPIES, run_concurrently, wait_for
 from reorder.files.object_store.server_clock import read_date_header
 from reorder.files.object_store.store_client import ObjectInfo, StoreClient, Upload, make_object_info
 from reorder.primitives.public_pickles import remove_credentials
+from reorder.primitives.s3_variables import add_s3_variables
 
 _MAX_S3_DELETE_COUNT = 1000
 _MAX_S3_PART_BYTES = 1 << 30
@@ -55,6 +57,10 @@ class FsspecClient(StoreClient):
         is_wrapper = hasattr(self.store.fs, "sync_fs") or is_cache(self.store.fs)
         return not is_wrapper and {"http", "reference"}.isdisjoint(get_protocols(self.store))
 
+    def identify_files(self) -> ReaderIdentity | None:
+        """The directory of a cache is no input: each read adds files to it."""
+        return identify_reader(self.store.fs.fs) if is_cache(self.store.fs) else super().identify_files()
+
     def move_root(self, relative_path: str) -> StoreClient | None:
         path = posixpath.normpath(self._get_path(relative_path))
         return (
@@ -70,7 +76,8 @@ class FsspecClient(StoreClient):
         return join_key(self.store.path.rstrip("/"), key)
 
     async def list_objects(self, prefix: str) -> dict[str, ObjectInfo]:
-        if "http" in get_protocols(self.store):
+        origin = self.store.fs.fs if is_cache(self.store.fs) else self.store.fs
+        if "http" in origin.protocol:
             raise NotImplementedError("an HTTP server has no listing")
         self.invalidate_cache()
         root = self._get_path(prefix)
@@ -95,6 +102,8 @@ class FsspecClient(StoreClient):
 
     async def read_server_time(self, key: str) -> float | None:
         file_system = self.store.fs
+        if is_cache(file_system) and file_system.fs.async_impl and file_system.fs.asynchronous:
+            return await FsspecClient(FsspecStore(file_system.fs, path=self.store.path)).read_server_time(key)
         if "abfs" in get_protocols(self.store):
             return await read_date_header(file_system.service_client.url)
         if "http" not in get_protocols(self.store):
@@ -339,7 +348,9 @@ class S3Client(FsspecClient):
             tags.append(response["ETag"])
         return upload._replace(part_tags=tuple(tags))
 
-    async def confirm_uploads(self, uploads: Mapping[str, Upload]) -> bool:
+    async def confirm_uploads(
+        self, uploads: Mapping[str, Upload], other_uploads: dict[str, str] | None = None
+    ) -> bool:
         """A lifecycle rule may have aborted them. The two listings have permissions of their own."""
         if not uploads:
             return True
@@ -352,7 +363,10 @@ class S3Client(FsspecClient):
                     "list_multipart_uploads", **options
                 )
                 for item in page.get("Uploads", ()):
-                    unconfirmed.pop(item["UploadId"], None)
+                    key = item["Key"].removeprefix(root and f"{root.rstrip('/')}/")
+                    is_other = unconfirmed.pop(item["UploadId"], None) is None and key in uploads
+                    if is_other and other_uploads is not None:
+                        other_uploads[item["UploadId"]] = key
                 if not page.get("IsTruncated"):
                     break
                 options.update(KeyMarker=page["NextKeyMarker"], UploadIdMarker=page["NextUploadIdMarker"])

@@ -6,8 +6,8 @@ from collections.abc import Collection, Iterable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import nullcontext, suppress
 from contextvars import copy_context
-from dataclasses import dataclass
-from itertools import islice
+from dataclasses import dataclass, replace
+from itertools import chain, islice
 from typing import Self
 from urllib.parse import unquote
 
@@ -23,14 +23,18 @@ from reorder.files.locations import join_key
 from reorder.files.object_store.clients import IcechunkClient
 from reorder.files.object_store.event_loop import MAX_CONCURRENT_REQUESTS, BackgroundCall, wait_for
 from reorder.files.object_store.publication import read_versions
-from reorder.files.object_store.store_client import ObjectInfo, StoreClient
+from reorder.files.object_store.store_client import DigestClient, ObjectInfo, StoreClient
 from reorder.files.posix.fingerprints import FileFingerprint, combine_clock_waits, take_fingerprint
 from reorder.primitives.public_pickles import remove_credentials
 from reorder.primitives.source_io import read_counter
 
 MAX_BYTES_IN_FLIGHT = 128 << 20
-MAX_PROBED_CHUNKS = 64
+MAX_FULLY_PROBED_CHUNKS = 1024
 """Without a listing, opening takes one request per chunk to learn which exist."""
+MAX_PROBED_CHUNKS = 64
+"""Of an array with more than MAX_FULLY_PROBED_CHUNKS."""
+MAX_DIGESTED_BYTES = 16 << 20
+"""Without versions or times, opening reads an array up to this size, and keeps the digests of its chunks."""
 _MAX_CONCURRENT_PROBES = 4
 """A small HTTP server queues five connections, and each further one waits a second for its retry."""
 
@@ -98,7 +102,7 @@ class ObjectSnapshot:
     concurrency: int
     metadata_name: str
     opening_time: float
-    """Without versions, an object has changed if it was modified after this."""
+    """An object has changed if it was modified after this. It is 0 if versions are those of the opening."""
     is_verified: bool = True
     """Whether every change is detected, without reliance on a clock."""
     identity: ReaderIdentity | None = None
@@ -185,9 +189,9 @@ class ObjectSnapshot:
     def _check_unchanged(
         self, name: str, read_versions: list[int | None], expected_version: int | None
     ) -> None:
-        if expected_version is None:
+        if expected_version is None or self.opening_time:
             self._check_modification_time(name)
-        elif self._has_other_version(name, read_versions, expected_version):
+        if expected_version is not None and self._has_other_version(name, read_versions, expected_version):
             raise self._make_change_error(name, "modified")
         if (
             self.fingerprints
@@ -255,8 +259,28 @@ def _read_opening_time(client: StoreClient, metadata_key: str) -> float:
 
 def _probe_objects(client: StoreClient, prefix: str, names: Iterable[str]) -> dict[str, ObjectInfo]:
     names_by_key = {join_key(prefix, name): name for name in names}
-    versions = wait_for(read_versions(client, names_by_key, _MAX_CONCURRENT_PROBES))
+    limit = _MAX_CONCURRENT_PROBES if client.get_url().startswith("http://") else MAX_CONCURRENT_REQUESTS
+    versions = wait_for(read_versions(client, names_by_key, limit))
     return {names_by_key[key]: ObjectInfo(None, version) for key, version in versions.items()}
+
+
+def _make_version_table(objects: Mapping[str, ObjectInfo]) -> NDArray[np.uint64]:
+    rows = ((_hash_text(name), _hash_text(info.version)) for name, info in objects.items())
+    table = np.fromiter(rows, (np.uint64, 2), len(objects))
+    return table[table[:, 0].argsort()].T.copy()
+
+
+def _add_digests(snapshot: ObjectSnapshot, chunk_names: Collection[str], file_bytes: int) -> ObjectSnapshot:
+    """Return snapshot with the digests of its chunks as their versions, if the array is small enough."""
+    if len(chunk_names) <= MAX_FULLY_PROBED_CHUNKS and len(chunk_names) * file_bytes <= MAX_DIGESTED_BYTES:
+        client = DigestClient(snapshot.client.store)
+        # The error of an unreadable chunk belongs to the launch that reads it.
+        with suppress(Exception):
+            objects = _probe_objects(client, snapshot.prefix, chunk_names)
+            return replace(
+                snapshot, client=client, versions=_make_version_table(objects), metadata_version=None
+            )
+    return snapshot
 
 
 def take_object_snapshot(
@@ -270,6 +294,7 @@ def take_object_snapshot(
     """chunk_names are requested one by one from a store without a listing: all of them if it has no times."""
     opening_time, path = 0.0, client.get_url(prefix)
     concurrency = max(2, min(MAX_CONCURRENT_REQUESTS, MAX_BYTES_IN_FLIGHT // max(1, file_bytes)))
+    first_names = list(islice(remaining_names := iter(chunk_names), MAX_FULLY_PROBED_CHUNKS + 1))
     if isinstance(client, IcechunkClient):
         urls = client.list_virtual_files()
         has_relative_path = client.has_relative_path()
@@ -282,9 +307,11 @@ def take_object_snapshot(
             identity = identity._replace(directory=os.getcwd())
         # No write changes the chunks in the repository, so the path matches that of no target.
         client, path = StoreClient(client.fork_session().store), path.replace("://", "-snapshot://", 1)
-        return ObjectSnapshot(
+        snapshot = ObjectSnapshot(
             client, prefix, path, None, concurrency, metadata_name, opening_time, identity=identity
         )
+        is_local = all(url.startswith("file://") for url in urls)
+        return snapshot if is_local else _add_digests(snapshot, first_names, file_bytes)
     objects: dict[str, ObjectInfo] = {}
     versions, present_names = None, frozenset[str]()
     with suppress(NotImplementedError, PermissionError):
@@ -296,17 +323,24 @@ def take_object_snapshot(
     if metadata_name not in objects:
         metadata_version = wait_for(read_versions(client, [metadata_key])).get(metadata_key)
         if metadata_version and not wait_for(client.read_modification_time(metadata_key)):
-            objects, metadata_version = _probe_objects(client, prefix, [metadata_name, *chunk_names]), None
+            all_names = chain([metadata_name], first_names, remaining_names)
+            objects, metadata_version = _probe_objects(client, prefix, all_names), None
         elif metadata_version:
+            is_complete = len(first_names) <= MAX_FULLY_PROBED_CHUNKS
+            names = first_names if is_complete else first_names[:MAX_PROBED_CHUNKS]
             # Such a service refuses the request for an absent chunk at a read too.
             with suppress(PermissionError):
-                present_names = frozenset(
-                    _probe_objects(client, prefix, islice(chunk_names, MAX_PROBED_CHUNKS))
-                )
+                chunks = _probe_objects(client, prefix, names)
+                if is_complete and client.is_writable_by_tasks:
+                    # On S3 the time of an object is that at which its multipart upload began.
+                    objects, metadata_version = (
+                        {**chunks, metadata_name: ObjectInfo(None, metadata_version)},
+                        None,
+                    )
+                else:
+                    present_names = frozenset(chunks)
     if metadata_name in objects:
-        rows = ((_hash_text(name), _hash_text(info.version)) for name, info in objects.items())
-        table = np.fromiter(rows, (np.uint64, 2), len(objects))
-        versions = table[table[:, 0].argsort()].T.copy()
+        versions = _make_version_table(objects)
     else:
         opening_time = _read_opening_time(client, metadata_key)
     is_verified = versions is not None and all(info.version for info in objects.values())
@@ -318,7 +352,7 @@ def take_object_snapshot(
         }
     if identity is not None and not all(map(os.path.isabs, fingerprints)):
         identity = identity._replace(directory=os.getcwd())
-    return ObjectSnapshot(
+    snapshot = ObjectSnapshot(
         client,
         prefix,
         path,
@@ -332,3 +366,4 @@ def take_object_snapshot(
         metadata_version,
         present_names,
     )
+    return _add_digests(snapshot, first_names, file_bytes) if type(client) is StoreClient else snapshot

@@ -17,7 +17,13 @@ from zarr.storage import StorePath, WrapperStore
 from reorder.files.chunk_files import FileWriter, make_conflict_error
 from reorder.files.locations import join_key
 from reorder.files.object_store import late_changes, publication
-from reorder.files.object_store.event_loop import run_all, wait_for, wait_for_all, wait_for_both
+from reorder.files.object_store.event_loop import (
+    run_all,
+    run_concurrently,
+    wait_for,
+    wait_for_all,
+    wait_for_both,
+)
 from reorder.files.object_store.nested_locks import (
     list_inner_clients,
     list_outer_clients,
@@ -78,6 +84,8 @@ class ObjectStagingArea:
         self._parent_keys: list[str] = []
         self._is_applied = False
         self._unused_manifest_keys: set[str] = set()
+        self._other_uploads: dict[str, str] = {}
+        """By id, the key of each upload that the plan does not complete, although it writes that key."""
         self._outer_clients = list_outer_clients(client)
         self.node_paths: Collection[str] = ()
         self.is_empty: bool | None = None
@@ -221,7 +229,21 @@ class ObjectStagingArea:
 
     async def _confirm_uploads(self, uploads: dict[str, Upload]) -> bool:
         await asyncio.sleep(_CONFIRMATION_DELAY_SECONDS)
-        return await self._client.confirm_uploads(uploads)
+        return await self._client.confirm_uploads(uploads, self._other_uploads)
+
+    async def _abort_orphaned_uploads(self) -> None:
+        """Abort the uploads whose ids died with a task, unless they may belong to another attempt.
+
+        An attempt has a staged object from before its first upload until after its last completion.
+        """
+        if not self._other_uploads:
+            return
+        clients = [self._client, *self._outer_clients, *list_inner_clients(self._client, self.node_paths)]
+        if not any(await run_all(*(client.list_objects(STAGING_ROOT) for client in clients))):
+            await run_concurrently(
+                lambda item: self._client.abort_upload(item[1], Upload(item[0], "")),
+                self._other_uploads.items(),
+            )
 
     def _settle_publication(self, plan: Plan, final_keys: Collection[str]) -> bool:
         """Return whether plan was applied. After an error the caller would repeat an applied append."""
@@ -348,6 +370,7 @@ class ObjectStagingArea:
             with suppress(Exception):
                 wait_for(abort_uploads(client, self._unused_manifest_keys))
                 wait_for(client.delete_objects(self._unused_manifest_keys))
+                wait_for(self._abort_orphaned_uploads())
             return
         if self._lock in wait_for(publication.read_locks(client)):
             publication.settle_for_owner(client, self._lock)

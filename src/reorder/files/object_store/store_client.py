@@ -8,6 +8,7 @@ from collections.abc import Collection, Hashable, Mapping
 from contextlib import suppress
 from typing import Any, NamedTuple
 
+import xxhash
 from zarr.abc.store import ByteRequest, Store
 from zarr.core.buffer import default_buffer_prototype
 from zarr.core.buffer.cpu import Buffer
@@ -202,8 +203,13 @@ class StoreClient:
     async def send_parts(self, key: str, upload: Upload, data: bytes) -> Upload:
         raise NotImplementedError
 
-    async def confirm_uploads(self, uploads: Mapping[str, Upload]) -> bool:
-        """Return False if the service reports that one no longer exists."""
+    async def confirm_uploads(
+        self, uploads: Mapping[str, Upload], other_uploads: dict[str, str] | None = None
+    ) -> bool:
+        """Return False if the service reports that one no longer exists.
+
+        other_uploads receives, by id, the key of each further listed upload to one of the same keys.
+        """
         return not uploads
 
     async def complete_upload(self, key: str, upload: Upload) -> None:
@@ -216,3 +222,18 @@ class StoreClient:
 
     async def abort_upload(self, key: str, upload: Upload) -> None:
         """Has no effect on an upload that was completed."""
+
+
+class DigestClient(StoreClient):
+    """For a store without versions. The version of an object is the digest of its contents."""
+
+    async def read_with_version(
+        self, key: str, byte_range: ByteRequest | None
+    ) -> tuple[bytes | None, str | None]:
+        data = await self.read_object(key, byte_range)
+        return data, None if data is None or byte_range else xxhash.xxh3_128_hexdigest(data)
+
+    async def read_version(self, key: str) -> str:
+        if (version := (await self.read_with_version(key, None))[1]) is None:
+            raise FileNotFoundError(key)
+        return version

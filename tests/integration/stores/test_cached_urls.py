@@ -1,0 +1,24 @@
+"""A URL with a cache of fsspec is read by tasks."""
+
+import pytest
+import xarray as xr
+
+import reorder as ro
+from tests.concurrent_writes import make_dataset
+from tests.integration.test_opened_versions import serve_directory
+
+pytestmark = [pytest.mark.long, pytest.mark.filterwarnings("ignore::UserWarning")]
+
+
+@pytest.mark.parametrize("cache", ["simplecache", "filecache"])
+def test_store_is_read_through_a_cache(url, options, tmp_path, cache):
+    make_dataset(4, rain=1).chunk(time=1).to_zarr(url, storage_options=options)
+    url, options = f"{cache}::{url}", {"s3": options, cache: {"cache_storage": str(tmp_path)}}
+    assert xr.open_zarr(url, storage_options=options).rain.sum().item() == 4
+    assert ro.from_zarr(url, "rain", storage_options=options).sum().item() == 4
+
+
+def test_server_is_read_through_a_cache(tmp_path):
+    make_dataset(4, rain=1).chunk(time=1).to_zarr(tmp_path)
+    with serve_directory(tmp_path) as url:
+        assert xr.open_zarr(f"simplecache::{url}").rain.sum().item() == 4

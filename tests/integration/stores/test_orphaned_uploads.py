@@ -1,0 +1,35 @@
+"""A write aborts the multipart uploads whose ids no task has recorded."""
+
+import numpy as np
+import pytest
+import xarray as xr
+import zarr
+
+import reorder as ro
+from tests.concurrent_writes import run_before_publication
+from tests.integration.stores.s3_requests import UPLOAD_REQUEST, list_uploads, request_hooks
+
+pytestmark = [pytest.mark.long, pytest.mark.filterwarnings("ignore::UserWarning")]
+
+
+def test_uploads_of_a_killed_node_are_aborted(url, options):
+    with (
+        ro.LocalCluster(1, executors_per_node=1, memory_limit="256MiB") as cluster,
+        ro.connect(cluster.address),
+    ):
+        request_hooks[UPLOAD_REQUEST] = lambda: (cluster.kill_node(0), cluster.add_node())
+        ro.to_zarr(ro.ones((3, 200_000), chunks=(1, -1)), url, storage_options=options)
+    assert not list_uploads(url, options)
+
+
+@pytest.mark.parametrize("is_nested", [False, True])
+def test_uploads_of_a_concurrent_write_are_kept(url, options, monkeypatch, is_nested):
+    def write_values(value, store=url, group="daily", mode="r+"):
+        dataset = xr.Dataset({"t": ("x", np.full(4, value))}).chunk()
+        dataset.to_zarr(store, group=group, mode=mode, consolidated=False, storage_options=options)
+
+    write_values(1, mode="w")
+    target = (f"{url}/daily", None) if is_nested else ()
+    run_before_publication(monkeypatch, lambda: write_values(2, *target))
+    write_values(3)
+    assert zarr.open_array(url, path="daily/t", mode="r", storage_options=options)[:].tolist() == [3] * 4
