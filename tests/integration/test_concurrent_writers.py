@@ -13,6 +13,7 @@ from reorder.files import zarr_transaction
 from reorder.files.posix import publication
 from reorder.files.zarr_opening import make_source
 from tests.concurrent_writes import append_concurrently, make_dataset, run_before_publication
+from tests.killed_writers import check_killed_writer
 
 pytestmark = [pytest.mark.usefixtures("client"), pytest.mark.filterwarnings("ignore::UserWarning")]
 
@@ -117,3 +118,9 @@ def test_nested_writes_equal_a_serial_order_of_those_that_returned(tmp_path, mon
     write_update(0)
     actual = {name: read_values(tmp_path, f"a/daily/{name}") for name in names}
     assert actual in list(map(apply_updates, itertools.permutations(returned)))
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("seed", range(8))
+def test_writes_beside_a_killed_writer_equal_a_serial_order(tmp_path, monkeypatch, seed):
+    check_killed_writer(monkeypatch, str(tmp_path / "a"), seed)

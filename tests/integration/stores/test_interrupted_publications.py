@@ -31,6 +31,7 @@ from tests.integration.stores.s3_requests import (
     read_objects,
     request_hooks,
 )
+from tests.killed_writers import check_killed_writer
 
 pytestmark = pytest.mark.filterwarnings("ignore::zarr.errors.ZarrUserWarning")
 
@@ -212,3 +213,9 @@ def test_append_that_raises_because_of_one_request_has_changed_nothing(
         if not has_failed:
             break
     assert 1 < length <= index
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("seed", range(8))
+def test_writes_beside_a_killed_writer_equal_a_serial_order(url, options, monkeypatch, seed):
+    check_killed_writer(monkeypatch, url, seed, options)
