@@ -255,3 +255,44 @@ def test_region_write_fills_a_coordinate_once(tmp_path, is_automatic):
             (part := expected[[name]].isel(x=[index])).to_zarr(path, region=region)
     assert_refused(part.assign_coords(lat=part.lat + 1), path, "coordinate 'lat'", region=region)
     xr.testing.assert_equal(xr.load_dataset(path), expected)
+
+
+def make_bounded_dataset(units="days since 2000-01-01"):
+    days = np.arange(4.0)
+    time = ("time", days, {"units": units, "bounds": "bounds"})
+    variables = {"v": ("time", days), "bounds": (("time", "side"), np.add.outer(days, [0, 1]))}
+    return xr.Dataset(variables, {"time": time})
+
+
+def test_netcdf_update_with_times_that_cannot_be_decoded(tmp_path):
+    (dataset := make_bounded_dataset("months since 1960-01-01")).to_netcdf(path := tmp_path / "a.nc")
+    dataset.rename(v="u").to_netcdf(path, mode="a")
+    xr.testing.assert_identical(xr.load_dataset(path, decode_times=False), dataset.assign(u=dataset.v))
+    shifted = dataset.rename(v="w").assign_coords(time=dataset.time.copy(data=[1.0, 2, 3, 4]))
+    assert_refused(shifted, path, "has the label 1.0", mode="a")
+
+
+@pytest.mark.parametrize("attributes", [{"units": "days since 2001-01-01"}, {"calendar": "360_day"}])
+def test_netcdf_update_refuses_equal_numbers_for_other_dates(tmp_path, attributes):
+    (dataset := make_bounded_dataset()).to_netcdf(path := tmp_path / "a.nc")
+    dataset.time.attrs.update(attributes)
+    assert_refused(dataset.rename(v="u"), path, "coordinate 'time' has the time units", mode="a")
+
+
+@pytest.mark.parametrize("decode_coords", [True, "all"])
+def test_zarr_append_with_undecoded_time_bounds(tmp_path, decode_coords):
+    dataset = xr.decode_cf(make_bounded_dataset(), decode_times=False, decode_coords=decode_coords)
+    dataset.isel(time=slice(2)).to_zarr(path := tmp_path / "a.zarr")
+    assert_refused(make_bounded_dataset("days since 2001-01-01"), path, "units=", append_dim="time")
+    dataset.isel(time=slice(2, 4)).to_zarr(path, append_dim="time")
+    np.testing.assert_array_equal(zarr.open_array(path / "bounds")[:], dataset.bounds)
+
+
+@pytest.mark.parametrize("decode_times", [True, False])
+def test_netcdf_update_keeps_the_references_between_variables(tmp_path, decode_times):
+    dataset = make_bounded_dataset().assign(crs=0)
+    dataset.v.attrs["grid_mapping"] = "crs"
+    dataset.to_netcdf(path := tmp_path / "a.nc")
+    expected = xr.load_dataset(path)
+    xr.load_dataset(path, decode_coords="all", decode_times=decode_times).to_netcdf(path, mode="a")
+    xr.testing.assert_identical(xr.load_dataset(path), expected)

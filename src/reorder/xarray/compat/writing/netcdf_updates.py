@@ -6,6 +6,7 @@ from typing import Any
 
 import numpy as np
 import xarray as xr
+from xarray.conventions import CF_RELATED_DATA
 
 from reorder.files.locations import join_key
 from reorder.xarray.compat.writing.encoding import holds_times
@@ -21,6 +22,8 @@ _DECODING_OPTIONS = (
 )
 _FIXED_ENCODINGS = ("dtype", "_FillValue")
 _INHERITED_ENCODINGS = ("scale_factor", "add_offset", "missing_value", "_Unsigned")
+_REFERENCE_KEYS = (*CF_RELATED_DATA, "coordinates")
+"""Attributes that name other variables, which decode_coords moves to the encoding."""
 
 
 def _zero_times(stored: xr.Dataset, dataset: xr.Dataset) -> xr.Dataset:
@@ -69,7 +72,9 @@ def prepare_update(data: Tree, path: str, options: dict[str, Any]) -> tuple[Tree
             given = encoding.get(f"/{key}", {}) if is_tree else encoding
             for name, stored_variable in decoded.items():
                 variable = dataset.variables[name]
-                variable.encoding = _inherit_encoding(variable, stored_variable.encoding, given.pop(name, {}))
+                references = {key: item for key, item in variable.encoding.items() if key in _REFERENCE_KEYS}
+                inherited = _inherit_encoding(variable, stored_variable.encoding, given.pop(name, {}))
+                variable.encoding = references | inherited
     return data, {**options, "encoding": encoding}
 
 

@@ -33,8 +33,8 @@ def convert_to_stored(store: Any, variables: Mapping[Hashable, xr.Variable]) -> 
         name: attributes if is_zarr else _merge_attributes(store, attributes, expected[name])
         for name, attributes in old.items()
     }
-    expected_units, final_units = _get_time_units(expected), _get_time_units(final)
-    expected_units |= {name: units for name, units in _get_time_units(old).items() if name not in variables}
+    expected_units, final_units = get_time_units(expected), get_time_units(final)
+    expected_units |= {name: units for name, units in get_time_units(old).items() if name not in variables}
     converted = dict(variables)
     for name, stored in stored_variables.items():
         units, stored_units = expected_units.get(name, {}), final_units.get(name, {})
@@ -68,7 +68,7 @@ def _normalize_time_units(units: str) -> str:
     return units
 
 
-def _get_time_units(attributes: Mapping[Hashable, _Attributes]) -> dict[Hashable, dict[str, str]]:
+def get_time_units(attributes: Mapping[Hashable, _Attributes]) -> dict[Hashable, dict[str, str]]:
     """Return the units and any calendar of each variable of dates. Bounds inherit them from their owner."""
     owners = {
         str(_decode_attribute(item["bounds"])): item for item in attributes.values() if "bounds" in item

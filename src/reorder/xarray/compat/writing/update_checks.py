@@ -9,6 +9,7 @@ import xarray as xr
 
 from reorder.files.zarr_keys import is_at_or_below
 from reorder.xarray.compat.writing.encoding import encode_like, holds_times, normalize_calendar
+from reorder.xarray.compat.writing.stored_variables import get_time_units
 
 _INTERPRETING_ATTRIBUTES = ("units", "calendar", "scale_factor", "add_offset")
 
@@ -59,9 +60,24 @@ def hash_labels(values: Any) -> int:
     return hash(str(np.asarray(values).tolist()))
 
 
+def _list_undecoded_times(dataset: xr.Dataset) -> set[Hashable]:
+    """Return the names of the variables that hold dates as numbers."""
+    attributes = {name: dict(variable.attrs) for name, variable in dataset.variables.items()}
+    for name, variable in dataset.variables.items():
+        if "bounds" in variable.encoding:
+            attributes[name].setdefault("bounds", variable.encoding["bounds"])
+    return {name for name in get_time_units(attributes) if dataset.variables[name].dtype.kind in "iuf"}
+
+
 def decode_shared_variables(dataset: xr.Dataset, stored: xr.Dataset) -> Mapping[Hashable, xr.Variable]:
-    """Return the variables of stored, which is not decoded, that dataset also has. They stay lazy."""
-    return xr.decode_cf(stored.drop_vars(stored.variables.keys() - dataset.variables.keys())).variables
+    """Return the variables of stored, which is not decoded, that dataset also has. They stay lazy.
+
+    Dates that dataset holds as numbers stay numbers, because their units may have no decoder.
+    """
+    shared = stored.drop_vars(stored.variables.keys() - dataset.variables.keys())
+    undecoded_names = _list_undecoded_times(dataset)
+    decode_times: Any = {name: name not in undecoded_names for name in shared.variables}
+    return xr.decode_cf(shared, decode_times=decode_times).variables
 
 
 def check_zarr_update(update: TreeUpdate, path: str, append_dim: Hashable, region: Any) -> None:
@@ -172,6 +188,9 @@ def _find_label_error(
     variable = variable.to_base_variable().set_dims(stored.dims)  # type: ignore[no-untyped-call]
     if variable.shape != stored.shape:
         return None
+    units, stored_units = (get_time_units({name: item.attrs}).get(name, {}) for item in (variable, stored))
+    if stored_units and not units.items() <= ({"calendar": "standard"} | stored_units).items():
+        return ValueError(f"coordinate {name!r} has the time units {units}, but the store has {stored_units}")
     try:
         new, old = (encode_like(item, name, stored) for item in (variable, stored))
     except ValueError as error:
