@@ -10,8 +10,9 @@ import pytest
 import xarray as xr
 
 from reorder.errors import SourceChangedError
+from reorder.xarray import dask_writes
 from reorder.xarray.storing import PendingWrite
-from tests.integration.test_file_updates import PACKING, make_dataset, pytestmark  # noqa: F401
+from tests.integration.test_file_updates import PACKING, make_dataset, pytestmark, read_files  # noqa: F401
 from tests.integration.test_stored_values import make_vector, write_file
 
 
@@ -164,6 +165,39 @@ def test_dask_task_reads_the_replaced_file_by_a_computed_path(tmp_path, method, 
     getattr(dataset, method)(tmp_path / "a", mode="w", compute=False).compute()
     stored = xr.load_dataset(tmp_path / "a", engine=engine)
     assert (stored.v.values.tolist(), stored.total.item(), len(calls)) == ([2, 2, 2], 3, 1)
+
+
+def make_opaque_dataset(read_values, *args):
+    return xr.Dataset({"v": ("x", dask.array.from_delayed(dask.delayed(read_values)(*args), (3,), float))})
+
+
+@pytest.mark.parametrize("name", ["a.nc", "a.zarr"])
+@pytest.mark.parametrize("is_large", [False, True])
+def test_target_is_kept_if_a_possible_reader_cannot_be_loaded(tmp_path, monkeypatch, name, is_large):
+    errors = [] if is_large else [TimeoutError("transient")]
+
+    def read_values(directory):
+        if errors:
+            raise errors.pop()
+        return xr.load_dataset(f"{directory}/{name}").v.values + 1
+
+    monkeypatch.setattr(dask_writes, "_fits_in_memory", lambda byte_count: not is_large)
+    write_file(make_vector(np.ones(3)), path := tmp_path / name)
+    old_files, dataset = read_files(tmp_path), make_opaque_dataset(read_values, tmp_path)
+    with pytest.raises(ValueError if is_large else TimeoutError, match=r"pass compute=True|transient"):
+        write_file(dataset, path, mode="w", compute=False)
+    assert read_files(tmp_path) == old_files
+    write_file(dataset, path, mode="w")
+    assert xr.load_dataset(path).v.values.tolist() == [2, 2, 2]
+
+
+@pytest.mark.parametrize("options", [{"mode": "a"}, {"mode": "w", "group": "new"}])
+def test_large_template_that_replaces_nothing_is_not_computed(tmp_path, monkeypatch, options):
+    monkeypatch.setattr(dask_writes, "_fits_in_memory", lambda byte_count: False)
+    xr.Dataset({"old": ("x", np.ones(3))}).to_zarr(tmp_path)
+    template = make_opaque_dataset(pytest.fail, "the template was computed").assign(u=("x", np.ones(3)))
+    template.to_zarr(tmp_path, compute=False, **options)
+    assert xr.open_zarr(tmp_path, group=options.get("group")).v.shape == (3,)
 
 
 def test_template_whose_tasks_raise_replaces_a_store(tmp_path):

@@ -44,6 +44,9 @@ _KNOWN_PACKAGES = {
 }
 """Their functions and classes open only the paths that a graph passes to them."""
 
+_TEMPLATE_ERRORS = (ArithmeticError, AssertionError, NotImplementedError, ValueError)
+"""The tasks of a template raise these on purpose. Another error may not recur once the target is replaced."""
+
 _loaded_values: WeakValueDictionary[int, Any] = WeakValueDictionary()
 """By id, the NumPy arrays that pending writes hold in place of Dask graphs."""
 
@@ -178,15 +181,17 @@ def load_if_dependent(arrays: Mapping[int, Any], replaced_paths: Sequence[str]) 
     findings = {index: _inspect_graph(array, replaced_paths) for index, array in arrays.items()}
     readers = {index: arrays[index] for index, (is_named, _) in findings.items() if is_named}
     candidates = {index: arrays[index] for index, finding in findings.items() if any(finding)}
-    if len(candidates) > len(readers) and _fits_in_memory(
-        sum(array.nbytes for array in (*candidates.values(), *_loaded_values.values()))
-    ):
-        # The tasks of a template may raise on purpose. Any other error recurs when the write is computed.
-        with suppress(Exception):
-            return _load_arrays(candidates)
-    if readers and not _fits_in_memory(byte_count := sum(array.nbytes for array in readers.values())):
+    if not candidates:
+        return {}
+    byte_count = sum(array.nbytes for array in candidates.values())
+    has_only_readers = len(candidates) == len(readers)
+    loaded_bytes = 0 if has_only_readers else sum(values.nbytes for values in _loaded_values.values())
+    if not _fits_in_memory(byte_count + loaded_bytes):
         raise ValueError(
-            f"Dask arrays with nbytes={byte_count} read one of {replaced_paths}, which compute=False "
-            "would replace first; pass compute=True"
+            f"Dask arrays with nbytes={byte_count} may read one of {replaced_paths}, which compute=False "
+            "would replace first; pass compute=True, or remove the target first if they do not read it"
         )
+    if not has_only_readers:
+        with suppress(*_TEMPLATE_ERRORS):
+            return _load_arrays(candidates)
     return _load_arrays(readers)

@@ -56,6 +56,11 @@ def write_zarr(write: Callable[..., Any], data: Tree, store: Any, options: dict[
     writes: list[ArrayWrite] = []
     with begin_transaction(location, barrier) as transaction:
         _check_target(transaction, data, group, options)
+        # Only a node that exists has values that the first update can destroy.
+        may_replace = not is_computed and not transaction.is_new and transaction.has_entries(group)
+        updated_paths = set(
+            filter(transaction.is_node, list_unchunked_paths(data, group) if may_replace else ())
+        )
         with handle_writes(writes.extend):
             write(
                 data if is_computed else copy_arrays(data),
@@ -66,11 +71,7 @@ def write_zarr(write: Callable[..., Any], data: Tree, store: Any, options: dict[
         if is_computed:
             _add_writes(transaction, location, writes, store_options)
         else:
-            prefixes = (
-                ()
-                if transaction.is_new
-                else transaction.store.replaced_prefixes | list_unchunked_paths(data, group)
-            )
+            prefixes = transaction.store.replaced_prefixes | updated_paths if may_replace else ()
             replaced_paths = list(map(transaction.get_path, prefixes))
             writes = detach_from_files(writes, replaced_paths)
             deferred_writes = [_DeferredWrite.capture(item) for item in writes]
