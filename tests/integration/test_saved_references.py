@@ -4,6 +4,8 @@ import shutil
 
 import numpy as np
 import pytest
+import xarray as xr
+import zarr
 
 import reorder as ro
 from reorder.primitives.public_pickles import MISSING_SOURCE_PICKLE
@@ -48,6 +50,36 @@ def test_variable_that_does_not_fit_is_reported(cluster, tmp_path, operation, ca
     with connect_with_capacity(cluster, 0.9) as client:
         np.testing.assert_array_equal(save_array(client, open_archive(tmp_path), operation), VALUES)
     assert caplog.text.count("stays a reference") == 1
+
+
+@pytest.mark.parametrize("dtype", ["f8", "M8[s]", "S8", [("a", "i4"), ("b", "i4")]])
+@pytest.mark.parametrize("old_row_count", [0, 1, len(VALUES)])
+def test_publish_that_cannot_read_a_large_variable_changes_nothing(cluster, tmp_path, old_row_count, dtype):
+    values = VALUES.view(dtype)
+    zarr.create_array(tmp_path, data=values, chunks=(len(values) // 16, *values.shape[1:]), zarr_format=2)
+    (chunk_path := max(tmp_path.glob("1*"))).write_bytes((chunk := chunk_path.read_bytes())[:9])
+    with connect_with_capacity(cluster, 1.5) as client:
+        if old_row_count:
+            client.publish("values", ro.asarray(VALUES[:old_row_count]))
+        with pytest.raises(ro.CorruptSourceError):
+            client.publish("values", ro.from_zarr(tmp_path))
+        if old_row_count:
+            np.testing.assert_array_equal(client.get_published("values").compute(), VALUES[:old_row_count])
+        else:
+            assert not client.session.get_published_names()
+        chunk_path.write_bytes(chunk)
+        client.publish("values", ro.from_zarr(tmp_path))
+        chunk_path.unlink()
+        assert client.get_published("values").compute().tobytes() == values.tobytes()
+
+
+def test_published_reference_does_not_take_the_storage_of_a_derived_variable(cluster, tmp_path):
+    with connect_with_capacity(cluster, 1.5) as client:
+        values = open_archive(tmp_path)
+        dimensions = [f"axis_{axis}" for axis in range(values.ndim)]
+        client.publish("values", xr.Dataset({"a": (dimensions, values), "b": (dimensions, values + 1)}))
+        shutil.rmtree(tmp_path / "archive")
+        np.testing.assert_array_equal(client.get_published("values").b, VALUES + 1)
 
 
 def test_reference_does_not_take_the_storage_of_a_derived_array(cluster, tmp_path):

@@ -89,8 +89,48 @@ def publish_values(
     session: Session, name: str, values: Sequence[tuple[Expression, Grid]], is_object: bool = False
 ) -> None:
     """The arrays among values are results of prepare_publication."""
+    copies = _read_large_references(session, values, name in session.get_published_names())
+    values = [
+        (copies[index].get_expression() if index in copies else expression, tiles)
+        for index, (expression, tiles) in enumerate(values)
+    ]
     session.publish(name, values, is_object)
-    _store_large_references(session, publication.get_keys(name, len(values)), is_durable=False)
+    try:
+        _store_large_references(session, publication.get_keys(name, len(values)), is_durable=False)
+    except Exception as error:
+        error.add_note(f"name={name!r} has been published, with a reference to the file.")
+        raise
+
+
+def _read_large_references(
+    session: Session, values: Sequence[tuple[Expression, Grid]], is_replacement: bool
+) -> dict[int, Array]:
+    """Return stored copies by index, so that a read error is raised before the published name changes."""
+    derived_indices = [index for index, (item, _) in enumerate(values) if is_derived(item)]
+    sizes = {
+        index: get_nbytes(item)
+        for index, (item, _) in enumerate(values)
+        if index not in derived_indices and _reads_file(item)
+    }
+    copies: dict[int, Array] = {}
+    for index in derived_indices if sizes else ():
+        expression, tiles = values[index]
+        with session.begin_launch("publish", wait=True) as launch:
+            copies[index] = create_array(launch, launch.evaluate(expression, tiles), tiles)
+    for index in sorted(sizes, key=sizes.__getitem__):
+        expression, tiles = values[index]
+        if sizes[index] <= session.get_free_bytes():
+            with suppress(ClusterMemoryError):
+                with session.begin_launch("publish", wait=True) as launch:
+                    copy = create_array(launch, store_tiles(launch, expression, tiles), tiles)
+                session.sync()
+                copies[index] = copy
+        if index not in copies and is_replacement and sizes[index] <= session.channel.limits.capacity_bytes:
+            # It may fit once the earlier value is freed, which no error can undo.
+            with session.begin_launch("publish") as launch:
+                reference = create_array(launch, expression, tiles)
+            (reference == reference).sum().item()
+    return copies
 
 
 def _store_large_references(session: Session, keys: Container[str], is_durable: bool) -> None:
