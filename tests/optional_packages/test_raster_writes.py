@@ -164,3 +164,9 @@ def test_refused_upload_keeps_the_old_raster(tmp_path, monkeypatch):
             server.shutdown()
     (path := tmp_path / "a.tif").write_bytes(objects["/bucket/a.tif"])
     assert read_value_and_origin(path) == (1, 0)
+
+
+def test_envi_header_names_the_published_file(tmp_path):
+    make_raster(7).assign_attrs(units="K").rio.to_raster(path := tmp_path / "a.img", driver="ENVI")
+    with rioxarray.open_rasterio(path) as raster:
+        assert (raster.attrs["description"], raster.attrs["units"]) == (str(path), "K")

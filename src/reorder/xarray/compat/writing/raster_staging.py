@@ -83,6 +83,7 @@ def _stage_virtual_raster(url: str, write: Original, check: RasterCheck) -> None
         if "append_subdataset" in map(str.lower, check.options) and datasets.exists(target):
             datasets.copyfiles(target, new_path)
         write(new_path)
+        _replace_header_path(new_path, target)
         check.check_files(new_path, sys.modules["rasterio"].open)
         barrier.commit_launches()
         sources = filter(Path.is_file, Path(directory).rglob("*"))
@@ -105,6 +106,7 @@ def _stage_raster(write: Original, path: Path, check: RasterCheck) -> None:
                 with suppress(FileNotFoundError):
                     shutil.copyfile(f"{path}{suffix}", f"{new_path}{suffix}")
         write(new_path)
+        _replace_header_path(new_path, path)
         check.check_files(new_path, sys.modules["rasterio"].open)
         sync_path(new_path.rename(attempt.staged_path))
         for destination, source in _plan_sidecars(new_path, {path, target}).items():
@@ -115,6 +117,13 @@ def _stage_raster(write: Original, path: Path, check: RasterCheck) -> None:
         barrier.protect_readers(list(map(str, attempts)))
         barrier.commit_launches()
         publish_files(attempts.values())
+
+
+def _replace_header_path(new_path: Path, final_path: str | Path) -> None:
+    """The description in an ENVI header, which becomes an attribute, is the path that GDAL wrote."""
+    for header_path in set(new_path.parent.glob("*.hdr")) - {new_path}:
+        if (header := header_path.read_bytes()).startswith(b"ENVI"):
+            header_path.write_bytes(header.replace(os.fsencode(new_path), os.fsencode(final_path)))
 
 
 def _plan_sidecars(new_path: Path, paths: set[Path]) -> dict[Path, Path | None]:
