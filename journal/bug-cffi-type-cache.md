@@ -1,4 +1,4 @@
-# A function that uses ecCodes was refused after the client had called it (open)
+# A function that uses ecCodes was refused after the client had called it
 
 **Found by.** second client test.
 
@@ -6,10 +6,10 @@
 
 **Cause.** cffi fills that weak dictionary through an alias, so its entries counted as the program's changes.
 
-**Fix.** None yet. cffi and its parser would have to be platform packages.
+**Fix.** cffi and its parser are platform packages.
 
 **Failed attempts.** None.
 
 **Cost.** None.
 
-**Test.** `tests/optional_packages/test_cffi_functions.py`, as an expected failure.
+**Test.** `tests/optional_packages/test_cffi_functions.py`.

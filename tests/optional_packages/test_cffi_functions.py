@@ -1,7 +1,5 @@
 """The caches of cffi belong to each process."""
 
-import pickle
-
 import pytest
 
 import reorder as ro
@@ -10,7 +8,6 @@ pytest.importorskip("cffi")
 
 
 @pytest.mark.long
-@pytest.mark.xfail(strict=True, raises=pickle.PicklingError)
 def test_a_function_may_use_cffi_after_the_client_has(client):
     def create_pointer(value):
         import cffi

@@ -2,7 +2,7 @@
 
 import sys
 from contextvars import ContextVar, copy_context
-from types import FunctionType
+from types import FunctionType, MethodType
 from typing import Any, NamedTuple
 
 from reorder.user_code.fresh_import import Description, FreshState
@@ -60,7 +60,9 @@ def _is_equivalent(text: str, fresh_text: str) -> bool:
 
 
 def _is_console_object(value: object, description: Description | None) -> bool:
-    """Return whether value is the stream or the shell that an import finds in a notebook."""
+    """Return whether value is a stream, a prompt or the shell that an import finds in a notebook."""
+    if type(value) is MethodType and str(value.__module__).startswith("ipykernel."):
+        return True
     if description == STANDARD_STREAM_TEXT:
         return hasattr(type(value), "write")
     return description == "None" and str(type(value).__module__).startswith(("IPython.", "ipykernel."))

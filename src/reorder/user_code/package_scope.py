@@ -17,14 +17,20 @@ STATELESS_PACKAGES = frozenset(
     )
 )
 """They have no settings, or an executor restores their settings after each task."""
+_KERNEL_PACKAGES = re.findall(
+    r"\w+",
+    """_pydev_bundle _pydev_runfiles _pydevd_bundle _pydevd_frame_eval _pydevd_sys_monitoring comm debugpy
+    ipykernel ipywidgets pydev_ipython pydevconsole pydevd pydevd_file_utils pydevd_plugins pydevd_tracing""",
+)
+"""They hold the state of a notebook's kernel and of its debugger."""
 _PLATFORM_PACKAGES = frozenset(
     re.findall(
         r"\w+",
-        """IPython _pytest cftime dask distributed fsspec h5netcdf h5py llvmlite matplotlib mpl_toolkits
-        msgspec netCDF4 numba numcodecs pkg_resources psutil pytest scipy setuptools sklearn threadpoolctl
-        zarr""",
+        """IPython _pytest cffi cftime dask distributed fsspec h5netcdf h5py llvmlite matplotlib mpl_toolkits
+        msgspec netCDF4 numba numcodecs pkg_resources psutil pycparser pytest scipy setuptools sklearn
+        threadpoolctl zarr""",
     )
-).union(STATELESS_PACKAGES, sys.stdlib_module_names)
+).union(STATELESS_PACKAGES, _KERNEL_PACKAGES, sys.stdlib_module_names)
 """Their globals are constants, compiled code and connections. library_settings covers their options."""
 _IMPORT_STATEMENT = re.compile(
     r"""(?:^|[:;])[ \t]*(?:from[ \t]+(\w[\w.]*)[ \t]+import|import[ \t]+([\w., \t]+))"""

@@ -1,13 +1,11 @@
-"""State of a notebook's kernel that counts as a change to a package."""
+"""The state of a notebook's kernel does not count as a change to a package."""
 
 import nbformat
 import pytest
 from nbclient import NotebookClient
-from nbclient.exceptions import CellExecutionError
 
 
 @pytest.mark.long
-@pytest.mark.xfail(strict=True, raises=CellExecutionError)
 def test_a_package_may_hold_the_prompts_of_a_notebook(tmp_path):
     (tmp_path / "own_prompts.py").write_text(
         "import getpass\n__reorder_installed__ = True\nPROMPT = input\n"
