@@ -1,4 +1,4 @@
-# A function could not use the program's own `msgspec.Struct` (open)
+# A function could not use the program's own `msgspec.Struct`
 
 **Found by.** client leads.
 
@@ -6,10 +6,10 @@
 
 **Cause.** Its metaclass fixes the fields and options at creation, and their attributes cannot be pickled.
 
-**Fix.** None yet. The class would have to be created with its fields and options.
+**Fix.** `create_struct` creates the class with its annotations, defaults and options.
 
-**Failed attempts.** None.
+**Failed attempts.** Reusing the executor's class, as for other classes, kept the default values of an earlier launch.
 
-**Cost.** None.
+**Cost.** Each task creates the class again.
 
-**Test.** `test_a_valid_function_of_the_script_does_not_raise`, as an expected failure.
+**Test.** `tests/integration/test_struct_classes.py`.

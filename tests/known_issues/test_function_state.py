@@ -83,19 +83,6 @@ def test_a_large_captured_set_has_the_exact_type(client):
     assert ro.map(lambda _: type(value_types) is set, [0]) == [True]
 
 
-REFUSED_PROGRAMS = {
-    "msgspec": "import msgspec\nclass Point(msgspec.Struct): x: int\nfunction = lambda item: Point(2).x",
-}
-
-
-@pytest.mark.parametrize("name", REFUSED_PROGRAMS)
-def test_a_valid_function_of_the_script_does_not_raise(client, define_program, name):
-    function, results = define_program(REFUSED_PROGRAMS[name], "script").function, None
-    with suppress(NameError, TypeError, AttributeError):
-        results = ro.map(function, [0])
-    assert results == [function(0)]
-
-
 def test_unnamed_state_of_a_platform_package_reaches_tasks(client, monkeypatch):
     monkeypatch.setitem(np.typecodes, "Float", "d")
     assert ro.map(lambda name: getattr(np, name)["Float"], ["typecodes"]) == ["d"]

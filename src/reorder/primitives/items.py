@@ -25,6 +25,7 @@ from reorder.user_code.item_pickling import (
     pickle_item,
 )
 from reorder.user_code.reductions import reduce_extended_instance
+from reorder.user_code.struct_classes import reduce_returned_struct
 from reorder.user_code.variable_history import (
     VariableHistory,
     VariableRecorder,
@@ -92,7 +93,8 @@ def encode_item(index: int, pickled_item: bytes) -> bytes:
 
 class _ResultPickler(cloudpickle.Pickler):  # type: ignore[misc]
     def reducer_override(self, value: Any) -> Any:
-        reduction = reduce_extended_instance(value)
+        is_class = issubclass(type(value), type)
+        reduction = reduce_returned_struct(value) if is_class else reduce_extended_instance(value)
         return super().reducer_override(value) if reduction is NotImplemented else reduction
 
 

@@ -83,6 +83,13 @@ def _prepare_class(
     return class_object
 
 
+def forget_earlier_class(tracking_id: str) -> None:
+    """Make the running task create its own class, if an earlier task has rebuilt the one with tracking_id."""
+    class_object, scope = _DYNAMIC_CLASS_TRACKER_BY_ID.get(tracking_id), get_task_scope()
+    if scope is not None and class_object in _initial_class_attributes and class_object not in scope.classes:
+        del _DYNAMIC_CLASS_TRACKER_BY_ID[tracking_id]
+
+
 def _get_installed_metaclass(class_object: type) -> Any:
     metaclasses: tuple[type, ...] = type(class_object).__mro__
     return next(item for item in metaclasses if item not in _initial_class_attributes)

@@ -11,10 +11,13 @@ from enum import Enum, IntEnum
 from types import FunctionType, MemberDescriptorType, ModuleType
 from typing import Any
 
+import msgspec
+
 from reorder.user_code import class_loading, code_loading
 from reorder.user_code.code_facts import read_annotations
 from reorder.user_code.object_graph import SCALAR_TYPES
 from reorder.user_code.reductions import PickledCall
+from reorder.user_code.struct_classes import describe_struct
 from reorder.user_code.user_modules import is_user_code
 
 MAX_RANKED_OBJECTS = 64
@@ -60,6 +63,8 @@ def describe_class(
     arguments[3] = arguments[3] | {"__qualname__": class_object.__qualname__}
     if "__slots__" in namespace and not issubclass(class_object, tuple):  # NamedTuple sets its own.
         arguments[3]["__slots__"] = namespace["__slots__"]
+    if issubclass(class_object, msgspec.Struct):
+        return describe_struct(class_object, arguments, attributes)
     return class_loading.create_class, tuple(arguments), attributes
 
 
