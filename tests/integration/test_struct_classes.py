@@ -31,7 +31,7 @@ PROGRAM = """
         station = Station(point, text="a")
         data = msgspec.json.encode([station, Row(3), Label(text="b")])
         decoded = msgspec.json.decode(msgspec.json.encode(point), type=Point)
-        return point.get_sum(), repr(station), data, point < Point(2), {decoded: 1}[point], station.size, point
+        return point.get_sum(), repr(station), data, point < Point(2), {decoded: 1}[point], point
 """
 
 

@@ -242,7 +242,7 @@ class _Scope:
             if is_process_number(change.value) and is_hash_name(change.site.packages, change.site.name):
                 continue  # Each process has its own seed for the hashes of strings.
             if type(change.value) in WEAK_DICTIONARY_TYPES:
-                if change.value:
+                if change.value and change.key != "cell_contents":  # Only its package can write a closure.
                     _check_is_handle(change, TypeError("it holds weak references"))
                 continue
             is_cache = type(change.value) not in SCALAR_TYPES and _is_cache(change)

@@ -1,4 +1,4 @@
-"""Copies an instance of the user's subclass of a built-in type without calling its own methods.
+"""Copies an instance of a subclass of a built-in type without calling its own methods.
 
 The default reduction passes the contents to __new__, __setitem__ or append, which may convert them again.
 Stored array descriptions can name the public functions of this module.
@@ -7,6 +7,8 @@ Stored array descriptions can name the public functions of this module.
 import copyreg
 from collections import OrderedDict, deque
 from contextlib import suppress
+from inspect import CO_VARARGS
+from types import FunctionType
 from typing import Any
 
 from reorder.user_code.task_scope import get_task_scope
@@ -16,14 +18,9 @@ _BUILTIN_TYPES = (bytes, complex, deque, dict, float, frozenset, int, list, set,
 _CONSTRUCTED_TYPES = (OrderedDict, deque, frozenset, set)
 """Their reductions call the class, and include the attributes."""
 _FILLING_METHODS = ("__new__", "__setitem__", "append", "extend")
-_REDUCING_METHODS = (
-    "__reduce__",
-    "__reduce_ex__",
-    "__getnewargs__",
-    "__getnewargs_ex__",
-    "__getstate__",
-    "__setstate__",
-)
+_CREATING_METHODS = ("__reduce__", "__reduce_ex__", "__getnewargs__", "__getnewargs_ex__")
+_REDUCING_METHODS = (*_CREATING_METHODS, "__getstate__", "__setstate__")
+_HEAP_TYPE_FLAG = 1 << 9
 
 
 def reduce_builtin_subclass(value: Any) -> Any:
@@ -50,6 +47,28 @@ def reduce_builtin_subclass(value: Any) -> Any:
         return NotImplemented
     contents = state, list(elements or ()), list(_get_inherited(value_type, "items")(value) if pairs else ())
     return create_instance, (value_type, arguments), contents, None, None, fill_instance
+
+
+def reduce_without_constructor(value: Any) -> Any:
+    """Return NotImplemented unless the default reduction would pass __new__ the wrong number of arguments."""
+    value_type: Any = type(value)
+    if type(constructor := value_type.__new__) is not FunctionType:
+        return NotImplemented
+    base, code = tuple if issubclass(value_type, tuple) else object, constructor.__code__
+    required_count = code.co_argcount - 1 - len(constructor.__defaults__ or ())
+    takes_elements = base is tuple and code.co_argcount == 1 and code.co_flags & CO_VARARGS
+    if (
+        not (takes_elements or required_count > (base is tuple))
+        or any(getattr(value_type, name, None) is not getattr(base, name, None) for name in _CREATING_METHODS)
+        or any(
+            not item.__flags__ & _HEAP_TYPE_FLAG for item in value_type.__mro__ if item not in (base, object)
+        )
+        or value_type in copyreg.dispatch_table
+    ):
+        return NotImplemented
+    _, _, *state = value.__reduce_ex__(2)
+    elements = (tuple(tuple.__iter__(value)),) if base is tuple else ()
+    return base.__new__, (value_type, *elements), *state
 
 
 def _overrides_any(value_type: type, names: tuple[str, ...]) -> bool:

@@ -464,7 +464,8 @@ class CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
     def _reduce_module(self, module: ModuleType) -> Any:
         if sys.modules.get(module.__name__) is not module or not is_user_module(module.__name__):
             self._classifier.record_modules([module.__name__])
-            return NotImplemented
+            is_subclass = type(module) is not ModuleType and sys.modules.get(module.__name__) is module
+            return (import_module, (module.__name__,)) if is_subclass else NotImplemented
         self.user_module_names[module.__name__] = None
         if not self._captures_modules:
             return import_module, (module.__name__,)

@@ -20,7 +20,7 @@ from cloudpickle.cloudpickle import _file_reduce
 from numpy.lib.array_utils import byte_bounds
 from numpy.typing import NDArray
 
-from reorder.user_code.builtin_subclasses import reduce_builtin_subclass
+from reorder.user_code.builtin_subclasses import reduce_builtin_subclass, reduce_without_constructor
 from reorder.user_code.code_facts import analyze_code
 from reorder.user_code.code_loading import PYTHON_VERSION, create_cell, select_last
 from reorder.user_code.user_modules import is_installed_module, is_user_code
@@ -132,7 +132,8 @@ def reduce_extended_instance(value: Any) -> Any:
     if attributes := _find_omitted_attributes(value):
         constructor, arguments, state = value.__reduce_ex__(2)[:3]
         return constructor, arguments, (state, attributes), None, None, set_state_and_attributes
-    return reduce_builtin_subclass(value)
+    reduction = reduce_builtin_subclass(value)
+    return reduce_without_constructor(value) if reduction is NotImplemented else reduction
 
 
 def _find_omitted_attributes(value: Any) -> dict[str, Any]:

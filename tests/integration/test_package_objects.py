@@ -1,0 +1,60 @@
+"""Ordinary objects of installed packages that the default pickle rejects or alters."""
+
+import pytest
+
+import reorder as ro
+from tests.integration.test_installed_packages import client as client
+from tests.integration.test_installed_packages import cluster as cluster
+from tests.integration.test_installed_packages import install_module as install_module
+from tests.integration.test_installed_packages import root as root
+
+pytestmark = pytest.mark.long
+
+
+def test_a_package_may_fill_a_weak_dictionary_in_a_closure(install_module):
+    source = """
+        import weakref
+        def create_getter():
+            cache = weakref.WeakKeyDictionary()
+            return lambda key: cache.setdefault(key, key.__name__)
+        get_name = create_getter()
+    """
+    module = install_module("weak_closure", source)
+    expected = module.get_name(int)
+    assert ro.map(lambda _: module.get_name(int), [0]) == [expected]
+
+
+@pytest.mark.parametrize("class_name", ["Rule", "Pair", "Ratio"])
+def test_a_cached_object_may_have_its_own_constructor_parameters(install_module, class_name):
+    source = """
+        class Rule(tuple):
+            def __new__(cls, *members): return super().__new__(cls, members)
+        class Pair(tuple):
+            def __new__(cls, first, second): return super().__new__(cls, (first, second))
+        class Ratio:
+            __slots__ = ("parts",)
+            def __new__(cls, first, second=1):
+                value = object.__new__(cls)
+                value.parts = first, second
+                return value
+            def __len__(self): return len(self.parts)
+        CACHE = {}
+        def count_members(name):
+            if name not in CACHE:
+                CACHE[name] = globals()[name](1, 2)
+            return len(CACHE[name])
+    """
+    module = install_module(f"cached_{class_name.lower()}", source)
+    expected = module.count_members(class_name)
+    assert ro.map(module.count_members, [class_name]) == [expected]
+
+
+def test_a_function_may_name_a_module_of_another_class(install_module):
+    source = """
+        import sys, types
+        class LazyModule(types.ModuleType):
+            scale = property(lambda self: 2)
+        sys.modules[__name__].__class__ = LazyModule
+    """
+    module = install_module("module_subclass", source)
+    assert ro.map(lambda value: value * module.scale, [3]) == [6]
