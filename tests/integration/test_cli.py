@@ -14,7 +14,7 @@ from click.testing import CliRunner
 
 import reorder as ro
 from reorder.cli import main
-from reorder.coordinator.admin import get_status, wait_for_members
+from reorder.coordinator.admin import get_status, request_shutdown, wait_for_members
 from reorder.deploy.addresses import reserve_port
 from reorder.transport.credentials import read_connection_file
 from tests.integration.network_namespaces import ADDRESSES, namespace_pair  # noqa: F401
@@ -279,3 +279,42 @@ with ro.connect({str(connection_file)!r}):
     assert client.communicate()[0].splitlines() == [str(list(ADDRESSES)), "True"]
     second.start_process([*REORDER, "down"], **OUTPUT_OPTIONS).wait()
     assert (up.wait(), node.wait()) == (0, 0)
+
+
+@pytest.mark.long
+def test_replacement_inherits_replicas_and_can_be_repeated(connection_file, start_command, tmp_path):
+    def start_coordinator(index, *arguments):
+        directory = tmp_path / f"coordinator-{index}"
+        return start_command("coordinator", addresses[index], "--data-directory", directory, *arguments)
+
+    with ExitStack() as stack:
+        ports = [stack.enter_context(reserve_port("127.0.0.1", 0)).getsockname()[1] for _ in range(2)]
+        addresses = [f"127.0.0.1:{port}" for port in ports]
+        invoke_command("init", addresses[0])
+        original = start_coordinator(0, "--bootstrap", "--replicas", 3, "--expected-nodes", 3)
+        nodes = start_command("node", "--count", 3, "--data-directory", tmp_path / "nodes", *SMALL)
+        wait_for_members(read_connection_file(connection_file), 3)
+        replacement = start_coordinator(1, "--replace", addresses[0])
+        assert "Replaced" in replacement.stdout.readline()
+        check_computation(connection_file)
+        assert get_status(read_connection_file(connection_file)).replica_count == 3
+        invoke_command("down")
+        assert [process.wait() for process in (replacement, nodes)] == [0, 0]
+        original.terminate()
+        original.wait()
+        assert "Started" in start_coordinator(1, "--replace", addresses[0]).stdout.readline()
+
+
+@pytest.mark.long
+def test_down_stops_a_cluster_whose_leader_is_paused(connection_file, start_command, tmp_path):
+    up = start_command("up", "--nodes", 1, *SMALL)
+    assert "Started 1 node" in up.stdout.readline()
+    node = start_command("node", *SMALL, TMPDIR=str(tmp_path))
+    connection = read_connection_file(connection_file)
+    leader_index = connection.coordinators.index(wait_for_members(connection, 2).leader)
+    with ro.connect(connection_file) as client:
+        client.publish("result", ro.arange(1000).persist())
+    lock_path = connection_file.resolve().parent / f"coordinator-{leader_index}" / "process.lock"
+    os.kill(int(lock_path.read_text().split()[1]), signal.SIGSTOP)
+    request_shutdown(connection)
+    assert [process.wait(60) for process in (node, up)] == [0, 0]

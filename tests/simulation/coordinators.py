@@ -77,7 +77,7 @@ class SimulatedCoordinators:
         for address in self.addresses:
             self.start_replica(address, bootstrap=True)
 
-    def start_replica(self, address, bootstrap=False):
+    def start_replica(self, address, bootstrap=False, settings=None):
         scheduler = self._network.scheduler
         disk = self.disks.setdefault(address, SimulatedDisk(scheduler))
         process = self.processes[address] = disk.process = SimulatedProcess(
@@ -85,7 +85,7 @@ class SimulatedCoordinators:
         )
         bootstrap_addresses = tuple(self.addresses) if bootstrap else ()
         coordinator = self._coordinator_type(
-            address, self._settings, process, disk, scheduler.random, float, bootstrap_addresses
+            address, settings or self._settings, process, disk, scheduler.random, float, bootstrap_addresses
         )
         process.start(coordinator, self._tick_interval)
 

@@ -4,7 +4,7 @@ import pytest
 
 from reorder.coordinator.handover import COMMIT_TIMEOUT
 from reorder.protocol.cluster import Cut, Shutdown
-from reorder.protocol.coordination import DrainRequest
+from reorder.protocol.coordination import DrainRequest, ShutdownRequest
 from reorder.protocol.version import Placement, Version
 from tests.simulation.link_clients import LinkCluster
 
@@ -242,3 +242,58 @@ def test_each_shard_has_a_holder_with_a_data_directory(replica_count, host):
             holders = [cluster.get_record().members[node_id] for node_id in shard.holders]
             assert any(holder.has_data_directory for holder in holders)
             assert len({holder.host for holder in holders}) == replica_count
+
+
+def start_mixed_cluster(persistent_count):
+    """Two nodes with temporary directories, then some with data directories, and one committed version."""
+    cluster = LinkCluster(node_count=2, has_data_directory=True)
+    cluster.scheduler.run_until(cluster.is_settled)
+    for index in range(2, 2 + persistent_count):
+        cluster.start_node(index, has_data_directory=True)
+    driver = cluster.start_driver()
+    cluster.scheduler.run_for(3)
+    version = Version(1, "<f8", (((1, 1),),), Placement(1, 1, 0), 1)
+    driver.link.request_commit(driver.view.epoch, Cut(1, [version]))
+    cluster.scheduler.run_for(1)
+    assert cluster.get_record().catalog.versions
+    return cluster
+
+
+def send_admin_request(cluster, request):
+    cluster.admin.process.send(cluster.coordinators.get_leader().replica.address, request)
+    cluster.scheduler.run_for(0.2)
+    return cluster.admin.replies.pop()
+
+
+def test_drain_of_the_last_node_with_a_data_directory_is_refused():
+    cluster = start_mixed_cluster(2)
+    assert send_admin_request(cluster, DrainRequest(["node-2"])).error is None
+    assert "data directory" in send_admin_request(cluster, DrainRequest(["node-3"])).error
+
+
+@pytest.mark.parametrize(
+    ("persistent_count", "is_killed", "is_repaired", "expected"),
+    [(0, False, True, False), (1, False, True, False), (1, False, False, True), (1, True, True, True)],
+)
+def test_shutdown_tells_temporary_nodes_whether_they_have_the_only_copies(
+    persistent_count, is_killed, is_repaired, expected
+):
+    cluster = start_mixed_cluster(persistent_count)
+    if is_killed:
+        cluster.nodes.pop(2).process.kill()
+        cluster.scheduler.run_until(cluster.is_settled)
+    if is_repaired:
+        report_repaired(*cluster.nodes.values())
+    cluster.scheduler.run_for(1)
+    send_admin_request(cluster, ShutdownRequest())
+    assert cluster.nodes[0].notices[-1] == Shutdown(has_no_receivers=expected)
+
+
+def test_shutdown_reaches_the_clients_of_a_paused_leader(cluster):
+    leader_address = cluster.coordinators.get_leader().replica.address
+    cluster.network.processes[leader_address].pause()
+    for address in cluster.coordinators.addresses:
+        cluster.admin.process.send(address, ShutdownRequest())
+    cluster.scheduler.run_for(0.1)
+    assert get_stopped_indices(cluster) == list(range(6))
+    assert cluster.drivers[0].notices[-1] == Shutdown()

@@ -5,10 +5,12 @@ import socket
 
 import pytest
 
+from reorder.coordinator.config import ClusterSettings
 from reorder.coordinator.record import Record
 from reorder.protocol.cluster import Binding, Cut, CutCommitted, ShardsReleased, get_software_versions
 from reorder.protocol.coordination import decode_view, encode_view
 from reorder.protocol.dispatch_level import DispatchLevel
+from reorder.protocol.version import Placement, Version
 from tests.simulation.link_clients import LinkCluster
 
 OLD_SOFTWARE = tuple(
@@ -408,3 +410,81 @@ def test_leader_does_not_compress_a_large_view():
     message = encode_view(view := record.make_view(has_bindings=True))
     assert len(message.data) > 8 << 20
     assert decode_view(message) == view
+
+
+def restart_coordinators(cluster, settings):
+    """The two followers restart with settings, and one of them takes over."""
+    coordinators = cluster.coordinators
+    leader_address = coordinators.get_leader().replica.address
+    for address in [address for address in coordinators.addresses if address != leader_address]:
+        coordinators.kill_replica(address)
+        coordinators.start_replica(address, settings=settings)
+        cluster.scheduler.run_for(2)
+    return leader_address
+
+
+def test_new_leader_inherits_the_failure_timeout():
+    cluster = LinkCluster(failure_timeout=30)
+    cluster.scheduler.run_until(cluster.is_settled)
+    cluster.scheduler.run_for(2)
+    settings = ClusterSettings.from_options(failure_timeout=None)
+    cluster.coordinators.kill_replica(restart_coordinators(cluster, settings))
+    cluster.scheduler.run_for(2)
+    cluster.nodes[0].process.pause()
+    assert 29 < cluster.scheduler.run_until(lambda: len(get_member_ids(cluster)) == 3) < 31
+
+
+def test_fence_covers_the_leases_of_a_leader_with_a_longer_failure_timeout():
+    cluster = LinkCluster(failure_timeout=30)
+    driver, node = cluster.start_driver(), cluster.nodes[0]
+    cluster.scheduler.run_until(lambda: cluster.is_settled() and driver.view)
+    cluster.scheduler.run_for(2)
+    side = [node.name, restart_coordinators(cluster, ClusterSettings(failure_timeout=4))]
+    cluster.network.partition(side, [name for name in cluster.network.processes if name not in side])
+    cluster.scheduler.run_until(
+        lambda: len(driver.view.members) == 3 and driver.link.have_former_leases_expired(is_writer=False)
+    )
+    assert node.link.lease_deadline < node.link._now
+
+
+@pytest.mark.parametrize(("initial", "option", "expected"), [(3, None, 3), (1, None, 1), (3, 2, 2)])
+def test_new_leader_changes_the_replica_count_only_if_it_was_given_one(initial, option, expected):
+    cluster = LinkCluster(replica_count=initial)
+    cluster.scheduler.run_until(cluster.is_settled)
+    cluster.scheduler.run_for(2)
+    settings = ClusterSettings.from_options(replica_count=option)
+    cluster.coordinators.kill_replica(restart_coordinators(cluster, settings))
+    driver = cluster.start_driver()
+    cluster.scheduler.run_until(lambda: driver.view)
+    assert {len(shard.holders) for shard in driver.view.shards} == {expected}
+
+
+def test_leader_with_a_temporary_directory_keeps_the_data_persistent():
+    cluster = LinkCluster(node_count=0, expected_node_count=1, has_data_directory=True)
+    cluster.start_node(0, has_data_directory=True)
+    cluster.scheduler.run_until(cluster.is_settled)
+    cluster.scheduler.run_for(2)
+    cluster.coordinators.kill_replica(restart_coordinators(cluster, ClusterSettings()))
+    node = cluster.start_node(1)
+    cluster.scheduler.run_for(10)
+    assert "pass --data-directory" in node.rejection
+
+
+@pytest.mark.parametrize("has_other_copies", [False, True])
+def test_member_that_restarts_with_a_lower_level_waits_unless_its_blocks_are_needed(has_other_copies):
+    low, high = DispatchLevel("x86_64", ("A",), ""), DispatchLevel("x86_64", ("A", "B"), "")
+    cluster = LinkCluster(node_count=0, expected_node_count=3)
+    nodes = [cluster.start_node(index, dispatch_level=high) for index in range(3)]
+    driver = cluster.start_driver()
+    cluster.scheduler.run_until(lambda: cluster.is_settled() and driver.view)
+    driver.link.pins_level = True
+    version = Version(1, "<f8", (((1, 1),),), Placement(1, 1, 0), 1)
+    driver.link.request_commit(driver.view.epoch, Cut(1, [version]))
+    for node in nodes if has_other_copies else ():
+        node.link.report_repaired(node.view.epoch, list(range(len(node.view.shards))))
+    cluster.scheduler.run_for(1)
+    nodes[0].process.kill(is_silent=True)
+    cluster.start_node(0, dispatch_level=low)
+    cluster.scheduler.run_for(10)
+    expected = (2, high) if has_other_copies else (3, low)
+    assert (len(driver.view.members), driver.view.dispatch_level) == expected

@@ -34,9 +34,9 @@ def wait_for_servers(launcher: Launcher) -> None:
         if not running_names and all(exit_codes.values()):
             raise click.ClickException("every server on this host has failed")
         # A paused or disconnected node misses the shutdown notice, and must not outlive the coordinators.
-        is_shut_down = running_names.isdisjoint(coordinator_names) and any(
-            exit_codes[name] == 0 for name in coordinator_names
-        )
+        # Nor must a paused coordinator outlive the majority.
+        stopped_count = sum(exit_codes.get(name) == 0 for name in coordinator_names)
+        is_shut_down = stopped_count > len(running_names & coordinator_names)
         if is_shut_down or not running_names:
             return
         time.sleep(POLL_SECONDS)

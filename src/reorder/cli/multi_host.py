@@ -24,6 +24,8 @@ from reorder.transport.credentials import (
     write_connection_file,
 )
 
+_REPLACED_MARKER_NAME = "replaced-address"
+
 _count_option = click.option("--count", type=options.POSITIVE_INTEGER, default=1, help="Nodes per host.")
 
 
@@ -81,7 +83,7 @@ def run_nodes(
     is_flag=True,
     help="Vote without catching up. Loses committed data if the data directory is an old copy.",
 )
-@options.policy_options
+@options.make_policy_options(is_inherited=True)
 @click.option("--count", type=click.IntRange(min=0), default=0, help="Nodes to run on this host as well.")
 @options.resource_options
 @options.node_network_options
@@ -93,8 +95,8 @@ def run_coordinator(
     expected_nodes: int,
     old_address: str | None,
     trust_disk: bool,
-    replicas: int,
-    failure_timeout: float,
+    replicas: int | None,
+    failure_timeout: float | None,
     count: int,
     preload: list[str],
     **node_options: Any,
@@ -112,7 +114,7 @@ def run_coordinator(
         raise click.UsageError(
             "the other coordinators keep their logs across a stop, so pass --data-directory"
         )
-    settings = ClusterSettings(
+    settings = ClusterSettings.from_options(
         expected_node_count=expected_nodes, replica_count=replicas, failure_timeout=failure_timeout
     )
     bind_host = node_options["bind_host"] or get_bind_host(host)
@@ -128,10 +130,15 @@ def run_coordinator(
             bootstrap=bootstrap,
             trust_disk=trust_disk,
         )
-        if old_address is not None:
+        # A service manager repeats the command, also when there is no leader or old_address is in use again.
+        marker_path = launcher.data_directory / "coordinator" / _REPLACED_MARKER_NAME
+        is_replaced = address in connection.coordinators and marker_path.exists()
+        if old_address is not None and not (is_replaced and marker_path.read_text() == old_address):
             status = replace_coordinator(connection, old_address, address)
             connection.coordinators = [replica.address for replica in status.replicas]
             write_connection_file(connection_file.resolve(), connection)
+            marker_path.touch(0o600)
+            marker_path.write_text(old_address)
             click.echo(f"Replaced {old_address}. Copy the updated {connection_file} to the other hosts.")
         if count:
             start_nodes(launcher, connection, count, NodeOptions(**node_options))
@@ -144,7 +151,7 @@ def run_coordinator(
 @_count_option
 @click.option("--interface", help="Network interface to use, such as ib0.  [default: that of the host name]")
 @options.resource_options
-@options.policy_options
+@options.make_policy_options()
 def run_slurm_task(
     connection_file: Path,
     count: int,

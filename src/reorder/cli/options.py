@@ -62,19 +62,27 @@ resource_options = _combine_options(
     ),
 )
 
-policy_options = _combine_options(
-    click.option(
-        "--replicas",
-        type=POSITIVE_INTEGER,
-        default=_DEFAULT_SETTINGS.replica_count,
-        help="Copies of each committed block.",
-    ),
-    click.option(
-        "--failure-timeout",
-        default=_DEFAULT_SETTINGS.failure_timeout,
-        help="Seconds of silence after which a node is evicted.",
-    ),
-)
+
+def make_policy_options(is_inherited: bool = False) -> Callable[[CommandFunction], CommandFunction]:
+    """With is_inherited, an omitted option is None, which stands for the value that the cluster has."""
+
+    def make_option(name: str, value_type: Any, default: float, text: str) -> Callable[[Any], Any]:
+        if is_inherited:
+            return click.option(name, type=value_type, help=f"{text}  [default: the cluster's, or {default}]")
+        return click.option(name, type=value_type, default=default, help=text)
+
+    return _combine_options(
+        make_option(
+            "--replicas", POSITIVE_INTEGER, _DEFAULT_SETTINGS.replica_count, "Copies of each committed block."
+        ),
+        make_option(
+            "--failure-timeout",
+            float,
+            _DEFAULT_SETTINGS.failure_timeout,
+            "Seconds of silence after which a node is evicted.",
+        ),
+    )
+
 
 node_network_options = _combine_options(
     click.option("--host-label", help="Failure domain.  [default: the host name]"),

@@ -2,6 +2,7 @@
 
 from math import inf
 from pathlib import Path
+from typing import Any
 
 from msgspec import Struct, field
 
@@ -32,6 +33,15 @@ class ClusterSettings(Struct, frozen=True, kw_only=True):
     """The record outlasts a stop."""
     software: tuple[tuple[str, str], ...] = field(default_factory=get_software_versions)
     """The versions that a joining node must have."""
+    inherited_names: tuple[str, ...] = ()
+    """The settings that the operator has not given. A leader takes them from the record, once it has them."""
+
+    @staticmethod
+    def from_options(**options: Any) -> "ClusterSettings":
+        """An option that is None is inherited."""
+        given_options = {name: value for name, value in options.items() if value is not None}
+        inherited_names = tuple(name for name in options if name not in given_options)
+        return ClusterSettings(**given_options, inherited_names=inherited_names)
 
     def __post_init__(self) -> None:
         for name in ("expected_node_count", "replica_count"):

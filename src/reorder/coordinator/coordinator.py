@@ -64,6 +64,7 @@ class Coordinator:
         self._last_event_time = inf
         self._running_time = 0.0
         self._stop_time = inf
+        self._shutdown_notice = Shutdown()
         self._searching_clients: dict[str, float] = {}
         self._peers_key: tuple[int, tuple[str, ...]] | None = None
         self.record = Record()
@@ -108,7 +109,7 @@ class Coordinator:
                 self._network.send(peer, RequestDone())
         elif self._stop_time != inf:
             if isinstance(message, ClientRequest):
-                self._network.send(peer, Shutdown())
+                self._network.send(peer, self._shutdown_notice)
         elif isinstance(message, ConsensusMessage):
             self.replica.handle_message(peer, message, now)
         elif self.leader is None:
@@ -139,7 +140,8 @@ class Coordinator:
         self.record = msgpack.decode(state, type=Record) if state else Record()
 
     def start_leadership(self) -> None:
-        self.leader = Leader(self.record, self._settings, self.replica, self._network, self._running_time)
+        settings = self.record.resolve_settings(self._settings)
+        self.leader = Leader(self.record, settings, self.replica, self._network, self._running_time)
         for peer, search_time in self._searching_clients.items():
             if self._running_time - search_time < SEARCH_HISTORY_SECONDS:
                 self.leader.handle_request(peer, FindLeader(), self._running_time)
@@ -188,10 +190,10 @@ class Coordinator:
         if self._stop_time != inf:
             return
         self._stop_time = self._running_time + SHUTDOWN_DELAY
+        self._shutdown_notice = Shutdown(has_no_receivers=self.record.needs_temporary_copies())
         peers = [address for address in self.replica.log.get_addresses() if address != self.replica.address]
-        if self.leader is not None:
-            peers += self.leader.get_clients()
-        elif self.replica.leader is None:
-            peers += self._searching_clients
-        for peer in peers:
-            self._network.send(peer, Shutdown())
+        # Followers tell their clients too, because the leader may be paused.
+        peers += [member.address for member in self.record.members.values()]
+        peers += self._searching_clients if self.leader is None else self.leader.get_clients()
+        for peer in dict.fromkeys(peers):
+            self._network.send(peer, self._shutdown_notice)

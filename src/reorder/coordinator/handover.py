@@ -118,7 +118,9 @@ class Handover:
         """Return the reason if the request is refused."""
         record = self._record
         node_ids = (record.members.keys() & request.node_ids) - self._stopping_ids
-        remaining_count = len(record.members) - len(node_ids | self._stopping_ids | self._ordered_ids)
+        leaving_ids = node_ids | self._stopping_ids | self._ordered_ids
+        remaining_count = len(record.members) - len(leaving_ids)
+        persistent_ids = {node_id for node_id, member in record.members.items() if member.has_data_directory}
         if request.is_cancellation:
             self._ordered_ids -= node_ids
         elif node_ids and remaining_count < record.replica_count:
@@ -126,6 +128,11 @@ class Handover:
                 f"draining node_ids={request.node_ids} would leave {remaining_count} node(s), but nothing "
                 f"commits with fewer than replicas={record.replica_count}; add a node, or stop the whole "
                 "cluster"
+            )
+        elif record.is_data_persistent and node_ids & persistent_ids and persistent_ids <= leaving_ids:
+            return (
+                f"draining node_ids={request.node_ids} would leave no node with a data directory, so no "
+                "array would outlast a stop; add a node with --data-directory"
             )
         else:
             self._ordered_ids |= node_ids

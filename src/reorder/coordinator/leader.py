@@ -67,8 +67,7 @@ class Leader:
         self._views = ViewSender(record, self._membership.leases, network)
 
     def get_clients(self) -> list[str]:
-        addresses = [member.address for member in self._record.members.values()]
-        return list(dict.fromkeys([*addresses, *self._sessions]))
+        return list(self._sessions)
 
     def announce_coordinators(self) -> None:
         for peer in self._sessions:
@@ -181,6 +180,8 @@ class Leader:
         if not self._is_epoch_pending and (command := self._membership.plan_epoch(self._now)) is not None:
             self._is_epoch_pending = True
             command.history_token = self._replica.get_term_token()
+            command.failure_timeout = self._settings.failure_timeout
+            command.has_data_directory = self._settings.has_data_directory
             self._propose(command)
 
     def _send_contact(self, peer: str, is_probe: bool = False, lease_deadline: float = -inf) -> None:

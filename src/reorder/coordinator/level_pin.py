@@ -24,9 +24,8 @@ class LevelPin:
         self._logged_ids: set[str] = set()
 
     def excludes_node(self, member: Member) -> bool:
-        """Return whether member has to wait. A restarted member never does, because it may hold data."""
         level, own_level = self._record.dispatch_level, member.dispatch_level
-        if level is None or own_level is None or member.node_id in self._record.members:
+        if level is None or own_level is None:
             return False
         if own_level.machine == level.machine and intersect_levels(level, own_level) == level:
             return False

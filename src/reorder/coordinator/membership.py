@@ -50,10 +50,12 @@ class Membership:
         self._settings = settings
         self._send_probe = send_probe
         self._handover = handover
+        self._repair = repair
         self._links = LinkMonitor(network, sessions, repair.has_copies_without)
         lease_factor = MAX_TIMEOUT_FACTOR if record.has_long_leases else 1
+        lease_seconds = lease_factor * max(settings.failure_timeout, record.failure_timeout)
         # A deposed leader grants leases until it notices that it has no quorum.
-        self.leases = LeaseTable(record, now + QUORUM_TIMEOUT + lease_factor * settings.failure_timeout)
+        self.leases = LeaseTable(record, now + QUORUM_TIMEOUT + lease_seconds)
         self._level_pin = LevelPin(record, sessions)
         self._congestion = CongestionEstimator(settings.failure_timeout)
         self._start_time = now
@@ -144,6 +146,8 @@ class Membership:
         if not (isinstance(heartbeat, NodeHeartbeat) and self.is_member(heartbeat.member)):
             return -inf
         seconds = self._congestion.timeout if self._record.has_long_leases else self._settings.failure_timeout
+        if 0 < self._record.failure_timeout < self._settings.failure_timeout:  # The next leader uses that.
+            seconds *= self._record.failure_timeout / self._settings.failure_timeout
         self.leases.extend_lease(peer, now + seconds)
         return heartbeat.send_time + seconds
 
@@ -325,7 +329,13 @@ class Membership:
         self._debounce(JOIN_DEBOUNCE, now)
 
     def _would_change_level(self, member: Member) -> bool:
-        """A cluster without a live member takes any node."""
+        """A cluster takes any node if it has no live member, and a member that may have the only copies."""
+        if member.node_id in self._record.members:
+            absent_ids = {member.node_id, *(self._member_ids[address] for address in self._failures)}
+            if member.dispatch_level == self._record.members[member.node_id].dispatch_level:
+                return False
+            if not self._repair.has_copies_without(absent_ids):
+                return False
         has_members = not self.is_forming and len(self._record.members) > len(self._failures)
         return has_members and self._level_pin.excludes_node(member)
 

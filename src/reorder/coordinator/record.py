@@ -6,6 +6,7 @@ from functools import reduce
 from msgspec import Struct, field
 from msgspec.structs import replace
 
+from reorder.coordinator.config import ClusterSettings
 from reorder.coordinator.shard_map import (
     ShardRecord,
     choose_shards_per_executor,
@@ -37,6 +38,8 @@ class StartEpoch(Struct, tag=0, array_like=True):
     history_token: int = 0
     is_drain_complete: bool = False
     """The holders have confirmed their copies of the blocks of evicted_ids."""
+    failure_timeout: float = 0.0
+    has_data_directory: bool = False
 
 
 class CommitCut(Struct, tag=1, array_like=True):
@@ -101,6 +104,25 @@ class Record(Struct):
     """By each earlier history_token."""
     drained_incarnations: dict[str, int] = field(default_factory=dict)
     """By node id."""
+    failure_timeout: float = 0.0
+    """That of the leader which started the epoch. It is 0 in the epochs of releases up to 0.3."""
+    has_data_directory: bool = False
+    """A leader has kept this record in a data directory."""
+    is_data_persistent: bool = False
+    """So has a member its blocks, at some time, so the committed data must outlast a stop."""
+
+    def resolve_settings(self, settings: ClusterSettings) -> ClusterSettings:
+        """Return the settings for a leader that was started with settings."""
+        inherited = {name: value for name in settings.inherited_names if (value := getattr(self, name))}
+        has_data_directory = settings.has_data_directory or self.has_data_directory
+        return replace(settings, has_data_directory=has_data_directory, **inherited)
+
+    def needs_temporary_copies(self) -> bool:
+        """Return whether a block that must outlast a stop may be only on nodes without a data directory."""
+        persistent_ids = {node_id for node_id, member in self.members.items() if member.has_data_directory}
+        return bool(self.is_data_persistent and self.catalog.versions) and any(
+            shard.former_holders or persistent_ids.isdisjoint(shard.holders) for shard in self.shards
+        )
 
     def get_position(self) -> HistoryPosition:
         return HistoryPosition(self.history_token, self.epoch, self.catalog.cut_number)
@@ -251,6 +273,10 @@ class Record(Struct):
         self.shards_per_executor = command.shards_per_executor
         self.draining_ids = command.draining_ids
         self.members = self._get_next_members(command.evicted_ids, command.joined_members)
+        self.failure_timeout = command.failure_timeout
+        self.has_data_directory = command.has_data_directory
+        if self.has_data_directory and any(member.has_data_directory for member in self.members.values()):
+            self.is_data_persistent = True
         levels = dict.fromkeys(member.dispatch_level for member in self.members.values())
         self.dispatch_level = reduce(intersect_levels, levels, self.dispatch_level)
         for number, shard in sorted(command.changed_shards.items()):

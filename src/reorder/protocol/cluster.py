@@ -206,7 +206,7 @@ class Shutdown(Struct, tag=True, array_like=True):
     """The cluster is stopping on request, or this node has been drained."""
 
     has_no_receivers: bool = False
-    """Every member is stopping, so none has taken the committed blocks of this node."""
+    """Every member is stopping, and a node with a temporary directory may have the only copies of blocks."""
     is_drained: bool = False
 
 
