@@ -1,14 +1,21 @@
 """Each call of reorder.map sees the variables as they were when its item was yielded."""
 
+import itertools
 import pickle
 
+import numpy as np
+import pandas as pd
 import pytest
+import scipy.sparse
+import xarray as xr
 
 import reorder as ro
+from reorder.user_code import variable_history
 from tests.integration.test_object_graph import LOCATIONS
 from tests.integration.test_object_graph import define_program as define_program
 from tests.integration.test_user_modules import write_module as write_module
 
+LARGE_LENGTH = 1_100_000
 PROGRAM = """
     class Settings: slope = -1
     SETTINGS, TABLE, FIELD = Settings(), {{}}, np.zeros({length})
@@ -90,3 +97,111 @@ def test_an_item_that_its_iterator_registers_keeps_its_identity(client):
     weights = {}
     actual = ro.map(lambda station: (weights[station], len(weights)), generate_stations())
     assert actual == [(index, index + 1) for index in range(5)]
+
+
+INDIRECT_PROGRAM = """
+    import functools, pandas as pd, threading
+    FRAME, CONFIG, TRAIN, TEST = pd.DataFrame({"a": range(5)}), {}, np.zeros(3), np.ones(3)
+    GUARDED = {"lock": threading.Lock()}
+    def generate_items():
+        global threshold, current, buffer
+        for threshold in range(40):
+            CONFIG["scale"] = GUARDED["scale"] = read_attribute.scale = threshold
+            current, buffer = (TRAIN, TEST)[threshold % 2], []
+            yield threshold
+    def read_query(_): return len(FRAME.query("a > @threshold"))
+    def read_default(_, options=CONFIG): return options["scale"]
+    def read_keyword(_, *, options=CONFIG): return options["scale"]
+    def read_attribute(_): return read_attribute.scale
+    def read_guarded(_): return GUARDED["scale"]
+    def compare_identity(_): return current is TRAIN
+    def append_item(item): return buffer.append(item) or len(buffer)
+    dispatch_item = functools.singledispatch(lambda _: None)
+    dispatch_item.register(int, lambda _: threshold)
+"""
+
+
+@pytest.mark.parametrize(
+    "name",
+    [
+        "read_query",
+        "read_default",
+        "read_keyword",
+        "read_attribute",
+        "read_guarded",
+        "compare_identity",
+        "append_item",
+        "dispatch_item",
+    ],
+)
+def test_a_call_has_the_indirect_variables_of_its_iteration(client, define_program, name):
+    module = define_program(INDIRECT_PROGRAM, "module" if name == "read_guarded" else "script")
+    function = getattr(module, name)
+    assert ro.map(function, module.generate_items()) == list(map(function, module.generate_items()))
+
+
+class Station:
+    height = 0
+
+
+def set_cell(frame, value):
+    frame.iloc[0, 0] = value
+
+
+LARGE_OBJECTS = {
+    "array": (lambda: np.zeros(LARGE_LENGTH), lambda values, value: values.fill(value)),
+    "frame": (lambda: pd.DataFrame({"a": np.zeros(LARGE_LENGTH)}), set_cell),
+    "attributes": (lambda: xr.DataArray(np.zeros(LARGE_LENGTH)), lambda array, a: array.attrs.update(a=a)),
+    "instances": (lambda: [Station() for _ in range(9000)], lambda items, a: vars(items[-1]).update(a=a)),
+}
+
+
+@pytest.mark.parametrize("name", LARGE_OBJECTS)
+def test_a_change_of_a_large_object_raises_although_it_is_undone(client, name):
+    create_object, assign_value = LARGE_OBJECTS[name]
+    large_object = create_object()
+
+    def generate_items():
+        for value in (0, 0, 0, 1, 0):
+            assign_value(large_object, value)
+            yield value
+
+    with pytest.raises(pickle.PicklingError, match="changes the variable 'large_object'"):
+        ro.map(lambda _: len(large_object), generate_items())
+
+
+def read_frame(frame, index):
+    return frame.loc[index, "a"], frame.groupby("b").a.sum(), frame.to_numpy(), next(frame.itertuples())
+
+
+@pytest.mark.parametrize("kind", ["dataset", "file", "frame", "sparse"])
+def test_an_iterator_may_read_large_objects(client, tmp_path, kind):
+    values = np.arange(LARGE_LENGTH)
+    dataset = xr.Dataset({"a": ("time", values + 1.0)}, {"time": values})
+    dataset.to_netcdf(path := tmp_path / "input.nc")
+    create_object, read_object = {
+        "dataset": (dataset.copy, lambda item, index: item.a.sel(time=index)),
+        "file": (lambda: xr.open_dataset(path), lambda item, _: item.a.max()),
+        "frame": (lambda: pd.DataFrame({"a": values + 1.0, "b": values % 2}), read_frame),
+        "sparse": (lambda: scipy.sparse.csr_array(values[None]), lambda item, _: (item.max(), item.sum())),
+    }[kind]
+    objects = [create_object() for _ in range(3)]
+    indices = (index for index, item in enumerate(objects) if read_object(item, index) is not None)
+    assert ro.map(lambda index: index + len(objects), indices) == [3, 4, 5]
+
+
+@pytest.mark.parametrize(
+    ("create_items", "expected_count"),
+    [
+        (lambda: itertools.product(range(5), range(4)), 0),
+        (lambda: enumerate(zip(np.arange(20), [0] * 20, strict=True)), 0),
+        (lambda: enumerate(index for index in range(20)), 1),
+    ],
+)
+def test_a_constant_table_is_not_copied_for_each_item(client, monkeypatch, create_items, expected_count):
+    table, copies, copy_value = {0: 0.5}, [], variable_history._ValuePickler
+    monkeypatch.setattr(
+        variable_history, "_ValuePickler", lambda item: copies.append(item) or copy_value(item)
+    )
+    assert ro.map(lambda _: table[0], create_items()) == [0.5] * 20
+    assert sum(item is table for item in copies) == expected_count

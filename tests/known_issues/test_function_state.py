@@ -1,6 +1,7 @@
 """State that a function sees in the client, but not in its tasks."""
 
 import os
+import pickle
 import subprocess
 import sys
 import time
@@ -103,3 +104,15 @@ def test_a_module_whose_whole_name_is_computed_has_the_clients_globals(tmp_path)
     (tmp_path / "own_scenario_1.py").write_text("SCALE = 1")
     program = COMPUTED_IMPORT_PROGRAM.replace('f"own_', 'f"{chr(111)}wn_')
     assert subprocess.check_output([sys.executable, "-c", program], cwd=tmp_path, text=True) == "[2]\n"
+
+
+def test_a_late_change_of_a_large_array_that_is_undone_raises(client):
+    values = np.zeros(2 << 20)
+
+    def generate_items():
+        for index in range(102):
+            values[0] = index == 100
+            yield index
+
+    with suppress(pickle.PicklingError):
+        assert ro.map(lambda _: values[0], generate_items())[100] == 1

@@ -5,6 +5,7 @@ import pickle
 import struct
 from collections.abc import Callable, Iterable, Sequence, Sized
 from functools import partial
+from itertools import combinations, permutations, product
 from types import SimpleNamespace
 from typing import Any
 
@@ -40,17 +41,24 @@ MIN_SEPARATE_BUFFER_BYTES = 1 << 16
 BUFFER_ALIGNMENT = 64
 
 _LENGTH = struct.Struct("<Q")
+_WRAPPING_ITERATOR_TYPES = (enumerate, zip, type(iter(np.empty(0))))
+_PLAIN_ITERATOR_TYPES = (
+    *(type(iter(item)) for item in ([0], (0,), {0}, {0: 0}, {0: 0}.values(), {0: 0}.items(), range(0))),
+    combinations,
+    permutations,
+    product,
+)
 
 
 def pack_items(function: Callable[[Any], Any], items: Iterable[Any]) -> tuple[Payload, list[PickledItem]]:
     """Return the kernel and the items. Both are pickled again if they turn out to have data in common."""
     shared, values, pickled_items = SharedObjects(), [], []
-    recorder = VariableRecorder(function)
+    recorder, can_run_code = VariableRecorder(function), _can_run_code(items)
     for item in items:  # An iterator may change an item after it has yielded it.
         values.append(item)
         shared_count = len(shared.values)
         pickled_items.append(pickle_item(item, shared))
-        if _can_run_code(items):
+        if can_run_code:
             recorder.record_item(shared.values[shared_count:])
     apply = partial(apply_to_item, function)
     if histories := recorder.finish_recording():
@@ -78,9 +86,13 @@ def pack_items(function: Callable[[Any], Any], items: Iterable[Any]) -> tuple[Pa
     return pack_object(partial(apply, tuple(shared.values))), pickled_items
 
 
-def _can_run_code(items: Iterable[Any]) -> bool:
+def _can_run_code(items: Any) -> bool:
     """Return False if iterating over items certainly calls no function of the user."""
-    return not (isinstance(items, Sized) and type(items).__module__ in ("builtins", "numpy"))
+    if type(items) in _WRAPPING_ITERATOR_TYPES:
+        sources = [item for item in items.__reduce__()[1] if type(item) is not int]
+        return any(map(_can_run_code, sources))
+    is_container = isinstance(items, Sized) and type(items).__module__ in ("builtins", "numpy")
+    return not (is_container or type(items) in _PLAIN_ITERATOR_TYPES)
 
 
 def _is_unchanged(value: object, item: PickledItem, shared: SharedObjects) -> bool:

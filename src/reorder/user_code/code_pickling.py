@@ -256,11 +256,6 @@ class CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
             self._classifier.record_definition(value.__module__, value.__qualname__)
         elif issubclass(value_type, GENERATOR_TYPES) or value_type is np.random.SeedSequence:
             return self._reduce_generator(value)
-        elif (xarray := sys.modules.get("xarray")) and issubclass(
-            value_type, xarray.Variable | xarray.Dataset
-        ):
-            # The first read creates these dictionaries, which in a task would count as a change of state.
-            _ = value.attrs, value.encoding
         elif self._has_unvisited_class(value):
             # The class may refer to value, whose state would then be set twice.
             return code_loading.select_last, (value_type, value)

@@ -115,6 +115,9 @@ def reduce_standard_object(value: Any) -> Any:
         return type(value), (value.ctor, value.states)  # Numba's own pickler would name the user's modules.
     if (type(value).__module__, type(value).__name__) == ("annotationlib", "ForwardRef"):
         return type(value), (value.__forward_arg__,)  # It also holds the globals of its module.
+    if (xarray := sys.modules.get("xarray")) and issubclass(type(value), xarray.Variable | xarray.Dataset):
+        # The first read creates these dictionaries, which would count as a change of state.
+        _ = value.attrs, value.encoding
     if value is dataclasses.MISSING:
         return getattr, (dataclasses, "MISSING")
     if type(value) is cached_property:

@@ -1,7 +1,7 @@
 """Replays in tasks what the iterator of reorder.map's items assigns between them.
 
 The kernel is pickled after the iteration. It carries the earlier values of each variable that has changed.
-A variable is a global or a cell of the user's functions, or an attribute of a module, class or instance.
+A variable is a global, a cell or the defaults of the user's functions, or an attribute of one of its objects.
 """
 
 import io
@@ -17,10 +17,12 @@ from typing import Any
 
 import cloudpickle
 import numpy as np
-from xxhash import xxh3_128_digest
+from xxhash import xxh3_128
 
 from reorder.user_code.captures import check_capturable
 from reorder.user_code.code_facts import analyze_code
+from reorder.user_code.code_pickling import LOCK_CONSTRUCTORS
+from reorder.user_code.computed_names import looks_up_globals, select_script_globals
 from reorder.user_code.module_state import _RESERVED_ATTRIBUTE, locate_module_objects
 from reorder.user_code.named_callables import is_numba_object
 from reorder.user_code.object_graph import CACHED_FUNCTION_TYPE, SCALAR_TYPES, Marker, is_code, write_member
@@ -31,18 +33,25 @@ from reorder.user_code.task_scope import get_task_scope
 from reorder.user_code.user_modules import find_imported_names, is_user_code, is_user_module
 
 MAX_COMPARED_BYTES = 8 << 20
-"""Of the values that are pickled again for each item. The others are compared only after the iteration."""
+"""Of the values whose changes in place are replayed. A change of any other value raises."""
+MAX_CHECKED_BYTES = 1 << 30
+"""Once so many bytes of those others have been compared, they are compared only at powers of two."""
 BYTES_PER_OBJECT = 1 << 10
 """The size of an array that takes as long to compare as any other object."""
 MAX_HISTORY_BYTES = 64 << 20
+_FUNCTION_ATTRIBUTES = ("__defaults__", "__kwdefaults__", "__dict__")
 _ADVICE = "Put the value in the item, or pass list(items) if all calls may see its last value"
 _REFERENCED_TYPES = (CACHED_FUNCTION_TYPE, Enum, np.ufunc, np.random.Generator, np.random.SeedSequence)
 
-VariableKey = str | int
-"""A name, or the index of a cell."""
+_FIRST_REFERENCE = pickle.BININT1 + b"\0" + pickle.BINPERSID + pickle.STOP
+
+VariableKey = str | int | tuple[str]
+"""A name, the index of a cell, or a tuple of the name of a function's attribute."""
 
 
 def _read_variable(owner: Any, key: VariableKey) -> Any:
+    if isinstance(key, tuple):
+        return getattr(owner, key[0])
     if isinstance(key, str):
         return (owner.__globals__ if type(owner) is FunctionType else vars(owner)).get(key, Marker.ABSENT)
     with suppress(ValueError):  # The cell is empty.
@@ -51,7 +60,9 @@ def _read_variable(owner: Any, key: VariableKey) -> Any:
 
 
 def _write_variable(owner: Any, key: VariableKey, value: Any) -> None:
-    if isinstance(key, int):
+    if isinstance(key, tuple):
+        setattr(owner, key[0], value)
+    elif isinstance(key, int):
         owner.__closure__[key].cell_contents = value
         if value is Marker.ABSENT:
             del owner.__closure__[key].cell_contents
@@ -70,7 +81,9 @@ def _is_plain_instance(value: object) -> bool:
 
 def _is_referenced(value: object) -> bool:
     """Return whether value must keep its identity, and therefore travels in the kernel's object graph."""
-    has_identity = type(value) is object or issubclass(type(value), (*_REFERENCED_TYPES, *GENERATOR_TYPES))
+    has_identity = type(value) is object or issubclass(
+        type(value), (*_REFERENCED_TYPES, *GENERATOR_TYPES, *LOCK_CONSTRUCTORS)
+    )
     return has_identity or is_code(value) or is_numba_object(value) or _is_plain_instance(value)
 
 
@@ -99,8 +112,38 @@ class _ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
         check_capturable(value)
         return reduce_standard_object(value)
 
-    def compute_digest(self) -> bytes:
-        return xxh3_128_digest(self.data or b"") + xxh3_128_digest(repr([*map(id, self.references)]).encode())
+
+class _DigestPickler(cloudpickle.Pickler):  # type: ignore[misc]
+    """Unlike _ValuePickler, it copies no array, and makes no Python call for a scalar or a container."""
+
+    def __init__(self, value: object, file_digests: dict[int, tuple[object, bytes]] | None = None) -> None:
+        """With file_digests, it covers the user's instances, and ignores that xarray loads a variable."""
+        hasher, self._file_digests = xxh3_128(), file_digests
+
+        def hash_buffer(data: Any) -> None:
+            hasher.update(pickle.PickleBuffer(data).raw())
+
+        super().__init__(SimpleNamespace(write=hash_buffer), protocol=5, buffer_callback=hash_buffer)
+        with suppress(Exception):
+            self.dump(value)
+        self.digest = hasher.digest()
+
+    def reducer_override(self, value: Any) -> Any:
+        if value is int:
+            return NotImplemented
+        if self._file_digests is not None and _is_plain_instance(value):
+            return int, (id(value),), vars(value)
+        if self._file_digests is not None and type(value).__qualname__ == "MemoryCachedArray":
+            entry = value.array, _DigestPickler(value.array).digest  # Loading replaces value.array.
+            return int, (id(value) * (self._file_digests.setdefault(id(entry[0]), entry)[1] == entry[1]),)
+        if _is_referenced(value):
+            return int, (id(value),)
+        if str(type(value).__module__).startswith("scipy.sparse.") and hasattr(value, "nnz"):
+            # A read caches flags such as _has_sorted_indices.
+            attributes = {name: item for name, item in vars(value).items() if not name.startswith("_has_")}
+            return int, (id(value),), attributes
+        check_capturable(value)
+        return reduce_standard_object(value)
 
 
 class ReferenceUnpickler(pickle.Unpickler):
@@ -124,6 +167,8 @@ class VariableHistory:
     assigned_version: int = -1
 
     def get_name(self) -> str:
+        if isinstance(self.key, tuple):
+            return f"{self.owner.__name__}.{self.key[0]}"
         return self.key if isinstance(self.key, str) else str(self.owner.__code__.co_freevars[self.key])
 
     def make_error(self, reason: str) -> pickle.PicklingError:
@@ -136,11 +181,11 @@ class VariableHistory:
 @dataclass
 class _Observation:
     history: VariableHistory
-    value: Any = None
-    digest: bytes = b""
-    is_compared: bool = True
-    """value is pickled for each item, also if the variable has not been assigned."""
+    values: list[tuple[Any, bytes]] = field(default_factory=list)
+    """The object and the digest of each version. A constant has an empty digest."""
     cost_bytes: int = 0
+    large_digest: bytes = b""
+    """Of the latest value with its instances, if it is beyond MAX_COMPARED_BYTES."""
 
 
 class VariableRecorder:
@@ -153,56 +198,68 @@ class VariableRecorder:
         self._modules: list[ModuleType] = []
         self._attribute_owners: list[Any] = []
         self._names: set[str] = set()
-        self._index = self._compared_bytes = self._history_bytes = 0
+        self._file_digests: dict[int, tuple[object, bytes]] = {}
+        self._index = self._compared_bytes = self._checked_bytes = self._history_bytes = 0
 
     def record_item(self, new_code: Iterable[Any]) -> None:
         """Call this when an item has been yielded, with the code that no earlier item holds."""
         self._add_owners(new_code)
         for owner in self._attribute_owners:  # The iterator may have added attributes.
             self._add_variables(owner, vars(owner), was_absent=True)
+        checks_large = self._checked_bytes < MAX_CHECKED_BYTES or self._index.bit_count() == 1
         for observation in self._observations:  # The loop appends to the list.
-            self._observe_variable(observation, is_final=False)
+            self._observe_variable(observation, checks_large)
         self._index += 1
 
     def finish_recording(self) -> list[VariableHistory]:
         """Return the variables that have changed."""
         for observation in self._observations if self._index else ():
-            self._observe_variable(observation, is_final=True)
-        histories = [item.history for item in self._observations if len(item.history.versions) > 1]
-        for history in histories:
+            self._observe_variable(observation, checks_large=True)
+        changed = [item for item in self._observations if len(item.history.versions) > 1]
+        for observation in changed:
+            history = observation.history
             if history.first_indices[-1] == self._index:
-                del history.first_indices[-1], history.versions[-1]
+                del history.first_indices[-1], history.versions[-1], observation.values[-1]
             if any(data is None for data, _ in history.versions):
                 raise history.make_error("one of its values cannot be pickled")
-        return histories
+            # An object that is as it was keeps its identity.
+            final_digests = dict[int, bytes]()
+            for index, (value, digest) in enumerate(observation.values):
+                if digest and id(value) not in final_digests:
+                    final_digests[id(value)] = _DigestPickler(value).digest
+                if digest == final_digests.get(id(value)):
+                    history.versions[index] = (_FIRST_REFERENCE, [value])
+        return [item.history for item in changed]
 
-    def _observe_variable(self, observation: _Observation, is_final: bool) -> None:
+    def _observe_variable(self, observation: _Observation, checks_large: bool) -> None:
         history = observation.history
         value = _read_variable(history.owner, history.key)
-        is_skipped = value is observation.value and not observation.is_compared
-        if is_skipped and not is_final:
+        previous_value, previous_digest = observation.values[-1] if observation.values else (object(), b"")
+        if observation.large_digest and (checks_large or value is not previous_value):
+            self._checked_bytes += observation.cost_bytes
+            if _DigestPickler(previous_value, self._file_digests).digest != observation.large_digest:
+                raise history.make_error("it is too large to copy for each item")
+        if value is previous_value and (observation.large_digest or not previous_digest):
             return
-        pickler = _ValuePickler(value)
-        observation.value = value
-        if (digest := pickler.compute_digest()) == observation.digest:
-            return
-        # The pickle of a library's object also changes when it fills a cache.
-        if is_skipped and issubclass(type(value), np.ndarray | dict | list | set | bytearray):
-            raise history.make_error("it is too large to copy for each item")
-        if is_skipped and len(history.versions) == 1:
+        is_constant = type(value) in SCALAR_TYPES or _is_referenced(value)
+        digest = b"" if is_constant else _DigestPickler(value).digest
+        if value is previous_value and digest == previous_digest:
             return
         self._history_bytes += len(history.versions[-1][0] or b"") if history.versions else 0
         if self._history_bytes > MAX_HISTORY_BYTES:
             raise history.make_error(f"the earlier values exceed MAX_HISTORY_BYTES={MAX_HISTORY_BYTES}")
+        pickler = _ValuePickler(value)
         history.first_indices.append(self._index)
         history.versions.append((pickler.data, pickler.references))
-        self._compared_bytes -= observation.cost_bytes
-        is_constant = type(value) in SCALAR_TYPES or _is_referenced(value)
-        is_affordable = self._compared_bytes + pickler.cost_bytes <= MAX_COMPARED_BYTES
-        observation.digest, observation.is_compared = digest, is_affordable and not is_constant
-        observation.cost_bytes = pickler.cost_bytes if observation.is_compared else 0
-        self._compared_bytes += observation.cost_bytes
-        self._add_owners(item for item in pickler.references if is_constant or is_affordable or is_code(item))
+        observation.values.append((value, digest))
+        self._compared_bytes -= 0 if observation.large_digest else observation.cost_bytes
+        observation.cost_bytes = 0 if is_constant else pickler.cost_bytes
+        is_large = self._compared_bytes + observation.cost_bytes > MAX_COMPARED_BYTES
+        observation.large_digest = _DigestPickler(value, self._file_digests).digest if is_large else b""
+        self._compared_bytes += 0 if is_large else observation.cost_bytes
+        self._add_owners(
+            type(item) if is_large and not is_code(item) else item for item in pickler.references
+        )
 
     def _add_owners(self, owners: Iterable[Any]) -> None:
         for owner in owners:
@@ -212,7 +269,7 @@ class VariableRecorder:
             if type(owner) is FunctionType and is_user_code(owner):
                 self._add_function(owner)
             elif type(owner) in (FunctionType, CACHED_FUNCTION_TYPE):
-                self._add_owners([vars(owner).get("__wrapped__")])
+                self._add_owners([vars(owner).get("__wrapped__"), *vars(owner).get("registry", {}).values()])
             elif type(owner) is ModuleType and is_user_code(owner):
                 self._modules.append(owner)
                 self._add_variables(owner, sorted(self._names))
@@ -226,6 +283,9 @@ class VariableRecorder:
         code = function.__code__
         facts = analyze_code(code, code.co_filename)
         self._add_variables(function, [*facts.global_names, *range(len(code.co_freevars))])
+        self._add_variables(function, [(name,) for name in _FUNCTION_ATTRIBUTES if getattr(function, name)])
+        if looks_up_globals(facts):
+            self._add_variables(function, select_script_globals(function.__globals__, facts, ()))
         for module in self._modules:
             self._add_variables(module, sorted(facts.names - self._names))
         self._names |= facts.names
@@ -236,13 +296,18 @@ class VariableRecorder:
         namespace = owner.__globals__ if type(owner) is FunctionType else vars(owner)
         holder_id = id(owner if isinstance(owner, type) else namespace)
         for key in keys:
-            variable_id = (id(owner.__closure__[key]), None) if isinstance(key, int) else (holder_id, key)
+            variable_id: tuple[int, VariableKey | None] = (
+                (id(owner.__closure__[key]), None)
+                if isinstance(key, int)
+                else (holder_id if isinstance(key, str) else id(owner), key)
+            )
             if variable_id not in self._variable_ids and not _is_reserved(owner, str(key)):
                 self._variable_ids.add(variable_id)
-                self._observations.append(_Observation(history := VariableHistory(owner, key)))
+                self._observations.append(observation := _Observation(history := VariableHistory(owner, key)))
                 if was_absent:
                     pickler = _ValuePickler(Marker.ABSENT)
                     history.first_indices, history.versions = [0], [(pickler.data, pickler.references)]
+                    observation.values.append((Marker.ABSENT, b""))
 
 
 def _is_reserved(owner: object, name: str) -> bool:

@@ -1,0 +1,23 @@
+# The calls of `map` missed changes by the iterator of their items (partly open)
+
+**Found by.** third test of the changes; earlier records.
+
+**Symptom.** Calls saw the last state of a large `DataFrame`, of a default argument and of a global that a query names, and a copy
+where a variable is another global (`map_iterator_variables_are_not_replayed`). An iterator that only read large datasets raised
+(`map_iterator_that_reads_datasets_raises`). A constant table cost 4.5 ms per item (`map_iterator_pickles_captured_table_per_item`).
+
+**Cause.** One slow pickle served both to detect a change and to copy the value. Large objects were compared only after the
+iteration, and a library's object was exempt because reading it fills caches.
+
+**Fix.** A digest without copies detects changes. It ignores the caches of xarray and of SciPy's sparse arrays, and any other change
+to a large object raises. Defaults, function attributes and globals that strings name are variables. An assigned object that has not
+changed since travels as itself. `zip`, `enumerate` and `product` of containers are not observed.
+
+**Failed attempts.** Comparing large objects for every item takes time proportional to their size times the number of items, so it
+ends after `MAX_CHECKED_BYTES`. A change that is undone between two later comparisons is missed. So is one write to a variable of an
+opened dataset in the step that loads it, since its earlier values were never in memory.
+
+**Cost.** Up to 1 GiB of hashing for a generator of items, and then one pass per doubling of their number. An iterator that fills
+another library's cache in a large object, or calls `load()` on one, raises.
+
+**Test.** `tests/integration/test_map_iterators.py`. `test_a_late_change_of_a_large_array_that_is_undone_raises` is an expected failure.
