@@ -199,3 +199,35 @@ def test_node_whose_files_were_deleted_starts_after_an_orderly_stop(tmp_path):
         path.unlink()
     with start_cluster(tmp_path) as cluster:
         check_range(cluster, 0)
+
+
+def test_newer_backup_is_restored_over_the_continuation_of_an_older_one(tmp_path):
+    def copy_directory(source, target):
+        shutil.copytree(tmp_path / source, tmp_path / target, dirs_exist_ok=True)
+
+    for start in (0, 10, 20):
+        with start_cluster(tmp_path / "data") as cluster:
+            publish_range(cluster, start)
+        copy_directory("data", f"backup-{start}")
+        if start:
+            copy_directory(f"backup-{start - 10}", "data")
+    with start_cluster(tmp_path / "data") as cluster:
+        check_range(cluster, 10)
+
+
+def test_old_coordinator_directories_find_blocks_on_nodes_without_a_role(tmp_path):
+    data_directory = tmp_path / "data"
+    with start_cluster(data_directory, 1) as cluster:
+        publish_range(cluster, 0)
+    for directory in data_directory.glob("coordinator-*"):
+        shutil.copytree(directory, tmp_path / "backup" / directory.name)
+    with start_cluster(data_directory, 2, replicas=1) as cluster:
+        cluster.drain_node(0)
+        wait_until(cluster.launcher.get_exit_codes)
+    for path in data_directory.glob("node-0/blocks/*.segment"):
+        path.unlink()
+    shutil.copytree(tmp_path / "backup", data_directory, dirs_exist_ok=True)
+    for path in data_directory.glob("node-*/blocks/identity"):
+        path.write_bytes(b"")
+    with start_cluster(data_directory, 2, replicas=1) as cluster:
+        check_range(cluster, 0)

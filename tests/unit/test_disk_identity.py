@@ -55,3 +55,17 @@ def test_position_survives_the_loss_of_the_identity_file(tmp_path, damage_file):
     assert DiskIdentity(tmp_path, "node-0").load_position() == HistoryPosition(7, 6, 2)
     (tmp_path / "identity").write_text("\n")
     assert DiskIdentity(tmp_path, "node-0").load_position() is None
+
+
+def test_manifest_excludes_other_segments_only_at_its_own_position(tmp_path):
+    with StoreHarness(tmp_path) as harness:
+        identity = DiskIdentity(tmp_path, "node-0")
+        identity.record_position(HistoryPosition(7, 6, 2), harness.store)
+        harness.restart()
+        identity.write_manifest()
+        write_segments(harness)
+        (restarted_identity := DiskIdentity(tmp_path, "node-0")).load_position()
+        assert len(restarted_identity.orphan_paths) == 2
+        identity.record_position(HistoryPosition(7, 7, 2), harness.store)
+    restarted_identity.load_position()
+    assert not restarted_identity.orphan_paths

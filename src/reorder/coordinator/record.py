@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from reorder.coordinator.config import ClusterSettings
 from reorder.coordinator.shard_map import (
     ShardRecord,
+    add_former_holders,
     choose_shards_per_executor,
     sort_members,
     update_shard_map,
@@ -185,6 +186,12 @@ class Record(Struct):
             shards = update_shard_map(
                 shards, holders, joined_ids, plan.replica_count, layer_count, full_ids, is_persistent
             )
+        if unverified_ids := [
+            member.node_id
+            for member in joined
+            if member.has_unverified_blocks and member != self.members.get(member.node_id)
+        ]:
+            shards = [add_former_holders(shard, unverified_ids) for shard in shards]
         changed_shards = {
             number: shard
             for number, shard in enumerate(shards)

@@ -126,6 +126,13 @@ def spread_old_shards(
     return result
 
 
+def add_former_holders(shard: ShardRecord, node_ids: Iterable[str]) -> ShardRecord:
+    """Make node_ids keep and serve their blocks of shard, until its holders have all of them."""
+    known_ids = {*shard.holders, *shard.former_holders}
+    added_ids = tuple(node_id for node_id in node_ids if node_id not in known_ids)
+    return replace(shard, former_holders=shard.former_holders + added_ids)
+
+
 def _add_preferred_primaries(
     shards: Sequence[ShardRecord], members: Sequence[Member], joined_ids: set[str], layer_count: int
 ) -> list[ShardRecord]:

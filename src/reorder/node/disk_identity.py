@@ -26,16 +26,24 @@ class _Content(Struct):
     position: HistoryPosition
 
 
+class _Manifest(Struct):
+    """The segments that a node had when it stopped. Another history can use the same epochs and keys."""
+
+    position: HistoryPosition
+    segment_names: set[str]
+
+
 class DiskIdentity:
     def __init__(self, directory: Path, node_id: str) -> None:
         self._path = directory / _FILE_NAME
         self._copy_path = self._path.with_suffix(".copy")
+        self._manifest_path = directory / "manifest"
         self._node_id = node_id
         self._position: HistoryPosition | None = None
         self._has_failed = False
         self.orphan_paths: set[Path] = set()
-        """Segments that are newer than the file, as after a restore over the directory. The store must ignore
-        them. They are renamed only once the coordinators have accepted the file's position."""
+        """Segments of another history, as after a restore over the directory. The store must ignore them.
+        They are renamed only once the coordinators have accepted the file's position."""
 
     def load_position(self) -> HistoryPosition | None:
         """Return None if any cluster may take this node. Raise if the segments belong to another node."""
@@ -57,9 +65,14 @@ class DiskIdentity:
                 f"node_id={self._node_id}; restore the directory's name, or remove it"
             )
         self.orphan_paths = {path for path in epochs if epochs[path] > content.position.epoch}
+        with suppress(FileNotFoundError, DecodeError, UnicodeDecodeError):
+            manifest = json.decode(self._manifest_path.read_bytes(), type=_Manifest)
+            if manifest.position == content.position:  # Otherwise the node has run since, and was killed.
+                self.orphan_paths.update(path for path in epochs if path.name not in manifest.segment_names)
         if self.orphan_paths:
             logger.warning(
-                "%d segments are newer than %s, and are not used", len(self.orphan_paths), self._path
+                "%d segments are from another history than %s, and are not used",
+                *(len(self.orphan_paths), self._path),
             )
         self._position = content.position
         return content.position
@@ -88,6 +101,17 @@ class DiskIdentity:
         """The file may have been deleted, together with the segments that a final save writes again."""
         position, self._position = self._position, None
         self.record_position(position, store)
+
+    def write_manifest(self) -> None:
+        """Call this after the store has closed. A torn file is not valid JSON, and is ignored."""
+        if self._position is not None:
+            try:
+                names = {path.name for path in list_version_ids(self._path.parent).keys() - self.orphan_paths}
+                flags = os.O_WRONLY | os.O_CREAT | os.O_TRUNC
+                with open(os.open(self._manifest_path, flags, 0o600), "wb") as file:
+                    file.write(json.encode(_Manifest(self._position, names)))
+            except OSError as error:
+                logger.warning("Cannot write %s: %s", self._manifest_path, error)
 
     def _write_file(self, data: bytes, is_durable: bool) -> None:
         flags = os.O_WRONLY | os.O_CREAT | (os.O_SYNC if is_durable else 0)

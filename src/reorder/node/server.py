@@ -92,6 +92,7 @@ class NodeServer:
             get_software_versions(),
             dispatch_level=get_dispatch_level(),
             has_data_directory=not config.is_directory_temporary,
+            has_unverified_blocks=self._initial_position is None and bool(self._store.get_keys()),
         )
         self._machine = NodeMachine(
             member,
@@ -116,6 +117,8 @@ class NodeServer:
             await self._save_blocks()
         finally:
             self._store.close()
+            if self._machine.view is not None:
+                self._disk_identity.write_manifest()
 
     def _request_drain(self) -> None:
         self._machine.link.request_drain()

@@ -50,6 +50,8 @@ class Member(Struct, frozen=True, array_like=True, gc=False):
     dispatch_level: DispatchLevel | None = None
     has_data_directory: bool = False
     """Its blocks outlast a stop."""
+    has_unverified_blocks: bool = False
+    """It started with blocks and an empty identity file, so the record may not know which shards it has."""
 
 
 class Shard(Struct, frozen=True, array_like=True, gc=False):
