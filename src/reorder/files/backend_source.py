@@ -30,6 +30,7 @@ from reorder.files.posix.fingerprints import (
     make_change_error,
     take_fingerprint,
 )
+from reorder.files.remote_rasters import RemoteRaster, identify_remote_raster
 from reorder.primitives.source_io import read_counter
 from reorder.user_code.assigned_globals import pickle_assigned_globals
 from reorder.user_code.code_pickling import pickle_with_modules
@@ -66,6 +67,7 @@ class ReaderIdentity(NamedTuple):
     """For each directory that the reader names, the ctime after which a file below it counts as changed."""
     absent_paths: tuple[str, ...] = ()
     """Files that the reader would use if they existed."""
+    remote_raster: RemoteRaster | None = None
 
     @contextlib.contextmanager
     def check_read(self) -> Iterator[None]:
@@ -82,6 +84,8 @@ class ReaderIdentity(NamedTuple):
                         "was removed or is not visible on this host; open the file again"
                     )
                 stack.enter_context(contextlib.chdir(self.directory))
+            if self.remote_raster is not None:
+                stack.enter_context(self.remote_raster.check_read(self.token))
             if self.change_thresholds:
                 _install_audit_hook()
                 stack.callback(self._check_opened_files, opened_paths := set[str]())
@@ -162,8 +166,11 @@ def _get_max_entry_count(directory: str) -> float:
 def identify_reader(reader: object) -> ReaderIdentity:
     """Fingerprint every file whose path is part of the state of reader, which must be picklable."""
     (collector := _NameCollector()).dump(reader)
+    remote_raster = None
     if is_raster := type(reader).__module__.startswith("rioxarray."):
-        collector.names |= _list_raster_files(vars(reader)["manager"].acquire(), set())
+        raster_files = _list_raster_files(dataset := vars(reader)["manager"].acquire(), set())
+        collector.names |= raster_files
+        remote_raster = identify_remote_raster(dataset.name, [*dataset.files, *sorted(raster_files)])
     names = sorted({path for name in collector.names for path in _find_paths(name)})
     files = list(dict.fromkeys(os.path.abspath(name) for name in names if os.path.isfile(name)))
     directories = {os.path.abspath(name) for name in names if os.path.isdir(name)} - {os.sep}
@@ -176,7 +183,8 @@ def identify_reader(reader: object) -> ReaderIdentity:
     paths = tuple(map(os.path.realpath, files))
     sidecar_paths = [path + suffix for path in files for suffix in _SIDECAR_SUFFIXES] if is_raster else []
     absent_paths = tuple(path for path in sidecar_paths if not os.path.exists(path))
-    return ReaderIdentity(secrets.token_bytes(16), fingerprints, paths, directory, thresholds, absent_paths)
+    token = secrets.token_bytes(16)
+    return ReaderIdentity(token, fingerprints, paths, directory, thresholds, absent_paths, remote_raster)
 
 
 def capture_reader_state(backend: object) -> tuple[bytes, ...] | None:
@@ -204,7 +212,8 @@ class BackendSource:
 
     @property
     def paths(self) -> tuple[str, ...]:
-        return self.identity.paths
+        remote_raster = self.identity.remote_raster
+        return (*self.identity.paths, *(remote_raster.paths if remote_raster else ()))
 
     def __getitem__(self, slices: tuple[slice, ...]) -> NDArray[Any]:
         packages, replacement = PackageState.instance, contextlib.ExitStack()

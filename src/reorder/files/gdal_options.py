@@ -1,8 +1,10 @@
-"""The GDAL configuration under which a raster is read."""
+"""The GDAL configuration under which a raster is read, and access to the library."""
 
+import ctypes
 import re
 import sys
 from contextlib import AbstractContextManager, nullcontext
+from functools import cache
 from importlib import import_module
 from typing import Any
 
@@ -31,3 +33,16 @@ def apply_gdal_options(options: GdalOptions) -> AbstractContextManager[Any]:
 def resolve_virtual_path(url: str) -> str:
     """Return the /vsi path that rasterio passes to GDAL for url."""
     return str(import_module("rasterio._path")._parse_path(url).as_vsi())
+
+
+@cache
+def load_gdal() -> ctypes.CDLL:
+    """The symbols of an extension module include those of the GDAL that it links."""
+    gdal = ctypes.CDLL(import_module("rasterio._base").__file__)
+    gdal.VSIFOpenL.restype = ctypes.c_void_p
+    gdal.VSIFWriteL.argtypes = [ctypes.c_void_p, ctypes.c_size_t, ctypes.c_size_t, ctypes.c_void_p]
+    gdal.VSIFWriteL.restype = ctypes.c_size_t
+    gdal.VSIFCloseL.argtypes = [ctypes.c_void_p]
+    gdal.CPLGetLastErrorMsg.restype = ctypes.c_char_p
+    gdal.VSIGetFileMetadata.restype = ctypes.POINTER(ctypes.c_char_p)
+    return gdal

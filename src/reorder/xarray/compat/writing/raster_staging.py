@@ -85,6 +85,7 @@ def _stage_virtual_raster(url: str, write: Original, check: RasterCheck) -> None
         write(new_path)
         _replace_header_path(new_path, target)
         check.check_files(new_path, sys.modules["rasterio"].open)
+        barrier.protect_readers([target + suffix for suffix in ("", *_SIDECAR_SUFFIXES)])
         barrier.commit_launches()
         sources = filter(Path.is_file, Path(directory).rglob("*"))
         # The upload of the raster is the likeliest to fail, and must do so before a sidecar file has changed.

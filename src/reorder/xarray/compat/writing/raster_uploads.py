@@ -5,26 +5,15 @@ rasterio has no call that writes the bytes of one file there.
 
 import ctypes
 import mmap
-from functools import cache
 from importlib import import_module
 from pathlib import Path
 
-
-@cache
-def _load_gdal() -> ctypes.CDLL:
-    """The symbols of an extension module include those of the GDAL that it links."""
-    gdal = ctypes.CDLL(import_module("rasterio._base").__file__)
-    gdal.VSIFOpenL.restype = ctypes.c_void_p
-    gdal.VSIFWriteL.argtypes = [ctypes.c_void_p, ctypes.c_size_t, ctypes.c_size_t, ctypes.c_void_p]
-    gdal.VSIFWriteL.restype = ctypes.c_size_t
-    gdal.VSIFCloseL.argtypes = [ctypes.c_void_p]
-    gdal.CPLGetLastErrorMsg.restype = ctypes.c_char_p
-    return gdal
+from reorder.files.gdal_options import load_gdal
 
 
 def upload_file(source: Path, destination: str) -> None:
     """An object store replaces destination at the close, so one call writes all the bytes before that."""
-    gdal, size, data = _load_gdal(), source.stat().st_size, None
+    gdal, size, data = load_gdal(), source.stat().st_size, None
     if size:
         with source.open("r+b") as file:
             data = (ctypes.c_char * size).from_buffer(mmap.mmap(file.fileno(), size))
@@ -39,4 +28,4 @@ def upload_file(source: Path, destination: str) -> None:
 
 def remove_file(path: str) -> None:
     """As when GDAL replaces a raster, an absent file or a refused removal is not an error."""
-    _load_gdal().VSIUnlink(path.encode())
+    load_gdal().VSIUnlink(path.encode())

@@ -1,0 +1,13 @@
+# A raster at a URL had the values of another version
+
+- **Found by:** third test of the changes (`reopened_raster_url_has_old_values`).
+- **Symptom:** After `rio.to_raster` replaced a GeoTIFF on S3, a newly opened array had the old values, and an array that had been
+  opened before had the new ones.
+- **Cause:** Only local files had fingerprints, and GDAL caches the blocks, sizes and listings of remote files in each process.
+- **Fix:** Opening records the ETag or modification time, and each read compares it. A process clears GDAL's cache for the directory
+  when it first reads for an opening, and the client does so in `rasterio.open`. A write to the URL first loads the live arrays.
+- **Still open:** A raster inside a remote archive, the files of a VRT after its eighth, and a server that sends neither header have no
+  version. A VRT may have thousands of sources, and each would take a request per read.
+- **Failed attempts:** The test hung with the server in a thread, because rasterio holds the GIL while it closes a written file.
+- **Cost:** One request per file at opening and at each read. A directory is listed again for each opened raster.
+- **Test:** `tests/optional_packages/test_remote_rasters.py`

@@ -1,0 +1,88 @@
+"""The versions of rasters that GDAL reads from a server. GDAL caches their blocks without validating them."""
+
+import ctypes
+import posixpath
+import re
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
+from importlib import import_module
+from itertools import count, takewhile
+from typing import NamedTuple
+
+from reorder.errors import SourceChangedError
+from reorder.files.gdal_options import load_gdal
+from reorder.primitives.public_pickles import remove_credentials
+
+MAX_VERSIONED_FILES = 8
+"""Each takes one request per read, and a VRT may have thousands of sources."""
+_REMOTE_PATH_PATTERN = re.compile(r"/vsi(adls|az|curl|gs|oss|s3|swift)[/?]")
+
+_cache_tokens: dict[str, bytes] = {}
+"""By path, the token of the opening for which this process has last cleared GDAL's cache."""
+
+
+def is_remote_path(path: str) -> bool:
+    return _REMOTE_PATH_PATTERN.match(path) is not None
+
+
+def clear_cache(paths: Iterable[str]) -> None:
+    """The listing of the directory is cached too, and decides whether a raster and its sidecars exist."""
+    for prefix in {path if "?" in path else posixpath.dirname(path) for path in paths}:
+        load_gdal().VSICurlPartialClearCache(prefix.encode())
+
+
+def _read_version(path: str) -> str:
+    """Return an empty string if the request fails, or the response has neither an ETag nor a time."""
+    gdal = load_gdal()
+    if not (lines := gdal.VSIGetFileMetadata(path.encode(), b"HEADERS", None)):
+        return ""
+    fields = (line.decode("latin-1").partition("=") for line in takewhile(bool, (lines[i] for i in count())))
+    headers: dict[str, str] = {name.lower(): value for name, _, value in fields}
+    gdal.CSLDestroy(ctypes.cast(lines, ctypes.c_void_p))
+    return headers.get("etag") or headers.get("last-modified", "")
+
+
+def _read_versions(url: str, paths: Iterable[str]) -> dict[str, str]:
+    """Use the credentials with which rasterio opens url."""
+    add_credentials = import_module("rasterio.env").ensure_env_with_credentials
+    return dict(add_credentials(lambda _: {path: _read_version(path) for path in paths})(url))
+
+
+class RemoteRaster(NamedTuple):
+    url: str
+    """As given to rasterio.open."""
+    paths: tuple[str, ...]
+    """GDAL's names of the remote files: the raster, its sidecar files and the sources of a VRT."""
+    versions: dict[str, str]
+
+    @contextmanager
+    def check_read(self, token: bytes) -> Iterator[None]:
+        """Raise afterwards if a file has changed. token identifies the opening."""
+        if stale_paths := [path for path in self.paths if _cache_tokens.get(path) != token]:
+            clear_cache(stale_paths)
+            _cache_tokens.update(dict.fromkeys(stale_paths, token))
+        try:
+            yield
+        except Exception:
+            self._check_versions(allows_missing=True)
+            raise
+        self._check_versions(allows_missing=False)
+
+    def _check_versions(self, allows_missing: bool) -> None:
+        for path, version in _read_versions(self.url, self.versions).items():
+            if version == self.versions[path]:
+                continue
+            clear_cache([path])
+            name = remove_credentials(path)
+            if version:
+                raise SourceChangedError(f"{name} was modified after it was opened; open it again")
+            if not allows_missing:
+                raise OSError(f"cannot read the version of {name}, which may have been removed")
+
+
+def identify_remote_raster(url: str, names: Iterable[str]) -> RemoteRaster | None:
+    """names are the files of the dataset at url, with its own first."""
+    if not (paths := tuple(dict.fromkeys(filter(is_remote_path, names)))):
+        return None
+    versions = _read_versions(url, paths[:MAX_VERSIONED_FILES])
+    return RemoteRaster(url, paths, {path: version for path, version in versions.items() if version})

@@ -1,0 +1,107 @@
+"""A raster on a server has the values of its opening, although GDAL caches blocks in every process."""
+
+import subprocess
+import sys
+import uuid
+
+import numpy as np
+import pytest
+import xarray as xr
+
+import reorder as ro
+from tests.optional_packages.test_raster_writes import make_raster, rasterio, rioxarray
+
+s3fs = pytest.importorskip("s3fs")
+pytest.importorskip("moto.moto_server.werkzeug_app")
+
+pytestmark = [pytest.mark.long, pytest.mark.filterwarnings("ignore")]
+
+SERVER_PROGRAM = """
+from moto.moto_server.werkzeug_app import create_backend_app
+from werkzeug.serving import make_server
+
+server = make_server("127.0.0.1", 0, create_backend_app("s3"), threaded=True)
+print(server.server_port, flush=True)
+server.serve_forever()
+"""
+
+
+@pytest.fixture(scope="module")
+def options():
+    """The server has its own process, because rasterio holds the GIL during some requests."""
+    with subprocess.Popen([sys.executable, "-c", SERVER_PROGRAM], stdout=subprocess.PIPE) as server:
+        try:
+            endpoint_url = f"http://127.0.0.1:{int(server.stdout.readline())}"
+            options = {"key": "dummy", "secret": "dummy", "endpoint_url": endpoint_url}
+            s3fs.S3FileSystem(**options).mkdir("bucket")
+            yield options
+        finally:
+            server.kill()
+
+
+@pytest.fixture(scope="module")
+def cluster(options):
+    """One executor, so that each read meets the cache of the one before."""
+    variables = {"ACCESS_KEY_ID": options["key"], "SECRET_ACCESS_KEY": options["secret"], "HTTPS": "NO"}
+    variables |= {"S3_ENDPOINT": options["endpoint_url"].removeprefix("http://"), "VIRTUAL_HOSTING": "NO"}
+    with pytest.MonkeyPatch.context() as patch:
+        for name, value in variables.items():
+            patch.setenv(f"AWS_{name}", value)
+        patch.setenv("AWS_EC2_METADATA_DISABLED", "true")
+        patch.setenv("CPL_VSIL_USE_TEMP_FILE_FOR_RANDOM_WRITE", "YES")
+        with ro.LocalCluster(1, executors_per_node=1) as cluster, ro.connect(cluster.address):
+            yield cluster
+
+
+@pytest.fixture
+def raster_url(cluster):
+    make_raster(1).rio.to_raster(raster_url := f"s3://bucket/{uuid.uuid4().hex}/first.tif")
+    return raster_url
+
+
+@pytest.fixture
+def upload_raster(options, tmp_path):
+    def upload_raster(raster, target):
+        """As another program would, without the knowledge of GDAL."""
+        raster.rio.to_raster(path := tmp_path / "upload.tif")
+        s3fs.S3FileSystem(**options).pipe(target, path.read_bytes(), ACL="public-read")
+
+    return upload_raster
+
+
+def open_raster(name):
+    raster = xr.open_dataarray(name, engine="rasterio", chunks={"x": 20})
+    assert isinstance(raster.data, ro.Array)
+    return raster
+
+
+@pytest.mark.parametrize("is_rioxarray", [True, False])
+def test_live_array_keeps_its_values_when_the_program_replaces_the_raster(raster_url, is_rioxarray):
+    earlier = open_raster(raster_url)
+    if is_rioxarray:
+        make_raster(2).rio.to_raster(raster_url)
+    else:
+        with rasterio.open(raster_url, "w", "GTiff", 40, 40, 1, dtype="uint8") as dataset:
+            dataset.write(np.full((1, 40, 40), 2, "u1"))
+    assert (earlier.mean().item(), open_raster(raster_url).mean().item()) == (1, 2)
+
+
+@pytest.mark.parametrize("is_http", [False, True])
+def test_raster_that_another_program_replaces_is_detected(raster_url, upload_raster, options, is_http):
+    name = raster_url.replace("s3:/", options["endpoint_url"]) if is_http else raster_url
+    upload_raster(make_raster(1), raster_url)
+    earlier = open_raster(name)
+    assert earlier.mean().item() == 1
+    upload_raster(make_raster(2, origin=100), raster_url)
+    reopened = open_raster(name)
+    assert (reopened.mean().item(), reopened.rio.bounds()[0]) == (2, 100)
+    with pytest.raises(ro.SourceChangedError, match="was modified"):
+        earlier.max().item()
+
+
+def test_removed_raster_is_not_read_from_the_cache(raster_url, options):
+    raster = rioxarray.open_rasterio(raster_url).chunk(x=20)
+    assert raster.mean().item() == 1
+    s3fs.S3FileSystem(**options).rm(raster_url)
+    with pytest.raises(OSError):
+        raster.max().item()
