@@ -6,10 +6,13 @@
 
 **Cause.** A subclass kept the client's order, which depends on its hash seed and its addresses.
 
-**Fix.** `fill_in_order` builds a built-in set with that order. It blocks hash slots with temporary integers.
+**Fix.** `fill_in_order` builds a built-in set with that order. It blocks hash slots with temporary integers. The subclass
+of the other sets has the name and the `__class__` of the built-in type, and compares and hashes equal to it.
 
 **Failed attempts.** The same for large sets: the table grows with the square of the length, to gigabytes for a few thousand
 elements. A `frozenset` cannot drop the integers. Both remain subclasses, since a wrong order mislabels results in plain use.
+No complete fix exists. The operator `is` cannot be overridden, and a built-in set iterates by slot. Each of its n elements must find
+its own n-th of the table before an empty slot, which needs a table of about n² slots.
 
 **Cost.** Each task rebuilds the table, which takes about 10 ms for 64 strings.
 

@@ -1,5 +1,6 @@
 """A task loads one copy of the user's objects, with the structure that they have in the client."""
 
+import copy
 import csv
 import functools
 import importlib
@@ -348,6 +349,22 @@ def test_an_interning_class_with_getnewargs_loads_in_tasks(
     """
     module = define_program(source, location)
     assert ro.map(module.function, ["K"])[0] is module.KELVIN
+
+
+@pytest.mark.parametrize("set_type", [set, frozenset])
+def test_the_type_of_a_large_captured_set_equals_the_builtin_type(client, set_type):
+    def describe_set(_):
+        value_type = type(values)
+        tests = (
+            value_type == set_type,
+            value_type != set_type,
+            value_type in (set,),
+            value_type in {frozenset},
+        )
+        return *tests, value_type.__name__, values.__class__ is set_type, list(values), copy.deepcopy(values)
+
+    values = set_type(map(str, range(100)))
+    assert ro.map(describe_set, [0]) == [describe_set(0)]
 
 
 @pytest.mark.parametrize("length", [2, 3, 7, 20, 64])

@@ -93,7 +93,6 @@ from reorder.user_code.user_modules import (
     is_user_module,
 )
 
-MAX_SENT_CACHE_BYTES = 8 << 20
 _REFLECTION_NAMES = frozenset(["getattr", "hasattr", "attrgetter", "methodcaller", "dir", "vars", "__dict__"])
 LOCK_CONSTRUCTORS = {type(threading.Lock()): threading.Lock, type(threading.RLock()): threading.RLock}
 _IMPORT_ATTRIBUTES = frozenset(

@@ -26,11 +26,28 @@ MAX_LAYOUT_COST = 64**2
 _NAN_IDS = (id(np.nan), id(math.nan))
 
 
+class _BuiltinAlias(type):
+    """Each of its classes equals its base_type and has that name. Only the operator "is" tells them apart."""
+
+    base_type: Any
+
+    def __init__(cls, *arguments: Any) -> None:
+        super().__init__(*arguments)
+        cls.__name__ = cls.base_type.__name__
+
+    def __eq__(cls, other: object) -> bool:
+        return other is cls or other is cls.base_type
+
+    def __hash__(cls) -> int:
+        return hash(cls.base_type)
+
+
 class _ClientOrder:
     """Iterates in the client's order, which depends on its hash seed, while the elements are unchanged."""
 
     base_type: Any
     order: Any = ()
+    __class__: Any = property(lambda self: self.base_type)
 
     def __iter__(self: Any) -> Iterator[Any]:
         is_unchanged = len(self) == len(self.order) and self.issuperset(self.order)
@@ -45,11 +62,11 @@ class _ClientOrder:
         return self.base_type, (list(self),)
 
 
-class CapturedSet(_ClientOrder, set[Any]):
+class CapturedSet(_ClientOrder, set[Any], metaclass=_BuiltinAlias):
     base_type = set
 
 
-class CapturedFrozenSet(_ClientOrder, frozenset[Any]):
+class CapturedFrozenSet(_ClientOrder, frozenset[Any], metaclass=_BuiltinAlias):
     base_type = frozenset
 
 
@@ -73,7 +90,7 @@ class _PickledSet:
         self._value, self._has_exact_type = value, has_exact_type
 
     def __reduce__(self) -> tuple[Any, ...]:
-        elements, is_frozen = tuple(self._value), type(self._value) is frozenset
+        elements, is_frozen = tuple(self._value), isinstance(self._value, frozenset)
         if self._has_exact_type:
             return set, (), elements, None, None, fill_in_order
         if is_frozen or list_plain_data(elements) or SCALAR_TYPES.issuperset(map(type, elements)):

@@ -105,5 +105,5 @@ def _identify_key(key: Any) -> str:
     if is_process_number(key):
         return "address"
     if type(key) in (tuple, frozenset):
-        return repr((sorted if type(key) is frozenset else list)(map(_identify_key, key)))
+        return repr((list if type(key) is tuple else sorted)(map(_identify_key, key)))
     return identify_value(key, has_members=not is_code(key) and read_members(key) is not None)
