@@ -100,6 +100,19 @@ def test_a_named_file_is_checked_although_the_clock_of_the_client_is_ahead(clien
         read_deferred(client, lambda: float(path.read_text()), lambda: path.write_text("2"))
 
 
+@pytest.mark.long
+def test_a_computed_path_is_checked_although_the_clock_of_the_client_is_ahead(client, monkeypatch):
+    def change_file():
+        time.sleep(2)  # The nodes know the client's clock only to within the latency of a launch.
+        path.write_text("2")
+
+    (path := Path("scale_0")).write_text("1")
+    monkeypatch.setattr(time, "time", lambda: time.time_ns() / 1e9 + 600)
+    with pytest.raises(ro.SourceChangedError):
+        read_deferred(client, lambda index=0: int(Path(f"scale_{index}").read_text()), change_file)
+    assert read_deferred(client, lambda index=0: int(Path(f"scale_{index}").read_text()), lambda: None) == 2
+
+
 def retarget_link():
     Path("latest").unlink()
     Path("latest").symlink_to("new")

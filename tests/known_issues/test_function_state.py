@@ -7,11 +7,13 @@ import sys
 import time
 from contextlib import suppress
 from pathlib import Path
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
 
 import reorder as ro
+from reorder.driver.frontend import submission
 from tests.integration.test_function_files import read_deferred
 from tests.integration.test_installed_packages import client as client
 from tests.integration.test_installed_packages import cluster as cluster
@@ -57,10 +59,12 @@ def test_a_successful_launch_leaves_no_change_in_numpy(client):
     assert ro.map(count_items, range(12)) == expected
 
 
-def test_a_computed_path_is_checked_although_the_clock_of_the_client_is_ahead(client, tmp_path, monkeypatch):
+def test_a_computed_path_is_checked_although_the_clock_of_its_server_is_behind(client, tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     (path := Path("scale_0")).write_text("1")
-    monkeypatch.setattr(time, "time", lambda: time.time_ns() / 1e9 + 600)
+    # The client and the nodes agree on the time of a dispatch, but the line has a later time than the files.
+    clock = SimpleNamespace(**vars(time) | {"time": lambda: time.time() + 600})
+    monkeypatch.setattr(submission, "time", clock)
     with suppress(ro.SourceChangedError):
         assert (
             read_deferred(

@@ -1,5 +1,6 @@
 """The root of the retire tree: sends commands to the nodes that need them."""
 
+import time
 from collections.abc import Iterable
 
 from reorder.driver.core.uploads import iterate_uploads
@@ -103,6 +104,7 @@ class Dispatcher:
                 can_reuse=entry.can_reuse,
                 expected_digests=entry.expected_digests,
                 resumed_ids=resumed_ids,
+                send_time=time.time(),
             )
         )
         self.tree.launches.finish_command(entry.sequence)

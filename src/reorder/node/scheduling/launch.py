@@ -1,5 +1,6 @@
 """A node's record of one launch."""
 
+import time
 from typing import NamedTuple
 
 from reorder.node.context import EpochContext
@@ -39,6 +40,7 @@ class NodeLaunch:
     def __init__(
         self, command: Dispatch, payloads: dict[bytes, bytes], context: EpochContext, resolver: BlockResolver
     ) -> None:
+        context.driver_clock_lead = max(context.driver_clock_lead, command.send_time - time.time())
         self.command = command
         self.sequence = command.sequence
         self.descriptor: Descriptor = _decode_descriptor(command.descriptor)

@@ -1,0 +1,18 @@
+# A client's clock that is ahead hid a change to a computed path (partly open)
+
+**Found by.** client leads.
+
+**Symptom.** A deferred function read the later contents of a file whose path it computes, without an error.
+
+**Cause.** The file's change time was compared with the time of the line by the client's clock.
+
+**Fix.** Each dispatch carries the time at which it was sent. A node subtracts the largest lead that it has seen in the epoch.
+
+**Failed attempts.** None can cover a file server whose clock is behind the nodes'. Only the task learns the path, after the line, and
+a server shows its present time only through a write, which neither a confined task nor a client without the path can make.
+
+**Cost.** One more field in `Dispatch`. A node whose clock is behind that of the file system raises `SourceChangedError` for a computed
+path that changed within that skew before the line.
+
+**Test.** `test_a_computed_path_is_checked_although_the_clock_of_the_client_is_ahead`.
+`test_a_computed_path_is_checked_although_the_clock_of_its_server_is_behind` is an expected failure.
