@@ -250,7 +250,7 @@ class Client:
                 self.session.close(wait, keep_arrays and self.cluster is None)
 
     def _close_at_exit(self) -> None:
-        self.session.queue.exit_keys = self.session.channel.saved_keys
+        self.session.postpone_drops()
         close_at_exit(self._close)
 
     def __enter__(self) -> Self:

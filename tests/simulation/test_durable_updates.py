@@ -1,6 +1,7 @@
 """A durable version is removed only once its live successors are on disk, in any form of update."""
 
-from contextlib import contextmanager
+import gc
+from contextlib import contextmanager, suppress
 
 import numpy as np
 import pytest
@@ -238,13 +239,93 @@ def test_close_keeps_an_update_through_the_client_that_changes_the_shape(
         array = ro.asarray(VALUES)
         values = array.compute() if is_read_before_sync else None
         session.sync(durable=True)
+        _older = None if is_read_before_sync else ro.arange(7).persist()
         for _ in range(3):
             result = ro.asarray(((array + 0).compute() if values is None else values)[1:]) * 2
             _unrelated, values = ro.arange(5).persist(), None
             array = result
         session.close()
     with run.connect() as session:
-        assert read_available_values(session.recover_arrays().values()) == [(8 * VALUES[3:]).tolist()]
+        actual = read_available_values(session.recover_arrays().values())
+        # The length of _unrelated could have come from the read.
+        assert actual == [(8 * VALUES[3:]).tolist(), [0, 1, 2, 3, 4]]
+
+
+@pytest.mark.parametrize(
+    "update",
+    [
+        lambda module, array: np.histogram(array, 10)[1],
+        lambda module, array: module.linspace(0, array.max().item(), 5),
+        lambda module, array: module.asarray(np.asarray(array)[0]),
+    ],
+)
+def test_close_keeps_a_successor_that_is_created_from_values_in_the_client(update):
+    run = DurableRun(0)
+    with run.connect() as session:
+        array = run.save_array()
+        array = update(ro, array)
+        session.close()
+    with run.connect() as session:
+        assert read_available_values(session.recover_arrays().values()) == [update(np, VALUES).tolist()]
+
+
+@pytest.mark.parametrize("case", ["on the nodes", "read after sync", "read before sync"])
+def test_close_keeps_a_successor_of_a_constant_that_has_another_shape(case):
+    run = DurableRun(0)
+    with run.connect() as session:
+        array = ro.zeros((1, 4), dtype=int)
+        values = array.compute() if case == "read before sync" else None
+        session.sync(durable=True)
+        values = array.compute() if case == "read after sync" else values
+        result = ro.asarray(np.concatenate([array if values is None else values, VALUES]))
+        if case != "read before sync":
+            ro.arange(5).persist()  # The last write before the drop is unrelated.
+        array = result
+        session.close()
+    with run.connect() as session:
+        assert read_available_values(session.recover_arrays().values()) == [[[0] * 4, *VALUES.tolist()]]
+
+
+def test_close_that_raises_the_error_of_a_task_keeps_the_successor():
+    run = DurableRun(0)
+    with run.connect(commit_interval=1000) as session:
+        array = run.save_array()
+        array = array + 1
+        session.default_mode = "deferred"
+        _discarded = ro.asarray(VALUES)[ro.asarray([99])]
+        with pytest.raises(IndexError):
+            session.close()
+    with run.connect() as session:
+        assert read_available_values(session.recover_arrays().values()) == [(VALUES + 1).tolist()]
+
+
+@pytest.mark.parametrize("idle_seconds", [0, 0.2, 2])
+@pytest.mark.parametrize("commit_interval", [0.5, 1000])
+def test_exit_keeps_the_last_successor_of_an_uncommitted_drop(commit_interval, idle_seconds):
+    run = DurableRun(0)
+    with run.connect(commit_interval) as session:
+        array = run.save_array()
+        for _ in range(3):
+            array = array + 1
+            array.sum().item()
+        del array  # As the return from main() does.
+        session.backend.sleep(idle_seconds)
+        session.postpone_drops()
+        session.close()
+    with run.connect() as session:
+        assert read_available_values(session.recover_arrays().values()) == [(VALUES + 3).tolist()]
+
+
+def test_exit_keeps_a_saved_array_and_a_successor_that_may_be_unrelated():
+    run = DurableRun(0)
+    with run.connect() as session:
+        array = run.save_array()
+        array = ro.asarray(array.compute()[1:])
+        session.postpone_drops()
+        session.close()
+    with run.connect() as session:
+        actual = read_available_values(session.recover_arrays().values())
+        assert actual == [VALUES.tolist(), VALUES[1:].tolist()]
 
 
 def test_update_through_the_client_that_does_not_fit_on_disk_is_rolled_back():
@@ -257,6 +338,84 @@ def test_update_through_the_client_that_does_not_fit_on_disk_is_rolled_back():
             session.sync()
         run.restart_nodes()
         assert read_available_values(ro.get_fault(caught.value).arrays.values()) == [VALUES.tolist()]
+
+
+def test_close_keeps_a_successor_that_an_earlier_client_has_committed():
+    run = DurableRun(0)
+    with run.connect() as session:
+        array = run.save_array()
+        array = array + 1
+        session.backend.sleep(2)
+        session.backend.close()
+    with run.connect() as session:
+        array = list(session.recover_arrays().values())[-1]
+        session.close()
+    with run.connect() as session:
+        assert read_available_values(session.recover_arrays().values()) == [(VALUES + 1).tolist()]
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_successor_of_an_array_in_a_reference_cycle_is_kept(restarts):
+    run = DurableRun(0)
+    with run.connect() as session:
+        cycle = [run.save_array()]
+        cycle.append(cycle)
+        successor = cycle[0] + 1
+        gc.collect()  # Only a full collection frees cycle from now on.
+        del cycle
+        if restarts:
+            session.sync()
+            run.restart_nodes()
+            successor.compute()
+        session.close()
+    with run.connect() as session:
+        assert read_available_values(session.recover_arrays().values()) == [(VALUES + 1).tolist()]
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+@pytest.mark.parametrize("ending", ["close", "exit", "sync and restart", "background commit and restart"])
+def test_successor_of_an_array_that_a_fault_retains_is_kept(ending, is_restored):
+    run = DurableRun(0)
+    with run.connect() as session:
+        array = run.save_array()
+        with pytest.raises(IndexError), ro.deferred():
+            _discarded = ro.asarray(VALUES)[ro.asarray([99])]
+            array = None if is_restored else array
+        array = next(iter(session.faults[-1].arrays.values())) if is_restored else array
+        array = array + 1
+        if ending == "exit":
+            session.postpone_drops()
+        elif ending == "sync and restart":
+            session.sync()
+        elif ending == "background commit and restart":
+            array.compute()
+            session.backend.sleep(2)
+        if ending.endswith("restart"):
+            run.restart_nodes()
+            assert read_available_values([array]) == [(VALUES + 1).tolist()]
+            assert VALUES.tolist() in read_available_values(session.faults[-1].arrays.values())
+        session.close()
+    with run.connect() as session:
+        actual = read_available_values(session.recover_arrays().values())
+        assert actual == [VALUES.tolist(), (VALUES + 1).tolist()]
+
+
+def test_successor_of_a_retained_array_that_does_not_fit_on_disk_raises_once():
+    run = DurableRun(0)
+    with run.connect() as session:
+        array = run.save_array()
+        with pytest.raises(IndexError), ro.deferred():
+            _discarded = ro.asarray(VALUES)[ro.asarray([99])]
+        run.fill_disks()
+        successor = array + 1
+        session.sync()
+        array = successor
+        with pytest.raises(ro.ClusterMemoryError):
+            session.sync()
+        session.sync()
+        session.close()
+    with run.connect() as session:
+        assert VALUES.tolist() in read_available_values(session.recover_arrays().values())
 
 
 def test_drop_of_a_scalar_is_withheld_if_a_large_successor_does_not_fit():
@@ -324,3 +483,24 @@ def test_copy_of_lost_array_does_not_block_commits():
         with pytest.raises(ro.DataLostError):
             front_end_adapter.publish_array(session, "copy", copy)
         np.testing.assert_array_equal(unrelated, VALUES + 1)
+
+
+@pytest.mark.parametrize("seed", mark_long_seeds(range(30), 5))
+def test_exit_after_an_interrupted_loop_keeps_a_value_of_a_saved_array(seed):
+    run = DurableRun(seed)
+    with run.connect(run.random.choice([0, 0.003, 0.02, 0.5])) as session:
+        array = run.save_array()
+        with suppress(KeyboardInterrupt):
+            for _ in range(run.random.randrange(1, 20)):
+                array = array + 1
+                session.backend.sleep(run.random.choice([0, 0, 0.0005, 0.003, 0.06]))
+                session.backend.is_interrupt_pending = run.random.random() < 0.1
+                run.random.choice([lambda: None, lambda: None, session.sync, session.wait_until_observable])()
+        session.backend.is_interrupt_pending = False
+        if run.random.random() < 0.3:
+            del array
+        session.backend.sleep(run.random.choice([0, 0.001, 0.06]))
+        session.postpone_drops()
+        session.close(wait=False)
+    with run.connect() as session:
+        assert read_available_values(session.recover_arrays().values())

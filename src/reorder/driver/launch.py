@@ -69,6 +69,8 @@ class Value(Struct, eq=False, gc=False):
     """Derived from expression, once per occurrence."""
     is_recomputed: bool = False
     """Derived from expression: reading it may run a function again and verify its digests."""
+    release_index: int = 0
+    """If not 0, the program has released this saved array, which stays. Its successors are saved."""
 
     def __post_init__(self) -> None:
         self.versions = tuple(get_versions(self.expression))

@@ -5,6 +5,7 @@ from typing import NamedTuple
 
 from reorder.driver.core.lineage import Lineage
 from reorder.driver.launch import PUBLISHED_PREFIX, Value
+from reorder.primitives.expressions import has_source
 from reorder.protocol.cluster import Catalog
 from reorder.protocol.version import Version
 
@@ -31,6 +32,10 @@ class DurabilityTable:
         """Arrays that do not fit on disk, and for which a drop is withheld instead of refused."""
         self.lineage = Lineage()
         self.begin_part(DurablePart([], {key: value for key, value in values.items() if key in self.keys}))
+        # The catalog has no lineage, and an earlier client may have died between `x = f(x)` and its drop.
+        for key, value in values.items():
+            if not (key in self.keys or key.startswith(PUBLISHED_PREFIX) or has_source(value.expression)):
+                self.lineage.record_write(key, value, self.keys)
 
     def forget_holders(self) -> None:
         self._confirmed_versions.clear()

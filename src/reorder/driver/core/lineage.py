@@ -1,18 +1,25 @@
 """Finds the live arrays that may replace a dropped durable array. In doubt, an array is a successor.
 
 The driver cannot tell `x = f(x)` from `y = f(x); del x`, so every array that has ever held a value computed
-from x succeeds it. So does an untraced array of the same shape that is written just before the drop, and
-whatever the client uploads after it has read x, as in `x = asarray(f(x.compute()))`.
+from x succeeds it. So does every array that is written after the client has read x, as in
+`x = linspace(0, x.max().item())`. The array that is written just before the drop succeeds x if it is untraced
+and has the same shape, or if x has no version to trace.
 """
 
 from collections.abc import Collection, Container, Iterable, Mapping
 
 from reorder.driver.entry import Entry
 from reorder.driver.launch import Value
-from reorder.primitives.expressions import has_source
+from reorder.primitives.expressions import Expression, has_source, iterate_leaves
 from reorder.protocol.version import Version
 
 _NO_KEYS: frozenset[str] = frozenset()
+
+
+def _collect_leaf_payloads(expressions: Iterable[Expression]) -> dict[int, bytes]:
+    """Return the constants and file references in expressions, by identity."""
+    leaves = (leaf for expression in expressions for leaf in iterate_leaves(expression))
+    return {id(data): data for leaf in leaves for data in leaf.get_payloads()}
 
 
 class Lineage:
@@ -25,37 +32,41 @@ class Lineage:
         """Of the keys in _key_roots."""
         self._untraced_shapes: dict[str, set[tuple[int, ...]]] = {}
         """By root, of its descendants that had no version to trace: constants and file references."""
+        self._root_payloads: dict[str, dict[int, bytes]] = {}
+        """By root that has no version, the leaves of its expression."""
         self._last_write: tuple[str, Value] | None = None
         self._read_versions: set[Version] = set()
         """The client has read them, possibly before they were durable."""
         self._read_roots = _NO_KEYS
-        self._version_upload_roots: dict[Version, frozenset[str]] = {}
-        self._key_upload_roots: dict[str, frozenset[str]] = {}
-        """Like _key_roots, but through a read and a later upload, which may be unrelated."""
+        self._key_read_roots: dict[str, frozenset[str]] = {}
+        """Like _key_roots, but through a read and a later write, which may be unrelated."""
 
-    def _find_roots(
-        self, table: Mapping[Version, frozenset[str]], versions: Iterable[Version]
-    ) -> frozenset[str]:
-        return _NO_KEYS.union(*(table.get(version, ()) for version in versions)) & self.root_keys
+    def _find_roots(self, versions: Iterable[Version]) -> frozenset[str]:
+        return _NO_KEYS.union(*(self._version_roots.get(item, ()) for item in versions)) & self.root_keys
 
-    def record_read(self, versions: Collection[Version]) -> None:
+    def _find_payload_roots(self, expressions: Iterable[Expression]) -> set[str]:
+        if not self._root_payloads:
+            return set()
+        payload_ids = _collect_leaf_payloads(expressions).keys()
+        return {key for key, payloads in self._root_payloads.items() if not payload_ids.isdisjoint(payloads)}
+
+    def record_read(self, versions: Collection[Version], expressions: Iterable[Expression]) -> None:
         self._read_versions.update(versions)
-        for table in (self._version_roots, self._version_upload_roots):
-            self._read_roots |= self._find_roots(table, versions)
+        self._read_roots |= self._find_roots(versions) | self._find_payload_roots(expressions)
 
     def record_write(self, key: str, value: Value, extra_roots: Iterable[str] = ()) -> None:
-        upload_roots = self._find_roots(self._version_upload_roots, value.versions)
-        if upload_roots := upload_roots.union(self._key_upload_roots.get(key, ())) & self.root_keys:
-            self._key_upload_roots[key] = upload_roots
-        roots = self._find_roots(self._version_roots, value.versions)
+        roots = self._find_roots(value.versions) | self._find_payload_roots([value.expression])
         if not (roots := roots.union(self._key_roots.get(key, ()), [key], extra_roots) & self.root_keys):
             return
         if key in self.root_keys and (
-            self._read_roots & (roots | upload_roots) or self._read_versions.intersection(value.versions)
+            self._read_roots & roots.union(self._key_read_roots.get(key, ()))
+            or self._read_versions.intersection(value.versions)
         ):
             self._read_roots |= {key}
         self._key_roots[key], self._shapes[key] = roots, value.expression.shape
         self._version_roots.update(dict.fromkeys(value.versions, roots))
+        if key in self.root_keys and not value.versions:
+            self._root_payloads[key] = _collect_leaf_payloads([value.expression])
         if not value.versions or 0 in value.expression.shape:
             for root in roots:
                 self._untraced_shapes.setdefault(root, set()).add(value.expression.shape)
@@ -63,7 +74,9 @@ class Lineage:
     def _record_drop(self, key: str) -> None:
         if (write := self._last_write) is None or write[0] == key:
             self._last_write = None
-        elif write[0] not in self._key_roots and write[1].expression.shape == self._shapes.get(key):
+        elif self._shapes.get(key) in self._untraced_shapes.get(key, ()) or (
+            write[0] not in self._key_roots and write[1].expression.shape == self._shapes.get(key)
+        ):
             self.record_write(*write, self._key_roots[key])
 
     def record_entry(self, entry: Entry) -> None:
@@ -77,31 +90,28 @@ class Lineage:
             for record in records:
                 versions = [output.version for output in record.stage.outputs]
                 outputs.update(versions)
-                if roots := self._find_roots(self._version_roots, record.inputs):
+                operands = (operand.expression for operand in record.stage.operands)
+                if roots := self._find_roots(record.inputs) | self._find_payload_roots(operands):
                     self._version_roots.update(dict.fromkeys(versions, roots))
-                if roots := (
-                    self._read_roots
-                    if record.stage.is_upload
-                    else self._find_roots(self._version_upload_roots, record.inputs)
-                ):
-                    self._version_upload_roots.update(dict.fromkeys(versions, roots))
             for key, value in writes:
-                if value is None:
-                    self._record_drop(key)
-                else:
+                if value is not None:
                     self.record_write(key, value)
-                    self._last_write = key, value
+                if value is None or value.release_index:
+                    self._record_drop(key)
+                    continue
+                self._last_write = key, value
+                if self._read_roots:
+                    self._key_read_roots[key] = self._read_roots
         for version in outputs.difference(entry.get_output_versions()):
             self.forget_version(version)
 
     def forget_version(self, version: Version) -> None:
         self._version_roots.pop(version, None)
-        self._version_upload_roots.pop(version, None)
         self._read_versions.discard(version)
 
     def retain_versions(self, versions: Container[Version]) -> None:
         self._last_write = None
-        for version in self._read_versions.union(self._version_roots, self._version_upload_roots):
+        for version in self._read_versions.union(self._version_roots):
             if version not in versions:
                 self.forget_version(version)
 
@@ -109,8 +119,9 @@ class Lineage:
         for key in [key for key in self._key_roots if key not in retired and key not in committed]:
             del self._key_roots[key], self._shapes[key]
             self._untraced_shapes.pop(key, None)
-        self._key_upload_roots = {
-            key: roots for key, roots in self._key_upload_roots.items() if key in retired or key in committed
+            self._root_payloads.pop(key, None)
+        self._key_read_roots = {
+            key: roots for key, roots in self._key_read_roots.items() if key in retired or key in committed
         }
         self._read_roots &= self.root_keys
 
@@ -126,5 +137,12 @@ class Lineage:
             or len(value.expression.shape) in ranks
             or not keys.isdisjoint(self._key_roots.get(key, ()))
             # An expression over a file cannot be saved, and would withhold the drop of an unrelated array.
-            or not (keys.isdisjoint(self._key_upload_roots.get(key, ())) or has_source(value.expression))
+            or not (keys.isdisjoint(self._key_read_roots.get(key, ())) or has_source(value.expression))
         }
+
+    def has_replacement(self, key: str, shape: tuple[int, ...], live: Mapping[str, Value]) -> bool:
+        """Return whether a successor of key in live has been computed from it, or has its shape."""
+        return any(
+            key in self._key_roots.get(successor, ()) or value.expression.shape == shape
+            for successor, value in self.find_successors([key], live).items()
+        )

@@ -82,9 +82,10 @@ class RequestQueue:
         if not all(map(self._tables.is_live, request.versions.values())):
             self.fail_reads(DiscardedArrayError("the value has been overwritten, dropped or rolled back"))
         elif not request.missing_parts:
+            self._tables.durability.lineage.record_read((), request.expressions)
             request.finish()
         elif self.reader.request is None and dispatcher.can_dispatch:
-            self._tables.durability.lineage.record_read(request.versions.values())
+            self._tables.durability.lineage.record_read(request.versions.values(), request.expressions)
             self.reader.send_pulls(request, dispatcher)
 
     def fail_reads(self, error: Exception) -> None:

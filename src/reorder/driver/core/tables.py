@@ -1,7 +1,7 @@
 """The retired and committed rename tables, and from them the lifetime of every version."""
 
 from collections import Counter
-from collections.abc import Container, Iterable
+from collections.abc import Collection, Container, Iterable
 from typing import NamedTuple
 
 from reorder.driver.core.cached_versions import CachedVersions
@@ -204,6 +204,11 @@ class RenameTables:
     def _get_dropped_durable_keys(self) -> list[str]:
         return [key for key in self._changed_keys if key in self.durability.keys and self._is_dropped(key)]
 
+    def _get_released_keys(self) -> list[str]:
+        """Return the saved arrays that the program has released since the last cut, and that stay live."""
+        keys = self.saved_keys & self._changed_keys.keys() & self.retired.keys()
+        return [key for key in keys if self.retired[key].release_index]
+
     def _is_dropped(self, key: str) -> bool:
         """A published name is removed only explicitly, and never by an update, so it has no successors."""
         return key not in self.retired and not key.startswith(PUBLISHED_PREFIX)
@@ -214,7 +219,9 @@ class RenameTables:
     def find_required_values(self) -> dict[str, Value]:
         """Return the arrays that the next cut must have on disk: updated durable ones, and successors."""
         durability = self.durability
-        successors = self._find_successors([*self._get_dropped_durable_keys(), *self.withheld])
+        successors = self._find_successors(
+            [*self._get_dropped_durable_keys(), *self.withheld, *self._get_released_keys()]
+        )
         return {key: value for key, value in successors.items() if self._can_save(key)} | {
             key: value
             for key in self._changed_keys
@@ -227,7 +234,9 @@ class RenameTables:
 
     def find_oversized_successors(self, cut: PendingCut) -> list[str]:
         """Return those that are so much larger than the dropped arrays that keeping these costs little."""
-        keys = cut.withheld_keys.union(key for key, value in cut.values.items() if value is None)
+        keys = cut.withheld_keys.union(
+            key for key, value in cut.values.items() if value is None or value.release_index
+        )
         dropped_bytes = sum(get_nbytes(self.committed[key].expression) for key in keys & self.durability.keys)
         return [
             key
@@ -243,8 +252,45 @@ class RenameTables:
         """Return the live arrays of the last durable sync, and the successors of the dropped ones."""
         dropped_keys = set(filter(self._is_dropped, self.saved_keys))
         return (self.saved_keys & self.retired.keys()).union(
-            self._find_successors(dropped_keys), dropped_keys & self.withheld.keys()
+            self._find_successors([*dropped_keys, *self._get_released_keys()]),
+            dropped_keys & self.withheld.keys(),
         )
+
+    def has_unsaved_successors(self, keys: Iterable[str], live_keys: Collection[str]) -> bool:
+        """Return whether the drop of keys would save one of live_keys."""
+        return any(
+            key in live_keys and not key.startswith(PUBLISHED_PREFIX)
+            for key in self._find_successors(keys).keys() - self.saved_keys
+        )
+
+    def find_exit_keys(self, held_keys: Collection[str], released_keys: Collection[str]) -> set[str]:
+        """Return those of released_keys whose drop would leave nothing of a saved array.
+
+        The program holds held_keys. The exit of the interpreter may be why it has released the others.
+        """
+        lineage = self.durability.lineage
+        held, released = (
+            {
+                key: self.retired[key]
+                for key in keys
+                if key in self.retired and not key.startswith(PUBLISHED_PREFIX)
+            }
+            for keys in (held_keys, released_keys)
+        )
+        exit_keys = set()
+        for key in (self.saved_keys & self.committed.keys()).difference(held_keys, self.withheld):
+            shape = self.committed[key].expression.shape
+            if key.startswith(PUBLISHED_PREFIX) or lineage.has_replacement(key, shape, held):
+                continue
+            if key in released:
+                exit_keys.add(key)
+            else:
+                successors = lineage.find_successors([key], released)
+                same_shape_keys = [
+                    name for name, item in successors.items() if item.expression.shape == shape
+                ]
+                exit_keys.update(same_shape_keys or successors)
+        return exit_keys
 
     def _update_withheld_drops(self) -> None:
         """Withhold each drop with a successor that cannot be saved, until all live successors are on disk."""

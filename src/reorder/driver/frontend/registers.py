@@ -1,6 +1,7 @@
 """The speculative rename table: the registers that the user's arrays hold."""
 
 from collections import deque
+from collections.abc import KeysView
 from operator import setitem
 from weakref import ref
 
@@ -83,6 +84,13 @@ class RegisterFile:
     def is_current(self, reference: _RegisterReference) -> bool:
         """Whether a dropped reference still stands for its key, which a rollback may have revived."""
         return self._references.get(reference.key) is reference
+
+    def get_released_keys(self) -> set[str]:
+        """Return the keys of the registers that have died, and whose drops have not been logged."""
+        return {reference.key for reference in list(self.dropped) if self.is_current(reference)}
+
+    def get_undropped_keys(self) -> KeysView[str]:
+        return self._references.keys()
 
     def get_registers(self) -> list[Register]:
         registers = (reference() for reference in list(self._references.values()))

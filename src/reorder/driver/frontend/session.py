@@ -1,11 +1,13 @@
 """What the array layer and the client call: launches, reads, sync points and named arrays."""
 
+import gc
 from _thread import RLock
 from collections.abc import Callable, Sequence
 from functools import partial
 from typing import Any, TypeVar
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from reorder.driver.backend import Backend
@@ -15,11 +17,12 @@ from reorder.driver.core.reads import ReadRequest
 from reorder.driver.core.requests import SyncLevel, SyncRequest
 from reorder.driver.frontend import diagnosis, publication
 from reorder.driver.frontend.atomic import apply_steps, call_with_lock
+from reorder.driver.frontend.batch import make_write_record
 from reorder.driver.frontend.failed_launch import FailedLaunch
 from reorder.driver.frontend.faults import ArrayFactory, Fault, FaultHistory, label_registers
 from reorder.driver.frontend.front_end import FrontEnd
 from reorder.driver.frontend.registers import FORWARDED_PREFIX
-from reorder.driver.launch import Register
+from reorder.driver.launch import Register, Value
 from reorder.errors import SHUTDOWN_MESSAGE, ClusterError, LaunchCancelledError
 from reorder.primitives.expressions import (
     Expression,
@@ -100,6 +103,18 @@ class Session(FrontEnd):
             if durable:
                 self._store_derived_arrays()
             self.waiter.wait_for_level(SyncLevel.DURABLE if durable else SyncLevel.COMMITTED)
+            if not durable and self._collect_cycles():
+                self.waiter.wait_for_level(SyncLevel.COMMITTED)
+
+    def _collect_cycles(self) -> bool:
+        """A reference cycle delays the drop that saves a successor. Return whether an array has died."""
+        if not self.channel.saved_keys or not self.inspect_core(
+            lambda core: core.tables.has_unsaved_successors(core.tables.saved_keys, core.tables.retired)
+        ):
+            return False
+        gc.collect()
+        self.queue.prepare_operation()
+        return bool(self.registers.dropped or self.registers.retention.registers)
 
     def _store_derived_arrays(self) -> None:
         """Evaluate the expressions over files, so that their arrays no longer depend on those files."""
@@ -200,11 +215,11 @@ class Session(FrontEnd):
                 register = launch.create_register(launch.evaluate(expression, tiles), tiles)
             return self.read_region(register.get_value().expression, region)
 
-    def _fetch_regions(self, reads: Reads) -> Reader:
+    def _fetch_regions(self, reads: Reads, expressions: Sequence[Expression] = ()) -> Reader:
         self.check_open()
         with self.lock:
             self.enter_sync_point("read")
-            request = ReadRequest(reads)
+            request = ReadRequest(reads, expressions)
             self.waiter.wait_for_request(request)
         return request.reader
 
@@ -217,7 +232,7 @@ class Session(FrontEnd):
         for expression, region in items:
             self.check_versions(get_versions(expression))
             collect_reads(expression, region, reads)
-        reader = self._fetch_regions(reads)
+        reader = self._fetch_regions(reads, [expression for expression, _ in items])
         results: dict[int, NDArray[Any]] = {}
         for expression, region in items:
             values = evaluate_region(expression, region, reader)
@@ -301,40 +316,56 @@ class Session(FrontEnd):
         if self.is_closed:
             return
         is_reachable = self.channel.fatal_error is None and self.channel.seconds_without_quorum < 2.0
+        is_committed = False
         try:
             if not wait and is_reachable:
                 self.cancel()
             with self.lock:
                 self.waiter.delivery.raise_suppressed_error()
                 if not self.is_closed and (is_reachable or (wait and self._has_pending_results())):
-                    self.queue.prepare_operation()
-                    if self.queue.exit_keys:
-                        self._allow_drops_with_successors()
-                    includes_drops = keep_arrays or self.channel.saved_keys
-                    self.waiter.wait_for_level(
-                        SyncLevel.COMMITTED if includes_drops else SyncLevel.LAUNCHES_COMMITTED
-                    )
+                    self._commit_last_changes(keep_arrays)
+                    is_committed = True
         except (ClusterError, KeyboardInterrupt):
             is_reachable = False
             raise
         finally:
             with self.lock:
                 if not self.is_closed:
-                    self._disconnect(frees_arrays=is_reachable and not keep_arrays)
+                    self._disconnect(is_reachable and not keep_arrays, is_committed)
+
+    def postpone_drops(self) -> None:
+        """The interpreter exits, and has released variables that the program has not dropped."""
+        if saved_keys := self.channel.saved_keys:
+            self.queue.exit_keys = saved_keys.union(item.key for item in list(self.registers.dropped))
+
+    def _commit_last_changes(self, keep_arrays: bool) -> None:
+        self.queue.prepare_operation()
+        if has_saved_arrays := bool(self.channel.saved_keys):
+            self._allow_drops_with_successors()
+        self.waiter.wait_for_level(
+            SyncLevel.COMMITTED if keep_arrays or has_saved_arrays else SyncLevel.LAUNCHES_COMMITTED
+        )
 
     def _allow_drops_with_successors(self) -> None:
-        """After a final `x = f(x)`, only the drop of the saved array makes the new one saved."""
+        """After a final `x = f(x)`, only the drop or release of the saved array makes the new one saved."""
         self.waiter.wait_for_level(SyncLevel.OBSERVABLE)
-        live_keys = {register.key for register in self.get_registers()} - self.registers.published.keys()
-        self.queue.exit_keys = self.inspect_core(
-            lambda core: {
-                key
-                for key in self.queue.exit_keys - live_keys
-                if live_keys.isdisjoint(
-                    core.tables.durability.lineage.find_successors([key], core.tables.retired)
-                )
+        self._collect_cycles()
+        live_keys = {register.key for register in self.get_registers()}
+        released_keys, unheld_keys = self.registers.get_released_keys(), self.faults.get_unheld_keys()
+
+        def find_exit_values(core: DriverCore) -> dict[str, Value | None]:
+            """Return the arrays that stay, each with its value if it has successors to save."""
+            tables = core.tables
+            return {
+                key: tables.retired[key] if tables.has_unsaved_successors([key], live_keys) else None
+                for key in tables.find_exit_keys(live_keys - unheld_keys, released_keys)
             }
-        )
+
+        values = self.inspect_core(find_exit_values)
+        self.queue.exit_keys = set(values)
+        for key, value in values.items():
+            if value is not None:
+                self.queue.batch.append(make_write_record(key, replace(value, release_index=-1)))
 
     def _has_pending_results(self) -> bool:
         """Return whether closing without a commit could hide an error, or lose a write to a durable array."""
@@ -342,13 +373,15 @@ class Session(FrontEnd):
             return True
         return bool(self.channel.saved_keys) and self.queue.has_uncommitted_launches()
 
-    def _disconnect(self, frees_arrays: bool) -> None:
-        kept_keys = {*self.registers.published, *self.registers.orphans}
+    def _disconnect(self, frees_arrays: bool, is_committed: bool) -> None:
         registers = self.get_registers()
         try:
             self.queue.stop_runahead("client closed")
             if frees_arrays:
-                kept_keys |= self.channel.saved_keys
+                if self.channel.saved_keys and not is_committed:
+                    # A task's error has ended close(), and saved_keys lacks the uncommitted successors.
+                    self._commit_last_changes(keep_arrays=False)
+                kept_keys = {*self.registers.published, *self.registers.orphans, *self.channel.saved_keys}
                 keys = [item.key for item in registers if item.key not in kept_keys]
                 apply_steps([step for key in keys for step in self.queue.plan_drop(key)])
                 self.waiter.wait_for_level(SyncLevel.COMMITTED)

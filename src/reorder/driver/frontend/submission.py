@@ -9,6 +9,8 @@ from _thread import RLock
 from collections.abc import Callable, Container, Iterable, Sequence
 from typing import Any, Protocol
 
+from msgspec.structs import replace
+
 from reorder.driver.backend import Backend
 from reorder.driver.channel import Channel, CoreCall
 from reorder.driver.core.chains import inherit_success
@@ -68,7 +70,7 @@ class LaunchQueue:
         """True in the runahead fork."""
         self.is_closed = False
         self.exit_keys: set[str] = set()
-        """The saved arrays that are not dropped while the interpreter exits."""
+        """The released arrays that are not dropped while the session closes."""
         self._is_timer_flushing = False
         self.launch_count = 0
         self.last_fallible_index = 0
@@ -108,17 +110,42 @@ class LaunchQueue:
 
     def log_drops(self) -> None:
         dropped, index = self.registers.dropped, 0
-        while index < len(dropped):
-            if (key := dropped[index].key) in self._get_postponed_keys():
+        count = len(dropped)  # A register that dies after the next line is left to the next call.
+        postponed_keys = self._find_postponed_keys() if count and self._is_timer_flushing else self.exit_keys
+        for _ in range(count):
+            if (key := dropped[index].key) in postponed_keys:
                 index += 1
                 continue
             if self.registers.is_current(dropped[index]):
                 apply_steps(self.registers.plan_retention(key, self.launch_count) or self.plan_drop(key))
             del dropped[index]
+        if self.registers.retention.registers and self.channel.saved_keys:
+            self._log_releases()
 
-    def _get_postponed_keys(self) -> Container[str]:
-        """Their drops wait for a call, because IPython and sys.exit release variables before atexit."""
-        return self.channel.saved_keys if self._is_timer_flushing else self.exit_keys
+    def _log_releases(self) -> None:
+        """A fault delays the drop of the arrays that it retains, but must not delay their successors."""
+        for register in self.registers.retention.registers:
+            value, index = register.value, register.release_index
+            if value is None or register.view_references or register.key not in self.channel.saved_keys:
+                continue
+            if index not in (0, value.release_index):
+                value = replace(value, release_index=index)
+                record = make_write_record(register.key, value)
+                apply_steps([(self.batch.append, record), *self.registers.plan_write(register, value)])
+
+    def _find_postponed_keys(self) -> Container[str]:
+        """Their drops wait for a call, because IPython and sys.exit release variables before atexit.
+
+        They are the saved arrays, and the last successors of those whose drop has not yet committed.
+        """
+        core, keys = self.backend.core, self.registers.get_undropped_keys()
+        saved_keys = core.tables.saved_keys | self.exit_keys
+        if not core.tables.saved_keys.difference(keys, core.tables.withheld):
+            return saved_keys
+        released_keys = self.registers.get_released_keys()
+        if self.batch or core.commands or not core.window.is_empty:
+            return released_keys  # Lineage is recorded when a launch retires.
+        return saved_keys | core.tables.find_exit_keys(keys - released_keys, released_keys)
 
     def prepare_operation(self) -> None:
         """Catch up with what happened since the last operation. No launch may be in progress."""
