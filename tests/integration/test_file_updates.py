@@ -359,3 +359,27 @@ def test_live_arrays_survive_successive_region_writes(tmp_path, zarr_format):
     assert sum(type(leaf) is Source for leaf in iterate_leaves(opened.data.get_expression())) == 1
     np.testing.assert_array_equal(opened, values)
     np.testing.assert_array_equal(selected, values[[0, 11, 6]] * 2)
+
+
+@pytest.mark.parametrize("engine", ["netcdf4", "scipy"])
+def test_unchunked_dataset_never_reads_the_file_that_replaced_its_own(tmp_path, engine):
+    (expected := make_dataset()).to_netcdf(path := tmp_path / "a.nc", engine=engine)
+    with xr.open_dataset(path, engine=engine, cache=False) as opened:
+        (opened + 1).to_netcdf(path, engine=engine)
+        for dataset in (opened, opened.copy(deep=True)):
+            np.testing.assert_array_equal(dataset.t, expected.t)
+    for dataset in (opened, opened.copy(deep=True)):
+        with pytest.raises(SourceChangedError):
+            dataset.t.sum().item()
+        with pytest.raises(SourceChangedError):
+            dataset.t.chunk().sum().item()
+    np.testing.assert_array_equal(xr.load_dataset(path, engine=engine).t, expected.t + 1)
+
+
+def test_unchunked_dataset_is_reopened_after_an_update_or_a_failed_replacement(tmp_path):
+    (expected := make_dataset()).to_netcdf(path := tmp_path / "a.nc")
+    with xr.open_dataset(path) as opened:
+        expected.rename(t="u").to_netcdf(path, mode="a")
+        with pytest.raises(ValueError, match="cannot be stored"):
+            (expected * 1e9).to_netcdf(path, encoding={"t": PACKING})
+    np.testing.assert_array_equal(opened.t, expected.t)

@@ -28,6 +28,7 @@ from reorder.files.zarr_opening import check_decoding_attributes, is_readable_by
 from reorder.files.zarr_overlay import OverlayStore
 from reorder.xarray.compat.patching import Original, Patch
 from reorder.xarray.compat.readers import find_zarr_array, prepare_sources, record_identity
+from reorder.xarray.compat.replaced_files import RefusingOpener, file_managers
 
 MIN_DISTRIBUTED_FILE_COUNT = 64
 """Fewer files are opened by the client in less time than an executor takes to import xarray."""
@@ -167,12 +168,15 @@ def create_file_manager(original: Original, manager: Any, opener: Any, *args: An
         # The manager opens the file again in processes with another working directory.
         args = (os.path.join(os.getcwd(), args[0]) if not os.path.isabs(args[0]) else args[0], *args[1:])
         wait_for_publications(os.path.realpath(args[0]))
-        vars(manager)[FINGERPRINT_ATTRIBUTE] = fingerprint = take_fingerprint(os.path.realpath(args[0]))
+        is_replaced = isinstance(opener, RefusingOpener)
+        fingerprint = opener.fingerprint if is_replaced else take_fingerprint(os.path.realpath(args[0]))
+        vars(manager)[FINGERPRINT_ATTRIBUTE] = fingerprint
         if options.get("share"):
             # xarray would share the handle of a file that had this path before it was replaced.
             options["manager_id"] = fingerprint.version
     original(manager, opener, *args, **options)
     if FINGERPRINT_ATTRIBUTE in vars(manager):
+        file_managers[manager] = fingerprint
         check_file_length(args[0])
 
 

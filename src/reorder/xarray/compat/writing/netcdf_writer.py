@@ -23,6 +23,7 @@ from reorder.files.posix.filesystem import exclude_hdf5_writers
 from reorder.files.posix.staging import Attempt, begin_attempt, publish_files
 from reorder.files.sessions import WriteBarrier
 from reorder.xarray.compat.patching import Original
+from reorder.xarray.compat.replaced_files import invalidate_managers
 from reorder.xarray.compat.writing.encoding import describe_decoding
 from reorder.xarray.compat.writing.groups import Tree, copy_arrays, get_sessions, list_unchunked_paths
 from reorder.xarray.compat.writing.netcdf_updates import prepare_update
@@ -180,7 +181,10 @@ def write_netcdf_files(writes: Sequence[NetcdfWrite], is_computed: bool) -> Pend
         if os.path.exists(item.path) and (item.options["mode"] == "w" or list_unchunked_paths(item.data))
     ]
     deferred_files = []
-    with _stage_files([item.path for item in writes], barrier) as begin_write:
+    with (
+        invalidate_managers({item.path for item in writes if item.options["mode"] == "w"}),
+        _stage_files([item.path for item in writes], barrier) as begin_write,
+    ):
         for item in writes:
             collector = begin_write(item.path)
             deferred_files.append(deferred := _DeferredFile(item.path, item.options, []))
