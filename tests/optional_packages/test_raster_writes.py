@@ -13,6 +13,7 @@ from tests.integration.test_write_failures import interrupt_after_first_rename
 
 rasterio = pytest.importorskip("rasterio")
 rioxarray = pytest.importorskip("rioxarray")
+pytest.importorskip("rasterio.shutil")
 
 pytestmark = [pytest.mark.usefixtures("client"), pytest.mark.filterwarnings("ignore")]
 
@@ -170,3 +171,37 @@ def test_envi_header_names_the_published_file(tmp_path):
     make_raster(7).assign_attrs(units="K").rio.to_raster(path := tmp_path / "a.img", driver="ENVI")
     with rioxarray.open_rasterio(path) as raster:
         assert (raster.attrs["description"], raster.attrs["units"]) == (str(path), "K")
+
+
+@pytest.mark.parametrize("is_virtual", [False, True])
+def test_georeferencing_files_of_the_replaced_raster_are_removed(tmp_path, is_virtual):
+    directory = f"/vsimem/{tmp_path.name}" if is_virtual else tmp_path
+    make_raster(1).rio.to_raster(path := f"{directory}/a.asc", driver="AAIGrid")
+    make_raster(2).drop_vars("spatial_ref").drop_encoding().drop_attrs().rio.to_raster(path, driver="AAIGrid")
+    with rasterio.open(path) as dataset:
+        assert dataset.crs is None
+    make_raster(1).rio.to_raster(path := f"{directory}/b.tif", tfw="YES", profile="BASELINE")
+    make_raster(2, origin=100).rio.to_raster(path)
+    with rasterio.open(path, GEOREF_SOURCES="WORLDFILE,INTERNAL") as dataset:
+        assert dataset.bounds.left == 100
+
+
+def test_source_of_a_replaced_vrt_is_kept(tmp_path):
+    make_raster(1).rio.to_raster(source_path := tmp_path / "a.tif")
+    rasterio.shutil.copy(source_path, path := tmp_path / "a.vrt", driver="VRT")
+    make_raster(2).rio.to_raster(path, driver="GTiff")
+    assert [read_value_and_origin(item)[0] for item in (source_path, path)] == [1, 2]
+
+
+def test_deferred_write_of_an_array_can_be_computed(tmp_path):
+    pending = make_raster(7).chunk().rio.to_raster(tmp_path / "a.tif", lock=threading.Lock(), compute=False)
+    pending.compute()
+    assert read_value_and_origin(tmp_path / "a.tif") == (7, 0)
+
+
+def test_raster_in_memory_can_be_chunked():
+    with rasterio.MemoryFile() as file:
+        make_raster(7).rio.to_raster(file.name)
+        with file.open() as dataset:
+            for source in (dataset, file.name):
+                assert rioxarray.open_rasterio(source, chunks={"x": 20}).mean().item() == 7

@@ -52,6 +52,7 @@ PRIVATE_ATTRIBUTES = [
     "xarray.backends:CachingFileManager._args",
     "xarray.backends:CachingFileManager._kwargs",
     "xarray.backends:CachingFileManager._mode",
+    "xarray.backends:CachingFileManager._opener",
     "xarray.backends:NetCDF4DataStore._group",
     "xarray.backends:NetCDF4DataStore._manager",
     "xarray.backends.netCDF4_:NetCDF4ArrayWrapper",
@@ -212,7 +213,7 @@ def is_file_reader(reader: Any) -> bool:
         return False
     manager, opened = _find_file(backend)
     if isinstance(opened, str) and getattr(manager, "_mode", "r") == "r":
-        return True
+        return "/vsimem/" not in opened  # GDAL keeps such a file in the memory of this process.
     # xarray's SciPy backend pickles a file object with a class that other processes lack.
     if isinstance(opened, io.BytesIO | bytes | memoryview) or type(backend).__name__ == "ScipyArrayWrapper":
         return False

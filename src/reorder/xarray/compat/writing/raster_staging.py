@@ -4,6 +4,7 @@ import os
 import shutil
 import sys
 import tempfile
+import warnings
 from contextlib import ExitStack, suppress
 from contextvars import ContextVar
 from functools import partial
@@ -56,8 +57,10 @@ def write_raster(original: Original, self: Any, raster_path: Any, **options: Any
             stage = import_module("rasterio.env").ensure_env_with_credentials(_stage_virtual_raster)
             stage(os.fspath(raster_path), write, check)
         else:
-            return write(raster_path)
-    return None
+            write(raster_path)
+    # With Dask data this call would return a Delayed. An Array has been written already.
+    is_deferred = not options.get("compute", True) and options.get("lock") and data.chunks
+    return PendingWrite(lambda: None) if is_deferred else None
 
 
 def _find_local_path(raster_path: Any) -> Path | None:
@@ -78,6 +81,7 @@ def _is_virtual_path(raster_path: Any) -> bool:
 def _stage_virtual_raster(url: str, write: Original, check: RasterCheck) -> None:
     target, barrier = resolve_virtual_path(url), WriteBarrier()
     prefix, _, name = target.rpartition("/")
+    old_sidecars = {target + suffix for suffix in _SIDECAR_SUFFIXES} | _list_sidecars(target, check)
     with tempfile.TemporaryDirectory(prefix="reorder-staging-") as directory:
         new_path, datasets = Path(directory, name), import_module("rasterio.shutil")
         if "append_subdataset" in map(str.lower, check.options) and datasets.exists(target):
@@ -85,19 +89,22 @@ def _stage_virtual_raster(url: str, write: Original, check: RasterCheck) -> None
         write(new_path)
         _replace_header_path(new_path, target)
         check.check_files(new_path, sys.modules["rasterio"].open)
-        barrier.protect_readers([target + suffix for suffix in ("", *_SIDECAR_SUFFIXES)])
+        barrier.protect_readers([target, *old_sidecars])
         barrier.commit_launches()
         sources = filter(Path.is_file, Path(directory).rglob("*"))
         # The upload of the raster is the likeliest to fail, and must do so before a sidecar file has changed.
         for source in sorted(sources, key=lambda path: path != new_path):
             upload_file(source, f"{prefix}/{source.relative_to(directory)}")
-        for suffix in _SIDECAR_SUFFIXES:
-            if not os.path.exists(f"{new_path}{suffix}"):
-                remove_file(target + suffix)
+        for sidecar in sorted(old_sidecars):
+            if not os.path.exists(new_path.with_name(Path(sidecar).name)):
+                remove_file(sidecar)
 
 
 def _stage_raster(write: Original, path: Path, check: RasterCheck) -> None:
     barrier, target = WriteBarrier(), Path(resolve_path(path))
+    old_sidecars = {
+        Path(name) for item in {path, target} if item.is_file() for name in _list_sidecars(str(item), check)
+    }
     with ExitStack() as stack:
         attempts = {target: (attempt := stack.enter_context(begin_attempt(str(target))))}
         # The name selects the driver, and the names of the sidecar files.
@@ -110,7 +117,8 @@ def _stage_raster(write: Original, path: Path, check: RasterCheck) -> None:
         _replace_header_path(new_path, path)
         check.check_files(new_path, sys.modules["rasterio"].open)
         sync_path(new_path.rename(attempt.staged_path))
-        for destination, source in _plan_sidecars(new_path, {path, target}).items():
+        sidecars = dict.fromkeys(old_sidecars) | _plan_sidecars(new_path, {path, target})
+        for destination, source in sidecars.items():
             if destination not in attempts:
                 attempts[destination] = stack.enter_context(begin_attempt(str(destination)))
                 if source is not None:
@@ -125,6 +133,21 @@ def _replace_header_path(new_path: Path, final_path: str | Path) -> None:
     for header_path in set(new_path.parent.glob("*.hdr")) - {new_path}:
         if (header := header_path.read_bytes()).startswith(b"ENVI"):
             header_path.write_bytes(header.replace(os.fsencode(new_path), os.fsencode(final_path)))
+
+
+def _list_sidecars(path: str, check: RasterCheck) -> set[str]:
+    """Return the files of the raster at path that GDAL would remove with it, such as .prj and world files."""
+    if "append_subdataset" in map(str.lower, check.options):
+        return set()
+    with (
+        warnings.catch_warnings(action="ignore"),
+        suppress(OSError),
+        sys.modules["rasterio"].open(path) as dataset,
+    ):
+        # The other files of a VRT are its sources.
+        names, stem = dataset.files if dataset.driver != "VRT" else (), os.path.splitext(path)[0]
+        return {name for name in names if name != path and name.startswith(f"{stem}.")}
+    return set()
 
 
 def _plan_sidecars(new_path: Path, paths: set[Path]) -> dict[Path, Path | None]:
