@@ -5,13 +5,15 @@
 **Symptom.** Calls saw the last state of a large `DataFrame`, of a default argument and of a global that a query names, and a copy
 where a variable is another global (`map_iterator_variables_are_not_replayed`). An iterator that only read large datasets raised
 (`map_iterator_that_reads_datasets_raises`). A constant table cost 4.5 ms per item (`map_iterator_pickles_captured_table_per_item`).
+An iterator that kept its own state on `self` raised (`map_iterator_with_unused_state_raises`).
 
 **Cause.** One slow pickle served both to detect a change and to copy the value. Large objects were compared only after the
 iteration, and a library's object was exempt because reading it fills caches.
 
 **Fix.** A digest without copies detects changes. It ignores the caches of xarray and of SciPy's sparse arrays, and any other change
 to a large object raises. Defaults, function attributes and globals that strings name are variables. An assigned object that has not
-changed since travels as itself. `zip`, `enumerate` and `product` of containers are not observed.
+changed since travels as itself. `zip`, `enumerate` and `product` of containers are not observed. An attribute of an instance that cannot
+be replayed becomes a placeholder, whose use raises.
 
 **Failed attempts.** Comparing large objects for every item takes time proportional to their size times the number of items, so it
 ends after `MAX_CHECKED_BYTES`. A change that is undone between two later comparisons is missed. So is one write to a variable of an

@@ -205,3 +205,34 @@ def test_a_constant_table_is_not_copied_for_each_item(client, monkeypatch, creat
     )
     assert ro.map(lambda _: table[0], create_items()) == [0.5] * 20
     assert sum(item is table for item in copies) == expected_count
+
+
+class Pipeline:
+    state = None
+
+    def generate_items(self, update_state):
+        for index in range(12):
+            self.state, self.scale = update_state(self.state, index), index
+            yield index
+
+
+STATE_UPDATES = {
+    "history": lambda _, index: np.full(1_000_000, index) if index else None,
+    "in place": lambda state, index: np.zeros(LARGE_LENGTH) if state is None else np.add(state, 1, out=state),
+    "unpicklable": lambda _, index: (item for item in ()) if index % 11 else None,
+}
+
+
+@pytest.mark.parametrize("name", STATE_UPDATES)
+def test_an_attribute_that_cannot_be_replayed_raises_only_if_it_is_used(client, name):
+    def map_items(function):
+        return ro.map(function, pipeline.generate_items(STATE_UPDATES[name]))
+
+    def read_attributes(_):
+        return pipeline.scale, pipeline.state is None
+
+    pipeline = Pipeline()
+    expected = list(map(read_attributes, pipeline.generate_items(STATE_UPDATES[name])))
+    assert map_items(read_attributes) == expected
+    with pytest.raises(pickle.PicklingError, match="changes the variable 'state'"):
+        map_items(lambda _: pipeline.state is None or pipeline.state[0])

@@ -15,19 +15,28 @@ _IDENTIFIER = re.compile(r"\w+")
 _QUERY_VARIABLE = re.compile(r"@(\w+)")
 
 
-class UnsentGlobal:
-    """Stands for a global of the script, so that globals() has the client's keys. Any use of it raises."""
+class UnsentValue:
+    """Any use of it raises error_type(message)."""
 
-    def __init__(self, name: str) -> None:
-        self._name = name
+    def __init__(self, error_type: type[Exception], message: str) -> None:
+        self._error = error_type, message
 
     def __getattribute__(self, *arguments: Any, **keywords: Any) -> NoReturn:
-        raise RuntimeError(
-            f"the function looked up the global {object.__getattribute__(self, '_name')!r} by a computed "
-            "name, so its value was not sent. Name it in the function, or pass it as an argument"
-        )
+        error_type, message = object.__getattribute__(self, "_error")
+        raise error_type(message)
 
-    __bool__ = __call__ = __eq__ = __getitem__ = __hash__ = __repr__ = __getattribute__
+    __bool__ = __call__ = __eq__ = __getitem__ = __hash__ = __len__ = __repr__ = __getattribute__
+
+
+class UnsentGlobal(UnsentValue):
+    """Stands for a global of the script, so that globals() has the client's keys."""
+
+    def __init__(self, name: str) -> None:
+        message = (
+            f"the function looked up the global {name!r} by a computed name, so its value was not sent. "
+            "Name it in the function, or pass it as an argument"
+        )
+        UnsentValue.__init__(self, RuntimeError, message)
 
 
 def can_list_globals(facts: CodeFacts) -> bool:

@@ -22,12 +22,12 @@ from xxhash import xxh3_128
 from reorder.user_code.captures import check_capturable
 from reorder.user_code.code_facts import analyze_code
 from reorder.user_code.code_pickling import LOCK_CONSTRUCTORS
-from reorder.user_code.computed_names import looks_up_globals, select_script_globals
+from reorder.user_code.computed_names import UnsentValue, looks_up_globals, select_script_globals
 from reorder.user_code.module_state import _RESERVED_ATTRIBUTE, locate_module_objects
 from reorder.user_code.named_callables import is_numba_object
 from reorder.user_code.object_graph import CACHED_FUNCTION_TYPE, SCALAR_TYPES, Marker, is_code, write_member
 from reorder.user_code.random_streams import GENERATOR_TYPES
-from reorder.user_code.reductions import reduce_standard_object
+from reorder.user_code.reductions import PickledCall, reduce_standard_object
 from reorder.user_code.substitutes import Substitutes
 from reorder.user_code.task_scope import get_task_scope
 from reorder.user_code.user_modules import find_imported_names, is_user_code, is_user_module
@@ -39,7 +39,10 @@ MAX_CHECKED_BYTES = 1 << 30
 BYTES_PER_OBJECT = 1 << 10
 """The size of an array that takes as long to compare as any other object."""
 MAX_HISTORY_BYTES = 64 << 20
+"""Of the earlier values of one variable."""
+HISTORY_BYTES_PER_OBJECT = 16
 _FUNCTION_ATTRIBUTES = ("__defaults__", "__kwdefaults__", "__dict__")
+_WITHHELD = object()
 _ADVICE = "Put the value in the item, or pass list(items) if all calls may see its last value"
 _REFERENCED_TYPES = (CACHED_FUNCTION_TYPE, Enum, np.ufunc, np.random.Generator, np.random.SeedSequence)
 
@@ -91,7 +94,7 @@ class _ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
     def __init__(self, value: object) -> None:
         super().__init__(buffer := io.BytesIO())
         self.references: list[Any] = []
-        self.cost_bytes = 0
+        self.object_count = 0
         self.data: bytes | None = None
         """None if value cannot be pickled."""
         self._substitutes = Substitutes()
@@ -99,10 +102,10 @@ class _ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
         with suppress(Exception):
             self.dump(value)
             self.data = buffer.getvalue()
-        self.cost_bytes += buffer.tell()
+        self.cost_bytes = buffer.tell() + self.object_count * BYTES_PER_OBJECT
 
     def persistent_id(self, value: object) -> object:
-        self.cost_bytes += BYTES_PER_OBJECT
+        self.object_count += 1
         if type(value) in SCALAR_TYPES or not _is_referenced(value):
             return self._substitutes.find_substitute(value)
         self.references.append(value)
@@ -184,8 +187,23 @@ class _Observation:
     values: list[tuple[Any, bytes]] = field(default_factory=list)
     """The object and the digest of each version. A constant has an empty digest."""
     cost_bytes: int = 0
+    compared_bytes: int = 0
     large_digest: bytes = b""
     """Of the latest value with its instances, if it is beyond MAX_COMPARED_BYTES."""
+    history_bytes: int = 0
+    placeholder: bytes = b""
+    """If set, this pickle stands for each value that is no constant."""
+
+    def withhold_values(self, reason: str) -> None:
+        """Raise, unless the variable is an attribute of an instance, which the calls may not use."""
+        history, error = self.history, self.history.make_error(reason)
+        if not _is_plain_instance(history.owner):
+            raise error
+        self.placeholder = pickle.dumps(PickledCall(UnsentValue, type(error), str(error)))
+        self.large_digest = b""
+        for index, (_, digest) in enumerate(self.values):
+            if digest:
+                history.versions[index], self.values[index] = (self.placeholder, []), (_WITHHELD, b"")
 
 
 class VariableRecorder:
@@ -199,7 +217,7 @@ class VariableRecorder:
         self._attribute_owners: list[Any] = []
         self._names: set[str] = set()
         self._file_digests: dict[int, tuple[object, bytes]] = {}
-        self._index = self._compared_bytes = self._checked_bytes = self._history_bytes = 0
+        self._index = self._compared_bytes = self._checked_bytes = 0
 
     def record_item(self, new_code: Iterable[Any]) -> None:
         """Call this when an item has been yielded, with the code that no earlier item holds."""
@@ -215,13 +233,13 @@ class VariableRecorder:
         """Return the variables that have changed."""
         for observation in self._observations if self._index else ():
             self._observe_variable(observation, checks_large=True)
-        changed = [item for item in self._observations if len(item.history.versions) > 1]
+        changed = [item for item in self._observations if len(item.history.versions) > 1 or item.placeholder]
         for observation in changed:
             history = observation.history
             if history.first_indices[-1] == self._index:
                 del history.first_indices[-1], history.versions[-1], observation.values[-1]
             if any(data is None for data, _ in history.versions):
-                raise history.make_error("one of its values cannot be pickled")
+                observation.withhold_values("one of its values cannot be pickled")
             # An object that is as it was keeps its identity.
             final_digests = dict[int, bytes]()
             for index, (value, digest) in enumerate(observation.values):
@@ -238,25 +256,35 @@ class VariableRecorder:
         if observation.large_digest and (checks_large or value is not previous_value):
             self._checked_bytes += observation.cost_bytes
             if _DigestPickler(previous_value, self._file_digests).digest != observation.large_digest:
-                raise history.make_error("it is too large to copy for each item")
-        if value is previous_value and (observation.large_digest or not previous_digest):
+                observation.withhold_values("it is too large to copy for each item")
+        is_unchecked = observation.large_digest or observation.placeholder or not previous_digest
+        if value is previous_value and is_unchecked:
             return
         is_constant = type(value) in SCALAR_TYPES or _is_referenced(value)
-        digest = b"" if is_constant else _DigestPickler(value).digest
+        digest = b"" if is_constant or observation.placeholder else _DigestPickler(value).digest
         if value is previous_value and digest == previous_digest:
             return
-        self._history_bytes += len(history.versions[-1][0] or b"") if history.versions else 0
-        if self._history_bytes > MAX_HISTORY_BYTES:
-            raise history.make_error(f"the earlier values exceed MAX_HISTORY_BYTES={MAX_HISTORY_BYTES}")
+        if observation.history_bytes > MAX_HISTORY_BYTES and not observation.placeholder:
+            observation.withhold_values(f"the earlier values exceed MAX_HISTORY_BYTES={MAX_HISTORY_BYTES}")
+        if observation.placeholder and not is_constant:
+            if observation.values[-1][0] is not _WITHHELD:
+                history.first_indices.append(self._index)
+                history.versions.append((observation.placeholder, []))
+                observation.values.append((_WITHHELD, b""))
+            return
         pickler = _ValuePickler(value)
+        observation.history_bytes += (
+            len(pickler.data or b"") + pickler.object_count * HISTORY_BYTES_PER_OBJECT
+        )
         history.first_indices.append(self._index)
         history.versions.append((pickler.data, pickler.references))
         observation.values.append((value, digest))
-        self._compared_bytes -= 0 if observation.large_digest else observation.cost_bytes
+        self._compared_bytes -= observation.compared_bytes
         observation.cost_bytes = 0 if is_constant else pickler.cost_bytes
         is_large = self._compared_bytes + observation.cost_bytes > MAX_COMPARED_BYTES
         observation.large_digest = _DigestPickler(value, self._file_digests).digest if is_large else b""
-        self._compared_bytes += 0 if is_large else observation.cost_bytes
+        observation.compared_bytes = 0 if is_large else observation.cost_bytes
+        self._compared_bytes += observation.compared_bytes
         self._add_owners(
             type(item) if is_large and not is_code(item) else item for item in pickler.references
         )
