@@ -1,5 +1,10 @@
 """Ordinary objects of installed packages that the default pickle rejects or alters."""
 
+import importlib.util
+import sys
+from importlib.machinery import ModuleSpec
+from types import SimpleNamespace
+
 import pytest
 
 import reorder as ro
@@ -58,3 +63,12 @@ def test_a_function_may_name_a_module_of_another_class(install_module):
     """
     module = install_module("module_subclass", source)
     assert ro.map(lambda value: value * module.scale, [3]) == [6]
+
+
+@pytest.mark.parametrize("name", ["pint", "sklearn", "xarray"])
+def test_a_launch_ignores_a_module_that_another_thread_is_importing(client, monkeypatch, name):
+    module = importlib.util.module_from_spec(ModuleSpec(name, None))
+    module.__spec__._initializing = True
+    monkeypatch.setitem(sys.modules, name, module)
+    options = SimpleNamespace(scales=[2])
+    assert ro.map(lambda value: value * options.scales[0], [3]) == [6]

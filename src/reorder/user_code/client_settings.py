@@ -27,7 +27,7 @@ from reorder.user_code.library_settings import (
 )
 from reorder.user_code.package_scope import find_dependencies
 from reorder.user_code.package_versions import PackageVersions, find_package_versions
-from reorder.user_code.user_modules import is_third_party_path
+from reorder.user_code.user_modules import get_imported_module, is_third_party_path
 
 _EXECUTOR_VARIABLES = re.compile(
     rb"\w+_(NUM|MAX|MAXIMUM)_THREADS|KMP_\w+|NPY_\w+_CPU_FEATURES|OPENBLAS_CORETYPE|MPLBACKEND|PYTHON\w+"
@@ -120,7 +120,7 @@ def capture_settings(manifest: CodeManifest, is_deferred: bool = False) -> bytes
 
 def _check_unit_registry(manifest: CodeManifest) -> None:
     """Raise for the changes to pint's unpicklable registry without which a task would give other numbers."""
-    if (pint := sys.modules.get("pint")) is None:
+    if (pint := get_imported_module("pint")) is None:
         return
     state = vars(
         registry := pint.application_registry.get()

@@ -13,6 +13,7 @@ from functools import reduce
 from typing import Any, NamedTuple
 
 from reorder.user_code.code_loading import load_separately
+from reorder.user_code.user_modules import get_imported_module
 
 Options = dict[str, Any]
 """A value that is a dictionary is a group of options."""
@@ -176,7 +177,9 @@ LIBRARIES = {
 def read_library_options() -> dict[str, Options]:
     """Return the present options of the imported libraries. The caller must not change them."""
     return {
-        name: item.read_options(sys.modules[name]) for name, item in LIBRARIES.items() if name in sys.modules
+        name: item.read_options(module)
+        for name, item in LIBRARIES.items()
+        if name in sys.modules and (module := get_imported_module(name))
     }
 
 

@@ -40,7 +40,12 @@ from reorder.user_code.reductions import (
 )
 from reorder.user_code.substitutes import Substitutes
 from reorder.user_code.task_scope import get_task_scope
-from reorder.user_code.user_modules import INSTALLED_ATTRIBUTE, is_user_code, is_user_module
+from reorder.user_code.user_modules import (
+    INSTALLED_ATTRIBUTE,
+    get_imported_module,
+    is_user_code,
+    is_user_module,
+)
 
 MAX_MODULE_STATE_BYTES = 32 << 20
 MAX_DESCRIBED_DEPTH = 3
@@ -252,7 +257,7 @@ def _list_contents(value: object) -> list[Any]:
             value.gi_code.co_qualname,
             *(item for item in value.gi_code.co_consts if type(item) in SCALAR_TYPES),
         ]
-    if (sqlite3 := sys.modules.get("sqlite3")) and isinstance(value, sqlite3.Connection):
+    if (sqlite3 := get_imported_module("sqlite3")) and isinstance(value, sqlite3.Connection):
         with suppress(sqlite3.Error):  # The connection is closed.
             return [
                 os.fsdecode(path)

@@ -5,7 +5,6 @@ Stored array descriptions can name the public functions and classes of this modu
 
 import dataclasses
 import io
-import sys
 import types
 import typing
 from collections import defaultdict
@@ -23,7 +22,7 @@ from numpy.typing import NDArray
 from reorder.user_code.builtin_subclasses import reduce_builtin_subclass, reduce_without_constructor
 from reorder.user_code.code_facts import analyze_code
 from reorder.user_code.code_loading import PYTHON_VERSION, create_cell, select_last
-from reorder.user_code.user_modules import is_installed_module, is_user_code
+from reorder.user_code.user_modules import get_imported_module, is_installed_module, is_user_code
 
 MAX_UNUSED_BASE_BYTES = 1 << 20
 _DISPATCHER: Any = singledispatch(print)
@@ -115,7 +114,9 @@ def reduce_standard_object(value: Any) -> Any:
         return type(value), (value.ctor, value.states)  # Numba's own pickler would name the user's modules.
     if (type(value).__module__, type(value).__name__) == ("annotationlib", "ForwardRef"):
         return type(value), (value.__forward_arg__,)  # It also holds the globals of its module.
-    if (xarray := sys.modules.get("xarray")) and issubclass(type(value), xarray.Variable | xarray.Dataset):
+    if (xarray := get_imported_module("xarray")) and issubclass(
+        type(value), xarray.Variable | xarray.Dataset
+    ):
         # The first read creates these dictionaries, which would count as a change of state.
         _ = value.attrs, value.encoding
     if value is dataclasses.MISSING:
@@ -148,8 +149,8 @@ def _find_omitted_attributes(value: Any) -> dict[str, Any]:
             return attributes if value_type.__reduce__ is np.ndarray.__reduce__ else {}
         return {"_hardmask": True} if attributes.get("_hardmask") else {}
     if (
-        (module := sys.modules.get("pandas.core.generic"))
-        and value_type.__module__.startswith("pandas")
+        str(value_type.__module__).startswith("pandas")
+        and (module := get_imported_module("pandas.core.generic"))
         and issubclass(value_type, module.NDFrame)
     ):
         return {

@@ -12,7 +12,7 @@ from importlib.machinery import EXTENSION_SUFFIXES
 from importlib.util import decode_source, find_spec, resolve_name
 from pathlib import Path
 from types import CodeType, FunctionType, ModuleType
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 INSTALLED_ATTRIBUTE = "__reorder_installed__"
 """A module that sets this to True is imported by the nodes, like an installed one."""
@@ -76,6 +76,14 @@ def is_user_code(value: object) -> bool:
 def is_installed_module(name: object) -> bool:
     """Return whether name is an imported module of which each node imports its own copy."""
     return name in sys.modules and name not in ("__main__", "__mp_main__") and not is_user_module(name)
+
+
+def get_imported_module(name: str) -> Any:
+    """Return None also while a thread is still importing the module or its top-level package."""
+    for item in (name, name.partition(".")[0]):
+        if getattr(getattr(sys.modules.get(item), "__spec__", None), "_initializing", False):
+            return None
+    return sys.modules.get(name)
 
 
 def get_package_name(module_name: str) -> str:
