@@ -15,5 +15,3 @@
 that use pandas or xarray are predicted by the fork only.
 
 **Test.** `test_a_failed_launch_leaves_no_change_in_the_process`.
-
-The test of the function fixes found a further cost, which remains: a loop of a Numba function compiles it three times (`numba_loop_replaces_executors_twice`).

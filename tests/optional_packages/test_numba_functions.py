@@ -50,3 +50,17 @@ def test_a_module_may_register_classes_and_helpers(client, write_module, name):
         def use_helper(value): return add_one(value)
     """
     assert ro.map(getattr(write_module("own_buckets", source), name), [1]) == [2]
+
+
+@pytest.mark.long
+def test_a_loop_of_a_compiled_function_keeps_its_executor():
+    @numba.njit
+    def add_one(tile):
+        return tile + 1
+
+    with ro.LocalCluster(1, executors_per_node=1) as cluster, ro.connect(cluster.address) as client:
+        array = ro.zeros(4, chunks=2)
+        for _ in range(8):
+            array = ro.map_blocks(add_one, array, dtype=float)
+        assert array.compute().tolist() == [8] * 4
+        assert client.get_stats()["predictions_squashed"] == 0

@@ -5,6 +5,7 @@ code has read something, and the strings of the function then stand in for the p
 """
 
 import importlib._bootstrap
+import importlib.metadata
 import os
 import posix
 import re
@@ -151,6 +152,9 @@ class FileReadDetector:
             self._wrap_status_function(name)
         bootstrap: Any = importlib._bootstrap
         bootstrap._find_and_load = self._wrap_import(bootstrap._find_and_load)
+        # The entry points belong to the installed code, although finding them examines all of sys.path.
+        metadata: Any = importlib.metadata
+        metadata.entry_points = self.pause_watching()(metadata.entry_points)
         sys.addaudithook(self._handle_audit_event)
 
     def start_watching(
