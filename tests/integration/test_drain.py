@@ -149,3 +149,37 @@ def test_watch_follows_replaced_coordinators(shared_cluster, monkeypatch):
     monkeypatch.setattr("reorder.cli.admin.WATCH_INTERVAL_SECONDS", 0)
     monkeypatch.setattr("reorder.cli.foreground.signal", Mock())
     invoke_command(shared_cluster, "status", "--watch")
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("host_count", [1, 2])
+@pytest.mark.parametrize("is_wiped", [False, True])
+def test_commits_and_repairs_store_the_shared_blocks_of_snapshots_once(host_count, is_wiped):
+    """A node that restarts with its disk has the blocks of the first snapshot, and lacks the other names."""
+
+    def get_block_bytes():
+        metrics = [entry.metrics for entry in cluster.get_status().members]
+        counts = {item.get("block_count") for item in metrics}
+        return counts == {16 * 9} and [item["memory_used_bytes"] + item["spilled_bytes"] for item in metrics]
+
+    values, snapshots = np.arange(2.0**20).reshape(16, -1), []
+    expected_bytes = (16 + 8) * values[0].nbytes
+    with (
+        ro.LocalCluster(2, hosts=host_count, **SMALL) as cluster,
+        ro.connect(
+            cluster, commit_interval=3600, min_block_elements=1, max_block_elements=values[0].size
+        ) as client,
+    ):
+        array = ro.asarray(values, chunks=(1, -1))
+        client.sync(durable=True)
+        for index in range(8):
+            snapshots.append((array.copy(), values.copy()))
+            array[index] = values[index] = -index
+        client.sync()
+        assert max(wait_until(get_block_bytes)) == expected_bytes
+        cluster.restart_node(0, wipe=is_wiped)
+        wait_until(lambda: not cluster.get_status().repairing_shard_count)
+        assert max(wait_until(get_block_bytes)) == expected_bytes
+        cluster.kill_node(1)
+        for snapshot, expected in [*snapshots, (array, values)]:
+            assert np.array_equal(snapshot.compute(), expected)

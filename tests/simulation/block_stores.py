@@ -165,6 +165,10 @@ class SimulatedStore:
         if key not in self.blocks:
             self.insert(key, self.blocks[source_key])
 
+    def get_aliases(self, key, max_count):
+        keys = list(self.blocks[key].keys) if key in self.blocks else []
+        return [alias for alias in keys[:max_count] if alias != key]
+
     def acquire(self, key):
         block = self.blocks.get(key)
         if block is not None:

@@ -269,6 +269,16 @@ class Pull(Message):
     """The reader can map the owner's arenas."""
     is_repair: bool = False
     """Answer at once, with Missing if the block is absent."""
+    is_copy: bool = False
+    """The reader is going to store the block."""
+
+
+class SharedBlock(Message):
+    """Precedes the answer to a Pull with is_copy, if the owner has other names for the buffer of key."""
+
+    key: BlockKey
+    aliases: list[BlockKey]
+    """The oldest of those names."""
 
 
 class InlinePart(Message):
@@ -311,6 +321,7 @@ DataMessage = (
     | KeepBlocks
     | Report
     | Pull
+    | SharedBlock
     | InlinePart
     | Lease
     | Missing

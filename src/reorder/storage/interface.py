@@ -61,6 +61,9 @@ class Store(Protocol):
     def alias(self, key: BlockKey, source_key: BlockKey) -> None:
         """Give the bytes of source_key a second name, unless key exists. KeyError if source_key is absent."""
 
+    def get_aliases(self, key: BlockKey, max_count: int) -> list[BlockKey]:
+        """Return the names other than key among the oldest max_count of its buffer. key may be absent."""
+
     def acquire(self, key: BlockKey) -> Buffer | None:
         """Pin and return the buffer of key, or return None if key is absent."""
 

@@ -114,6 +114,10 @@ class BlockStore:
                 raise KeyError(f"cannot alias {key}: source_key {source_key} is absent")
             self.insert(key, block)
 
+    def get_aliases(self, key: BlockKey, max_count: int) -> list[BlockKey]:
+        block = self._table.get_block(key)
+        return [] if block is None else [alias for alias in block.keys[:max_count] if alias != key]
+
     def acquire(self, key: BlockKey) -> Buffer | None:
         block = self._table.get_block(key)
         if block is not None:

@@ -6,15 +6,15 @@ from reorder.node.context import EpochContext
 from reorder.node.transfer.events import BlockFailure, CopyEnded, EventQueue
 from reorder.node.transfer.fetch import BlockFetcher, Transfer
 from reorder.node.transfer.waiting import BlockWaiters
-from reorder.protocol.messages import FaultKind, Location
-from reorder.protocol.version import Version
+from reorder.protocol.messages import FaultKind, Location, SharedBlock
+from reorder.protocol.version import BlockKey, Version
 from reorder.storage.interface import Buffer, StorageFullError
 
 
 class BlockCopy:
     """transfer is None while a primary waits for its own repair, or after it was handed to the store."""
 
-    __slots__ = ("block", "is_cancelled", "is_repair", "key", "transfer", "version")
+    __slots__ = ("aliases", "block", "is_cancelled", "is_repair", "key", "transfer", "version")
 
     def __init__(self, version: Version, block: int, is_repair: bool) -> None:
         self.version = version
@@ -23,6 +23,8 @@ class BlockCopy:
         self.is_repair = is_repair
         self.is_cancelled = False
         self.transfer: Transfer | None = None
+        self.aliases: list[BlockKey] = []
+        """Other names that the source has for the buffer."""
 
 
 class BlockCopier:
@@ -37,6 +39,9 @@ class BlockCopier:
         self._waiters = waiters
         self._fetcher = fetcher
         self._copies: dict[BlockCopy, None] = {}
+        self._remote_copies: dict[BlockKey, BlockCopy] = {}
+        self.held_versions = dict(context.view.catalog.versions)
+        """The live versions of which every holder must have its blocks."""
 
     def start_copy(
         self, version: Version, block: int, repair_source: int | None = None, is_background: bool = False
@@ -50,6 +55,7 @@ class BlockCopier:
         ):
             self._waiters.wait_for_block(copy, copy.key)
         else:
+            self._remote_copies[copy.key] = copy
             region = version.get_block_region(block)
             is_commit_copy = not (copy.is_repair or is_background)
             copy.transfer = self._fetcher.fetch_part(
@@ -59,11 +65,42 @@ class BlockCopier:
 
     def cancel_copy(self, copy: BlockCopy) -> None:
         copy.is_cancelled = True
-        self._copies.pop(copy, None)
+        self._remove_copy(copy)
         self._waiters.cancel_wait(copy, copy.key)
         if copy.transfer is not None:
             self._fetcher.release_transfer(copy.transfer, copy)
             copy.transfer = None
+
+    def handle_shared_block(self, message: SharedBlock) -> None:
+        """Store a buffer once. A copy per name can take many times the space that the driver has admitted."""
+        if (copy := self._remote_copies.get(message.key)) is not None:
+            copy.aliases = message.aliases
+            if self._reuse_alias(copy):
+                self._waiters.announce_block(copy.key)
+                self.cancel_copy(copy)
+                self._events.append(CopyEnded(copy.version, copy.block, copy.is_repair, None))
+
+    def _get_held_aliases(self, copy: BlockCopy) -> list[BlockKey]:
+        shard = copy.version.placement.get_shard(copy.block)
+        return [
+            key
+            for key in copy.aliases
+            if key[0] in self.held_versions
+            and self.held_versions[key[0]].placement.get_shard(key[1]) == shard
+        ]
+
+    def _reuse_alias(self, copy: BlockCopy) -> bool:
+        """Return whether the store had the bytes under another name, and now has them under copy.key."""
+        for key in self._get_held_aliases(copy):
+            if key in self._store:
+                self._store.alias(copy.key, key)
+                return True
+        return False
+
+    def _remove_copy(self, copy: BlockCopy) -> None:
+        self._copies.pop(copy, None)
+        if self._remote_copies.get(copy.key) is copy:
+            del self._remote_copies[copy.key]
 
     def close(self) -> None:
         for copy in list(self._copies):
@@ -110,13 +147,17 @@ class BlockCopier:
         self._store.release(buffer)
 
     def _insert_block(self, copy: BlockCopy, buffer: Buffer) -> None:
-        self._store.insert(copy.key, buffer)
+        if not self._reuse_alias(copy):
+            self._store.insert(copy.key, buffer)
         self._waiters.announce_block(copy.key)
+        for key in self._get_held_aliases(copy):
+            self._store.alias(key, copy.key)
+            self._waiters.announce_block(key)
         if not copy.is_repair:
             self._context.tree.statistics["bytes_replicated"] += buffer.nbytes
 
     def _end_copy(self, copy: BlockCopy, transfer: Transfer | None, failure: BlockFailure | None) -> None:
-        del self._copies[copy]
+        self._remove_copy(copy)
         if transfer is not None:
             self._fetcher.release_transfer(transfer, copy)
         self._events.append(CopyEnded(copy.version, copy.block, copy.is_repair, failure))

@@ -25,6 +25,7 @@ from reorder.protocol.messages import (
     Pull,
     Release,
     Replicate,
+    SharedBlock,
 )
 from reorder.protocol.version import BlockKey
 
@@ -55,15 +56,19 @@ class TransferEngine:
                 self._server.handle_pull(peer, message)
             case InlinePart() | Lease() | Missing():
                 self._fetcher.handle_answer(message)
+            case SharedBlock():
+                self._copier.handle_shared_block(message)
             case Release():
                 self._server.handle_release(peer, message)
             case Free():
                 version_ids: set[VersionId] = set(message.version_ids)
                 for version_id in message.version_ids:
                     self._store.discard_version(version_id)
+                    self._copier.held_versions.pop(version_id, None)
                 self._replicator.forget_versions(version_ids)
                 self.repair.forget_versions(version_ids)
             case Replicate():
+                self._copier.held_versions.update((version.id, version) for version in message.versions)
                 self._replicator.add_command(message)
             case CancelReplication():
                 self._replicator.cancel_commands()

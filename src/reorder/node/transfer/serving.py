@@ -9,11 +9,13 @@ from reorder.node.transfer.waiting import BlockWaiters
 from reorder.protocol import bulk
 from reorder.protocol.block_bytes import select_bytes
 from reorder.protocol.grid import get_region_shape
-from reorder.protocol.messages import InlinePart, Lease, Missing, Pull, Release
+from reorder.protocol.messages import InlinePart, Lease, Missing, Pull, Release, SharedBlock
 from reorder.storage.interface import Buffer
 
 MAX_INLINE_BYTES = 1 << 14
 """A part up to this size is cheaper to copy than to lease or to give arena space."""
+MAX_ALIAS_COUNT = 16
+"""The oldest names of a buffer identify it, so a SharedBlock need not grow with the number of snapshots."""
 
 
 def needs_lease(nbytes: int, shares_memory: bool) -> bool:
@@ -45,6 +47,8 @@ class BlockServer:
 
     def handle_pull(self, peer: str, pull: Pull) -> None:
         request = self._open_pulls[peer, pull.request_id] = OpenPull(peer, pull)
+        if pull.is_copy and (aliases := self._store.get_aliases(pull.key, MAX_ALIAS_COUNT)):
+            self._context.network.send(peer, SharedBlock(pull.epoch, pull.key, aliases))
         self.answer_pull(request, None)
 
     def answer_pull(self, request: OpenPull, failure: BlockFailure | None) -> None:
