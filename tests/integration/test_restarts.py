@@ -231,3 +231,16 @@ def test_old_coordinator_directories_find_blocks_on_nodes_without_a_role(tmp_pat
         path.write_bytes(b"")
     with start_cluster(data_directory, 2, replicas=1) as cluster:
         check_range(cluster, 0)
+
+
+def test_sighup_after_sigterm_does_not_end_the_final_save(tmp_path):
+    """systemd sends both to a login session when the host shuts down."""
+    with start_cluster(tmp_path) as cluster:
+        publish_range(cluster, 0)
+        for pid in (*cluster.coordinator_pids, *cluster.node_pids):
+            for signal_number in (signal.SIGSTOP, signal.SIGTERM, signal.SIGHUP, signal.SIGCONT):
+                os.kill(pid, signal_number)
+        wait_until(lambda: len(cluster.launcher.get_exit_codes()) == 5)
+        assert set(cluster.launcher.get_exit_codes().values()) == {0}
+    with start_cluster(tmp_path) as cluster:
+        check_range(cluster, 0)

@@ -207,6 +207,9 @@ class SimulatedStore:
     def get_keys(self):
         return list(self.blocks)
 
+    def is_disk_suspect(self):
+        return False
+
     def get_metrics(self):
         return {"memory_used_bytes": 0, "disk_used_bytes": 0}
 

@@ -297,3 +297,14 @@ def test_shutdown_reaches_the_clients_of_a_paused_leader(cluster):
     cluster.scheduler.run_for(0.1)
     assert get_stopped_indices(cluster) == list(range(6))
     assert cluster.drivers[0].notices[-1] == Shutdown()
+
+
+@pytest.mark.parametrize(("hosts", "holder_count"), [("abb", 3), ("aab", 2), ("aaa", 2)])
+def test_full_node_keeps_its_shards_if_both_copies_would_move_to_one_host(hosts, holder_count):
+    cluster = LinkCluster(node_count=0, expected_node_count=3)
+    for index, host in enumerate(hosts):
+        cluster.start_node(index, host=host, disk_bytes=1000).link.set_metrics({"disk_free_bytes": 1000})
+    cluster.scheduler.run_until(cluster.is_settled)
+    cluster.nodes[0].link.set_metrics({"disk_missing_bytes": 100})
+    cluster.scheduler.run_for(3)
+    assert len(get_holder_ids(cluster)) == holder_count

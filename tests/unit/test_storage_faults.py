@@ -9,8 +9,12 @@ from unittest.mock import Mock
 
 import pytest
 
+from reorder.node.machine import SHORTAGE_TIMEOUT, NodeMachine
+from reorder.protocol.cluster import Catalog, Member, Shard, View
+from reorder.protocol.messages import Replicate, Report
 from reorder.storage.interface import CorruptSegmentError, StorageFullError
 from reorder.storage.mapper import LocationMapper
+from tests.unit.scripted_node import make_version
 from tests.unit.storage_harness import KIB, MIB, StoreHarness, corrupt_file, make_bytes
 
 KEY = (1, 0)
@@ -204,3 +208,34 @@ def test_shortage_lasts_until_the_file_system_has_room_for_the_former_blocks(tmp
         harness.store.discard(KEY)
         assert measure_space(2 * BLOCK_BYTES - 1) > 2 * BLOCK_BYTES
         assert measure_space(3 * BLOCK_BYTES) == 0
+
+
+def test_shortage_lasts_while_the_next_write_reserves_the_missing_space(tmp_path, monkeypatch):
+    with StoreHarness(tmp_path) as harness:
+        keys = [(1, 0), (1, 1)]
+        for key in keys:
+            harness.put(key, BLOCK_BYTES)
+        error = OSError(errno.ENOSPC, "No space")
+        monkeypatch.setattr("reorder.storage.segment_writer.write_segment", Mock(side_effect=error))
+        assert harness.persist(keys[:1]) is not None
+        harness.store.persist(keys, Mock())
+        assert harness.get_metric("disk_missing_bytes")
+
+
+def test_node_delays_the_fault_of_a_failed_disk_so_that_its_shards_can_move(tmp_path):
+    def get_reports(now):
+        machine.advance(now)
+        return [call.args[1] for call in network.send.call_args_list if type(call.args[1]) is Report]
+
+    member, network = Member("a", 0, "a", "a", "a", 1, MIB, MIB, ()), Mock()
+    version = make_version(1, (1,), (1,))
+    with StoreHarness(tmp_path / "blocks") as harness:
+        machine = NodeMachine(member, ["coordinator"], network, Mock(), harness.store, Mock())
+        machine._handle_notice(View(1, (member,), (Shard((0,)),), 1, "driver", Catalog()))
+        harness.put((version.id, 0), version.nbytes)
+        harness.directory.rmdir()
+        machine.handle_message("driver", Replicate(1, None, 2, 1, [version], True), 0.0)
+        harness.wait_until(lambda: get_reports(0.0) or harness.store.get_disk_error())
+        harness.wait_until(lambda: machine._epoch.context.tree.replicas.fault)
+        assert get_reports(1.0) == []
+        assert "No such file" in repr(get_reports(1.0 + SHORTAGE_TIMEOUT))

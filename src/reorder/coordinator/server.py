@@ -21,7 +21,7 @@ __all__ = ["CoordinatorConfig", "run_coordinator"]
 
 
 def run_coordinator(config: CoordinatorConfig) -> None:
-    """Serve until SIGTERM, SIGINT or a shutdown request."""
+    """Serve until SIGTERM, SIGINT, SIGHUP or a shutdown request."""
     gc.freeze()
     run_server(_serve(config))
 
@@ -29,7 +29,7 @@ def run_coordinator(config: CoordinatorConfig) -> None:
 async def _serve(config: CoordinatorConfig) -> None:
     loop = asyncio.get_running_loop()
     stop_signal = asyncio.Event()
-    for signal_number in (signal.SIGTERM, signal.SIGINT):
+    for signal_number in (signal.SIGTERM, signal.SIGINT, signal.SIGHUP):
         loop.add_signal_handler(signal_number, stop_signal.set)
 
     def handle_message(peer: str, message: CoordinatorMessage | LogRequest) -> None:

@@ -75,6 +75,11 @@ class ShortageTracker:
         ]
         if len(receivers) < self._record.replica_count:
             return False
+        hosts = {member.host for member in receivers}
+        if len(hosts) < self._record.replica_count and any(
+            member.host not in hosts for member in self._full_times
+        ):
+            return False  # The copies of a block would share a host.
         missing_sizes = [self._get_metric(member, "disk_missing_bytes") for member in self._full_times]
         used_bytes = sum(self._get_metric(member, "disk_used_bytes") for member in self._full_times)
         share_bytes = (used_bytes + sum(missing_sizes)) / len(receivers)

@@ -26,6 +26,7 @@ def fork_child(run_child: Callable[[], None], descriptors: Iterable[int]) -> int
         gc.freeze()
         signal.set_wakeup_fd(-1)
         signal.signal(signal.SIGTERM, signal.SIG_DFL)
+        signal.signal(signal.SIGHUP, signal.SIG_DFL)
         signal.signal(signal.SIGCHLD, signal.SIG_DFL)
         signal.signal(signal.SIGINT, signal.SIG_IGN)
         asyncio._set_running_loop(None)

@@ -253,7 +253,9 @@ class NodeMachine:
         return False
 
     def _has_shortage(self, epoch: _EpochState) -> bool:
-        """Return whether the file system is full, or a shard of which this is the primary does not fit."""
+        """Return whether the disk is full or failing, or a shard of which this is primary does not fit."""
+        if self._store.is_disk_suspect():
+            return True
         primaries = map(epoch.context.view.get_primary_index, epoch.transfers.repair.blocked_shards)
         return bool(self._store.get_metrics().get("disk_missing_bytes")) or epoch.context.index in primaries
 

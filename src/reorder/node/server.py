@@ -30,6 +30,8 @@ from reorder.transport.endpoint import Endpoint
 from reorder.transport.process_log import LogRequest, read_log_tail
 from reorder.transport.runtime import run_server
 
+DRAIN_SIGNALS = (signal.SIGTERM, signal.SIGHUP)
+"""systemd sends both to the processes of a login session."""
 IDLE_TICK_INTERVAL = 0.25
 BUSY_TICK_INTERVAL = 0.02
 TIME_SLICE_SECONDS = 1e-4
@@ -103,13 +105,14 @@ class NodeServer:
             self._pool,
         )
         self._machine.link.position = self._initial_position
-        self._loop.add_signal_handler(signal.SIGTERM, self._request_drain)
+        for signal_number in DRAIN_SIGNALS:
+            self._loop.add_signal_handler(signal_number, self._request_drain)
         gc.freeze()
         gc.set_threshold(20_000, 20, 20)
         self._handle_tick()
         await self._stopped.wait()
         # The loop restores the default action when it closes, which would replace the exit code.
-        signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+        signal.pthread_sigmask(signal.SIG_BLOCK, DRAIN_SIGNALS)
         self._endpoint.close()
         self._pool.close()
         self._transfer_pool.close()

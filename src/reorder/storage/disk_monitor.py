@@ -36,6 +36,10 @@ class DiskMonitor:
             return f"a write to {self._directory} has made no progress for {self.stalled_seconds:.0f} s"
         return self._probe_error
 
+    @property
+    def is_suspect(self) -> bool:
+        return self._is_probing or self._probe_error is not None
+
     def start_probe(self) -> None:
         if not self._is_probing and self._uptime >= self._probe_time:
             self._is_probing = True

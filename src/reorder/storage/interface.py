@@ -144,6 +144,9 @@ class Store(Protocol):
     def reserve_memory(self, unbacked_bytes: int) -> None:
         """Until the next call, evict or overflow where an allocation would leave fewer unbacked_bytes."""
 
+    def is_disk_suspect(self) -> bool:
+        """Return whether the disk has failed a probe, or is being probed after an error."""
+
     def get_metrics(self) -> dict[str, float]:
         """Return memory_used_bytes, memory_peak_bytes, disk_used_bytes, spilled_bytes and block_count."""
 

@@ -31,7 +31,8 @@ class SpaceMonitor:
 
     def get_missing_bytes(self) -> int:
         """Return the value of free_bytes that would end the shortage, or 0 if there is none."""
-        return max(0, self._required_bytes - self._get_used_bytes())
+        # The used bytes include the writes in progress, which are going to fail too.
+        return max(1, self._required_bytes - self._get_used_bytes()) if self._required_bytes else 0
 
     def record_error(self, error: BaseException | None, requested_bytes: int = 0) -> None:
         """requested_bytes is the part of the failed write that the table does not count as used."""

@@ -238,6 +238,9 @@ class BlockStore:
         """Return why the file system is unusable at present, if it is."""
         return self._persistence.monitor.get_error()
 
+    def is_disk_suspect(self) -> bool:
+        return self._persistence.monitor.is_suspect
+
     def handle_tick(self, now: float) -> None:
         if self._first_tick_time is None:
             self._first_tick_time = now
