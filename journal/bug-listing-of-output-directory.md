@@ -8,8 +8,9 @@
 
 **Fix.** A function that names a listing function runs at its line.
 
-**Failed attempts.** None. A listing through an alias or a library is seen only in the task, which cannot attribute the
-entries.
+**Failed attempts.** None can be complete. A listing through an alias or a library is seen only in the task, after the line. A file
+system does not record who created an entry, and compiled code and child processes create theirs unseen. Raising for each new entry
+would refuse every deferred function that checks which of its outputs exist.
 
 **Cost.** Such functions are not deferred.
 

@@ -16,5 +16,5 @@ Refusing every unpicklable change also refused every function that uses pint's u
 
 **Cost.** A function that names `mimetypes` carries the whole table.
 
-**Test.** `tests/integration/test_unnamed_state.py`. The remainder is an expected failure in
+**Test.** `tests/integration/test_unnamed_state.py`. The remainders are expected failures in
 `tests/known_issues/test_function_state.py`. pint: `tests/optional_packages/test_pint_registry.py`.

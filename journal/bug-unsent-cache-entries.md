@@ -11,8 +11,13 @@ tasks.
 unsent entry would refuse each program that caches an open file.
 
 **Failed attempts.** Sending more entries skipped setup functions and copied objects whose identity matters
-(`cached_setup_function_never_runs_in_tasks`, `cached_quantity_belongs_to_another_registry`). Lifting only the limits on size
-has not been tried.
+(`cached_setup_function_never_runs_in_tasks`, `cached_quantity_belongs_to_another_registry`).
+
+Two narrower changes each made their test pass, and were undone:
+
+- Without the limit on size, every launch carries all entries, used or not. With 40 cached fields of 16 MiB, a launch took 17 s instead
+  of 0.2 s. A cache of files that fills the client's memory would exhaust that of each executor.
+- Sending a package's cached objects whose attributes are plain data gave a new wrong value: `get_planet("earth") is EARTH` was false.
 
 **Cost.** None.
 

@@ -120,3 +120,19 @@ def test_a_late_change_of_a_large_array_that_is_undone_raises(client):
 
     with suppress(pickle.PicklingError):
         assert ro.map(lambda _: values[0], generate_items())[100] == 1
+
+
+def test_a_change_of_an_unpicklable_object_of_a_package_reaches_tasks(install_module):
+    source = """
+        import sqlite3
+        DATABASE = None
+        def get_database():
+            global DATABASE
+            if DATABASE is None:
+                DATABASE = sqlite3.connect(":memory:")
+            return DATABASE
+        def read_version(_): return get_database().execute("pragma user_version").fetchone()[0]
+    """
+    module = install_module("package_database", source)
+    module.get_database().execute("pragma user_version = 2")
+    assert ro.map(module.read_version, [0]) == [2]
