@@ -10,7 +10,7 @@ An iterator that kept its own state on `self` raised (`map_iterator_with_unused_
 **Cause.** One slow pickle served both to detect a change and to copy the value. Large objects were compared only after the
 iteration, and a library's object was exempt because reading it fills caches.
 
-**Fix.** A digest without copies detects changes. It ignores the caches of xarray and of SciPy's sparse arrays, and any other change
+**Fix.** A digest without copies detects changes. It ignores the caches of NumPy, pandas, xarray, SciPy and scikit-learn, and any other change
 to a large object raises. Defaults, function attributes and globals that strings name are variables. An assigned object that has not
 changed since travels as itself. `zip`, `enumerate` and `product` of containers are not observed. An attribute of an instance that cannot
 be replayed becomes a placeholder, whose use raises.

@@ -171,18 +171,22 @@ def test_a_change_of_a_large_object_raises_although_it_is_undone(client, name):
 
 
 def read_frame(frame, index):
-    return frame.loc[index, "a"], frame.groupby("b").a.sum(), frame.to_numpy(), next(frame.itertuples())
+    return frame.loc["2000-01-02"], frame.resample("D").a.sum(), frame.to_numpy(), next(frame.itertuples())
 
 
-@pytest.mark.parametrize("kind", ["dataset", "file", "frame", "sparse"])
+@pytest.mark.parametrize("kind", ["dataset", "file", "frame", "masked", "sparse"])
 def test_an_iterator_may_read_large_objects(client, tmp_path, kind):
-    values = np.arange(LARGE_LENGTH)
-    dataset = xr.Dataset({"a": ("time", values + 1.0)}, {"time": values})
+    values, times = np.arange(LARGE_LENGTH), pd.date_range("2000", periods=LARGE_LENGTH, freq="min")
+    dataset = xr.Dataset({"a": ("time", values + 1.0)}, {"time": times})
     dataset.to_netcdf(path := tmp_path / "input.nc")
     create_object, read_object = {
-        "dataset": (dataset.copy, lambda item, index: item.a.sel(time=index)),
+        "dataset": (dataset.copy, lambda item, _: (item.a.sel(time="2000-02"), item.time.dt.day, repr(item))),
         "file": (lambda: xr.open_dataset(path), lambda item, _: item.a.max()),
-        "frame": (lambda: pd.DataFrame({"a": values + 1.0, "b": values % 2}), read_frame),
+        "frame": (
+            lambda: pd.DataFrame({"a": values + 1.0, "b": values % 2}, times.copy(deep=True)),
+            read_frame,
+        ),
+        "masked": (lambda: np.ma.masked_less(values, 5), lambda item, _: item.filled()),
         "sparse": (lambda: scipy.sparse.csr_array(values[None]), lambda item, _: (item.max(), item.sum())),
     }[kind]
     objects = [create_object() for _ in range(3)]

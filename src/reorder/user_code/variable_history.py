@@ -23,6 +23,7 @@ from reorder.user_code.captures import check_capturable
 from reorder.user_code.code_facts import analyze_code
 from reorder.user_code.code_pickling import LOCK_CONSTRUCTORS
 from reorder.user_code.computed_names import UnsentValue, looks_up_globals, select_script_globals
+from reorder.user_code.library_caches import reduce_without_caches
 from reorder.user_code.module_state import _RESERVED_ATTRIBUTE, locate_module_objects
 from reorder.user_code.named_callables import is_numba_object
 from reorder.user_code.object_graph import CACHED_FUNCTION_TYPE, SCALAR_TYPES, Marker, is_code, write_member
@@ -141,12 +142,9 @@ class _DigestPickler(cloudpickle.Pickler):  # type: ignore[misc]
             return int, (id(value) * (self._file_digests.setdefault(id(entry[0]), entry)[1] == entry[1]),)
         if _is_referenced(value):
             return int, (id(value),)
-        if str(type(value).__module__).startswith("scipy.sparse.") and hasattr(value, "nnz"):
-            # A read caches flags such as _has_sorted_indices.
-            attributes = {name: item for name, item in vars(value).items() if not name.startswith("_has_")}
-            return int, (id(value),), attributes
         check_capturable(value)
-        return reduce_standard_object(value)
+        reduction = reduce_standard_object(value)
+        return reduce_without_caches(value) if reduction is NotImplemented else reduction
 
 
 class ReferenceUnpickler(pickle.Unpickler):
