@@ -1,14 +1,10 @@
 """Open bugs of durability, effects and capacity. The README's known issues describe each."""
 
-import numpy as np
 import pytest
 
-import reorder as ro
 from reorder.protocol.dispatch_level import DispatchLevel
-from tests.simulation import kernels
 from tests.simulation.link_clients import LinkCluster
 from tests.simulation.test_durable_updates import DurableRun
-from tests.simulation.test_stale_effects import EffectRun
 
 pytestmark = pytest.mark.long
 
@@ -25,20 +21,6 @@ def test_later_client_counts_shared_blocks_once():
         session.close()
     with run.connect() as session:
         assert session.get_statistics()["bytes_stored"] == expected
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="text is shown before its launch commits")
-def test_rolled_back_launch_prints_nothing(capsys):
-    run = EffectRun(0)
-    with run.connect(commit_interval=1000, recovery_timeout=3) as session:
-        _result = ro.zeros(2, dtype=np.int64).map_blocks(
-            kernels.transform_tile, step=0, prints=True, dtype=np.int64
-        )
-        for node_id in ("node-1", "node-2"):
-            run.cluster.nodes[node_id].process.kill()
-        with pytest.raises(ro.NodeLostError):
-            session.sync()
-    assert not capsys.readouterr().out
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a cluster without members takes any node")

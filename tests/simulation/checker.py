@@ -525,9 +525,8 @@ class CheckedProgram:
             name, key = self._random.randrange(VARIABLE_COUNT), get_register_key(array)
             if name not in self._variables and values.get(key) is not None:
                 self._variables[name] = Variable(array)
-        if not is_task_error and len(printed_lines) > len(model.current.lines):
-            # P9: a ClusterError may undo a launch whose output has been printed.
-            model.history[-1] = model.current._replace(lines=printed_lines)
+        if len(printed_lines) > len(model.current.lines):
+            raise Violation(f"P2: {fault} has undone a launch whose output was printed")
         model.history[-1] = model.current._replace(live_keys=self._get_live_keys())
         if self._random.random() < 0.5:
             fault.release()

@@ -23,15 +23,32 @@ def test_launch_that_no_longer_fits_raises_node_lost_error():
             session.sync()
 
 
-@pytest.mark.parametrize("prints", [False, True])
-def test_rollback_says_whether_it_has_undone_printed_work(prints, capsys):
+@pytest.mark.parametrize("mode", ["precise", "deferred"])
+def test_rolled_back_launch_prints_nothing(mode, capsys):
     run = EffectRun(0)
-    with run.connect(commit_interval=1000, recovery_timeout=3) as session:
-        _result = ro.zeros(2, dtype=np.int64).map_blocks(
-            kernels.transform_tile, step=0, prints=prints, dtype=np.int64
-        )
+    with run.connect(mode=mode, commit_interval=1000, recovery_timeout=3) as session:
+        for node_id in ("node-1", "node-2"):
+            run.cluster.nodes[node_id].process.kill()
+        with pytest.raises(ro.NodeLostError):
+            _result = launch_printing_tiles()
+            session.sync()
+    assert not capsys.readouterr().out
+
+
+@pytest.mark.parametrize("mode", ["precise", "deferred"])
+def test_launch_that_has_printed_is_not_rolled_back(mode, capsys):
+    run = EffectRun(0)
+    with run.connect(mode=mode, commit_interval=1000, recovery_timeout=3) as session:
+        _result = launch_printing_tiles()
+        run.backend.sleep(1)
+        _later_result = ro.asarray(np.arange(100))
+        assert capsys.readouterr().out
         for node_id in ("node-1", "node-2"):
             run.cluster.nodes[node_id].process.kill()
         with pytest.raises(ro.NodeLostError) as caught:
             session.sync()
-        assert bool(capsys.readouterr().out) == ("printed" in str(caught.value.__notes__)) == prints
+        assert ro.get_fault(caught.value).operation == "asarray"
+
+
+def launch_printing_tiles():
+    return ro.zeros(2, dtype=np.int64).map_blocks(kernels.transform_tile, step=0, prints=True, dtype=np.int64)

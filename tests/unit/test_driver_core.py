@@ -80,9 +80,9 @@ class Script:
         self.core.handle_message(NODES[1], Report(*watermarks, None, None, []), self.now)
         self.advance()
 
-    def complete(self, entry, digest=1, properties=TaskProperties.NONE, text=None):
+    def complete(self, entry, digest=1, properties=TaskProperties.NONE, text=None, channel="stdout"):
         self.launch_watermark = entry.sequence
-        outputs = [TaskOutput((entry.sequence, 0, 0), "stdout", text)] if text else []
+        outputs = [TaskOutput((entry.sequence, 0, 0), channel, text)] if text else []
         self.report(outputs=outputs, summaries={entry.sequence: LaunchSummary(digest, properties, 2)})
 
     def fail(self, entry, tile=0, is_final=True):
@@ -206,22 +206,31 @@ def test_failed_replay_commits_the_launches_before_it(script):
     assert list(script.catalog.bindings) == list(script.core.failure.table) == ["x"]
 
 
-def test_irreproducible_launch_commits_before_its_value_or_text_is_seen(script):
-    entry = script.launch()
-    script.complete(entry, properties=TaskProperties.IRREPRODUCIBLE, text="hello")
+def test_irreproducible_launch_commits_before_its_value_is_seen(script):
+    script.complete(script.launch(), properties=TaskProperties.IRREPRODUCIBLE)
     assert not script.get_sent(messages.Replicate)
+    request = script.request(SyncLevel.OBSERVABLE)
+    assert not request.is_done
+    script.commit()
+    assert request.is_done
+
+
+@pytest.mark.parametrize("properties", [TaskProperties.NONE, TaskProperties.IRREPRODUCIBLE])
+def test_launch_commits_unasked_before_its_text_is_seen(script, properties):
+    script.complete(script.launch(), properties=properties, text="hello")
+    assert script.get_sent(messages.Replicate)
     request = script.request(SyncLevel.OBSERVABLE)
     assert not request.is_done and not script.core.observations.released_outputs
     script.commit()
     assert request.is_done and len(script.core.observations.released_outputs) == 1
 
 
-def test_text_is_released_at_retirement_and_not_again_by_a_replay(script):
+def test_warning_is_released_at_retirement_and_not_again_by_a_replay(script):
     entry = script.launch()
-    script.complete(entry, text="hello")
+    script.complete(entry, text="hello", channel="builtins:UserWarning")
     assert len(script.core.observations.released_outputs) == 1
     script.begin_epoch()
-    script.complete(entry, text="hello")
+    script.complete(entry, text="hello", channel="builtins:UserWarning")
     assert len(script.core.observations.released_outputs) == 1
 
 

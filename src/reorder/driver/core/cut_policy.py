@@ -100,7 +100,8 @@ class CutPolicy:
     ) -> CutUrgency:
         """Return the urgency of a cut that no call waits for, and that would copy new_bytes.
 
-        is_under_pressure: failures keep coming, a node is leaving, or a commit would free much memory.
+        is_under_pressure: failures keep coming, a node is leaving, or a commit would free much memory
+        or release the output of tasks.
         """
         if not backlog.entries:
             return CutUrgency.NONE

@@ -446,6 +446,7 @@ class DriverCore:
         is_under_pressure = (
             self.recovery.forces_cuts
             or self.link.is_commit_requested
+            or self.observations.has_withheld_outputs
             or tables.reclaimable_bytes > self.limits.window.nbytes
             or (tables.reclaimable_bytes >= MIN_LARGE_CUT_BYTES and not tables.new_bytes)
         )
@@ -554,12 +555,6 @@ class DriverCore:
         self._requests.discard_requests()
         self.recovery.handle_rollback()
         self.failure = failure
-        if (
-            isinstance(failure.cause, Exception)
-            and failure.entry is not None
-            and failure.entry.position <= self.observations.printed_position
-        ):
-            failure.cause.add_note("Text that tasks have printed since that launch describes discarded work.")
         self.window.discard_entries(retired_entries)
 
     def _abandon_work(self) -> None:

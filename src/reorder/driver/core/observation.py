@@ -1,7 +1,8 @@
 """What the program may see of launches that have retired but not committed.
 
 A replay must reproduce every launch up to the youngest one that the program has observed, which covers
-control dependence without any analysis. A launch that a replay may not reproduce commits first instead.
+control dependence without any analysis. A launch that a replay may not reproduce commits first instead,
+and so does one that has printed, because a rollback cannot withdraw text.
 """
 
 from collections import deque
@@ -16,14 +17,16 @@ class ObservationTracker:
         """Without trusts_replay, every launch counts as irreproducible."""
         self._trusts_replay = trusts_replay
         self.observed_position = LaunchPosition(0)
-        self.printed_position = LaunchPosition(0)
-        """Of the youngest entry whose text has been released."""
         self.released_outputs: deque[tuple[StageRecord, TaskOutput]] = deque()
         """In program order, each once. The front end takes them."""
         self._irreproducible: deque[Entry] = deque()
         """Retired and not committed."""
         self._with_outputs: deque[Entry] = deque()
         """Retired, and behind an irreproducible entry."""
+
+    @property
+    def has_withheld_outputs(self) -> bool:
+        return bool(self._with_outputs)
 
     def is_observed(self, entry: Entry) -> bool:
         return entry.position <= self.observed_position
@@ -43,7 +46,10 @@ class ObservationTracker:
 
     def retire_entry(self, entry: Entry) -> None:
         entry.retired_digest = entry.summary.digest
-        if entry.records and not (self._trusts_replay and entry.is_reproducible):
+        has_text = not self.is_observed(entry) and any(
+            item.channel in STREAM_CHANNELS for item in entry.outputs
+        )
+        if has_text or (entry.records and not (self._trusts_replay and entry.is_reproducible)):
             self._irreproducible.append(entry)
         if entry.outputs and not self.is_observed(entry):
             self._with_outputs.append(entry)
@@ -59,8 +65,6 @@ class ObservationTracker:
             entry = self._with_outputs.popleft()
             self.record_observation(entry.position)
             outputs, entry.outputs = sorted(entry.outputs, key=lambda output: output.key), []
-            if any(output.channel in STREAM_CHANNELS for output in outputs):
-                self.printed_position = entry.position
             self.released_outputs += [(entry.records[output.key[1]], output) for output in outputs]
 
     def discard_uncommitted(self) -> None:

@@ -38,7 +38,7 @@ from reorder.primitives.expressions import Stored, get_versions
 from reorder.primitives.recomputation import RECORDED_CHANNEL, FirstRun, get_recorded_serial
 from reorder.primitives.stage import Stage, count_peak_bytes, encode_inline, make_decoder
 from reorder.protocol.identifiers import VersionSerial
-from reorder.protocol.messages import FIRST_TASK_KEY, TaskFault, TaskOutput
+from reorder.protocol.messages import FIRST_TASK_KEY, STREAM_CHANNELS, TaskFault, TaskOutput
 
 MAX_PRODUCERS = 16
 MAX_PAYLOAD_BYTES = 4 << 20
@@ -192,6 +192,7 @@ class Forwarder:
         for item, result in adopted.values():
             self._session.result_cache.adopt_items(result.cache_items, item.plan.results)
         self.forwarded_count += len(adopted)
+        self._commit_printed_launches([result for _, result in adopted.values()])
         return results[-1] if consumer else None
 
     # Precise mode
@@ -365,7 +366,13 @@ class Forwarder:
         queue.add_safe_launch(launch.origin, writes, adopted, [self._plan_output(record, result)])
         self._session.result_cache.adopt_items(result.cache_items, [value.expression for _, value in writes])
         self.forwarded_count += result.digests is not None
+        self._commit_printed_launches([result])
         queue.output_release.release_outputs()
+
+    def _commit_printed_launches(self, results: Sequence[_Result]) -> None:
+        """The text of adopted results is shown only once no rollback can undo their launches."""
+        if any(channel in STREAM_CHANNELS for result in results for channel, _ in result.outputs):
+            self._session.waiter.wait_for_level(SyncLevel.LAUNCHES_COMMITTED)
 
     def _plan_output(self, record: LogRecord, result: _Result) -> Step:
         """Plan to queue the output in the step that adopts result, so that an interrupt cannot lose it."""
