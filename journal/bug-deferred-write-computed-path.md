@@ -9,6 +9,9 @@
 - **Failed attempts:** The first fix let such arrays pass, so that a large template could be written again, and the loss remained for
   them. They cannot be made safe: the first update must publish the new metadata, because other programs write regions into it, and a
   task opens the public path with any library, in any process, so it cannot be given the old files afterwards.
+  It also assumed that libraries get only constant paths. The third test of the changes passed them joined paths and patterns
+  (`deferred_write_loses_file_read_by_computed_path`), so directories above the target, patterns, and `dask.delayed` calls with computed
+  arguments now count too.
 - **Cost:** Over an existing target, such a graph runs at the call, even if the result is never computed. A large one is refused
   until the target is removed, although it may not read it.
 - **Test:** `tests/integration/test_deferred_writes.py`

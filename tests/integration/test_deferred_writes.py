@@ -1,6 +1,7 @@
 """compute=False, and writes of Dask data, keep the guarantees of a plain write."""
 
 import pickle
+from pathlib import Path
 
 import dask
 import dask.array
@@ -165,6 +166,36 @@ def test_dask_task_reads_the_replaced_file_by_a_computed_path(tmp_path, method, 
     getattr(dataset, method)(tmp_path / "a", mode="w", compute=False).compute()
     stored = xr.load_dataset(tmp_path / "a", engine=engine)
     assert (stored.v.values.tolist(), stored.total.item(), len(calls)) == ([2, 2, 2], 3, 1)
+
+
+@pytest.mark.parametrize("form", ["function", "pathlib", "pattern", "group"])
+def test_library_reads_the_replaced_file_by_a_computed_path(tmp_path, monkeypatch, form):
+    monkeypatch.chdir(tmp_path)
+    load = dask.delayed(xr.load_dataset)
+    opened = {
+        "function": load(dask.delayed(lambda year: year + ".nc")("2020")),
+        "pathlib": load(dask.delayed(Path()) / dask.delayed(str.lower)("2020.NC")),
+        "pattern": dask.delayed(xr.open_mfdataset)(f"{tmp_path}/*.nc", chunked_array_type="dask"),
+        "group": load("a.zarr", group="ocean"),
+    }[form]
+    path, options = (Path("a.zarr"), {"group": "ocean"}) if form == "group" else (Path("2020.nc"), {})
+    write_file(make_vector(np.ones(3)), path, **options)
+    dataset = xr.Dataset({"v": ("x", dask.array.from_delayed(opened["v"].values, (3,), float) * 2)})
+    write_file(dataset, path, mode="w", compute=False, **options).compute()
+    assert xr.load_dataset(path, **options).v.values.tolist() == [2, 2, 2]
+
+
+def test_large_graph_that_names_only_other_files_replaces_its_target(tmp_path, monkeypatch):
+    monkeypatch.setattr(dask_writes, "_fits_in_memory", lambda byte_count: False)
+    monkeypatch.chdir(tmp_path)
+    for name in ("a.nc", "a.zarr", "b.nc"):
+        write_file(make_vector(np.ones(3)), tmp_path / name)
+    loaded = dask.array.from_delayed(dask.delayed(xr.load_dataset)("a.nc")["v"].values, (3,), float)
+    first, second = (
+        xr.open_dataset(name, chunks=2, chunked_array_type="dask") for name in ("a.nc", "a.zarr")
+    )
+    (first + second.rolling(x=1).mean() + loaded).to_netcdf("b.nc", compute=False).compute()
+    assert xr.load_dataset("b.nc").v.values.tolist() == [3, 3, 3]
 
 
 def make_opaque_dataset(read_values, *args):

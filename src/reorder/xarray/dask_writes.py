@@ -7,9 +7,12 @@ import os
 import sys
 import time
 import uuid
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import suppress
+from fnmatch import fnmatch
 from functools import partial
+from itertools import takewhile
+from operator import getitem
 from types import FunctionType
 from typing import Any
 from weakref import WeakValueDictionary
@@ -23,6 +26,7 @@ import psutil
 import zarr
 from dask.array.core import slices_from_chunks
 from dask.base import compute, get_scheduler
+from dask.core import istask
 from dask.highlevelgraph import HighLevelGraph
 from dask.local import get_sync
 
@@ -42,7 +46,7 @@ _KNOWN_PACKAGES = {
     *("fsspec", "gcsfs", "h5netcdf", "h5py", "icechunk", "netCDF4", "numbagg", "numcodecs", "numpy"),
     *("obstore", "pandas", "rasterio", "reorder", "rioxarray", "s3fs", "scipy", "toolz", "xarray", "zarr"),
 }
-"""Their functions and classes open only the paths that a graph passes to them."""
+"""Their functions and classes open only the paths that a graph passes to them, or paths below those."""
 
 _TEMPLATE_ERRORS = (ArithmeticError, AssertionError, NotImplementedError, ValueError)
 """The tasks of a template raise these on purpose. Another error may not recur once the target is replaced."""
@@ -150,16 +154,39 @@ class _PathFinder(cloudpickle.Pickler):
         return object, ()  # An open file or a lock. An open file keeps its contents when it is replaced.
 
 
+def _may_lead_to(prefix: str, path: str) -> bool:
+    """Return whether prefix, which may be a glob pattern, matches path or a directory above or below it."""
+    patterns = takewhile(lambda part: "**" not in part, prefix.split("/"))
+    is_pattern = not set(prefix).isdisjoint("*?[")
+    return is_at_or_below(path, prefix) or (is_pattern and all(map(fnmatch, path.split("/"), patterns)))
+
+
+def _iterate_delayed_consumers(graph: HighLevelGraph) -> Iterator[Any]:
+    """Yield the functions of dask.delayed calls that take the result of another task, which may be a path."""
+    for name, layer in graph.layers.items():
+        for key, task in layer.items() if layer.is_materialized() else ():
+            # The key of a block is a tuple.
+            if isinstance(key, str) and (graph.dependencies[name] or getattr(task, "dependencies", False)):
+                function = task[0] if istask(task) and type(task) is tuple else getattr(task, "func", None)
+                if function not in (None, getattr, getitem):
+                    yield function
+
+
 def _inspect_graph(array: Any, replaced_paths: Sequence[str]) -> tuple[bool, bool]:
     """Return whether the graph names a file at or below replaced_paths, and whether it may compute a path."""
-    names: set[str] = set()
-    (finder := _PathFinder(names.add)).dump(array.dask.cull_layers(array.__dask_layers__()))
+    names, graph = set[str](), array.dask.cull_layers(array.__dask_layers__())
+    (finder := _PathFinder(names.add)).dump(graph)
     paths = {
-        name if "://" in name else os.path.realpath(os.path.expanduser(name))
+        name: (name if "://" in name else os.path.realpath(os.path.expanduser(name))).rstrip("/")
         for name in (name.removeprefix("file://") for name in names if name and "\0" not in name)
     }
-    is_named = any(is_at_or_below(path.rstrip("/"), item) for path in paths for item in replaced_paths)
-    return is_named, not all(map(is_stateless, finder.user_code.values()))
+    is_named = any(is_at_or_below(path, item) for path in paths.values() for item in replaced_paths)
+    # "/" and "." are also the name of a group and separators.
+    prefixes = [path for name, path in paths.items() if name.strip("./")]
+    return is_named, (
+        any(_may_lead_to(prefix, item) for prefix in prefixes for item in replaced_paths)
+        or not all(map(is_stateless, [*finder.user_code.values(), *_iterate_delayed_consumers(graph)]))
+    )
 
 
 def _load_arrays(arrays: Mapping[int, Any]) -> dict[int, Any]:
