@@ -6,8 +6,8 @@
 - **Cause:** Only local files had fingerprints, and GDAL caches the blocks, sizes and listings of remote files in each process.
 - **Fix:** Opening records the ETag or modification time, and each read compares it. A process clears GDAL's cache for the directory
   when it first reads for an opening, and the client does so in `rasterio.open`. A write to the URL first loads the live arrays.
-- **Still open:** A raster inside a remote archive, the files of a VRT after its eighth, and a server that sends neither header have no
-  version. A VRT may have thousands of sources, and each would take a request per read.
+- **Still open:** The remote files of a VRT after its eighth, and a server that sends neither header, have no
+  version. A VRT may have thousands of sources, and each would take a request per read. The test has an expected failure for it.
 - **Failed attempts:** The test hung with the server in a thread, because rasterio holds the GIL while it closes a written file.
 - **Cost:** One request per file at opening and at each read. A directory is listed again for each opened raster.
 - **Test:** `tests/optional_packages/test_remote_rasters.py`

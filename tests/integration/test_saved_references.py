@@ -73,6 +73,19 @@ def test_publish_that_cannot_read_a_large_variable_changes_nothing(cluster, tmp_
         assert client.get_published("values").compute().tobytes() == values.tobytes()
 
 
+@pytest.mark.xfail(strict=True, raises=ro.SourceChangedError, reason="the two values do not fit together")
+def test_earlier_value_outlasts_a_file_that_is_removed_during_publish(cluster, tmp_path, monkeypatch):
+    with connect_with_capacity(cluster, 1.5) as client:
+        client.publish("values", ro.asarray(VALUES))
+        values, publish = open_archive(tmp_path), client.session.publish
+        monkeypatch.setattr(
+            client.session, "publish", lambda *args: (shutil.rmtree(tmp_path / "archive"), publish(*args))
+        )
+        with pytest.raises(ro.SourceChangedError):
+            client.publish("values", values)
+        np.testing.assert_array_equal(client.get_published("values").compute(), VALUES)
+
+
 def test_published_reference_does_not_take_the_storage_of_a_derived_variable(cluster, tmp_path):
     with connect_with_capacity(cluster, 1.5) as client:
         values = open_archive(tmp_path)

@@ -296,3 +296,12 @@ def test_netcdf_update_keeps_the_references_between_variables(tmp_path, decode_t
     expected = xr.load_dataset(path)
     xr.load_dataset(path, decode_coords="all", decode_times=decode_times).to_netcdf(path, mode="a")
     xr.testing.assert_identical(xr.load_dataset(path), expected)
+
+
+@pytest.mark.xfail(strict=True, raises=ValueError, reason="a numpy.dtype counts as inherited from the file")
+def test_values_are_rounded_to_an_assigned_dtype_object(tmp_path):
+    make_vector([1.25]).to_netcdf(tmp_path / "a.nc")
+    dataset = xr.load_dataset(tmp_path / "a.nc")
+    dataset.v.encoding.update(dtype=np.dtype("int16"), _FillValue=-1)
+    dataset.to_netcdf(tmp_path / "b.nc")
+    assert xr.load_dataset(tmp_path / "b.nc").v.item() == 1

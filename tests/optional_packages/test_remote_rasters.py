@@ -3,6 +3,7 @@
 import subprocess
 import sys
 import uuid
+import zipfile
 
 import numpy as np
 import pytest
@@ -104,4 +105,44 @@ def test_removed_raster_is_not_read_from_the_cache(raster_url, options):
     assert raster.mean().item() == 1
     s3fs.S3FileSystem(**options).rm(raster_url)
     with pytest.raises(OSError):
+        raster.max().item()
+
+
+@pytest.mark.parametrize("template", ["zip+s3://{}!a.tif", "/vsizip/{{/vsis3/{}}}/a.tif"])
+def test_replaced_archive_is_detected(cluster, options, tmp_path, template):
+    def upload_archive(value):
+        make_raster(value).rio.to_raster(path := tmp_path / "a.tif")
+        with s3fs.S3FileSystem(**options).open(key, "wb") as file, zipfile.ZipFile(file, "w") as archive:
+            archive.write(path, path.name)
+
+    key = f"bucket/{uuid.uuid4().hex}/a.zip"
+    upload_archive(1)
+    earlier = open_raster(template.format(key))
+    assert earlier.mean().item() == 1
+    upload_archive(2)
+    assert open_raster(template.format(key)).mean().item() == 2
+    with pytest.raises(ro.SourceChangedError):
+        earlier.max().item()
+
+
+@pytest.mark.parametrize(
+    "index",
+    [
+        7,
+        pytest.param(
+            8, marks=pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="8 are versioned")
+        ),
+    ],
+)
+def test_replaced_source_of_a_vrt_is_detected(raster_url, upload_raster, tmp_path, index):
+    urls, bands = [raster_url.replace("first", str(number)) for number in range(9)], []
+    for url in urls:
+        upload_raster(make_raster(1), url)
+        name = f"<SourceFilename>{url.replace('s3:/', '/vsis3')}</SourceFilename>"
+        bands.append(f'<VRTRasterBand dataType="Byte"><SimpleSource>{name}</SimpleSource></VRTRasterBand>')
+    document = f'<VRTDataset rasterXSize="40" rasterYSize="40">{"".join(bands)}</VRTDataset>'
+    (path := tmp_path / "a.vrt").write_text(document)
+    raster = rioxarray.open_rasterio(path).chunk()
+    upload_raster(make_raster(2), urls[index])
+    with pytest.raises(ro.SourceChangedError):
         raster.max().item()

@@ -16,13 +16,18 @@ from reorder.primitives.public_pickles import remove_credentials
 MAX_VERSIONED_FILES = 8
 """Each takes one request per read, and a VRT may have thousands of sources."""
 _REMOTE_PATH_PATTERN = re.compile(r"/vsi(adls|az|curl|gs|oss|s3|swift)[/?]")
+_ARCHIVE_PATTERN = re.compile(
+    r"/vsi(?:gzip|tar|zip)(?:/\{|/)?(/vsi.*?\.(?:gz|tar|tgz|zip))(?:[/}]|$)", re.IGNORECASE
+)
 
 _cache_tokens: dict[str, bytes] = {}
 """By path, the token of the opening for which this process has last cleared GDAL's cache."""
 
 
-def is_remote_path(path: str) -> bool:
-    return _REMOTE_PATH_PATTERN.match(path) is not None
+def find_remote_file(name: str) -> str | None:
+    """Return the path of the object that GDAL's name denotes, or of the archive that holds it."""
+    path = match[1] if (match := _ARCHIVE_PATTERN.match(name)) else name
+    return path if _REMOTE_PATH_PATTERN.match(path) else None
 
 
 def clear_cache(paths: Iterable[str]) -> None:
@@ -82,7 +87,7 @@ class RemoteRaster(NamedTuple):
 
 def identify_remote_raster(url: str, names: Iterable[str]) -> RemoteRaster | None:
     """names are the files of the dataset at url, with its own first."""
-    if not (paths := tuple(dict.fromkeys(filter(is_remote_path, names)))):
+    if not (paths := tuple(dict.fromkeys(filter(None, map(find_remote_file, names))))):
         return None
     versions = _read_versions(url, paths[:MAX_VERSIONED_FILES])
     return RemoteRaster(url, paths, {path: version for path, version in versions.items() if version})

@@ -6,20 +6,20 @@ from typing import Any
 
 from reorder.files.gdal_options import resolve_virtual_path
 from reorder.files.posix.staging import wait_for_publications
-from reorder.files.remote_rasters import clear_cache, is_remote_path
+from reorder.files.remote_rasters import clear_cache, find_remote_file
 from reorder.files.sessions import WriteBarrier
 from reorder.xarray.compat.patching import Original, Patch
 
 
 def open_raster(original: Original, fp: Any, mode: Any = "r", *args: Any, **options: Any) -> Any:
     """rioxarray's to_raster truncates its target before it reads the array that it writes."""
-    path = None
+    path: str | None = None
     if isinstance(fp, str | os.PathLike):
         if os.path.isfile(fp):
             wait_for_publications(path := os.path.realpath(fp))
-        elif is_remote_path(virtual_path := resolve_virtual_path(os.fspath(fp))):
+        elif path := find_remote_file(resolve_virtual_path(os.fspath(fp))):
             # Tasks read the present object, so the client must not take its header from an earlier one.
-            clear_cache([path := virtual_path])
+            clear_cache([path])
     if path is not None and mode != "r":
         (barrier := WriteBarrier()).protect_readers([path])
         barrier.commit_launches()
