@@ -12,6 +12,7 @@ from xarray.core import indexing
 import reorder as ro
 from reorder.array.core.materialization import MaterializationPolicy
 from reorder.errors import SourceChangedError
+from reorder.files.object_store.publication import PLACEHOLDER
 from tests.support import connect_to_empty_cluster
 
 
@@ -184,3 +185,9 @@ def test_change_of_a_file_behind_a_raster_is_detected(client, tmp_path, monkeypa
     write_raster(2.0)
     with pytest.raises(SourceChangedError, match=r"a\.(tif|zip) was modified"):
         raster.max().item()
+
+
+def test_placeholder_of_an_unfinished_publication_raises_source_changed_error(client, tmp_path):
+    (tmp_path / "zarr.json").write_bytes(PLACEHOLDER)
+    with pytest.raises(SourceChangedError, match="is replacing"):
+        ro.from_zarr(tmp_path)

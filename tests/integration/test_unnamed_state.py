@@ -4,6 +4,7 @@ import builtins
 import logging
 import marshal
 import mimetypes
+import os
 import subprocess
 import sys
 
@@ -87,6 +88,10 @@ def test_a_deferred_function_lists_its_output_directory_at_its_line(client, tmp_
         return len(list(tmp_path.glob("*.input")))
 
     assert read_deferred(client, count_inputs, (tmp_path / "next.input").touch, side_effects=True) == 0
+
+
+def test_a_deferred_launch_waits_if_its_function_names_listdir(client, tmp_path):
+    assert read_deferred(client, lambda: len(os.listdir(tmp_path)), (tmp_path / "next.input").touch) == 0
 
 
 def test_pandas_eval_finds_a_global_of_the_script(client, define_program):

@@ -1,0 +1,30 @@
+# Review of changed tests
+
+An independent review, by a model that wrote none of the changes, read the changed and removed lines of existing tests in
+`b7238fd..338354b` and `fe8ae47..338354b`. *Planted* means that the test failed with a planted bug. The other verdicts
+come from reading, unless they name a run.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `faults/test_effect_leases.py`, `simulation/checker.py`, `cluster.py`, `planted_bugs.py`, `test_stored_cluster.py`, `test_cli.py` | More cases and checks. Only a `Violation` counts as a detection | Stricter |
+| `faults/test_fused_recovery.py`, `test_retry_checks.py`, `simulation/driver_adapter.py` | The classifier is patched, so the function still reaches the checked path | As strict |
+| `audit/functions.py`, `test_function_files.py` | `listdir` has an alias and `mmap` replaces `np.memmap`, because a launch that names either now waits | As strict (planted: `ignore_file_reads`). No test named `listdir` any more: added one (planted) |
+| `audit/planted_bugs.py` | `keep_executor_state` also disables a second defense | As strict (planted) |
+| `audit/checker.py` | 20,000 tasks are accepted only after a mass failure | Stricter (planted) |
+| `test_random_programs_under_random_faults` | If 75 seeds steal no task, up to 75 more run | Looser only in its count of coverage. No seed or check is lost, and 23 of 450 seeds steal, as at 0.3.0 |
+| `test_node_with_a_lower_level_waits_while_the_level_is_pinned` | The node waits while any member lives | Follows a [fix](bug-older-processor-lowers-level.md) |
+| `test_survivors_run_tasks_while_a_second_node_is_silent` | Its timing and bound from before 31c1f50 are back | As strict |
+| `test_large_functions_are_not_kept_for_their_samples` | 24e5760 allows 10 of 20 tables instead of 5 of 8 | Detects its bug with a wider margin (planted: 21 tables), but allows 5 more tables |
+| The fix of 0abca05 | Tested in `test_stale_effects.py` | As demanded (planted). The defect script passes |
+| `test_fused_launches.py`, `test_fused_settings.py` | Chains are forced, as in e99eca5. Functions with output, effects or state assert that no chain forms | As strict for values. The counts follow [the fusion of stateless functions only](bug-fusion-of-stateful-functions.md) |
+| `xarray_properties/comparison.py` | `float64` is compared at 1e-10 | Stricter. It stays 1e-4 for a draw with `float32`, Booleans or small integers |
+| `test_random_reuse_with_spatial_operations` | Runs seeds 0 to 10 of the former 24. Seed 3 expects [a refusal](bug-nested-passes.md) | **Partly restored.** On a loaded host, seeds 12 to 19 and 22 passed within 40 s, 20 in 139 s and 11 in 372 s. Seed 21 was refused after 228 s, and 23 was stopped at 100 s |
+| `test_tasks_run_elsewhere_while_the_primary_has_no_space` | Replaced by a test with a full disk instead of lower limits | **Weaker without reason.** The original still raises `ClusterMemoryError`, and is an expected failure again |
+| `test_next_reader_completes_an_abandoned_publication` | A nested path completes the publication instead of raising | Follows a fix. The error had no other test: added one (planted) |
+| `test_source_identity.py`, `test_pint_registry.py`, `test_shared_subexpressions.py`, `test_storage_store.py`, `test_coordinator_log.py` | Saved variables are stored, redefined units and repeated work raise, locations have checksums, the log has format 4 | Follow changes of behavior |
+| Other tests that left `tests/known_issues` | Moved or merged | As strict. Their versions at fe8ae47 pass, except that a replaced generator now raises, and that real foreign bytecode replaces a patched version number |
+| The remaining changed lines | Signatures, removed `xfail` marks, other inputs | As strict |
+
+Not reviewed: new tests, later commits, and whether added lines that exempt nothing are right. No test of an object store
+was run. The audit still has no `cancel()`; its other gaps (floating-point data, orderly stops, impure fused functions)
+were not examined.
