@@ -308,3 +308,32 @@ def test_full_node_keeps_its_shards_if_both_copies_would_move_to_one_host(hosts,
     cluster.nodes[0].link.set_metrics({"disk_missing_bytes": 100})
     cluster.scheduler.run_for(3)
     assert len(get_holder_ids(cluster)) == holder_count
+
+
+@pytest.mark.parametrize(
+    ("hosts", "other_disk_bytes", "is_relieved"),
+    [("abcd", 10_000, True), ("aabb", 10_000, True), ("abbb", 10_000, False), ("abcd", 1000, False)],
+)
+def test_shards_leave_a_node_whose_disk_limit_is_too_low(hosts, other_disk_bytes, is_relieved):
+    def count_shards():
+        return sum("node-0" in shard.holders for shard in cluster.get_record().shards)
+
+    cluster = LinkCluster(node_count=0, expected_node_count=4)
+    for index, host in enumerate(hosts):
+        disk_bytes = other_disk_bytes if index else 1000
+        node = cluster.start_node(index, host=host, disk_bytes=disk_bytes, memory_bytes=20_000 - disk_bytes)
+        node.link.set_metrics({"disk_free_bytes": 100_000})
+    driver = cluster.start_driver()
+    cluster.scheduler.run_until(lambda: cluster.is_settled() and driver.view)
+    count, initial_count = len(driver.view.shards), count_shards()
+    version = Version(1, "|u1", (((count, 100),),), Placement(count, count, 0), 1)
+    driver.link.request_commit(driver.view.epoch, Cut(1, [version], durable_versions=[1]))
+    cluster.nodes[0].link.set_metrics({"shards_without_space": 1})
+    cluster.scheduler.run_for(4)
+    epoch = cluster.get_record().epoch
+    cluster.scheduler.run_for(20)
+    record = cluster.get_record()
+    assert record.epoch == epoch
+    assert count_shards() <= 3 if is_relieved else count_shards() == initial_count
+    assert sum("node-0" in shard.holders + shard.former_holders for shard in record.shards) == initial_count
+    assert all(len({record.members[name].host for name in shard.holders}) == 2 for shard in record.shards)

@@ -157,7 +157,7 @@ class Handover:
             self._request_commit(now)
 
     def check_shortages(self, now: float) -> list[ShardRecord] | None:
-        """Select the full members for a drain. Return a map if primaries should change without one."""
+        """Select the full members for a drain. Return a map if holders should change without one."""
         if now < self._shortage_deadline:
             return None
         self._shortage_deadline = now + SHORTAGE_INTERVAL
@@ -166,7 +166,8 @@ class Handover:
             self._select_members(now)
         if self.requests_commit:
             return None
-        shards = self._shortages.plan_demotion(now)
+        unavailable_ids = self._selected_ids | self.disk_errors.keys()
+        shards = self._shortages.plan_relief(unavailable_ids, now) or self._shortages.plan_demotion(now)
         return self._shortages.plan_promotion() if shards is None and self._is_driver_idle(-inf) else shards
 
     def get_cancelled_ids(self, now: float) -> list[str]:
@@ -203,6 +204,7 @@ class Handover:
             now < self._rebalance_deadline
             or self.requests_commit
             or record.draining_ids
+            or self._shortages.has_relieved_members
             or not self._is_driver_idle(-inf)
         ):
             return None

@@ -226,7 +226,7 @@ class Membership:
             return None
         plan = EpochPlan("", self._record.driver, self._settings.replica_count)
         if shards := self._handover.check_shortages(now):
-            plan.reason, plan.reordered_shards = "changed the primaries after a shortage of space", shards
+            plan.reason, plan.reordered_shards = "changed the holders after a shortage of space", shards
         elif node_ids := self._handover.get_cancelled_ids(now):
             plan.reason = f"returned the shards of {_list_names(node_ids)}"
             plan.joined_members = [self._record.members[node_id] for node_id in node_ids]

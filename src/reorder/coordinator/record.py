@@ -79,7 +79,7 @@ class EpochPlan(Struct):
     rebalanced_shards: list[ShardRecord] | None = None
     is_drain_complete: bool = False
     reordered_shards: list[ShardRecord] | None = None
-    """The present map with another order of holders."""
+    """The present map with other holders, or another order of them."""
 
 
 class Record(Struct):

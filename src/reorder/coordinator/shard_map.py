@@ -77,7 +77,7 @@ def update_shard_map(
         for number in numbers:
             selector.require_holder(number, persistent_ids, shards[number].holders)
     return [
-        _set_holders(shard, tuple(holders))
+        set_holders(shard, tuple(holders))
         for shard, holders in zip(shards, selector.holder_lists, strict=True)
     ]
 
@@ -163,7 +163,7 @@ def _add_preferred_primaries(
     return result
 
 
-def _set_holders(shard: ShardRecord, holders: tuple[str, ...]) -> ShardRecord:
+def set_holders(shard: ShardRecord, holders: tuple[str, ...]) -> ShardRecord:
     if holders == shard.holders:
         return shard
     former_holders = [node_id for node_id in shard.holders + shard.former_holders if node_id not in holders]

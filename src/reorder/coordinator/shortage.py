@@ -4,6 +4,7 @@ from collections.abc import Container
 
 from msgspec.structs import replace
 
+from reorder.coordinator.disk_balance import relieve_members
 from reorder.coordinator.record import Record
 from reorder.coordinator.repair import RepairTracker
 from reorder.coordinator.shard_map import ShardRecord
@@ -26,6 +27,14 @@ class ShortageTracker:
         self._evacuated_members: set[Member] = set()
         self._demoted_primaries: dict[int, str] = {}
         """Node id by shard number."""
+        self._relief_deadline = 0.0
+        self._relieved_members: list[Member] = []
+        """All members at the time of the last result of plan_relief."""
+
+    @property
+    def has_relieved_members(self) -> bool:
+        """A rebalancing would undo that, until the members change."""
+        return self._relieved_members == list(self._record.members.values())
 
     def handle_epoch(self) -> None:
         for member in self._metrics.keys() - self._record.members.values():
@@ -93,11 +102,32 @@ class ShortageTracker:
     def _get_metric(self, member: Member, name: str) -> float:
         return self._metrics.get(member, {}).get(name, 0)
 
+    def _get_blocked_members(self, now: float) -> list[Member]:
+        return [member for member, time in self._blocked_times.items() if now - time >= SHORTAGE_DEBOUNCE]
+
+    def plan_relief(self, unavailable_ids: Container[str], now: float) -> list[ShardRecord] | None:
+        """Return a map that moves shards from the members whose repair has reached their disk_limit."""
+        record = self._record
+        members = [member for member in self._get_blocked_members(now) if member not in self._full_times]
+        if not members or now < self._relief_deadline:
+            return None
+        self._relief_deadline = now + SHORTAGE_DEBOUNCE
+        free_sizes = {
+            member: min(
+                self._get_metric(member, "disk_free_bytes"),
+                member.disk_bytes - self._get_metric(member, "disk_used_bytes"),
+            )
+            for node_id, member in record.members.items()
+            if not (member in self._blocked_times or member in self._full_times)
+            and not (node_id in unavailable_ids or node_id in record.draining_ids)
+        }
+        if shards := relieve_members(record, members, free_sizes):
+            self._relieved_members = list(record.members.values())
+        return shards
+
     def plan_demotion(self, now: float) -> list[ShardRecord] | None:
         """Return a map in which complete backups replace the primaries that have no space for a repair."""
-        blocked_ids = {
-            member.node_id for member, time in self._blocked_times.items() if now - time >= SHORTAGE_DEBOUNCE
-        }
+        blocked_ids = {member.node_id for member in self._get_blocked_members(now)}
         if not blocked_ids:
             return None
         primaries = {}

@@ -1,0 +1,72 @@
+"""Moves shards away from members whose disk_limit is too low for their blocks of durable versions.
+
+The shard map balances counts of shards by memory plus disk. Durable blocks need the disk alone, and the
+shards differ in size.
+"""
+
+from collections import Counter
+
+from reorder.coordinator.record import Record
+from reorder.coordinator.shard_map import ShardRecord, set_holders
+from reorder.protocol.cluster import Member
+from reorder.protocol.version import Placement
+
+OVERLOAD_FRACTION = 0.9
+"""Below this share of disk_limit, the durable blocks are not the cause of a shortage."""
+
+
+def relieve_members(
+    record: Record, blocked_members: list[Member], free_sizes: dict[Member, float]
+) -> list[ShardRecord] | None:
+    """Return a map in which the keys of free_sizes take shards of blocked_members, if any can.
+
+    A receiver stays less full than the donor was, so no shard moves back.
+    """
+    shards, free_sizes = list(record.shards), dict(free_sizes)
+    shard_sizes = _estimate_durable_bytes(record)
+    loads = dict.fromkeys(record.members, 0.0)
+    for shard, nbytes in zip(shards, shard_sizes, strict=True):
+        for node_id in shard.holders:
+            loads[node_id] += nbytes
+
+    def get_fill_fraction(member: Member, added_bytes: float = 0) -> float:
+        return (loads[member.node_id] + added_bytes) / max(1, member.disk_bytes)
+
+    for donor in blocked_members:
+        if get_fill_fraction(donor) < OVERLOAD_FRACTION:
+            continue
+        numbers = [number for number, shard in enumerate(shards) if donor.node_id in shard.holders]
+        for number in sorted(numbers, key=lambda number: -shard_sizes[number]):
+            nbytes = shard_sizes[number]
+            kept_ids = [node_id for node_id in shards[number].holders if node_id != donor.node_id]
+            excluded_hosts = {record.members[node_id].host for node_id in kept_ids} - {donor.host}
+            fractions = {
+                member: get_fill_fraction(member, nbytes)
+                for member, free_bytes in free_sizes.items()
+                if 0 < nbytes <= free_bytes
+                and member.node_id not in kept_ids
+                and member.host not in excluded_hosts
+                and member.has_data_directory >= donor.has_data_directory
+            }
+            receiver = min(fractions, key=fractions.__getitem__, default=None)
+            if receiver is not None and fractions[receiver] < min(1, get_fill_fraction(donor)):
+                shards[number] = set_holders(shards[number], (*kept_ids, receiver.node_id))
+                loads[donor.node_id] -= nbytes
+                loads[receiver.node_id] += nbytes
+                free_sizes[receiver] -= nbytes
+    return shards if shards != record.shards else None
+
+
+def _estimate_durable_bytes(record: Record) -> list[float]:
+    """Return the size of each shard. Blocks that versions share count once per version."""
+    sizes: Counter[Placement] = Counter()
+    for version in record.catalog.versions.values():
+        if version.id in record.catalog.durable_versions and version.placement.block_count:
+            sizes[version.placement] += version.nbytes
+    shard_sizes = [0.0] * len(record.shards)
+    for placement, nbytes in sizes.items():
+        is_sparse = placement.block_count < placement.shard_count
+        blocks = range(placement.block_count)
+        for number in map(placement.get_shard, blocks) if is_sparse else range(placement.shard_count):
+            shard_sizes[number] += nbytes * len(placement.get_blocks(number)) / placement.block_count
+    return shard_sizes
