@@ -11,7 +11,7 @@ come from reading, unless they name a run.
 | `audit/functions.py`, `test_function_files.py` | `listdir` has an alias and `mmap` replaces `np.memmap`, because a launch that names either now waits | As strict (planted: `ignore_file_reads`). No test named `listdir` any more: added one (planted) |
 | `audit/planted_bugs.py` | `keep_executor_state` also disables a second defense | As strict (planted) |
 | `audit/checker.py` | 20,000 tasks are accepted only after a mass failure | Stricter (planted) |
-| `test_random_programs_under_random_faults` | If 75 seeds steal no task, up to 75 more run | Looser only in its count of coverage. No seed or check is lost, and 23 of 450 seeds steal, as at 0.3.0 |
+| `test_random_programs_under_random_faults` | If 75 seeds steal no task, up to 75 more run | Looser only in its count of coverage. No seed or check is lost, and 23 of 450 seeds steal (24 at 0.3.0) |
 | `test_node_with_a_lower_level_waits_while_the_level_is_pinned` | The node waits while any member lives | Follows a [fix](bug-older-processor-lowers-level.md) |
 | `test_survivors_run_tasks_while_a_second_node_is_silent` | Its timing and bound from before 31c1f50 are back | As strict |
 | `test_large_functions_are_not_kept_for_their_samples` | 24e5760 allows 10 of 20 tables instead of 5 of 8 | Detects its bug with a wider margin (planted: 21 tables), but allows 5 more tables |
