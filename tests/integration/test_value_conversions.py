@@ -9,6 +9,8 @@ import xarray as xr
 from numpy.testing import assert_allclose, assert_array_equal
 
 import reorder as ro
+from reorder.primitives.payload import pack_importable
+from reorder.xarray import blocks
 
 VALUES = np.array([[280.0, 281.0, 282.0], [282.0, -999.0, 284.0]])
 
@@ -236,6 +238,13 @@ def test_map_blocks_passes_encodings(client, tmp_path, method_name, engine):
     getattr(xr.Dataset({"t": ("x", np.arange(4.0))}), method_name)(tmp_path / "data", encoding=encoding)
     data = xr.open_dataset(tmp_path / "data", engine=engine, chunks={"x": 2})
     assert_array_equal(data.map_blocks(unpack_values).values, unpack_values(data).values)
+
+
+def test_map_blocks_argument_of_release_0_3_is_assembled():
+    """Unpickling calls the class with the five fields that this release stored."""
+    fields = xr.Dataset(), {"t": (("x",), {})}, ("t",), frozenset(), None
+    packed = blocks._PackedObject(pack_importable(blocks.PartialObject(*fields)))
+    assert packed.assemble_tile(iter([np.arange(2)]), {})["t"].values.tolist() == [0, 1]
 
 
 @pytest.mark.filterwarnings("ignore:Casting complex")

@@ -37,8 +37,11 @@ class PartialObject(NamedTuple):
     names: tuple[Hashable, ...]
     coordinate_names: frozenset[Hashable]
     array_name: Hashable
-    encodings: dict[Hashable, dict[Any, Any]]
-    """Of the missing variables. Only tiles get them, since they may not suit the values of a result."""
+    encodings: Mapping[Hashable, dict[Any, Any]] = {}
+    """Of the missing variables. Only tiles get them, since they may not suit the values of a result.
+
+    The stored functions of release 0.3.0 lack this field.
+    """
 
     def assemble_object(self, arrays: Sequence[Any]) -> Labelled:
         """Return the object with arrays as its missing variables."""

@@ -52,6 +52,8 @@ def gather_expression(session: Session, expression: Expression, tiles: Grid) -> 
         return session.read(expression)
     if has_source(expression):
         tiles = choose_read_tiles(expression, tiles)
+    if 2 * get_nbytes(expression) > session.result_cache.get_spare_bytes(expression):
+        session.wait_until_observable()  # The buffers of unretired launches can take all free capacity.
     max_elements = session.result_cache.get_spare_bytes(expression) // (2 * max(1, expression.dtype.itemsize))
     if prod(expression.shape) <= max_elements:
         return _read_in_tasks(session, expression, tiles)

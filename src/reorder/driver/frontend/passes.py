@@ -37,7 +37,14 @@ from reorder.primitives.stage import (
     make_identity_axes,
     map_tile_ranges,
 )
-from reorder.primitives.tiling import count_tiles, get_box_region, make_single_tile, slice_grid
+from reorder.primitives.tiling import (
+    count_tiles,
+    get_box_region,
+    get_max_chunk,
+    get_tile_elements,
+    make_single_tile,
+    slice_grid,
+)
 from reorder.protocol.grid import (
     Grid,
     Region,
@@ -47,6 +54,7 @@ from reorder.protocol.grid import (
     get_grid_shape,
     get_region_shape,
     group_chunks,
+    make_regular_chunks,
     select_chunks,
 )
 from reorder.protocol.identifiers import VersionSerial
@@ -245,6 +253,12 @@ class PassPlanner:
         if can_regroup:
             loop = self._launch.plan_loop(slice_grid(tiles, get_box_region(tiles, box)), (), per_tile=True)
             blocks = loop.blocks
+            # That plan counts only the axes of the loop, and a tile can also have whole core dimensions.
+            if get_tile_elements(blocks) > get_tile_elements(stage.loop.blocks):
+                blocks = tuple(
+                    make_regular_chunks(stop - start, min(stop - start, get_max_chunk(chunks)))
+                    for chunks, (start, stop) in zip(stage.loop.blocks, box, strict=True)
+                )
         else:
             blocks = slice_grid(stage.loop.blocks, box)
         placement = Placement(count_tiles(blocks), stage.loop.placement.shard_count, 0)
