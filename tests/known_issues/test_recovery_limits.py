@@ -4,23 +4,8 @@ import pytest
 
 from reorder.protocol.dispatch_level import DispatchLevel
 from tests.simulation.link_clients import LinkCluster
-from tests.simulation.test_durable_updates import DurableRun
 
 pytestmark = pytest.mark.long
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the catalog does not record shared blocks")
-def test_later_client_counts_shared_blocks_once():
-    run = DurableRun(0)
-    with run.connect() as session:
-        array = run.save_array()
-        _snapshot = array.copy()
-        array[0, 0] = -1
-        session.sync(durable=True)
-        expected = session.get_statistics()["bytes_stored"]
-        session.close()
-    with run.connect() as session:
-        assert session.get_statistics()["bytes_stored"] == expected
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a cluster without members takes any node")

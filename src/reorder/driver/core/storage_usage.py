@@ -1,8 +1,10 @@
 """Counts the bytes of the retired and committed versions, and finds the members that hold too many."""
 
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from typing import NamedTuple
+
+from msgspec import msgpack
 
 from reorder.primitives.planning import MAX_MOVED_BLOCKS
 from reorder.primitives.stage import Stage
@@ -12,6 +14,10 @@ from reorder.protocol.version import Placement, Version
 
 MAX_EXCESS_FRACTION = 0.25
 """A member is overloaded if it exceeds the mean use of storage by this fraction of the free storage."""
+
+
+_SharedBlocks = list[tuple[int, int, dict[int, int]]]
+"""The stored form of derivations: the ids of a version and of its parent, and own_blocks."""
 
 
 class _Derivation(NamedTuple):
@@ -73,6 +79,25 @@ class StorageUsage:
                 else:
                     self._link_version(child, link.parent, link.own_blocks | own_blocks)
             self._children.pop(version, None)
+
+    def encode_shared_blocks(self, removed: Iterable[Version]) -> bytes:
+        """Return the derivations that remain without removed, or b"" if there are none."""
+        if not self._derivations:
+            return b""
+        usage = StorageUsage()
+        for version, derivation in self._derivations.items():
+            usage._link_version(version, derivation.parent, derivation.own_blocks)
+        usage.remove_versions(removed)
+        items = [
+            (version.id, item.parent.id, item.own_blocks) for version, item in usage._derivations.items()
+        ]
+        return msgpack.encode(sorted(items), enc_hook=int) if items else b""
+
+    def restore_shared_blocks(self, data: bytes, versions: Mapping[int, Version]) -> None:
+        """data is from encode_shared_blocks, and versions, by id, have been added."""
+        for version_id, parent_id, own_blocks in msgpack.decode(data, type=_SharedBlocks) if data else ():
+            if version_id in versions and parent_id in versions:
+                self._link_version(versions[version_id], versions[parent_id], own_blocks)
 
     def find_overloaded_shards(self, view: View) -> frozenset[int]:
         """Return the shards of the members on which versions of few blocks have accumulated."""

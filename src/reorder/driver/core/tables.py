@@ -5,7 +5,7 @@ from collections.abc import Collection, Container, Iterable
 from typing import NamedTuple
 
 from reorder.driver.core.cached_versions import CachedVersions
-from reorder.driver.core.descriptions import DescriptionTable
+from reorder.driver.core.descriptions import PAYLOAD_KEY_PREFIX, DescriptionTable
 from reorder.driver.core.durability import DurabilityTable, DurablePart
 from reorder.driver.core.reduced_versions import ReducedVersions
 from reorder.driver.core.storage_usage import StorageUsage
@@ -13,10 +13,12 @@ from reorder.driver.core.versions import VersionTable
 from reorder.driver.entry import Entry
 from reorder.driver.launch import PUBLISHED_PREFIX, Value
 from reorder.primitives.expressions import get_nbytes, has_source
-from reorder.protocol.cluster import Catalog, Cut
+from reorder.protocol.cluster import Binding, Catalog, Cut
 from reorder.protocol.version import Version
 
 OVERSIZE_FACTOR = 16
+SHARED_BLOCKS_KEY = PAYLOAD_KEY_PREFIX + "shared-blocks"
+"""Of the binding that tells a later client which blocks count once. Its prefix marks it as no array."""
 
 
 class PendingCut(NamedTuple):
@@ -35,10 +37,16 @@ class PendingCut(NamedTuple):
     withheld_keys: set[str]
     required_values: dict[str, Value]
     """The arrays that must be on disk before the cut commits."""
+    shared_blocks: bytes | None
+    """The new value of SHARED_BLOCKS_KEY, or None if it is unchanged."""
 
 
 def make_cut_message(cut: PendingCut, durable: DurablePart) -> Cut:
     bindings = cut.descriptions.encode_cut(cut.values | durable.values, set(durable.values))
+    if cut.shared_blocks is not None:
+        bindings[SHARED_BLOCKS_KEY] = (
+            Binding("shared blocks", cut.shared_blocks) if cut.shared_blocks else None
+        )
     removed_ids, durable_ids = (
         [int(version.id) for version in group] for group in (cut.removed, durable.versions)
     )
@@ -73,6 +81,9 @@ class RenameTables:
         self.usage = StorageUsage()
         for version in self._protected:
             self.usage.add_version(version)
+        binding = catalog.bindings.get(SHARED_BLOCKS_KEY)
+        self._shared_blocks = binding.value if binding else b""
+        self.usage.restore_shared_blocks(self._shared_blocks, {item.id: item for item in self._protected})
 
     @property
     def stored_bytes(self) -> int:
@@ -344,6 +355,7 @@ class RenameTables:
             if key in self.retired or key in self.committed
         }
         added, removed = list(self._added), list(self._removed)
+        shared_blocks = self.usage.encode_shared_blocks(removed)
         cut = PendingCut(
             self.cut_number + 1,
             values,
@@ -354,6 +366,7 @@ class RenameTables:
             self._find_saved_keys(),
             set(self.withheld),
             self.find_required_values(),
+            None if shared_blocks == self._shared_blocks else shared_blocks,
         )
         self._cut_versions = set(added)
         self._protected.update(self._added)
@@ -381,6 +394,8 @@ class RenameTables:
         if cut.values or durable.values:
             self.descriptions.commit_cut(cut.values | durable.values)
             self.cut_number = cut.number
+            if cut.shared_blocks is not None:
+                self._shared_blocks = cut.shared_blocks
         self._cut_versions, self.dead_cut_bytes = set(), 0
         self._replicated.update(cut.unreplicated)
         for key, value in cut.values.items():
