@@ -1,6 +1,6 @@
 # A repeated `--replace` stopped its coordinator
 
-- **Found by:** code review.
+- **Found by:** code review, and third operator test.
 - **Symptom:** When a service manager repeated the command after a reboot, it started no nodes until there was a leader, and
   failed after 60 s without one.
 - **Cause:** The command sent the request again, although the replacement was complete.

@@ -337,3 +337,18 @@ def test_shards_leave_a_node_whose_disk_limit_is_too_low(hosts, other_disk_bytes
     assert count_shards() <= 3 if is_relieved else count_shards() == initial_count
     assert sum("node-0" in shard.holders + shard.former_holders for shard in record.shards) == initial_count
     assert all(len({record.members[name].host for name in shard.holders}) == 2 for shard in record.shards)
+
+
+def test_nodes_on_one_full_file_system_give_up_their_shards_together():
+    cluster = LinkCluster(node_count=0, expected_node_count=4)
+    for index, host in enumerate("aabc"):
+        node = cluster.start_node(index, host=host, disk_bytes=1000)
+        node.link.set_metrics({"disk_free_bytes": 0 if host == "a" else 1000})
+    cluster.scheduler.run_until(cluster.is_settled)
+    for metrics, holder_count in (({"disk_missing_bytes": 100}, 2), ({}, 4)):
+        cluster.nodes[0].link.set_metrics(metrics)
+        cluster.scheduler.run_for(8)
+        assert len(get_holder_ids(cluster)) == holder_count
+        cluster.nodes[1].link.set_metrics({"disk_free_bytes": 200})
+        cluster.scheduler.run_for(3)
+        assert len(get_holder_ids(cluster)) == holder_count

@@ -25,6 +25,8 @@ class ShortageTracker:
         self._blocked_times: dict[Member, float] = {}
         """Since when, in this epoch, each member has reported a repair that finds no space."""
         self._evacuated_members: set[Member] = set()
+        self._neighbors: set[Member] = set()
+        """Those that were evacuated only together with a full member of their host."""
         self._demoted_primaries: dict[int, str] = {}
         """Node id by shard number."""
         self._relief_deadline = 0.0
@@ -62,25 +64,44 @@ class ShortageTracker:
     def select_evacuated_ids(self, unavailable_ids: Container[str], now: float) -> set[str]:
         """Return the members that should hold no shard, because only the others have free space."""
         record, full_members = self._record, self._full_times.keys()
+        members = {
+            member
+            for member in (record.members.values() if full_members else ())
+            if member in self._evacuated_members or member.node_id in record.draining_ids
+        }
+        hosts = {member.host for member in members & full_members}
         self._evacuated_members = {
             member
-            for member in full_members
-            if member in self._evacuated_members or member.node_id in record.draining_ids
+            for member in members
+            if member in full_members or (member.host in hosts and member in self._neighbors)
         }
         if (
             full_members - self._evacuated_members
             and now - max(self._full_times.values()) >= SHORTAGE_DEBOUNCE
-            and self._can_evacuate(unavailable_ids)
         ):
-            self._evacuated_members = set(full_members)
+            neighbors = self._find_neighbors() | (self._evacuated_members - full_members)
+            if self._can_evacuate(full_members | neighbors, unavailable_ids):
+                self._evacuated_members, self._neighbors = full_members | neighbors, neighbors
         return {member.node_id for member in self._evacuated_members}
 
-    def _can_evacuate(self, unavailable_ids: Container[str]) -> bool:
+    def _find_neighbors(self) -> set[Member]:
+        """Return the members that seem to share a full file system, but have had no failed write yet."""
+        missing_sizes = {
+            member.host: self._get_metric(member, "disk_missing_bytes") for member in self._full_times
+        }
+        return {
+            member
+            for member in self._record.members.values()
+            if member not in self._full_times
+            and self._get_metric(member, "disk_free_bytes") < missing_sizes.get(member.host, 0)
+        }
+
+    def _can_evacuate(self, members: set[Member], unavailable_ids: Container[str]) -> bool:
         """A receiver on the file system of a full member has less free space than that member misses."""
         receivers = [
             member
             for member in self._record.members.values()
-            if member not in self._full_times and member.node_id not in unavailable_ids
+            if member not in members and member.node_id not in unavailable_ids
         ]
         if len(receivers) < self._record.replica_count:
             return False
@@ -90,7 +111,7 @@ class ShortageTracker:
         ):
             return False  # The copies of a block would share a host.
         missing_sizes = [self._get_metric(member, "disk_missing_bytes") for member in self._full_times]
-        used_bytes = sum(self._get_metric(member, "disk_used_bytes") for member in self._full_times)
+        used_bytes = sum(self._get_metric(member, "disk_used_bytes") for member in members)
         share_bytes = (used_bytes + sum(missing_sizes)) / len(receivers)
         min_free_bytes = max(share_bytes, *missing_sizes)
         return all(
