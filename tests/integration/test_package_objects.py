@@ -72,3 +72,24 @@ def test_a_launch_ignores_a_module_that_another_thread_is_importing(client, monk
     monkeypatch.setitem(sys.modules, name, module)
     options = SimpleNamespace(scales=[2])
     assert ro.map(lambda value: value * options.scales[0], [3]) == [6]
+
+
+def test_an_object_that_changes_its_class_on_first_use_is_restored_with_it(install_module):
+    source = """
+        import threading
+        SCALE = 1
+        class Registry:
+            def get_length(self): return self.length * SCALE
+        class LazyRegistry:
+            def get_length(self):
+                self.__class__, self.length, self.lock = Registry, 2, threading.Lock()
+                return self.get_length()
+        REGISTRY = LazyRegistry()
+        def get_length(_): return REGISTRY.get_length()
+    """
+    module = install_module("lazy_registry", source)
+    for scale in (1, 2, 3):
+        module.SCALE = scale
+        assert ro.map(module.get_length, range(6)) == [2 * scale] * 6
+    assert module.get_length(0) == 6
+    assert ro.map(module.get_length, range(6)) == [6] * 6

@@ -222,6 +222,8 @@ def write_member(owner: Any, key: Key, value: Any) -> None:
         base.pop(owner, key[0], None) if value is Marker.ABSENT else base.__setitem__(owner, key[0], value)
     elif issubclass(type(owner), type):
         type.__delattr__(owner, key) if value is Marker.ABSENT else type.__setattr__(owner, key, value)
+    elif key == "__class__" and issubclass(type(value), type):
+        vars(object)["__class__"].__set__(owner, value)
     elif type(owner) is FunctionType:
         setattr(owner, key, value if value is not Marker.ABSENT else {} if key == "__dict__" else None)
     elif type(owner) in (CellType, defaultdict) or any(

@@ -90,6 +90,8 @@ def resolve_path(path: Path) -> Any:
 def _read_member(owner: Any, key: Key) -> Any:
     if key == CACHED_RESULT_KEY:
         return read_cached_result(owner)
+    if key == "__class__" and not is_code(owner):
+        return type(owner)
     if type(owner) is FunctionType and key == "__code__":
         return owner.__code__
     if issubclass(type(owner), type) and type(key) is str:
@@ -353,7 +355,7 @@ class PackageState:
         if (old := node.members) is None:
             self._has_irreversible_change = self.has_changed = True
             return
-        new, is_sequence = read_any_members(node.value), issubclass(type(node.value), SEQUENCE_TYPES)
+        new, is_sequence = node.read_members(), issubclass(type(node.value), SEQUENCE_TYPES)
         keys = list_changed_keys(old, new)
         if is_sequence and any(type(key) is tuple for key in keys):
             undo = _Write(node.value, None, list_contents(node.value, old), node.site)

@@ -10,7 +10,15 @@ from typing import Any
 import numpy as np
 
 from reorder.user_code.change_detection import ChangeDetector
-from reorder.user_code.object_graph import CACHED_FUNCTION_TYPE, Key, Marker, Members, Site, read_any_members
+from reorder.user_code.object_graph import (
+    CACHED_FUNCTION_TYPE,
+    Key,
+    Marker,
+    Members,
+    Site,
+    is_code,
+    read_any_members,
+)
 from reorder.user_code.package_scope import is_inspected_module
 from reorder.user_code.reachability import ReachableState
 
@@ -24,7 +32,18 @@ class WatchedObject:
 
     def __init__(self, value: object, members: Members | None, site: Site) -> None:
         """members are those before the running task, or None for a buffer."""
-        self.value, self.members, self.site = value, members, site
+        self.value, self.site = value, site
+        self.members = None if members is None else members | _read_class(value)
+
+    def read_members(self) -> Members:
+        """Return the present counterpart of members."""
+        return read_any_members(self.value) | _read_class(self.value)
+
+
+def _read_class(value: object) -> Members:
+    """An object that initializes itself on demand may assign its class along with its attributes."""
+    is_inspected = not is_code(value) and is_inspected_module(type(value).__module__)
+    return {"__class__": type(value)} if is_inspected else {}
 
 
 def list_changed_keys(old: Members, new: Members) -> list[Key]:
@@ -68,7 +87,7 @@ class ScopeWatch:
     def accept_import(self) -> Iterator[None]:
         """Surround an import with this: what it registers in other modules must stay."""
         self._changed_objects = dict.fromkeys(self.take_changed_objects())
-        before = {item: read_any_members(item.value) for item in self._changed_objects}
+        before = {item: item.read_members() for item in self._changed_objects}
         try:
             yield
         finally:
@@ -80,7 +99,7 @@ class ScopeWatch:
         for item in objects:
             if item.members is None:
                 continue
-            new, is_module = read_any_members(item.value), issubclass(type(item.value), ModuleType)
+            new, is_module = item.read_members(), issubclass(type(item.value), ModuleType)
             for key in list_changed_keys(before.get(item, item.members), new):
                 if key not in new:
                     item.members.pop(key, None)
