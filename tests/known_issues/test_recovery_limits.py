@@ -1,9 +1,15 @@
 """Open bugs of durability, effects and capacity. The README's known issues describe each."""
 
+import gc
+import warnings
+
 import pytest
 
+import reorder as ro
 from reorder.protocol.dispatch_level import DispatchLevel
 from tests.simulation.link_clients import LinkCluster
+from tests.simulation.test_durable_updates import DurableRun
+from tests.simulation.test_stale_effects import EffectRun
 
 pytestmark = pytest.mark.long
 
@@ -19,3 +25,35 @@ def test_restart_on_an_older_processor_keeps_a_pinned_level():
     cluster.start_node(0, dispatch_level=low)
     cluster.scheduler.run_for(10)
     assert driver.view.dispatch_level == high
+
+
+@pytest.mark.xfail(strict=True, raises=ro.DataLostError, reason="a background commit collects no cycles")
+def test_background_commit_saves_the_successor_of_an_array_in_a_reference_cycle():
+    run = DurableRun(0)
+    with run.connect() as session:
+        cycle = [run.save_array()]
+        cycle.append(cycle)
+        successor = cycle[0] + 1
+        gc.disable()
+        try:
+            del cycle
+            successor.compute()
+            session.backend.sleep(2)
+            run.restart_nodes()
+            successor.compute()
+        finally:
+            gc.enable()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a warning is shown before its launch commits")
+def test_rolled_back_launch_shows_no_warning():
+    run = EffectRun(0)
+    with run.connect(commit_interval=1000, recovery_timeout=3) as session:
+        for node_id in ("node-1", "node-2"):
+            run.cluster.nodes[node_id].process.kill()
+        with warnings.catch_warnings(record=True) as shown, pytest.raises(ro.NodeLostError):
+            warnings.simplefilter("always")
+            _result = ro.arange(2.0) / 0
+            session.wait_until_observable()
+            session.sync()
+    assert not shown

@@ -400,6 +400,35 @@ def test_successor_of_an_array_that_a_fault_retains_is_kept(ending, is_restored)
         assert actual == [VALUES.tolist(), (VALUES + 1).tolist()]
 
 
+def test_successor_of_a_saved_array_whose_drop_is_rolled_back_is_kept():
+    run = DurableRun(0)
+    with run.connect() as session:
+        array = run.save_array()
+        successor = array + 1
+        with pytest.raises(IndexError), ro.deferred():
+            _discarded = ro.asarray(VALUES)[ro.asarray([99])]
+            array = successor
+        session.close()
+    with run.connect() as session:
+        assert (VALUES + 1).tolist() in read_available_values(session.recover_arrays().values())
+
+
+def test_successor_of_a_retained_array_that_the_cut_in_progress_saves_is_kept():
+    run = DurableRun(0)
+    with run.connect(commit_interval=1000) as session:
+        array = run.save_array()
+        array = array + 1
+        with pytest.raises(IndexError), ro.deferred():
+            _discarded = ro.asarray(VALUES)[ro.asarray([99])]
+        run.cluster.mean_disk_time = 2.0
+        session.start_commit()
+        session.backend.sleep(0.01)
+        array = array + 1
+        session.close()
+    with run.connect() as session:
+        assert (VALUES + 2).tolist() in read_available_values(session.recover_arrays().values())
+
+
 def test_successor_of_a_retained_array_that_does_not_fit_on_disk_raises_once():
     run = DurableRun(0)
     with run.connect() as session:

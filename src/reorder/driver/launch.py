@@ -70,7 +70,7 @@ class Value(Struct, eq=False, gc=False):
     is_recomputed: bool = False
     """Derived from expression: reading it may run a function again and verify its digests."""
     release_index: int = 0
-    """If not 0, the program has released this saved array, which stays. Its successors are saved."""
+    """If not 0, the program has released this array, which stays. If it is saved, so are its successors."""
 
     def __post_init__(self) -> None:
         self.versions = tuple(get_versions(self.expression))

@@ -7,6 +7,7 @@ apply_steps. The only state that spans calls is an unconfirmed entry, which any 
 import time
 from _thread import RLock
 from collections.abc import Callable, Container, Iterable, Sequence
+from operator import setitem
 from typing import Any, Protocol
 
 from msgspec.structs import replace
@@ -123,15 +124,18 @@ class LaunchQueue:
             self._log_releases()
 
     def _log_releases(self) -> None:
-        """A fault delays the drop of the arrays that it retains, but must not delay their successors."""
-        for register in self.registers.retention.registers:
-            value, index = register.value, register.release_index
-            if value is None or register.view_references or register.key not in self.channel.saved_keys:
+        """A fault delays the drop of the arrays that it retains, but must not delay their successors.
+
+        One that is not saved yet may be after the cut in progress. A restored one has release_index=0.
+        """
+        retention = self.registers.retention
+        for register in retention.registers:
+            key, value, index = register.key, register.value, register.release_index or -1
+            if value is None or register.view_references or register.has_untracked_array:
                 continue
-            if index not in (0, value.release_index):
-                value = replace(value, release_index=index)
-                record = make_write_record(register.key, value)
-                apply_steps([(self.batch.append, record), *self.registers.plan_write(register, value)])
+            if index != retention.logged_indices.get(key):
+                record = make_write_record(key, replace(value, release_index=index))
+                apply_steps([(self.batch.append, record), (setitem, retention.logged_indices, key, index)])
 
     def _find_postponed_keys(self) -> Container[str]:
         """Their drops wait for a call, because IPython and sys.exit release variables before atexit.
