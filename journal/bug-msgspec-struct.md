@@ -9,6 +9,9 @@
 **Fix.** `create_struct` creates the class with its annotations, defaults and options.
 
 **Failed attempts.** Reusing the executor's class, as for other classes, kept the default values of an earlier launch.
+Instances first used the reduction of msgspec, which runs `__post_init__` again (`struct_post_init_runs_again`). They are now allocated
+through a subclass without that hook. Decoding in a task still raises if an annotation is a string or a type variable
+(`struct_with_string_annotations_cannot_decode`).
 
 **Cost.** Each task creates the class again.
 

@@ -58,3 +58,34 @@ def test_the_defaults_of_a_struct_have_the_state_of_each_launch(client):
     for value in range(3):
         scales[0] = weights[0] = value
         assert ro.map(read_defaults, range(12)) == [(value, value)] * 12
+
+
+def test_a_struct_is_not_initialized_again(client):
+    class Threshold(msgspec.Struct, dict=True):
+        temperature: float
+
+        def __post_init__(self):
+            self.temperature += 273
+
+    def describe_threshold(item):
+        return item.temperature, item.label
+
+    threshold = Threshold(20)
+    threshold.label = "warm"
+    assert ro.map(describe_threshold, [threshold]) == [(293, "warm")]
+    assert ro.map(lambda _: describe_threshold(threshold), [0]) == [(293, "warm")]
+    assert ro.map(Threshold, [20]) == [threshold]
+
+
+@pytest.mark.parametrize("options", [{"frozen": True, "cache_hash": True}, {"gc": False}, {"weakref": True}])
+def test_a_struct_with_a_hook_keeps_its_options(client, options):
+    class Sample(msgspec.Struct, kw_only=True, tag=True, **options):
+        value: int
+
+        def __post_init__(self):
+            assert self.value > 0
+
+    sample = Sample(value=2)
+    assert ro.map(lambda item: (item, msgspec.json.encode(item)), [sample]) == [
+        (sample, msgspec.json.encode(sample))
+    ]

@@ -136,3 +136,16 @@ def test_a_change_of_an_unpicklable_object_of_a_package_reaches_tasks(install_mo
     module = install_module("package_database", source)
     module.get_database().execute("pragma user_version = 2")
     assert ro.map(module.read_version, [0]) == [2]
+
+
+def test_a_task_decodes_a_struct_with_a_string_annotation(client, define_program):
+    source = """
+        import msgspec
+        class Position(msgspec.Struct): latitude: int
+        class Station(msgspec.Struct): position: "Position"
+        def decode_latitude(text): return msgspec.json.decode(text, type=Station).position.latitude
+    """
+    function, results = define_program(source, "script").decode_latitude, None
+    with suppress(NameError):
+        results = ro.map(function, ['{"position": {"latitude": 1}}'])
+    assert results == [1]
