@@ -11,15 +11,17 @@ An iterator that kept its own state on `self` raised (`map_iterator_with_unused_
 iteration, and a library's object was exempt because reading it fills caches.
 
 **Fix.** A digest without copies detects changes. It ignores the caches of NumPy, pandas, xarray, SciPy and scikit-learn, and any other change
-to a large object raises. Defaults, function attributes and globals that strings name are variables. An assigned object that has not
+to a large object is replayed if its item is known, and otherwise raises. Defaults, function attributes and globals that strings name are variables. An assigned object that has not
 changed since travels as itself. `zip`, `enumerate` and `product` of containers are not observed. An attribute of an instance that cannot
-be replayed becomes a placeholder, whose use raises.
+be replayed becomes a placeholder, whose use fails the call even if that catches the error
+(`map_call_catches_error_of_withheld_attribute`).
 
-**Failed attempts.** Comparing large objects for every item takes time proportional to their size times the number of items, so it
+**Failed attempts.** Raising for each change of a large object refused iterators that fill a cache which is not listed
+(`map_iterator_that_changes_nothing_raises`). Comparing large objects for every item takes time proportional to their size times the number of items, so it
 ends after `MAX_CHECKED_BYTES`. A change that is undone between two later comparisons is missed. So is one write to a variable of an
 opened dataset in the step that loads it, since its earlier values were never in memory.
 
 **Cost.** Up to 1 GiB of hashing for a generator of items, and then one pass per doubling of their number. An iterator that fills
-another library's cache in a large object, or calls `load()` on one, raises.
+another library's cache in an object of over 64 MiB, or calls `load()` on one, raises.
 
 **Test.** `tests/integration/test_map_iterators.py`. `test_a_late_change_of_a_large_array_that_is_undone_raises` is an expected failure.

@@ -1,5 +1,6 @@
 """Each call of reorder.map sees the variables as they were when its item was yielded."""
 
+import contextlib
 import itertools
 import pickle
 
@@ -157,7 +158,8 @@ LARGE_OBJECTS = {
 
 
 @pytest.mark.parametrize("name", LARGE_OBJECTS)
-def test_a_change_of_a_large_object_raises_although_it_is_undone(client, name):
+def test_a_change_of_a_large_object_raises_although_it_is_undone(client, monkeypatch, name):
+    monkeypatch.setattr(variable_history, "MAX_HISTORY_BYTES", 8 << 20)
     create_object, assign_value = LARGE_OBJECTS[name]
     large_object = create_object()
 
@@ -168,6 +170,21 @@ def test_a_change_of_a_large_object_raises_although_it_is_undone(client, name):
 
     with pytest.raises(pickle.PicklingError, match="changes the variable 'large_object'"):
         ro.map(lambda _: len(large_object), generate_items())
+
+
+def test_a_few_changes_of_a_large_object_are_replayed(client):
+    def generate_items():
+        for value in (0, 0, 1, 1, 0):
+            set_cell(frame, value)
+            yield value
+
+    frame = pd.DataFrame({"a": np.zeros(LARGE_LENGTH)})
+    assert ro.map(lambda _: frame.a.sum(), generate_items()) == [0, 0, 1, 1, 0]
+
+
+def test_an_object_whose_pickle_counts_its_calls_is_constant(client):
+    values = np.zeros(LARGE_LENGTH), pytest.importorskip("matplotlib.colors").Normalize(0, 2)
+    assert ro.map(lambda index: float(values[1](index)), (index % 2 for index in range(20))) == [0, 0.5] * 10
 
 
 def read_frame(frame, index):
@@ -235,8 +252,14 @@ def test_an_attribute_that_cannot_be_replayed_raises_only_if_it_is_used(client, 
     def read_attributes(_):
         return pipeline.scale, pipeline.state is None
 
+    def catch_error(_):
+        with contextlib.suppress(Exception):
+            return pipeline.state[0]
+
     pipeline = Pipeline()
     expected = list(map(read_attributes, pipeline.generate_items(STATE_UPDATES[name])))
     assert map_items(read_attributes) == expected
     with pytest.raises(pickle.PicklingError, match="changes the variable 'state'"):
         map_items(lambda _: pipeline.state is None or pipeline.state[0])
+    with pytest.raises(pickle.PicklingError, match="changes the variable 'state'"):
+        map_items(catch_error)

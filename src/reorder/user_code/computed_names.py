@@ -2,7 +2,7 @@
 
 import re
 import sys
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from types import ModuleType, NoneType
 from typing import Any, NoReturn
 
@@ -16,14 +16,14 @@ _QUERY_VARIABLE = re.compile(r"@(\w+)")
 
 
 class UnsentValue:
-    """Any use of it raises error_type(message)."""
+    """Any use of it raises create_error(message)."""
 
-    def __init__(self, error_type: type[Exception], message: str) -> None:
-        self._error = error_type, message
+    def __init__(self, create_error: Callable[[str], Exception], message: str) -> None:
+        self._error = create_error, message
 
     def __getattribute__(self, *arguments: Any, **keywords: Any) -> NoReturn:
-        error_type, message = object.__getattribute__(self, "_error")
-        raise error_type(message)
+        create_error, message = object.__getattribute__(self, "_error")
+        raise create_error(message)
 
     __bool__ = __call__ = __eq__ = __getitem__ = __hash__ = __len__ = __repr__ = __getattribute__
 

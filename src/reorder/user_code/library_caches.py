@@ -15,6 +15,8 @@ def reduce_without_caches(value: Any) -> Any:
     package_name = get_package_name(str(type(value).__module__))
     if issubclass(type(value), np.ma.MaskedArray) and value is not np.ma.masked:
         return int, (), (value.data, value.mask, value.view().fill_value)
+    if package_name == "matplotlib" and type(value).__name__ == "CallbackRegistry":
+        return int, ()  # Pickling advances its counter.
     if package_name == "sklearn" and hasattr(type(value), "get_tree_stats"):
         return int, (), value.get_arrays()
     if package_name not in _CACHE_PREFIXES or isinstance(reduction := value.__reduce_ex__(5), str):

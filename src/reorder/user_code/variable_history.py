@@ -34,9 +34,9 @@ from reorder.user_code.task_scope import get_task_scope
 from reorder.user_code.user_modules import find_imported_names, is_user_code, is_user_module
 
 MAX_COMPARED_BYTES = 8 << 20
-"""Of the values whose changes in place are replayed. A change of any other value raises."""
+"""Of the values that are compared for every item."""
 MAX_CHECKED_BYTES = 1 << 30
-"""Once so many bytes of those others have been compared, they are compared only at powers of two."""
+"""Once so many bytes of the other values have been compared, they are compared only at powers of two."""
 BYTES_PER_OBJECT = 1 << 10
 """The size of an array that takes as long to compare as any other object."""
 MAX_HISTORY_BYTES = 64 << 20
@@ -51,6 +51,15 @@ _FIRST_REFERENCE = pickle.BININT1 + b"\0" + pickle.BINPERSID + pickle.STOP
 
 VariableKey = str | int | tuple[str]
 """A name, the index of a cell, or a tuple of the name of a function's attribute."""
+
+
+_withheld_uses: list[str] = []
+"""The error message of each use of a placeholder by the running call, which may have caught the error."""
+
+
+def record_withheld_use(message: str) -> pickle.PicklingError:
+    _withheld_uses.append(message)
+    return pickle.PicklingError(message)
 
 
 def _read_variable(owner: Any, key: VariableKey) -> Any:
@@ -188,6 +197,8 @@ class _Observation:
     compared_bytes: int = 0
     large_digest: bytes = b""
     """Of the latest value with its instances, if it is beyond MAX_COMPARED_BYTES."""
+    checked_index: int = 0
+    """Of the last item for which large_digest was compared."""
     history_bytes: int = 0
     placeholder: bytes = b""
     """If set, this pickle stands for each value that is no constant."""
@@ -197,7 +208,7 @@ class _Observation:
         history, error = self.history, self.history.make_error(reason)
         if not _is_plain_instance(history.owner):
             raise error
-        self.placeholder = pickle.dumps(PickledCall(UnsentValue, type(error), str(error)))
+        self.placeholder = pickle.dumps(PickledCall(UnsentValue, record_withheld_use, str(error)))
         self.large_digest = b""
         for index, (_, digest) in enumerate(self.values):
             if digest:
@@ -254,7 +265,11 @@ class VariableRecorder:
         if observation.large_digest and (checks_large or value is not previous_value):
             self._checked_bytes += observation.cost_bytes
             if _DigestPickler(previous_value, self._file_digests).digest != observation.large_digest:
-                observation.withhold_values("it is too large to copy for each item")
+                observation.large_digest = b""
+                has_instances = any(map(_is_plain_instance, history.versions[-1][1]))
+                if has_instances or observation.checked_index < self._index - 1:
+                    observation.withhold_values("it is too large to copy for each item")
+            observation.checked_index = self._index
         is_unchecked = observation.large_digest or observation.placeholder or not previous_digest
         if value is previous_value and is_unchecked:
             return
@@ -281,6 +296,7 @@ class VariableRecorder:
         observation.cost_bytes = 0 if is_constant else pickler.cost_bytes
         is_large = self._compared_bytes + observation.cost_bytes > MAX_COMPARED_BYTES
         observation.large_digest = _DigestPickler(value, self._file_digests).digest if is_large else b""
+        observation.checked_index = self._index
         observation.compared_bytes = 0 if is_large else observation.cost_bytes
         self._compared_bytes += observation.compared_bytes
         self._add_owners(
@@ -363,4 +379,7 @@ def assign_variables(histories: Sequence[VariableHistory], index: int) -> Iterat
             history.assigned_version = version
             data, references = history.versions[version]
             _write_variable(history.owner, history.key, ReferenceUnpickler(data or b"", references).load())
+        _withheld_uses.clear()
         yield
+        if _withheld_uses:
+            raise pickle.PicklingError(_withheld_uses[0])
