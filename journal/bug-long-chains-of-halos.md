@@ -7,7 +7,7 @@
 - **Fix:** Each evaluation of a term counts as 2^13 elements towards the threshold of 2^33 per executor. That is the measured 70 µs.
   The limit of 1,000 repetitions still counts elements, so tiny chunks alone refuse nothing.
 - **Result:** All 24 programs end. Seeds 3 and 21 are refused, and the others give the stored result. At a load of 70 on 32 cores,
-  seeds 11, 23, 21 and 20 took 297, 174, 123 and 100 s, because they repeat less than the limit for many lines. The test runs seeds 0 to 10.
+  seeds 11, 23, 21 and 20 took 297, 174, 123 and 100 s, because they repeat less than the limit for many lines. The tests run the other 20.
 - **Failed attempts:** None.
 - **Cost:** A launch with kernels is estimated twice if it is above the threshold.
 - **Test:** `test_repeated_work_in_tiny_regions_is_refused`, which timed out before, and `test_random_reuse_with_spatial_operations`.

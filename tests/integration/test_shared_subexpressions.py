@@ -84,7 +84,7 @@ def test_random_reuse_of_results_at_each_capacity(open_field, seed):  # noqa: F8
 
 
 @pytest.mark.long
-@pytest.mark.parametrize("seed", [0, 1, 2, *range(4, 11)])
+@pytest.mark.parametrize("seed", [0, 1, 2, *range(4, 11), *range(12, 20), 22])
 def test_random_reuse_with_spatial_operations(open_field, seed):  # noqa: F811
     check_random_reuse(open_field, seed, list((STEPS | LOOP_BODIES).values()))
 
