@@ -18,7 +18,7 @@ come from reading, unless they name a run.
 | The fix of 0abca05 | Tested in `test_stale_effects.py` | As demanded (planted). The defect script passes |
 | `test_fused_launches.py`, `test_fused_settings.py` | Chains are forced, as in e99eca5. Functions with output, effects or state assert that no chain forms | As strict for values. The counts follow [the fusion of stateless functions only](bug-fusion-of-stateful-functions.md) |
 | `xarray_properties/comparison.py` | `float64` is compared at 1e-10 | Stricter. It stays 1e-4 for a draw with `float32`, Booleans or small integers |
-| `test_random_reuse_with_spatial_operations` | Runs seeds 0 to 10 of the former 24. Seed 3 expects [a refusal](bug-nested-passes.md) | **Partly restored.** On a loaded host, seeds 12 to 19 and 22 passed within 40 s, 20 in 139 s and 11 in 372 s. Seed 21 was refused after 228 s, and 23 was stopped at 100 s |
+| `test_random_reuse_with_spatial_operations` | Runs 20 of the former 24 seeds: all but 11, 20, 21 and 23. Seed 3 expects [a refusal](bug-nested-passes.md) | **Partly restored.** On a loaded host, seeds 12 to 19 and 22 passed within 40 s, 20 in 139 s and 11 in 372 s. Seed 21 was refused after 228 s, and 23 was stopped at 100 s |
 | `test_tasks_run_elsewhere_while_the_primary_has_no_space` | Replaced by a test with a full disk instead of lower limits | **Weaker without reason.** The original still raises `ClusterMemoryError`, and is an expected failure again |
 | `test_next_reader_completes_an_abandoned_publication` | A nested path completes the publication instead of raising | Follows a fix. The error had no other test: added one (planted) |
 | `test_source_identity.py`, `test_pint_registry.py`, `test_shared_subexpressions.py`, `test_storage_store.py`, `test_coordinator_log.py` | Saved variables are stored, redefined units and repeated work raise, locations have checksums, the log has format 4 | Follow changes of behavior |
