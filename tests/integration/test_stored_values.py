@@ -305,3 +305,10 @@ def test_values_are_rounded_to_an_assigned_dtype_object(tmp_path):
     dataset.v.encoding.update(dtype=np.dtype("int16"), _FillValue=-1)
     dataset.to_netcdf(tmp_path / "b.nc")
     assert xr.load_dataset(tmp_path / "b.nc").v.item() == 1
+
+
+@pytest.mark.parametrize("kind", "Mm")
+def test_append_to_native_times_names_the_cause(tmp_path, kind):
+    times = np.array([1], f"{kind}8[s]")
+    zarr.open_group(path := tmp_path / "a.zarr").create_array("v", data=times, dimension_names=["x"])
+    assert_refused(make_vector(times), path, "numbers with units", append_dim="x", consolidated=False)

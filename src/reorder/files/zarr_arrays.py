@@ -4,6 +4,7 @@ import errno
 import os
 from collections.abc import Mapping
 from functools import partial
+from pathlib import Path
 from typing import Any
 
 import numpy as np
@@ -84,8 +85,9 @@ def _open_array(location: Location, node_path: str) -> zarr.Array[Any]:
         if isinstance(location, str)
         else make_client(location).get_url(node_path)
     )
+    store = Path(location) if isinstance(location, str) else location  # zarr-python parses a str as a URL.
     try:
-        node = wait_for(asynchronous.open(store=location, path=node_path, mode="r"))
+        node = wait_for(asynchronous.open(store=store, path=node_path, mode="r"))
     except FileNotFoundError as error:
         raise FileNotFoundError(errno.ENOENT, "no Zarr array or group", name) from error
     except (ValueError, KeyError, TypeError) as error:

@@ -12,6 +12,7 @@ from xarray.backends import CachingFileManager, api, plugins
 from xarray.backends import zarr as zarr_backend
 from xarray.backends.common import _find_absolute_paths
 from xarray.namedarray.parallelcompat import guess_chunkmanager
+from zarr.storage import LocalStore
 
 from reorder.array.core.array import Array
 from reorder.driver.frontend.session import get_session
@@ -150,12 +151,19 @@ def identify_variables(original: Original, dataset: Any, *args: Any, **options: 
         variable.data = array
 
 
+def _is_url_like(path: str | os.PathLike[str]) -> bool:
+    """zarr-python takes the rest of a path after these for a part of a URL, and opens another store."""
+    return not set("#?;").isdisjoint(os.fspath(path))
+
+
 def open_zarr_group(
     original: Original, *, store: Any, group: Any, storage_options: Any, **options: Any
 ) -> Any:
     if store is not None and not isinstance(store, OverlayStore):
         location, node_path = resolve_location(store, storage_options)
         wait_for_writers(location, join_key(node_path, (group or "").strip("/")))
+        if isinstance(store, str | os.PathLike) and isinstance(location, str) and _is_url_like(store):
+            store, storage_options = LocalStore(location, read_only=options["mode"] == "r"), None
     if is_remote_url(store):
         storage_options = complete_storage_options(store, storage_options) or None
     return original(store=store, group=group, storage_options=storage_options, **options)

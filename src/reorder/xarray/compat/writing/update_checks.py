@@ -218,6 +218,10 @@ def _check_meaning(name: Hashable, variable: xr.Variable, raw: xr.Variable, deco
             and not np.array_equal(new, old)
         ):
             raise ValueError(f"variable {name!r} has {key}={new!r}, but the store has {key}={old!r}")
+    if raw.dtype.kind in "Mm" and variable.size:
+        raise ValueError(
+            f"variable {name!r} is stored as dtype={raw.dtype}, but xarray writes times as numbers with units"
+        )
     is_stored_date = "since" in str(decoded.encoding.get("units"))
     is_date = holds_times(variable) and variable.dtype.kind != "m"
     is_raw_date = "since" in str(attributes.get("units"))
