@@ -26,6 +26,9 @@ from reorder.protocol.grid import Chunks, encode_chunks, get_bounds, get_grid_sh
 from reorder.xarray.objects import VALUES_NAME, Labelled, convert_to_dataset, get_variables, is_distributed
 
 MAX_TEMPLATE_BYTES = 1 << 20
+_LINK_KEYS = ("grid_mapping", "bounds", "cell_measures")
+"""The keys of an encoding that name other variables, and suit any values."""
+_STORAGE_KEYS = ("dtype", "scale_factor", "add_offset", "units")
 
 
 class PartialObject(NamedTuple):
@@ -38,10 +41,15 @@ class PartialObject(NamedTuple):
     coordinate_names: frozenset[Hashable]
     array_name: Hashable
     encodings: Mapping[Hashable, dict[Any, Any]] = {}
-    """Of the missing variables. Only tiles get them, since they may not suit the values of a result.
+    """Of the missing variables. The stored functions of release 0.3.0 lack this field."""
 
-    The stored functions of release 0.3.0 lack this field.
-    """
+    def drop_storage_encodings(self, names: Sequence[Hashable]) -> "PartialObject":
+        """Return a copy in which the encodings of the missing variables in names have only _LINK_KEYS."""
+        encodings = {
+            name: {key: value for key, value in encoding.items() if name not in names or key in _LINK_KEYS}
+            for name, encoding in self.encodings.items()
+        }
+        return self._replace(encodings=encodings)
 
     def assemble_object(self, arrays: Sequence[Any]) -> Labelled:
         """Return the object with arrays as its missing variables."""
@@ -50,7 +58,7 @@ class PartialObject(NamedTuple):
         for (name, (dimensions, attributes)), values in zip(
             self.missing_variables.items(), arrays, strict=True
         ):
-            variables[name] = xr.Variable(dimensions, values, attributes)
+            variables[name] = xr.Variable(dimensions, values, attributes, self.encodings.get(name))
         coordinates = {name: variables[name] for name in self.names if name in self.coordinate_names}
         dataset = xr.Dataset(
             {name: variables[name] for name in self.names if name not in coordinates},
@@ -89,8 +97,6 @@ class _PackedObject(NamedTuple):
         result = tile.assemble_object([next(arrays) for _ in tile.missing_variables])
         if isinstance(result, xr.Dataset):
             result.encoding = whole.rest.encoding
-        for name, encoding in whole.encodings.items():
-            (result if name == VALUES_NAME else result[name]).encoding = encoding
         return result
 
 
@@ -179,7 +185,12 @@ def map_blocks(
             if find_session(item.data for item in variables).faults.has_error(error):
                 raise  # Only the mismatch of an earlier, deferred launch is recorded as a fault.
             # Libraries pass their input as the template, whatever the dtype of the result.
-            plan = plan._replace(dtypes=list(error.args[1]))
+            outputs = zip(plan.partial_object.missing_variables, plan.dtypes, error.args[1], strict=True)
+            widened_names = [name for name, declared, actual in outputs if declared != actual]
+            plan = plan._replace(
+                partial_object=plan.partial_object.drop_storage_encodings(widened_names),
+                dtypes=list(error.args[1]),
+            )
 
 
 def _is_split(chunks: Chunks) -> bool:
@@ -191,6 +202,10 @@ def _make_operands(call: TileCall, variables: Sequence[xr.Variable]) -> list[Ope
         Operand(item.data.get_expression(), tuple(AxisMap(call.dimensions.index(name)) for name in item.dims))
         for item in variables
     ]
+
+
+def _describe_storage(variable: xr.Variable) -> str:
+    return ", ".join(f"{key}={variable.encoding[key]!r}" for key in _STORAGE_KEYS if key in variable.encoding)
 
 
 @dataclass(frozen=True)
@@ -217,7 +232,13 @@ class ProbeKernel:
         ]
         if changed_indexes := set(computed) & set(result.xindexes):
             raise ValueError(f"the function changed the split indexes {changed_indexes}; pass template")
-        partial_object = _remove_variables(result, computed)
+        # As in xarray, the result keeps the packing that the function sets, and inherits none from an input.
+        input_formats = {
+            _describe_storage(item) for argument in arguments for item in get_variables(argument).values()
+        } - {""}
+        partial_object = _remove_variables(result, computed).drop_storage_encodings(
+            [name for name in computed if _describe_storage(variables[name]) in input_formats]
+        )
         partial_object = partial_object._replace(rest=partial_object.rest.drop_vars(list(inherited)))
         attributes = {name: variables[name].attrs for name in inherited}
         dtypes = [variables[name].dtype for name in computed]

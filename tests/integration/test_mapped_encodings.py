@@ -1,0 +1,45 @@
+"""The result of xr.map_blocks has the encoding of its template, or the one that the function sets."""
+
+import numpy as np
+import pytest
+import xarray as xr
+
+PACKING = {"dtype": "int16", "scale_factor": 0.01, "_FillValue": -999}
+LINK = {"grid_mapping": "crs"}
+
+pytestmark = pytest.mark.usefixtures("client")
+
+
+def make_dataset(value_dtype=float, **encoding):
+    dataset = xr.Dataset({"t": (("y", "x"), np.ones((4, 4), value_dtype))}, {"crs": 0}).chunk(y=2)
+    dataset.t.encoding.update(encoding)
+    return dataset
+
+
+def test_saved_result_has_the_encoding_of_the_template(tmp_path):
+    dataset = make_dataset(**PACKING, **LINK)
+    assert dataset.t.map_blocks(lambda tile: tile + 1, template=dataset.t).encoding == PACKING | LINK
+    dataset.map_blocks(lambda tile: tile + 1, template=dataset).to_netcdf(tmp_path / "a.nc")
+    stored = xr.load_dataset(tmp_path / "a.nc", decode_cf=False).t
+    assert (stored.dtype, stored.attrs["grid_mapping"]) == (np.int16, "crs")
+    assert (stored.values == 200).all()
+
+
+def test_widened_result_does_not_get_the_dtype_of_the_template():
+    dataset = make_dataset(int, dtype="int16", **LINK)
+    assert dataset.map_blocks(lambda tile: tile / 2, template=dataset).t.encoding == LINK
+
+
+@pytest.mark.parametrize("input_encoding", [{}, PACKING | {"scale_factor": 0.5}])
+def test_inferred_result_has_the_encoding_that_the_function_sets(input_encoding):
+    def set_encoding(tile):
+        result = tile + 1
+        result.encoding = PACKING | LINK
+        return result
+
+    assert make_dataset(**input_encoding).t.map_blocks(set_encoding).encoding == PACKING | LINK
+
+
+def test_inferred_result_does_not_inherit_the_packing_of_the_input():
+    result = make_dataset(**PACKING, **LINK).t.map_blocks(lambda tile: tile.copy(data=tile.data * 1e6))
+    assert result.encoding == LINK
