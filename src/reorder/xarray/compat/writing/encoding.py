@@ -17,12 +17,14 @@ from numpy.typing import NDArray
 from xarray import conventions
 from xarray.backends.netcdf3 import _nc3_dtype_coercions
 from xarray.coding.times import _numpy_dtype_to_netcdf_timeunit
+from xarray.coding.variables import _is_time_like
 from xarray.core.common import contains_cftime_datetimes
 
 from reorder.files.value_checks import check_kinds, make_storage_error
 from reorder.xarray.storing import map_elements
 
-_PACKING_KEYS = ("scale_factor", "add_offset", "_Unsigned")
+_SCALING_KEYS = ("scale_factor", "add_offset")
+_PACKING_KEYS = (*_SCALING_KEYS, "_Unsigned")
 _FILL_KEYS = ("_FillValue", "missing_value")
 _TIME_KEYS = ("units", "calendar")
 _NAT_INTEGER = np.iinfo(np.int64).min
@@ -87,15 +89,46 @@ def encode_variable(variable: xr.Variable, name: Hashable, coders: Any = None) -
         return _encode_unchecked(_widen_strings(variable, name), name=name, coders=coders)
     if variable.chunks is None:
         with np.errstate(invalid="ignore", over="ignore"):
-            encoded = _encode_unchecked(variable, name=name, coders=coders)
+            encoded = _encode_loaded(variable, name, coders)
         attributes = _get_encoding_attributes(variable, encoded)
-        check_values(name, variable.values, encoded.values, attributes, _is_inherited(variable))
+        check_values(
+            name,
+            variable.values,
+            encoded.values,
+            attributes,
+            _is_inherited(variable),
+            has_integer_nat=_has_integer_nat(variable),
+        )
         return encoded
     encoder, template = _make_encoder(variable, name, coders)
     # For NetCDF 3, xarray computes with these results, in launches that only a file makes fallible.
     is_coerced = coders is None and (holds_times(variable) or encoder.dtype.name in _nc3_dtype_coercions)
     array = map_elements(encoder, variable.data, encoder.dtype, is_coerced)
     return xr.Variable(variable.dims, array, template.attrs, template.encoding)
+
+
+def _has_integer_nat(variable: xr.Variable) -> bool:
+    """xarray masks integers with units such as "days" by _NAT_INTEGER, and encodes that as the fill value."""
+    return (
+        variable.dtype == np.int64
+        and bool(_is_time_like(variable.attrs.get("units")))  # type: ignore[no-untyped-call]
+        and any(np.all(pd.notnull(variable.encoding.get(key))) for key in _FILL_KEYS)
+    )
+
+
+def _encode_loaded(variable: xr.Variable, name: Hashable, coders: Any) -> xr.Variable:
+    """xarray packs in place, which NumPy refuses if the data or scale_factor makes the dtype an integer."""
+    try:
+        return _encode_unchecked(variable, name=name, coders=coders)
+    except TypeError:
+        packing = {key: variable.encoding[key] for key in _SCALING_KEYS if key in variable.encoding}
+        if not packing or variable.dtype.kind not in "iuf":
+            raise
+    encoding = variable.encoding | {key: np.float64(value) for key, value in packing.items()}
+    floats = xr.Variable(variable.dims, variable.values.astype(np.float64), variable.attrs, encoding)
+    encoded = _encode_unchecked(floats, name=name, coders=coders)
+    encoded.attrs.update(packing)
+    return encoded
 
 
 def _convert_objects(variable: xr.Variable, name: Hashable) -> xr.Variable:
@@ -127,7 +160,10 @@ def _widen_strings(variable: xr.Variable, name: Hashable) -> xr.Variable:
 
 def encode_like(variable: xr.Variable, name: Hashable, stored: xr.Variable) -> NDArray[Any]:
     """Return the values that variable has in the encoding of stored, which is decoded, or raise."""
-    variable = xr.Variable(variable.dims, variable.values, encoding=stored.encoding)
+    attributes = (
+        {"units": stored.attrs["units"]} if _has_integer_nat(stored) and variable.dtype == np.int64 else None
+    )
+    variable = xr.Variable(variable.dims, variable.values, attributes, stored.encoding)
     if variable.dtype.kind in "OSUT" and stored.dtype.kind in "SU":
         return variable.values.astype(object).astype(stored.dtype.kind)
     if not variable.size or not _can_lose_values(variable):
@@ -146,15 +182,18 @@ class BlockEncoder:
     dtype: np.dtype[Any]
     attributes: dict[str, Any]
     is_inherited: bool = False
+    integer_time_units: str | None = None
+    """The attribute units of an integer variable in which _NAT_INTEGER is the missing value."""
 
     def __call__(self, values: NDArray[Any]) -> NDArray[Any]:
         flat_values = np.asarray(values).reshape(-1)
-        variable = xr.Variable("element", flat_values, encoding=self.encoding)
+        units = self.integer_time_units
+        variable = xr.Variable("element", flat_values, {"units": units} if units else None, self.encoding)
         with warnings.catch_warnings(action="ignore"), np.errstate(all="ignore"):
-            stored = _encode_unchecked(variable, name=self.name, coders=self.coders).values.astype(
-                self.dtype, copy=False
-            )
-        check_values(self.name, flat_values, stored, self.attributes, self.is_inherited)
+            stored = _encode_loaded(variable, self.name, self.coders).values.astype(self.dtype, copy=False)
+        check_values(
+            self.name, flat_values, stored, self.attributes, self.is_inherited, has_integer_nat=bool(units)
+        )
         return stored.reshape(np.shape(values))
 
 
@@ -172,7 +211,7 @@ def _make_encoder(variable: xr.Variable, name: Hashable, coders: Any) -> tuple[B
     sample = xr.Variable("element", sample_values, variable.attrs, encoding)
     with warnings.catch_warnings(), np.errstate(all="ignore"):
         warnings.filterwarnings("ignore", "Time(delta)?s can't be serialized")
-        template = _encode_unchecked(sample, name=name, coders=coders)
+        template = _encode_loaded(sample, name, coders)
     if is_time:
         # xarray refines the units to suit the sample.
         template.attrs["units"] = encoding["units"]
@@ -181,7 +220,8 @@ def _make_encoder(variable: xr.Variable, name: Hashable, coders: Any) -> tuple[B
         key: encoding[key] for key in ("dtype", *_PACKING_KEYS, *_FILL_KEYS, *_TIME_KEYS) if key in encoding
     }
     attributes = _get_encoding_attributes(sample, template)
-    return BlockEncoder(name, encoding, coders, dtype, attributes, _is_inherited(variable)), template
+    units = str(variable.attrs["units"]) if _has_integer_nat(variable) else None
+    return BlockEncoder(name, encoding, coders, dtype, attributes, _is_inherited(variable), units), template
 
 
 def _get_encoding_attributes(variable: xr.Variable, encoded: xr.Variable) -> dict[str, Any]:
@@ -196,11 +236,14 @@ def check_values(
     stored: NDArray[Any],
     attributes: Mapping[str, Any],
     is_inherited: bool,
+    has_integer_nat: bool = False,
 ) -> None:
     if stored.dtype.kind not in "biufc":
         check_kinds(name, values.dtype, stored.dtype)
         return
     is_time, is_missing = values.dtype.kind in "mMO", np.asarray(values != values)
+    if has_integer_nat:
+        is_missing = np.asarray(values == _NAT_INTEGER)
     fill_values = [item for key in _FILL_KEYS if key in attributes for item in np.ravel(attributes[key])]
     is_stored_missing = np.isnan(stored) if stored.dtype.kind in "fc" else is_time & (stored == _NAT_INTEGER)
     for fill_value in fill_values:

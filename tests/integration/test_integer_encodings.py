@@ -1,0 +1,52 @@
+"""Integer variables that xarray decodes as integers can be saved again."""
+
+import numpy as np
+import pytest
+import xarray as xr
+
+from tests.integration.test_file_updates import pytestmark  # noqa: F401
+from tests.integration.test_stored_values import assert_refused, make_vector, write_file
+
+STORED_VALUES = np.array([3, -999, 5], np.int16)
+
+
+@pytest.mark.parametrize("name", ["copy.nc", "copy.zarr"])
+@pytest.mark.parametrize("chunks", [None, 2])
+@pytest.mark.parametrize(
+    "attributes",
+    [
+        {"units": "days", "_FillValue": np.int16(-999)},
+        {"units": "hours", "missing_value": np.int16(-999)},
+        {"scale_factor": np.int16(10)},
+    ],
+)
+def test_opened_integers_are_saved_unchanged(tmp_path, attributes, chunks, name):
+    make_vector(STORED_VALUES, **attributes).to_netcdf(tmp_path / "a.nc")
+    with xr.open_dataset(tmp_path / "a.nc", chunks=chunks) as dataset:
+        for mode in "wa":
+            write_file(dataset, tmp_path / name, mode=mode)
+            stored = xr.load_dataset(tmp_path / name, decode_cf=False).v
+            np.testing.assert_array_equal(stored.values, STORED_VALUES, strict=True)
+            assert attributes.items() <= stored.attrs.items()
+
+
+def test_update_accepts_a_coordinate_of_day_counts(tmp_path):
+    stored = make_vector(STORED_VALUES, units="days", _FillValue=np.int16(-999))
+    stored.assign(u=("x", np.ones(3))).set_coords("v").to_netcdf(path := tmp_path / "a.nc")
+    dataset = xr.load_dataset(path)
+    dataset.rename(u="w").to_netcdf(path, mode="a")
+    xr.testing.assert_identical(xr.load_dataset(path), dataset.assign(w=dataset.u))
+
+
+@pytest.mark.parametrize(
+    ("value", "units", "encoding"),
+    [
+        (40_000, "days", {"_FillValue": -999}),
+        (np.iinfo(np.int64).min, "m", {"_FillValue": 0}),
+        (np.iinfo(np.int64).min, "days", {}),
+        (400_000, "m", {"scale_factor": np.int16(10)}),
+    ],
+)
+def test_overflow_of_integers_is_refused(tmp_path, value, units, encoding):
+    dataset = make_vector([10, value], units=units)
+    assert_refused(dataset, tmp_path / "a.nc", "cannot be", encoding={"v": {"dtype": "int16", **encoding}})
