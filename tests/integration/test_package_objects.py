@@ -93,3 +93,17 @@ def test_an_object_that_changes_its_class_on_first_use_is_restored_with_it(insta
         assert ro.map(module.get_length, range(6)) == [2 * scale] * 6
     assert module.get_length(0) == 6
     assert ro.map(module.get_length, range(6)) == [6] * 6
+
+
+def test_an_assigned_method_stays_bound_to_the_object_of_its_package(install_module):
+    source = """
+        class Context:
+            def get_other(self): return None
+            def get_self(self): return self
+        CONTEXT = Context()
+        get_context = CONTEXT.get_other
+        def has_context(_): return get_context() is CONTEXT
+    """
+    module = install_module("bound_methods", source)
+    module.get_context = module.CONTEXT.get_self
+    assert ro.map(module.has_context, [0]) == [True]

@@ -63,6 +63,7 @@ from reorder.user_code.package_scope import STATELESS_PACKAGES, is_inspected_mod
 from reorder.user_code.package_state import SUBCLASSES_ATTRIBUTE, ContextValue, resolve_path
 from reorder.user_code.platform_patches import get_platform_watch
 from reorder.user_code.reachability import ReachableState
+from reorder.user_code.reductions import PickledCall
 from reorder.user_code.user_modules import ENVIRONMENT_NAMES, get_filename, get_package_name, is_user_code
 from reorder.user_code.value_identity import is_process_number
 
@@ -289,6 +290,10 @@ class _Scope:
     def _refer_to_counterparts(self, value: Any) -> Any:
         if id(value) in self._paths:
             return _Reference(self._paths[id(value)])
+        if type(value) is MethodType and id(value.__self__) in self._paths:
+            return PickledCall(
+                MethodType, *map(self._refer_to_counterparts, (value.__func__, value.__self__))
+            )
         if type(value) is ContextVar:
             return ContextValue(value.get(None))
         if type(value) in (list, tuple, deque) and not SCALAR_TYPES.issuperset(map(type, value)):
