@@ -129,6 +129,9 @@ def round_trip_zarr(draw):
     "writers.get_dask_scheduler",
     "NetCDF4DataStore.prepare_variable",
     "CachingFileManager.__init__",
+    "CachingFileManager._optional_lock",
+    "CombinedLock.__enter__",
+    "CombinedLock.__exit__",
 )
 def round_trip_netcdf(draw):
     local, path = draw.draw_dataset(FILE_DTYPES), draw.make_path()
@@ -202,3 +205,9 @@ def round_trip_files(draw):
     if draw.is_reference:
         return xr.combine_by_coords(list(map(xr.load_dataset, paths)), combine_attrs="override", **options)
     return xr.open_mfdataset(paths[::-1], parallel=draw.flip_coin(), **options)
+
+
+@register_property("SerializableLock.__enter__", "SerializableLock.__exit__", seed_count=2)
+def read_netcdf_with_one_lock(draw):
+    draw.draw_dataset(["f8"]).to_netcdf(path := draw.make_path())
+    return xr.load_dataset(path, engine="netcdf4", lock=xr.backends.locks.SerializableLock())

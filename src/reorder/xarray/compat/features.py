@@ -24,6 +24,7 @@ FEATURES = (
     Feature(f"{_PACKAGE}.datetimes", "dates and the dt accessor"),
     Feature(f"{_PACKAGE}.groupby", "groupby and resample"),
     Feature(f"{_PACKAGE}.indexing", "idxmax and idxmin"),
+    Feature(f"{_PACKAGE}.locks", "releasing file locks after Ctrl-C"),
     Feature(f"{_PACKAGE}.other_managers", "combining with Dask arrays"),
     Feature(f"{_PACKAGE}.rolling", "rolling"),
     Feature(f"{_PACKAGE}.series", "interp, ffill, bfill, polyfit and quantile"),

@@ -27,6 +27,8 @@ Original = Callable[..., Any]
 
 _VARIADIC_KINDS = (inspect.Parameter.VAR_POSITIONAL, inspect.Parameter.VAR_KEYWORD)
 
+_CONTEXT_METHODS = ("__enter__", "__exit__")
+
 _UNRELATED_PACKAGES = sys.stdlib_module_names | {
     "dask",
     "distributed",
@@ -50,6 +52,7 @@ class Patch(NamedTuple):
 
     Their names must match, except for the instance of a method and for positional-only parameters. It is not
     called if an optional parameter that it does not accept has a value other than its default.
+    For __enter__ and __exit__ it takes only the instance, and returns the function that `with` calls.
     """
 
 
@@ -65,6 +68,17 @@ class Feature(NamedTuple):
     """Whether they are refused even if no argument holds an Array."""
     patched_module: str = "xarray"
     """The feature is installed only once the program has imported this module, which may take a second."""
+
+
+class _ContextMethod:
+    """Calls replacement when a `with` statement looks up the method, which precedes entering the context."""
+
+    def __init__(self, replacement: Callable[..., Any], original: Original) -> None:
+        self._replacement = replacement
+        self._original = original
+
+    def __get__(self, instance: Any, owner: type | None = None) -> Any:
+        return self._original if instance is None else self._replacement(self._original, instance)
 
 
 class IncompatibleFeatureError(Exception):
@@ -98,7 +112,8 @@ def install_features(features: Sequence[Feature]) -> Iterator[None]:
                 undo_stack.callback(setattr, owner, name, vars(owner)[name])
             else:
                 undo_stack.callback(delattr, owner, name)
-            setattr(owner, name, _bind_original(replacement, original))
+            bind = _ContextMethod if name in _CONTEXT_METHODS else _bind_original
+            setattr(owner, name, bind(replacement, original))
         for feature in postponed:
             undo_stack.enter_context(_install_after_import(feature))
         yield
@@ -189,6 +204,8 @@ def _get_replacement_parameters(replacement: Callable[..., Any]) -> tuple[inspec
 
 def _adapt_parameters(patch: Patch, feature: Feature) -> Patch:
     """Return a patch to which every call of the patched function means the same as to that function."""
+    if patch.name in _CONTEXT_METHODS:
+        return patch
     function = getattr(patch.owner, patch.name)
     _, *expected = _get_replacement_parameters(patch.replacement)
     if isinstance(function, property) or all(item.kind in _VARIADIC_KINDS for item in expected):
