@@ -270,6 +270,23 @@ def test_lazy_imports_and_deferred_annotations_are_sent(client, define_program):
     assert ro.map(define_program(source, "script").function, [0]) == [1 / 3]
 
 
+@pytest.mark.skipif(sys.version_info < (3, 15), reason="it needs the built-in type sentinel")
+@pytest.mark.parametrize("location", LOCATIONS)
+def test_a_sentinel_keeps_its_identity(client, define_program, location):
+    source = """
+        MISSING, OTHER = sentinel("MISSING"), sentinel("OTHER", repr="<other>")
+        def function(item, factor=MISSING):
+            return factor is MISSING, item is MISSING, repr(item), item
+        def scale_tile(tile, factor=MISSING):
+            return tile * (2 if factor is MISSING else 3)
+    """
+    module = define_program(source, location)
+    items = [module.MISSING, module.OTHER, 1]
+    for _ in range(2):
+        assert ro.map(module.function, items) == list(map(module.function, items))
+    assert ro.map_blocks(module.scale_tile, ro.ones(4, chunks=2), dtype=float).sum().item() == 8
+
+
 def test_unpickling_an_object_may_use_another_module(client, write_module):
     source = """
         import own_units

@@ -22,6 +22,7 @@ from numpy.typing import NDArray
 from reorder.user_code.builtin_subclasses import reduce_builtin_subclass, reduce_without_constructor
 from reorder.user_code.code_facts import analyze_code
 from reorder.user_code.code_loading import PYTHON_VERSION, create_cell, select_last
+from reorder.user_code.sentinels import reduce_sentinel
 from reorder.user_code.user_modules import get_imported_module, is_installed_module, is_user_code
 
 MAX_UNUSED_BASE_BYTES = 1 << 20
@@ -132,7 +133,9 @@ def reduce_standard_object(value: Any) -> Any:
 
 
 def reduce_extended_instance(value: Any) -> Any:
-    """Return NotImplemented unless the default reduction would omit attributes or convert contents."""
+    """Return NotImplemented unless the default reduction would lose attributes, contents or identity."""
+    if (reduction := reduce_sentinel(value)) is not NotImplemented:
+        return reduction
     if attributes := _find_omitted_attributes(value):
         constructor, arguments, state = value.__reduce_ex__(2)[:3]
         return constructor, arguments, (state, attributes), None, None, set_state_and_attributes
