@@ -9,10 +9,12 @@
 **Fix.** `create_struct` creates the class with its annotations, defaults and options.
 
 **Failed attempts.** Reusing the executor's class, as for other classes, kept the default values of an earlier launch.
-Instances first used the reduction of msgspec, which runs `__post_init__` again (`struct_post_init_runs_again`). They are now allocated
-through a subclass without that hook. Decoding in a task still raises if an annotation is a string or a type variable
+Instances first used the reduction of msgspec, which runs `__post_init__` again (`struct_post_init_runs_again`). Allocating them
+through a subclass without that hook ran `__init_subclass__` for it (`struct_copy_replaces_registered_class`), and missed exceptions
+(`struct_in_exception_runs_post_init_again`). An instance that its constructor would change now raises `PicklingError`, and arrives as
+text in an exception. Decoding in a task still raises if an annotation is a string or a type variable
 (`struct_with_string_annotations_cannot_decode`).
 
-**Cost.** Each task creates the class again.
+**Cost.** Each task creates the class again. Pickling an instance runs its `__post_init__` on a copy.
 
-**Test.** `tests/integration/test_struct_classes.py`.
+**Test.** `tests/integration/test_struct_classes.py`. `test_a_task_decodes_a_struct_with_a_string_annotation` is an expected failure.

@@ -1,6 +1,7 @@
 """Functions that use the program's own subclasses of msgspec.Struct."""
 
 import gc
+import pickle
 
 import msgspec
 import numpy as np
@@ -60,21 +61,34 @@ def test_the_defaults_of_a_struct_have_the_state_of_each_launch(client):
         assert ro.map(read_defaults, range(12)) == [(value, value)] * 12
 
 
-def test_a_struct_is_not_initialized_again(client):
-    class Threshold(msgspec.Struct, dict=True):
-        temperature: float
+class Threshold(msgspec.Struct):
+    temperature: float
 
-        def __post_init__(self):
-            self.temperature += 273
+    def __post_init__(self):
+        self.temperature += 273
 
-    def describe_threshold(item):
-        return item.temperature, item.label
 
-    threshold = Threshold(20)
-    threshold.label = "warm"
-    assert ro.map(describe_threshold, [threshold]) == [(293, "warm")]
-    assert ro.map(lambda _: describe_threshold(threshold), [0]) == [(293, "warm")]
-    assert ro.map(Threshold, [20]) == [threshold]
+def test_a_struct_that_its_constructor_would_change_is_refused(client):
+    class Station(msgspec.Struct, dict=True):
+        height: int
+
+    station = Station(2)
+    station.label = "summit"
+    for value in (Threshold(20), station):
+        for function, item in [(repr, value), (lambda _, value=value: repr(value), 0)]:
+            with pytest.raises(pickle.PicklingError, match="constructor"):
+                ro.map(function, [item])
+    with pytest.raises(pickle.PicklingError, match="constructor"):
+        ro.map(Threshold, [20])
+    assert ro.map(lambda value: Threshold(value).temperature, [20]) == [293]
+
+
+def test_an_exception_does_not_convert_its_struct_again(client):
+    def reject_value(value):
+        raise ValueError(Threshold(value))
+
+    with pytest.raises(ValueError, match="temperature=293"):
+        ro.map(reject_value, [20])
 
 
 @pytest.mark.parametrize("options", [{"frozen": True, "cache_hash": True}, {"gc": False}, {"weakref": True}])
@@ -89,3 +103,4 @@ def test_a_struct_with_a_hook_keeps_its_options(client, options):
     assert ro.map(lambda item: (item, msgspec.json.encode(item)), [sample]) == [
         (sample, msgspec.json.encode(sample))
     ]
+    assert Sample.__subclasses__() == []

@@ -22,6 +22,7 @@ from cloudpickle.cloudpickle import _DYNAMIC_CLASS_TRACKER_BY_ID, _make_skeleton
 from msgspec import Struct, msgpack
 
 from reorder.errors import RemoteTaskError
+from reorder.user_code.builtin_subclasses import check_struct
 from reorder.user_code.user_modules import PACKAGE_DIRECTORY
 
 MAX_ENCODED_BYTES = 1 << 20
@@ -255,13 +256,19 @@ class _Encoder:
 
     def _pickle_value(self, value: object) -> bytes | None:
         try:
-            data: bytes = cloudpickle.dumps(value)
+            _CheckingPickler(buffer := io.BytesIO()).dump(value)
         except BaseException:
             return None
-        if len(data) > self._remaining_bytes:
+        if len(data := buffer.getvalue()) > self._remaining_bytes:
             return None
         self._remaining_bytes -= len(data)
         return data
+
+
+class _CheckingPickler(cloudpickle.Pickler):  # type: ignore[misc]
+    def reducer_override(self, value: Any) -> Any:
+        check_struct(value)
+        return super().reducer_override(value)
 
 
 def _find_or_create_class(make_skeleton: Callable[..., type], *arguments: Any) -> type:

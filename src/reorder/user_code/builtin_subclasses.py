@@ -5,17 +5,20 @@ Stored array descriptions can name the public functions of this module.
 """
 
 import copyreg
+import pickle
 from collections import OrderedDict, deque
 from contextlib import suppress
-from functools import lru_cache
+from copy import deepcopy
 from inspect import CO_VARARGS
 from types import FunctionType
 from typing import Any
 
 from msgspec import Struct
+from msgspec.structs import asdict
 
 from reorder.user_code.task_scope import get_task_scope
 from reorder.user_code.user_modules import is_user_code
+from reorder.user_code.value_identity import compute_value_digest
 
 _BUILTIN_TYPES = (bytes, complex, deque, dict, float, frozenset, int, list, set, str, tuple)
 _CONSTRUCTED_TYPES = (OrderedDict, deque, frozenset, set)
@@ -52,40 +55,31 @@ def reduce_builtin_subclass(value: Any) -> Any:
     return create_instance, (value_type, arguments), contents, None, None, fill_instance
 
 
-def _reduce_struct(value: Any) -> Any:
-    """The reduction of msgspec calls __post_init__ again, and omits the __dict__."""
+def check_struct(value: Any) -> None:
+    """Raise for a Struct that its pickle would change, which calls __post_init__ and omits the __dict__."""
     value_type: Any = type(value)
+    if not issubclass(value_type, Struct):
+        return
     has_state = hasattr(value_type, "__post_init__") or value_type.__dictoffset__
-    if not (has_state and is_user_code(value_type)) or _overrides_any(value_type, _REDUCING_METHODS):
-        return NotImplemented
-    fields = {name: getattr(value, name) for name in value_type.__struct_fields__}
-    return allocate_struct, (value_type,), (fields, getattr(value, "__dict__", {})), None, None, fill_struct
+    if not has_state or _overrides_any(value_type, _REDUCING_METHODS):
+        return
+    fields, attributes = deepcopy((asdict(value), getattr(value, "__dict__", {})))
+    expected = _compute_digests(fields | attributes)
+    copy = value_type(**fields)
+    if _compute_digests(asdict(copy) | getattr(copy, "__dict__", {})) != expected:
+        raise pickle.PicklingError(
+            f"an instance of {value_type.__qualname__} can be copied only by its constructor, which gives it "
+            "other fields or attributes. Use a dataclass"
+        )
 
 
-@lru_cache(maxsize=64)
-def _create_hookless_subclass(value_type: Any) -> Any:
-    return type(value_type)(value_type.__name__, (value_type,), {"__post_init__": id})
-
-
-def allocate_struct(value_type: Any) -> Any:
-    """Only its constructor can allocate a Struct, so that of a subclass with the same layout runs."""
-    value = _create_hookless_subclass(value_type)(**dict.fromkeys(value_type.__struct_fields__))
-    vars(object)["__class__"].__set__(value, value_type)
-    return value
-
-
-def fill_struct(value: Any, state: tuple[dict[str, Any], dict[str, Any]]) -> None:
-    for name, item in state[0].items():
-        getattr(type(value), name).__set__(value, item)
-    if state[1]:
-        vars(value).update(state[1])
+def _compute_digests(members: dict[str, Any]) -> dict[str, str]:
+    return {name: compute_value_digest(item) for name, item in members.items()}
 
 
 def reduce_without_constructor(value: Any) -> Any:
-    """Return NotImplemented unless the default reduction would call the constructor of value wrongly."""
+    """Return NotImplemented unless the default reduction would pass __new__ the wrong number of arguments."""
     value_type: Any = type(value)
-    if issubclass(value_type, Struct):
-        return _reduce_struct(value)
     if type(constructor := value_type.__new__) is not FunctionType:
         return NotImplemented
     base, code = tuple if issubclass(value_type, tuple) else object, constructor.__code__

@@ -16,10 +16,15 @@ from typing import Any, NoReturn
 
 import numpy as np
 from cloudpickle.cloudpickle import _file_reduce
+from msgspec import Struct
 from numpy.lib.array_utils import byte_bounds
 from numpy.typing import NDArray
 
-from reorder.user_code.builtin_subclasses import reduce_builtin_subclass, reduce_without_constructor
+from reorder.user_code.builtin_subclasses import (
+    check_struct,
+    reduce_builtin_subclass,
+    reduce_without_constructor,
+)
 from reorder.user_code.code_facts import analyze_code
 from reorder.user_code.code_loading import PYTHON_VERSION, create_cell, select_last
 from reorder.user_code.sentinels import reduce_sentinel
@@ -136,6 +141,8 @@ def reduce_extended_instance(value: Any) -> Any:
     """Return NotImplemented unless the default reduction would lose attributes, contents or identity."""
     if (reduction := reduce_sentinel(value)) is not NotImplemented:
         return reduction
+    if issubclass(type(value), Struct) and is_user_code(type(value)):
+        check_struct(value)
     if attributes := _find_omitted_attributes(value):
         constructor, arguments, state = value.__reduce_ex__(2)[:3]
         return constructor, arguments, (state, attributes), None, None, set_state_and_attributes
