@@ -18,10 +18,13 @@ be replayed becomes a placeholder, whose use fails the call even if that catches
 
 **Failed attempts.** Raising for each change of a large object refused iterators that fill a cache which is not listed
 (`map_iterator_that_changes_nothing_raises`). Comparing large objects for every item takes time proportional to their size times the number of items, so it
-ends after `MAX_CHECKED_BYTES`. A change that is undone between two later comparisons is missed. So is one write to a variable of an
-opened dataset in the step that loads it, since its earlier values were never in memory.
+ends after `MAX_CHECKED_BYTES`. A change that is undone between two later comparisons is missed.
+Ignoring only the cache of xarray's lazy arrays missed a write in the step that loads a variable
+(`map_misses_change_of_newly_loaded_variable`), and refused Zarr and `load()` (`map_iterator_that_reads_zarr_variables_raises`). A
+loaded variable is now compared with a second read of its file.
 
 **Cost.** Up to 1 GiB of hashing for a generator of items, and then one pass per doubling of their number. An iterator that fills
-another library's cache in an object of over 64 MiB, or calls `load()` on one, raises.
+another library's cache in an object of over 64 MiB raises. A variable that the iterator loads is read twice.
 
-**Test.** `tests/integration/test_map_iterators.py`. `test_a_late_change_of_a_large_array_that_is_undone_raises` is an expected failure.
+**Test.** `tests/integration/test_map_iterators.py`. `test_a_late_change_of_a_large_array_that_is_undone_raises` and
+`test_an_iterator_may_fill_a_cache_of_a_huge_object` are expected failures.

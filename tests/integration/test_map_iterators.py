@@ -187,6 +187,44 @@ def test_an_object_whose_pickle_counts_its_calls_is_constant(client):
     assert ro.map(lambda index: float(values[1](index)), (index % 2 for index in range(20))) == [0, 0.5] * 10
 
 
+@pytest.mark.parametrize("filename", ["input.nc", "input.zarr"])
+@pytest.mark.parametrize("read_variable", [np.asarray, xr.DataArray.load])
+@pytest.mark.filterwarnings("ignore:Consolidated metadata")
+def test_loading_a_variable_is_no_change_but_writing_to_it_is(client, tmp_path, filename, read_variable):
+    def generate_names():
+        for name in dataset:
+            values = np.asarray(read_variable(dataset[name]))
+            values[0] += name == "f"
+            yield name
+
+    source = xr.Dataset(dict.fromkeys("abcdefg", ("x", np.zeros(LARGE_LENGTH))))
+    (source.to_netcdf if filename.endswith(".nc") else source.to_zarr)(tmp_path / filename)
+    with xr.open_dataset(tmp_path / filename) as dataset:
+        actual = ro.map(lambda _: float(dataset.f[0]), generate_names())
+    with xr.open_dataset(tmp_path / filename) as dataset:
+        assert actual == [float(dataset.f[0]) for _ in generate_names()]
+
+
+class CountedPickle:
+    """Like an object of Matplotlib, it has another pickle each time."""
+
+    def __init__(self):
+        self.counter = iter(range(1000))
+
+    def __getstate__(self):
+        return {"count": next(self.counter)}
+
+
+def test_an_item_without_a_stable_pickle_keeps_its_identity_or_raises(client):
+    def is_captured(item):
+        return item is objects[0]
+
+    objects = np.array([CountedPickle()])
+    assert ro.map(is_captured, objects.flat) == [True]
+    with pytest.raises(pickle.PicklingError, match=r"list\(items\)"):
+        ro.map(is_captured, (item for item in objects))
+
+
 def read_frame(frame, index):
     return frame.loc["2000-01-02"], frame.resample("D").a.sum(), frame.to_numpy(), next(frame.itertuples())
 

@@ -149,3 +149,11 @@ def test_a_task_decodes_a_struct_with_a_string_annotation(client, define_program
     with suppress(NameError):
         results = ro.map(function, ['{"position": {"latitude": 1}}'])
     assert results == [1]
+
+
+def test_an_iterator_may_fill_a_cache_of_a_huge_object(client):
+    mesh, results = SimpleNamespace(points=np.zeros(9 << 20), cache={}), None
+    items = (mesh.cache.setdefault(index, index) for index in range(2))
+    with suppress(pickle.PicklingError):
+        results = ro.map(lambda index: mesh.points[index], items)
+    assert results == [0, 0]

@@ -78,7 +78,7 @@ def pack_items(function: Callable[[Any], Any], items: Iterable[Any]) -> tuple[Pa
     indices = [
         index for index, item in enumerate(pickled_items) if not forced_ids.isdisjoint(item.mutable_objects)
     ]
-    if not isinstance(items, Sequence):
+    if can_run_code and not isinstance(items, Sequence):
         indices = [index for index in indices if _is_unchanged(values[index], pickled_items[index], shared)]
     shared.forced_ids = forced_ids
     for index in indices:
@@ -96,7 +96,14 @@ def _can_run_code(items: Any) -> bool:
 
 
 def _is_unchanged(value: object, item: PickledItem, shared: SharedObjects) -> bool:
-    return bool(item.generators) or pickle_item(value, shared).data == item.data
+    if item.generators or (data := pickle_item(value, shared).data) == item.data:
+        return True
+    if pickle_item(value, shared).data != data:
+        raise pickle.PicklingError(
+            f"an item of type {type(value).__name__} shares objects with the function, and has another "
+            "pickle each time, so a change by its iterator cannot be detected. Pass list(items)"
+        )
+    return False
 
 
 def encode_item(index: int, pickled_item: bytes) -> bytes:

@@ -17,6 +17,8 @@ def reduce_without_caches(value: Any) -> Any:
         return int, (), (value.data, value.mask, value.view().fill_value)
     if package_name == "matplotlib" and type(value).__name__ == "CallbackRegistry":
         return int, ()  # Pickling advances its counter.
+    if package_name == "zarr" and str(type(value).__module__).startswith("zarr.codecs."):
+        return int, (), value.to_dict() if hasattr(value, "to_dict") else vars(value)
     if package_name == "sklearn" and hasattr(type(value), "get_tree_stats"):
         return int, (), value.get_arrays()
     if package_name not in _CACHE_PREFIXES or isinstance(reduction := value.__reduce_ex__(5), str):

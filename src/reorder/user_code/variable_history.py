@@ -31,7 +31,12 @@ from reorder.user_code.random_streams import GENERATOR_TYPES
 from reorder.user_code.reductions import PickledCall, reduce_standard_object
 from reorder.user_code.substitutes import Substitutes
 from reorder.user_code.task_scope import get_task_scope
-from reorder.user_code.user_modules import find_imported_names, is_user_code, is_user_module
+from reorder.user_code.user_modules import (
+    find_imported_names,
+    get_imported_module,
+    is_user_code,
+    is_user_module,
+)
 
 MAX_COMPARED_BYTES = 8 << 20
 """Of the values that are compared for every item."""
@@ -129,9 +134,9 @@ class _ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
 class _DigestPickler(cloudpickle.Pickler):  # type: ignore[misc]
     """Unlike _ValuePickler, it copies no array, and makes no Python call for a scalar or a container."""
 
-    def __init__(self, value: object, file_digests: dict[int, tuple[object, bytes]] | None = None) -> None:
-        """With file_digests, it covers the user's instances, and ignores that xarray loads a variable."""
-        hasher, self._file_digests = xxh3_128(), file_digests
+    def __init__(self, value: object, lazy_states: "dict[int, _LazyState] | None" = None) -> None:
+        """With lazy_states, it covers the user's instances, and ignores that xarray loads a variable."""
+        hasher, self._lazy_states = xxh3_128(), lazy_states
 
         def hash_buffer(data: Any) -> None:
             hasher.update(pickle.PickleBuffer(data).raw())
@@ -144,16 +149,45 @@ class _DigestPickler(cloudpickle.Pickler):  # type: ignore[misc]
     def reducer_override(self, value: Any) -> Any:
         if value is int:
             return NotImplemented
-        if self._file_digests is not None and _is_plain_instance(value):
+        if self._lazy_states is not None and _is_plain_instance(value):
             return int, (id(value),), vars(value)
-        if self._file_digests is not None and type(value).__qualname__ == "MemoryCachedArray":
-            entry = value.array, _DigestPickler(value.array).digest  # Loading replaces value.array.
-            return int, (id(value) * (self._file_digests.setdefault(id(entry[0]), entry)[1] == entry[1]),)
+        if self._lazy_states is not None and _is_unchunked_variable(value):
+            return int, (), (value.dims, value.attrs, value.encoding, _digest_data(value, self._lazy_states))
         if _is_referenced(value):
             return int, (id(value),)
         check_capturable(value)
         reduction = reduce_standard_object(value)
         return reduce_without_caches(value) if reduction is NotImplemented else reduction
+
+
+@dataclass
+class _LazyState:
+    """An xarray.Variable as it was before it was loaded."""
+
+    variable: Any
+    lazy_copy: Any
+    lazy_digest: bytes
+    file_digest: bytes = b""
+
+
+def _is_unchunked_variable(value: Any) -> bool:
+    xarray = get_imported_module("xarray")
+    return xarray is not None and type(value) is xarray.Variable and value.chunks is None
+
+
+def _digest_data(variable: Any, states: dict[int, _LazyState]) -> Any:
+    """Return a value that stays equal when variable is loaded, if it then has the values of its file."""
+    if not variable._in_memory:
+        digest = _DigestPickler(variable._data).digest
+        if id(variable) not in states or states[id(variable)].lazy_digest != digest:
+            states[id(variable)] = _LazyState(variable, variable.copy(), digest)
+        return digest
+    if (state := states.get(id(variable))) is None:
+        return variable._data
+    if not state.file_digest:
+        state.file_digest, state.lazy_copy = _DigestPickler(state.lazy_copy.data).digest, None
+    digest = _DigestPickler(variable.data).digest
+    return state.lazy_digest if digest == state.file_digest else digest
 
 
 class ReferenceUnpickler(pickle.Unpickler):
@@ -225,7 +259,7 @@ class VariableRecorder:
         self._modules: list[ModuleType] = []
         self._attribute_owners: list[Any] = []
         self._names: set[str] = set()
-        self._file_digests: dict[int, tuple[object, bytes]] = {}
+        self._lazy_states: dict[int, _LazyState] = {}
         self._index = self._compared_bytes = self._checked_bytes = 0
 
     def record_item(self, new_code: Iterable[Any]) -> None:
@@ -264,7 +298,7 @@ class VariableRecorder:
         previous_value, previous_digest = observation.values[-1] if observation.values else (object(), b"")
         if observation.large_digest and (checks_large or value is not previous_value):
             self._checked_bytes += observation.cost_bytes
-            if _DigestPickler(previous_value, self._file_digests).digest != observation.large_digest:
+            if _DigestPickler(previous_value, self._lazy_states).digest != observation.large_digest:
                 observation.large_digest = b""
                 has_instances = any(map(_is_plain_instance, history.versions[-1][1]))
                 if has_instances or observation.checked_index < self._index - 1:
@@ -295,7 +329,7 @@ class VariableRecorder:
         self._compared_bytes -= observation.compared_bytes
         observation.cost_bytes = 0 if is_constant else pickler.cost_bytes
         is_large = self._compared_bytes + observation.cost_bytes > MAX_COMPARED_BYTES
-        observation.large_digest = _DigestPickler(value, self._file_digests).digest if is_large else b""
+        observation.large_digest = _DigestPickler(value, self._lazy_states).digest if is_large else b""
         observation.checked_index = self._index
         observation.compared_bytes = 0 if is_large else observation.cost_bytes
         self._compared_bytes += observation.compared_bytes
