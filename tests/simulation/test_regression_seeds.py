@@ -8,7 +8,7 @@ from tests.simulation.system import run_seed
 @pytest.mark.parametrize(
     ("seed", "scenario_name", "counter_name"),
     [
-        pytest.param(1208, "lasting_partition", "NodeLostError", id="broken-link-without-eviction"),
+        pytest.param(1208, "lasting_partition", "recoveries", id="broken-link"),
         pytest.param(1267, "resumed_launches", "launches_fused", id="two-nonces-in-one-chain"),
         pytest.param(501070, None, "ValueError", id="region-of-a-mirrored-formula"),
     ],
