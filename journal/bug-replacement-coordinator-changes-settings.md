@@ -8,8 +8,7 @@
 - **Fix:** Each epoch records the three settings. A leader inherits those that it was not given, and waits for leases of the
   recorded length.
 - **Failed attempts:** None.
-- **Cost:** `StartEpoch` and the record have new optional fields. Returning to a default takes an explicit option. `LocalCluster`
-  and `reorder up` still apply their defaults to all three coordinators.
+- **Cost:** `StartEpoch` and the record have new optional fields. Returning to a default takes an explicit option.
 - **Test:** `test_new_leader_changes_the_replica_count_only_if_it_was_given_one`, `test_new_leader_inherits_the_failure_timeout`,
   `test_fence_covers_the_leases_of_a_leader_with_a_longer_failure_timeout`,
   `test_leader_with_a_temporary_directory_keeps_the_data_persistent`, `test_replacement_inherits_replicas_and_can_be_repeated`.

@@ -6,8 +6,9 @@ import random
 import shutil
 import signal
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 
 import numpy as np
 import pytest
@@ -16,7 +17,9 @@ from click.testing import CliRunner
 
 import reorder as ro
 from reorder.cli import main
-from reorder.coordinator.admin import request_shutdown, wait_for_members
+from reorder.coordinator.admin import get_status, request_shutdown, wait_for_members
+from reorder.coordinator.config import ClusterSettings
+from reorder.transport.credentials import read_connection_file
 from tests.support import wait_until
 from tests.unit.storage_harness import corrupt_file
 
@@ -244,3 +247,58 @@ def test_sighup_after_sigterm_does_not_end_the_final_save(tmp_path):
         assert set(cluster.launcher.get_exit_codes().values()) == {0}
     with start_cluster(tmp_path) as cluster:
         check_range(cluster, 0)
+
+
+def test_resumed_cluster_keeps_its_replicas_and_failure_timeout(tmp_path):
+    with start_cluster(tmp_path, 3, replicas=3, failure_timeout=60) as cluster:
+        publish_range(cluster, 0)
+    with start_cluster(tmp_path, 3) as cluster:
+        assert cluster.get_status().replica_count == 3
+        cluster.pause_node(0)
+        time.sleep(1.5 * ClusterSettings().failure_timeout)
+        assert len(cluster.get_status().members) == 3
+        cluster.resume_node(0)
+    shutil.rmtree(tmp_path / "node-2")
+    shutil.rmtree(tmp_path / "node-1")
+    with start_cluster(tmp_path, 1) as cluster:
+        check_range(cluster, 0)
+
+
+def test_resumed_cluster_changes_replicas_with_its_node_count_or_on_request(tmp_path):
+    def get_replica_count(nodes, **options):
+        with start_cluster(tmp_path, nodes, **options) as cluster:
+            return cluster.get_status().replica_count
+
+    assert get_replica_count(1) == 1
+    assert get_replica_count(3) == 2
+    assert get_replica_count(3, replicas=1) == 1
+    assert get_replica_count(3) == 1
+
+
+def test_up_keeps_the_replicas_of_its_data_directory(tmp_path, monkeypatch):
+    start_cluster(tmp_path, 3, replicas=3).close()
+    connection_file, replica_counts = tmp_path / "connection.json", []
+    monkeypatch.setattr("reorder.cli.up.stop_on_signal", nullcontext)
+    monkeypatch.setattr(
+        "reorder.cli.up.wait_for_servers",
+        lambda _: replica_counts.append(get_status(read_connection_file(connection_file)).replica_count),
+    )
+    arguments = ["up", "--nodes=3", "--executors-per-node=1", "--memory-limit=128MiB"]
+    result = CliRunner().invoke(main, [*arguments, f"--data-directory={tmp_path}", f"-c{connection_file}"])
+    assert (result.exit_code, replica_counts) == (0, [3])
+
+
+@pytest.mark.parametrize("has_other_copy", [False, True])
+def test_close_raises_if_the_only_copy_is_not_saved(tmp_path, caplog, has_other_copy):
+    with start_cluster(tmp_path) as cluster:
+        with ro.connect(cluster) as client:
+            client.publish("result", ro.arange(1000).persist())
+        if not has_other_copy:
+            os.kill(cluster.node_pids[1], signal.SIGTERM)
+            assert wait_until(cluster.launcher.get_exit_codes) == {"node-1": 0}
+            shutil.rmtree(tmp_path / "node-1")
+        wait_until(lambda: not has_other_copy or not cluster.get_status().repairing_shard_count)
+        (tmp_path / "node-0/blocks").rename(tmp_path / "unavailable")
+        with nullcontext() if has_other_copy else pytest.raises(ro.ClusterError, match="did not save"):
+            cluster.close()
+    assert ("did not save" in caplog.text) == has_other_copy

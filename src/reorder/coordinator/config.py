@@ -21,6 +21,8 @@ class ClusterSettings(Struct, frozen=True, kw_only=True):
     """The first epoch starts once this many nodes have joined."""
     replica_count: int = 2
     """Holders per shard."""
+    max_replica_count: int | None = None
+    """Limits replica_count, also an inherited one."""
     failure_timeout: float = 4.0
     """A node that is silent for this long is evicted. It grows up to 5 times while many nodes are late."""
     driver_timeout: float = 10.0

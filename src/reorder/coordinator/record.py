@@ -116,7 +116,10 @@ class Record(Struct):
         """Return the settings for a leader that was started with settings."""
         inherited = {name: value for name in settings.inherited_names if (value := getattr(self, name))}
         has_data_directory = settings.has_data_directory or self.has_data_directory
-        return replace(settings, has_data_directory=has_data_directory, **inherited)
+        settings = replace(settings, has_data_directory=has_data_directory, **inherited)
+        if settings.max_replica_count is not None and settings.replica_count > settings.max_replica_count:
+            return replace(settings, replica_count=settings.max_replica_count)
+        return settings
 
     def needs_temporary_copies(self) -> bool:
         """Return whether a block that must outlast a stop may be only on nodes without a data directory."""

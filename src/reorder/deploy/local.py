@@ -5,6 +5,7 @@ import os
 import socket
 import sys
 from collections.abc import Sequence
+from contextlib import suppress
 from importlib.util import find_spec
 from pathlib import Path
 from typing import Self
@@ -21,6 +22,7 @@ from reorder.notebook.markup import format_bytes, render_card, render_fields
 from reorder.protocol.coordination import ClusterStatus
 
 _DEFAULT_SETTINGS = ClusterSettings()
+_CLOSE_STATUS_TIMEOUT = 1.0
 _INHERITED_MODULES = {
     "netCDF4": ("netCDF4", "h5py"),
     "xarray": ("xarray",),
@@ -37,14 +39,16 @@ class LocalCluster:
     Args:
         nodes: Number of node processes.
         memory_limit: Per node, in bytes or as a string such as "4GiB". By default a share of half the RAM.
-        replicas: Copies of each committed block. Lowered to nodes if there are fewer nodes.
+        replicas: Copies of each committed block. Lowered to nodes if there are fewer nodes. By default that
+            of the cluster in data_directory, if it has several nodes, or else 2.
         executors_per_node: By default the nodes share the usable cores, with at least one executor each.
         disk_limit: Per node. By default 20 times memory_limit, or a share of the free disk if that is less.
         hosts: A number of failure domains to spread the nodes over, or one label per node. Nodes with
             different labels exchange data as if they were on different machines.
         data_directory: Keeps the cluster's state, so that a later LocalCluster resumes from it. By default a
             temporary directory, which is removed.
-        failure_timeout: Seconds of silence after which a node is evicted.
+        failure_timeout: Seconds of silence after which a node is evicted. By default that of the cluster in
+            data_directory, or else 4.
         driver_timeout: Seconds of silence after which a client is detached.
         advertised_host: Address of this host. Give a non-loopback one to let other hosts join.
         preload: Modules to import once for all executors. They must not start threads on import.
@@ -55,21 +59,24 @@ class LocalCluster:
         self,
         nodes: int = 4,
         memory_limit: int | str | None = None,
-        replicas: int = 2,
+        replicas: int | None = None,
         *,
         executors_per_node: int | None = None,
         disk_limit: int | str | None = None,
         hosts: int | Sequence[str] | None = None,
         data_directory: str | os.PathLike[str] | None = None,
-        failure_timeout: float = _DEFAULT_SETTINGS.failure_timeout,
+        failure_timeout: float | None = None,
         driver_timeout: float = _DEFAULT_SETTINGS.driver_timeout,
         advertised_host: str = "127.0.0.1",
         preload: Sequence[str] = (),
         startup_timeout: float = 180.0,
     ) -> None:
-        self._settings = ClusterSettings(
+        if replicas is None and _had_single_node(data_directory):
+            replicas = _DEFAULT_SETTINGS.replica_count  # The stored count has been lowered to 1.
+        settings = ClusterSettings.from_options(
             expected_node_count=check_count(nodes, "nodes"),
-            replica_count=min(check_count(replicas, "replicas"), nodes),
+            replica_count=None if replicas is None else check_count(replicas, "replicas"),
+            max_replica_count=nodes,
             failure_timeout=failure_timeout,
             driver_timeout=driver_timeout,
         )
@@ -92,10 +99,10 @@ class LocalCluster:
         """Path of the connection file."""
         try:
             self._servers = LocalServers(
-                self.launcher, self._settings, self.resources, host_labels, advertised_host, startup_timeout
+                self.launcher, settings, self.resources, host_labels, advertised_host, startup_timeout
             )
             self.connection = self._servers.connection
-            self._servers.start_all()
+            self._replica_count = self._servers.start_all().replica_count
         except BaseException:
             self.launcher.close()
             raise
@@ -204,10 +211,11 @@ class LocalCluster:
         Raise ClusterError if the nodes that could not save their blocks may have had every copy of one.
         """
         notify_shutdown(self.connection.coordinators)
+        is_degraded = not self.launcher.is_temporary and self._has_missing_copies()
         self.launcher.close()
         description, failure_count = self.launcher.describe_stop_failures(), len(self.launcher.failed_nodes)
         self.launcher.failed_nodes = {}
-        if description and failure_count >= self._settings.replica_count:
+        if description and (is_degraded or failure_count >= self._replica_count):
             raise ClusterError(description)
         if description:
             logging.getLogger(__name__).warning("%s", description)
@@ -229,7 +237,7 @@ class LocalCluster:
         size = {
             "Nodes": f"{self.node_count:,}",
             "Hosts": len(set(self.node_hosts)),
-            "Copies": self._settings.replica_count,
+            "Copies": self._replica_count,
         }
         per_node = {
             "Executors per node": self.resources.executor_count,
@@ -241,8 +249,19 @@ class LocalCluster:
             "reorder.LocalCluster", render_fields(size), render_fields(per_node), render_fields(address)
         )
 
+    def _has_missing_copies(self) -> bool:
+        """Return False also without a leader, as after `reorder down`, which reports every failed save."""
+        with suppress(ClusterError, OSError, RuntimeError):  # No thread can start at interpreter exit.
+            if self._servers.has_quorum():
+                return self.get_status(_CLOSE_STATUS_TIMEOUT).repairing_shard_count > 0
+        return False
+
     def _get_node_name(self, index: int) -> str:
         return _select_name(list(self._servers.node_hosts), index, "node")
+
+
+def _had_single_node(data_directory: str | os.PathLike[str] | None) -> bool:
+    return data_directory is not None and len(list(Path(data_directory).expanduser().glob("node-*"))) == 1
 
 
 def _get_coordinator_name(index: int) -> str:

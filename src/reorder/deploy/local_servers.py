@@ -55,13 +55,13 @@ class LocalServers:
         self._paused_names: set[str] = set()
         self.connection = self._prepare_directory()
 
-    def start_all(self) -> None:
+    def start_all(self) -> ClusterStatus:
         bootstrap_marker = self._directory / _BOOTSTRAP_MARKER_NAME
         for name in COORDINATOR_NAMES:
             self._start_coordinator(name, bootstrap_marker.exists())
         for name in self.node_hosts:
             self._start_node(name, port=0)
-        self._wait_until(
+        status = self._wait_until(
             lambda status: (
                 not status.is_forming
                 and _are_all_replicas_voting(status)
@@ -72,6 +72,7 @@ class LocalServers:
         )
         bootstrap_marker.unlink(missing_ok=True)
         sync_path(self._directory)
+        return status
 
     def restart_server(self, name: str, wipe: bool, wait: bool) -> None:
         self._launcher.kill_servers([name])
@@ -96,6 +97,9 @@ class LocalServers:
     def resume_server(self, name: str) -> None:
         self._launcher.signal_servers([name], signal.SIGCONT)
         self._paused_names.discard(name)
+
+    def has_quorum(self) -> bool:
+        return self._count_unavailable_coordinators() <= MAX_COORDINATOR_COUNT // 2
 
     def _prepare_directory(self) -> ConnectionInfo:
         """Return the connection of the cluster in the data directory, which is created if there is none."""
@@ -150,7 +154,7 @@ class LocalServers:
         # A known, unused port tells the new process apart from its predecessor in the list of members.
         port = self._launcher.reserve_port(self._bind_host)
         self._start_node(name, port)
-        if wait and self._count_unavailable_coordinators() <= MAX_COORDINATOR_COUNT // 2:
+        if wait and self.has_quorum():
             address = format_address(self._advertised_host, port)
             self._wait_until(
                 lambda status: any(entry.member.address == address for entry in status.members),
@@ -158,7 +162,9 @@ class LocalServers:
                 f"{name} did not join",
             )
 
-    def _wait_until(self, predicate: Callable[[ClusterStatus], bool], names: list[str], failure: str) -> None:
+    def _wait_until(
+        self, predicate: Callable[[ClusterStatus], bool], names: list[str], failure: str
+    ) -> ClusterStatus:
         """Poll the status. Raise at once if one of the servers in names exits."""
         deadline = time.monotonic() + self._startup_timeout
         while True:
@@ -168,7 +174,7 @@ class LocalServers:
                 detail = str(error)
             else:
                 if predicate(status):
-                    return
+                    return status
                 detail = (
                     f"{len(status.members)} nodes are members and {len(status.joining_nodes)} are joining"
                 )
