@@ -152,6 +152,10 @@ def test_separate_commands_and_coordinator_replacement(connection_file, start_co
         ]
         connection = read_connection_file(connection_file)
         node_ids = {entry.member.node_id for entry in wait_for_members(connection, 2).members}
+        # A replica that started after the first election counts for a majority only once it has caught up.
+        wait_until(
+            lambda: all(item.is_reachable and item.is_voting for item in get_status(connection).replicas)
+        )
 
         for process in (coordinators.pop(0), nodes):
             process.terminate()
@@ -318,3 +322,20 @@ def test_down_stops_a_cluster_whose_leader_is_paused(connection_file, start_comm
     os.kill(int(lock_path.read_text().split()[1]), signal.SIGSTOP)
     request_shutdown(connection)
     assert [process.wait(60) for process in (node, up)] == [0, 0]
+
+
+@pytest.mark.long
+def test_up_does_not_take_sigterm_of_its_coordinators_for_down(connection_file, start_command):
+    """An operator ends the old processes after moving them with --replace."""
+    up = start_command("up", "--nodes", 1, *SMALL)
+    assert "Started 1 node" in up.stdout.readline()
+    directory = connection_file.resolve().parent
+    for index in range(3):
+        pid = int((directory / f"coordinator-{index}" / "process.lock").read_text().split()[1])
+        os.kill(pid, signal.SIGTERM)
+        wait_until(lambda pid=pid: not os.path.exists(f"/proc/{pid}"))
+    with pytest.raises(subprocess.TimeoutExpired):
+        up.wait(3)
+    assert (directory / "node-0").exists()
+    up.terminate()
+    assert up.wait(60) == 0

@@ -7,6 +7,7 @@ from contextlib import contextmanager, suppress
 
 import click
 
+from reorder.coordinator.config import SHUTDOWN_MARKER_NAME
 from reorder.deploy.launcher import Launcher
 
 POLL_SECONDS = 0.2
@@ -35,8 +36,12 @@ def wait_for_servers(launcher: Launcher) -> None:
             raise click.ClickException("every server on this host has failed")
         # A paused or disconnected node misses the shutdown notice, and must not outlive the coordinators.
         # Nor must a paused coordinator outlive the majority.
-        stopped_count = sum(exit_codes.get(name) == 0 for name in coordinator_names)
-        is_shut_down = stopped_count > len(running_names & coordinator_names)
+        stopped_names = {name for name in coordinator_names if exit_codes.get(name) == 0}
+        # SIGTERM also gives status 0. With several coordinators, the nodes would then stop without a drain.
+        is_shut_down = len(stopped_names) > len(running_names & coordinator_names) and (
+            len(coordinator_names) == 1
+            or any((launcher.data_directory / name / SHUTDOWN_MARKER_NAME).exists() for name in stopped_names)
+        )
         if is_shut_down or not running_names:
             return
         time.sleep(POLL_SECONDS)

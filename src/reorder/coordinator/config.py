@@ -12,6 +12,8 @@ from reorder.transport.credentials import ConnectionInfo
 
 MAX_COORDINATOR_COUNT = 3
 """The rule for replicas that lost state, in consensus/replica.py, is safe only up to this count."""
+SHUTDOWN_MARKER_NAME = "shutdown-requested"
+"""Exists in a coordinator's directory from its exit on a shutdown request until the next start."""
 
 
 class ClusterSettings(Struct, frozen=True, kw_only=True):

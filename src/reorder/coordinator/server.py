@@ -5,11 +5,11 @@ import gc
 import random
 import signal
 import time
-from contextlib import closing
+from contextlib import closing, suppress
 
 from reorder.consensus.disk import FileDisk
 from reorder.consensus.encrypted_disk import EncryptedDisk, is_log_encrypted
-from reorder.coordinator.config import CoordinatorConfig
+from reorder.coordinator.config import SHUTDOWN_MARKER_NAME, CoordinatorConfig
 from reorder.coordinator.coordinator import TICK_INTERVAL, Coordinator, CoordinatorMessage
 from reorder.coordinator.credential_removal import clean_log_value
 from reorder.transport.address import parse_address
@@ -28,6 +28,9 @@ def run_coordinator(config: CoordinatorConfig) -> None:
 
 async def _serve(config: CoordinatorConfig) -> None:
     loop = asyncio.get_running_loop()
+    marker_path = config.data_directory / SHUTDOWN_MARKER_NAME
+    with suppress(OSError):
+        marker_path.unlink()
     stop_signal = asyncio.Event()
     for signal_number in (signal.SIGTERM, signal.SIGINT, signal.SIGHUP):
         loop.add_signal_handler(signal_number, stop_signal.set)
@@ -64,3 +67,6 @@ async def _serve(config: CoordinatorConfig) -> None:
         while not (stop_signal.is_set() or coordinator.is_stopped):
             coordinator.handle_tick(time.monotonic())
             await asyncio.sleep(TICK_INTERVAL)
+    if coordinator.is_stopped:
+        with suppress(OSError):
+            marker_path.touch(0o600)
