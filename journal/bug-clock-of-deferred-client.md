@@ -6,7 +6,9 @@
 
 **Cause.** The file's change time was compared with the time of the line by the client's clock.
 
-**Fix.** Each dispatch carries the time at which it was sent. A node subtracts the largest lead that it has seen in the epoch.
+**Fix.** Each dispatch carries the time at which it was sent. A node subtracts the largest lead that it has seen in the epoch,
+except for a named file that still has its signature. Without that exception, a node whose clock was behind raised for such a file
+(`node_clock_behind_raises_source_changed`, found by the test of the third round of cluster fixes).
 
 **Failed attempts.** None can cover a file server whose clock is behind the nodes'. Only the task learns the path, after the line, and
 a server shows its present time only through a write, which neither a confined task nor a client without the path can make.
@@ -14,5 +16,6 @@ a server shows its present time only through a write, which neither a confined t
 **Cost.** One more field in `Dispatch`. A node whose clock is behind that of the file system raises `SourceChangedError` for a computed
 path that changed within that skew before the line.
 
-**Test.** `test_a_computed_path_is_checked_although_the_clock_of_the_client_is_ahead`.
+**Test.** `test_a_computed_path_is_checked_although_the_clock_of_the_client_is_ahead`,
+`test_an_unchanged_named_file_is_accepted_although_the_clocks_of_the_nodes_are_behind`.
 `test_a_computed_path_is_checked_although_the_clock_of_its_server_is_behind` is an expected failure.

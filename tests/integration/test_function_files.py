@@ -6,6 +6,7 @@ import os
 import signal
 import time
 from pathlib import Path
+from unittest.mock import Mock
 
 import netCDF4
 import numpy as np
@@ -111,6 +112,12 @@ def test_a_computed_path_is_checked_although_the_clock_of_the_client_is_ahead(cl
     with pytest.raises(ro.SourceChangedError):
         read_deferred(client, lambda index=0: int(Path(f"scale_{index}").read_text()), change_file)
     assert read_deferred(client, lambda index=0: int(Path(f"scale_{index}").read_text()), lambda: None) == 2
+
+
+def test_an_unchanged_named_file_is_accepted_although_the_clocks_of_the_nodes_are_behind(client, monkeypatch):
+    (path := Path("scale.txt")).write_text("1")
+    monkeypatch.setattr("reorder.driver.core.dispatch.time", Mock(time=lambda: time.time() + 600))
+    assert read_deferred(client, lambda: float(path.read_text()), lambda: None) == 1
 
 
 def retarget_link():

@@ -72,6 +72,8 @@ class TaskRequest(Struct, array_like=True, gc=False):
     """The oldest launch that was squashed since this executor's previous request. The pool sets it."""
     is_splittable: bool = False
     """The task stops once its results exceed MAX_TASK_RESULT_BYTES. The other tiles run as subtasks."""
+    driver_clock_lead: float = 0.0
+    """As in node.context.EpochContext."""
 
 
 class TaskStatus(IntEnum):

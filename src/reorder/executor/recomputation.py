@@ -32,7 +32,10 @@ def run_recorded_call(
         if first_run and not (monitor.is_confined or manifest.is_stateless):
             raise RuntimeError("an unconfined executor would not detect an external effect of the function")
         request = replace(
-            request, environment=call.environment, return_time=first_run.return_time if first_run else 0.0
+            request,
+            environment=call.environment,
+            return_time=first_run.return_time if first_run else 0.0,
+            driver_clock_lead=0.0,
         )
         if monitor.is_executor_stale(request, call.stage, manifest):
             raise RestartRequired

@@ -203,7 +203,9 @@ class UserTaskMonitor:
                 return is_complete
             finally:
                 self._library_settings.restore_settings()
-                self._check_file_reads(self._file_reads.stop_watching(), manifest, return_time)
+                self._check_file_reads(
+                    self._file_reads.stop_watching(), manifest, return_time, request.driver_clock_lead
+                )
 
     def _run_and_classify(
         self,
@@ -323,7 +325,9 @@ class UserTaskMonitor:
         if not check_rerun(get_function_record(stage.kernel.get_digest()), run, kernel, self._capture):
             raise make_refusal(stage, "is irreproducible: it gave two different results for one tile")
 
-    def _check_file_reads(self, accesses: FileAccesses, manifest: CodeManifest, return_time: float) -> None:
+    def _check_file_reads(
+        self, accesses: FileAccesses, manifest: CodeManifest, return_time: float, driver_clock_lead: float
+    ) -> None:
         for path in self._cached_files.find_reachable_paths(manifest):
             accesses.read_paths.setdefault(path, False)
         if not (accesses.has_read or accesses.read_paths or self._cached_files.can_reach_cache(manifest)):
@@ -333,7 +337,9 @@ class UserTaskMonitor:
             accesses.library_paths - accesses.written_paths, manifest, accesses.start_time
         )
         if return_time and (
-            changed_path := accesses.find_changed_path(return_time, self._settings.named_files)
+            changed_path := accesses.find_changed_path(
+                return_time, driver_clock_lead, self._settings.named_files
+            )
         ):
             raise SourceChangedError(
                 f"the function read {changed_path}, which changed after the launching line had returned. "

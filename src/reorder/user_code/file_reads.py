@@ -107,12 +107,18 @@ class FileAccesses:
     has_read: bool = False
     has_written: bool = False
 
-    def find_changed_path(self, return_time: float, named_files: NamedFiles) -> str | None:
+    def find_changed_path(
+        self, return_time: float, driver_clock_lead: float, named_files: NamedFiles
+    ) -> str | None:
         """Return a file that was read, and that changed after return_time other than by the launch itself."""
-        changed_paths = named_files.list_changed_paths(return_time)
+        # Either clock can be the wrong one, so the earlier time applies unless a signature decides.
+        earliest_time = return_time - driver_clock_lead
+        changed_paths = named_files.list_changed_paths(earliest_time)
+        unchanged_paths = named_files.list_unchanged_paths() if driver_clock_lead else ()
         for path, is_listed in self.read_paths.items():
             change_time = find_change_time(path, is_listed)
-            has_changed = change_time > return_time or path in changed_paths
+            line_time = return_time if path in unchanged_paths else earliest_time
+            has_changed = change_time > line_time or path in changed_paths
             if has_changed and not self._is_launch_output(path, change_time, path in changed_paths):
                 return path
         return None

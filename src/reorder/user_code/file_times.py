@@ -99,6 +99,13 @@ class NamedFiles(NamedTuple):
             )
         }
 
+    def list_unchanged_paths(self) -> set[str]:
+        return {
+            path
+            for name, expected in self.signatures
+            if read_file_signature(path := os.fsdecode(name)) == expected
+        }
+
 
 def capture_named_files(manifest: CodeManifest) -> NamedFiles:
     paths = map(os.path.abspath, filter(os.path.isfile, manifest.named_paths))

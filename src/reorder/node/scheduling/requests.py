@@ -36,7 +36,6 @@ def pin_inputs(task: Task) -> list[InputPart] | None:
 def build_request(task: Task, inputs: list[InputPart]) -> TaskRequest:
     launch, stage_index = task.launch, task.key[1]
     is_derived = task.stage is not launch.descriptor.stages[stage_index]
-    return_time = launch.command.return_time
     return TaskRequest(
         launch.context.epoch,
         encode_inline(task.stage) if is_derived else launch.get_stage_bytes(stage_index),
@@ -47,7 +46,8 @@ def build_request(task: Task, inputs: list[InputPart]) -> TaskRequest:
         launch.command.side_effects and not task.stage.is_confined,
         launch.command.is_predicted,
         launch.payloads,
-        return_time=return_time and return_time - launch.context.driver_clock_lead,
+        return_time=launch.command.return_time,
+        driver_clock_lead=launch.context.driver_clock_lead,
         is_probe=type(task) is ProbeTask,
         collects_faults=launch.command.runs_to_end,
         sequence=launch.sequence,
