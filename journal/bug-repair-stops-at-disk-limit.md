@@ -6,8 +6,10 @@
 - **Cause:** The map balances counts of shards by memory plus disk, and nothing moved a shard away from a holder at its
   `disk_limit`.
 - **Fix:** The leader moves shards from a member whose repair is blocked to members with less full disks, by the estimated bytes
-  of durable versions.
-- **Failed attempts:** None.
+  of durable versions, scaled down to the disk usage of the receivers.
+- **Failed attempts:** Without that scale, the blocks that snapshots share made every receiver seem full
+  (`snapshots_prevent_moving_shards_from_small_disk`).
 - **Cost:** A later join or eviction can return the shards, which then move again. Old arrays are not spread over new nodes until
-  the members change. The estimate counts shared blocks per version, so many snapshots can prevent the move.
-- **Test:** `test_shards_leave_a_node_whose_disk_limit_is_too_low`.
+  the members change.
+- **Test:** `test_shards_leave_a_node_whose_disk_limit_is_too_low`,
+  `test_blocks_that_snapshots_share_count_once_when_shards_leave_a_small_disk`.

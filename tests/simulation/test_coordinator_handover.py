@@ -339,6 +339,30 @@ def test_shards_leave_a_node_whose_disk_limit_is_too_low(hosts, other_disk_bytes
     assert all(len({record.members[name].host for name in shard.holders}) == 2 for shard in record.shards)
 
 
+@pytest.mark.parametrize(("used_bytes", "is_relieved"), [(2000, True), (9900, False)])
+def test_blocks_that_snapshots_share_count_once_when_shards_leave_a_small_disk(used_bytes, is_relieved):
+    def count_shards():
+        return sum("node-0" in shard.holders for shard in cluster.get_record().shards)
+
+    cluster = LinkCluster(node_count=0, expected_node_count=4)
+    for index, host in enumerate("abcd"):
+        disk_bytes = 10_000 if index else 1000
+        node = cluster.start_node(index, host=host, disk_bytes=disk_bytes, memory_bytes=20_000 - disk_bytes)
+        node.link.set_metrics({"disk_free_bytes": 100_000, "disk_used_bytes": used_bytes})
+    driver = cluster.start_driver()
+    cluster.scheduler.run_until(lambda: cluster.is_settled() and driver.view)
+    count, initial_count = len(driver.view.shards), count_shards()
+    version_ids, chunks = list(range(1, 51)), (((count, 2000 // initial_count),),)
+    versions = [Version(number, "|u1", chunks, Placement(count, count, 0), number) for number in version_ids]
+    driver.link.request_commit(driver.view.epoch, Cut(1, versions, durable_versions=version_ids))
+    cluster.nodes[0].link.set_metrics({"shards_without_space": 1, "disk_used_bytes": 1000})
+    cluster.scheduler.run_for(4)
+    epoch = cluster.get_record().epoch
+    cluster.scheduler.run_for(20)
+    assert cluster.get_record().epoch == epoch
+    assert count_shards() <= initial_count // 2 if is_relieved else count_shards() == initial_count
+
+
 def test_nodes_on_one_full_file_system_give_up_their_shards_together():
     cluster = LinkCluster(node_count=0, expected_node_count=4)
     for index, host in enumerate("aabc"):
@@ -351,4 +375,19 @@ def test_nodes_on_one_full_file_system_give_up_their_shards_together():
         assert len(get_holder_ids(cluster)) == holder_count
         cluster.nodes[1].link.set_metrics({"disk_free_bytes": 200})
         cluster.scheduler.run_for(3)
+        assert len(get_holder_ids(cluster)) == holder_count
+
+
+def test_shards_return_to_a_shared_file_system_only_if_it_has_room_for_all_its_nodes():
+    cluster = LinkCluster(node_count=0, expected_node_count=4)
+    for index, host in enumerate("aabc"):
+        node = cluster.start_node(index, host=host, disk_bytes=1000)
+        node.link.set_metrics({"disk_free_bytes": 0 if host == "a" else 1000, "disk_used_bytes": 200})
+    cluster.scheduler.run_until(cluster.is_settled)
+    cluster.nodes[0].link.set_metrics({"disk_missing_bytes": 20, "disk_used_bytes": 200})
+    cluster.scheduler.run_for(8)
+    for free_bytes, holder_count in ((400, 2), (420, 4)):
+        cluster.nodes[0].link.set_metrics({"disk_free_bytes": free_bytes})
+        cluster.nodes[1].link.set_metrics({"disk_free_bytes": 400})
+        cluster.scheduler.run_for(8)
         assert len(get_holder_ids(cluster)) == holder_count

@@ -208,6 +208,7 @@ def test_shortage_lasts_until_the_file_system_has_room_for_the_former_blocks(tmp
         harness.store.discard(KEY)
         assert measure_space(2 * BLOCK_BYTES - 1) > 2 * BLOCK_BYTES
         assert measure_space(3 * BLOCK_BYTES) == 0
+        assert measure_space(4 * BLOCK_BYTES) == 0  # The leader may be waiting for more.
 
 
 def test_shortage_lasts_while_the_next_write_reserves_the_missing_space(tmp_path, monkeypatch):
@@ -220,6 +221,29 @@ def test_shortage_lasts_while_the_next_write_reserves_the_missing_space(tmp_path
         assert harness.persist(keys[:1]) is not None
         harness.store.persist(keys, Mock())
         assert harness.get_metric("disk_missing_bytes")
+
+
+def test_write_in_progress_does_not_count_as_room_on_a_full_file_system(tmp_path, monkeypatch):
+    def fail_write(*arguments):
+        is_write_allowed.wait()
+        raise OSError(errno.ENOSPC, "No space")
+
+    is_write_allowed = threading.Event()
+    with StoreHarness(tmp_path) as harness:
+        harness.put(KEY, BLOCK_BYTES)
+        monkeypatch.setattr("reorder.storage.segment_writer.write_segment", fail_write)
+        is_write_allowed.set()
+        assert harness.persist([KEY]) is not None
+        is_write_allowed.clear()
+        try:
+            harness.store.persist([KEY], Mock())
+            monkeypatch.setattr("shutil.disk_usage", lambda _: Mock(free=BLOCK_BYTES // 2))
+            harness.wait_until(
+                lambda: harness.advance_time(1) or harness.get_metric("disk_free_bytes") == BLOCK_BYTES // 2
+            )
+            assert harness.get_metric("disk_missing_bytes") > BLOCK_BYTES
+        finally:
+            is_write_allowed.set()
 
 
 def test_node_delays_the_fault_of_a_failed_disk_so_that_its_shards_can_move(tmp_path):

@@ -16,11 +16,15 @@ OVERLOAD_FRACTION = 0.9
 
 
 def relieve_members(
-    record: Record, blocked_members: list[Member], free_sizes: dict[Member, float]
+    record: Record,
+    blocked_members: list[Member],
+    free_sizes: dict[Member, float],
+    used_sizes: dict[Member, float],
 ) -> list[ShardRecord] | None:
     """Return a map in which the keys of free_sizes take shards of blocked_members, if any can.
 
-    A receiver stays less full than the donor was, so no shard moves back.
+    A receiver stays less full than the donor was, so no shard moves back. used_sizes has the measured
+    disk usage of the receivers.
     """
     shards, free_sizes = list(record.shards), dict(free_sizes)
     shard_sizes = _estimate_durable_bytes(record)
@@ -28,6 +32,13 @@ def relieve_members(
     for shard, nbytes in zip(shards, shard_sizes, strict=True):
         for node_id in shard.holders:
             loads[node_id] += nbytes
+    # Versions share blocks, which the record does not show. No member has more durable bytes than it uses.
+    measured_members = [member for member, nbytes in used_sizes.items() if nbytes and loads[member.node_id]]
+    if measured_members:
+        estimated_bytes = sum(loads[member.node_id] for member in measured_members)
+        scale = min(1, sum(used_sizes[member] for member in measured_members) / estimated_bytes)
+        shard_sizes = [scale * nbytes for nbytes in shard_sizes]
+        loads = {node_id: scale * nbytes for node_id, nbytes in loads.items()}
 
     def get_fill_fraction(member: Member, added_bytes: float = 0) -> float:
         return (loads[member.node_id] + added_bytes) / max(1, member.disk_bytes)

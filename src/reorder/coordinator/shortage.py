@@ -1,6 +1,7 @@
 """The leader's response to members that lack space for their shards, according to their metrics."""
 
 from collections.abc import Container
+from math import inf
 
 from msgspec.structs import replace
 
@@ -27,6 +28,8 @@ class ShortageTracker:
         self._evacuated_members: set[Member] = set()
         self._neighbors: set[Member] = set()
         """Those that were evacuated only together with a full member of their host."""
+        self._required_sizes: dict[str, float] = {}
+        """By host with several evacuated members: the free bytes that all of them need for their shards."""
         self._demoted_primaries: dict[int, str] = {}
         """Node id by shard number."""
         self._relief_deadline = 0.0
@@ -66,14 +69,22 @@ class ShortageTracker:
         record, full_members = self._record, self._full_times.keys()
         members = {
             member
-            for member in (record.members.values() if full_members else ())
+            for member in (record.members.values() if full_members or self._required_sizes else ())
             if member in self._evacuated_members or member.node_id in record.draining_ids
         }
         hosts = {member.host for member in members & full_members}
+        # The space that one member has released can end the shortage of another, which needs only its share.
+        self._required_sizes = {
+            host: nbytes
+            for host, nbytes in self._required_sizes.items()
+            if host in hosts or self._get_free_bytes(members, host) < nbytes
+        }
         self._evacuated_members = {
             member
             for member in members
-            if member in full_members or (member.host in hosts and member in self._neighbors)
+            if member in full_members
+            or (member.host in hosts and member in self._neighbors)
+            or (member.host in self._required_sizes and member in self._evacuated_members)
         }
         if (
             full_members - self._evacuated_members
@@ -82,7 +93,21 @@ class ShortageTracker:
             neighbors = self._find_neighbors() | (self._evacuated_members - full_members)
             if self._can_evacuate(full_members | neighbors, unavailable_ids):
                 self._evacuated_members, self._neighbors = full_members | neighbors, neighbors
+                self._record_required_sizes()
         return {member.node_id for member in self._evacuated_members}
+
+    def _get_free_bytes(self, members: set[Member], host: str) -> float:
+        """Return the highest measurement of the members on host, or infinity if there is none."""
+        sizes = [self._get_metric(member, "disk_free_bytes") for member in members if member.host == host]
+        return max(sizes, default=inf)
+
+    def _record_required_sizes(self) -> None:
+        for host in {member.host for member in self._full_times}:
+            members = [member for member in self._evacuated_members if member.host == host]
+            if len(members) > 1:
+                names = ("disk_used_bytes", "disk_missing_bytes")
+                nbytes = sum(self._get_metric(member, name) for member in members for name in names)
+                self._required_sizes[host] = max(nbytes, self._required_sizes.get(host, 0))
 
     def _find_neighbors(self) -> set[Member]:
         """Return the members that seem to share a full file system, but have had no failed write yet."""
@@ -142,7 +167,8 @@ class ShortageTracker:
             if not (member in self._blocked_times or member in self._full_times)
             and not (node_id in unavailable_ids or node_id in record.draining_ids)
         }
-        if shards := relieve_members(record, members, free_sizes):
+        used_sizes = {member: self._get_metric(member, "disk_used_bytes") for member in free_sizes}
+        if shards := relieve_members(record, members, free_sizes, used_sizes):
             self._relieved_members = list(record.members.values())
         return shards
 

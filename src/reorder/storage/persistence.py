@@ -56,6 +56,7 @@ class Persistence:
         self._table = table
         self._writer = writer
         self._space = space
+        space.get_pending_bytes = self._get_pending_bytes
         self._requests: deque[_Request] = deque()
         self._batch: dict[Block, WriteJob] = {}
         self._batch_count = 0
@@ -160,6 +161,13 @@ class Persistence:
         if not self._batch and self._uptime >= self._retry_time:
             self._select_optional()
             self._submit_optional_batch()
+
+    def _get_pending_bytes(self) -> int:
+        return sum(
+            get_segment_disk_bytes(block.nbytes)
+            for block, job in self._batch.items()
+            if block.segment is None and not job.is_cancelled
+        )
 
     def _submit_optional_batch(self) -> None:
         if jobs := list(self._batch.values()):

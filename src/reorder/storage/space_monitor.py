@@ -2,6 +2,7 @@
 
 import errno
 import shutil
+from collections.abc import Callable
 from math import ceil
 from pathlib import Path
 
@@ -28,11 +29,14 @@ class SpaceMonitor:
         self._required_bytes = 0
         self._error_count = 0
         self.free_bytes = self._measure_free_bytes()
+        self.get_pending_bytes: Callable[[], int] = lambda: 0
+        """Returns the part of the table's used bytes that is reserved for writes in progress."""
 
     def get_missing_bytes(self) -> int:
         """Return the value of free_bytes that would end the shortage, or 0 if there is none."""
-        # The used bytes include the writes in progress, which are going to fail too.
-        return max(1, self._required_bytes - self._get_used_bytes()) if self._required_bytes else 0
+        if not self._required_bytes:
+            return 0
+        return max(1, self._required_bytes - self._get_used_bytes() + self.get_pending_bytes())
 
     def record_error(self, error: BaseException | None, requested_bytes: int = 0) -> None:
         """requested_bytes is the part of the failed write that the table does not count as used."""
@@ -42,7 +46,7 @@ class SpaceMonitor:
             self._error_count += 1
 
     def handle_tick(self, uptime: float) -> None:
-        is_idle = not (self._table.key_count or self._required_bytes)
+        is_idle = not (self._table.key_count or self._error_count)
         if not (is_idle or self._is_measuring) and uptime >= self._measurement_time:
             self._is_measuring, self._measurement_time = True, uptime + MEASUREMENT_INTERVAL_SECONDS
             error_count = self._error_count
