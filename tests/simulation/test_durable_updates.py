@@ -1,13 +1,14 @@
 """A durable version is removed only once its live successors are on disk, in any form of update."""
 
 import gc
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager, nullcontext, suppress
 
 import numpy as np
 import pytest
 
 import reorder as ro
 from reorder.driver.core.durability import DurabilityTable
+from reorder.driver.core.lineage import Lineage
 from reorder.driver.settings import Settings
 from reorder.protocol.cluster import Binding, Catalog
 from tests.simulation import front_end_adapter, kernels, membership_adapter
@@ -326,6 +327,66 @@ def test_exit_keeps_a_saved_array_and_a_successor_that_may_be_unrelated():
     with run.connect() as session:
         actual = read_available_values(session.recover_arrays().values())
         assert actual == [VALUES.tolist(), VALUES[1:].tolist()]
+
+
+@pytest.mark.parametrize("case", ["saved", "saved and computed from it", "saved and uploaded", "new"])
+def test_exit_keeps_a_saved_array_beside_another_of_its_shape(case):
+    run = DurableRun(0)
+    with run.connect() as session:
+        other = ro.asarray(-VALUES)
+        array = run.save_array()
+        array.sum().item()
+        if case == "new":
+            other = other + 1
+        else:
+            other += {"saved": 1, "saved and uploaded": VALUES}.get(case, array)
+        expected = [VALUES.tolist(), other.compute().tolist()]
+        del array
+        session.postpone_drops()
+        session.close()
+    with run.connect() as session:
+        assert sorted(read_available_values(session.recover_arrays().values())) == sorted(expected)
+
+
+def test_close_keeps_a_successor_that_has_python_objects():
+    run = DurableRun(0)
+    with run.connect() as session:
+        array = run.save_array()
+        array = ro.map_blocks(lambda tile: tile.astype(object), array[:2], dtype=object)
+        session.close()
+    with run.connect() as session:
+        assert read_available_values(session.recover_arrays().values()) == [VALUES[:2].tolist()]
+
+
+@pytest.mark.parametrize("is_uploaded", [False, True])
+def test_update_needs_disk_for_a_later_array_only_if_it_was_uploaded(is_uploaded):
+    run = DurableRun(0)
+    with run.connect() as session:
+        array = run.save_array()
+        values = array.compute()
+        _later = ro.asarray(values[1:]) * 2 if is_uploaded else (ro.arange(100) * 3).persist()
+        session.sync()
+        run.fill_disks()
+        array = array[::-1].copy()  # It shares the blocks that are on disk.
+        with pytest.raises(ro.ClusterMemoryError) if is_uploaded else nullcontext():
+            session.sync()
+
+
+def test_exit_searches_the_live_arrays_once_for_all_saved_arrays(monkeypatch):
+    run, find_successors, visit_counts = DurableRun(0), Lineage.find_successors, []
+
+    def count_visits(self, keys, live, **options):
+        visit_counts.append(len(live))
+        return find_successors(self, keys, live, **options)
+
+    with run.connect() as session:
+        arrays = [ro.asarray(np.arange(4) + index) for index in range(100)]
+        session.sync(durable=True)
+        arrays = [array + 1 for array in arrays]
+        monkeypatch.setattr(Lineage, "find_successors", count_visits)
+        session.postpone_drops()
+        session.close()
+    assert 0 < len(visit_counts) < len(arrays)
 
 
 def test_update_through_the_client_that_does_not_fit_on_disk_is_rolled_back():

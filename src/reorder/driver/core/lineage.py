@@ -8,9 +8,10 @@ and has the same shape, or if x has no version to trace.
 
 from collections.abc import Collection, Container, Iterable, Mapping
 
-from reorder.driver.entry import Entry
+from reorder.driver.entry import Entry, StageRecord
 from reorder.driver.launch import Value
 from reorder.primitives.expressions import Expression, has_source, iterate_leaves
+from reorder.protocol.messages import RESULT_CHANNEL
 from reorder.protocol.version import Version
 
 _NO_KEYS: frozenset[str] = frozenset()
@@ -40,6 +41,8 @@ class Lineage:
         self._read_roots = _NO_KEYS
         self._key_read_roots: dict[str, frozenset[str]] = {}
         """Like _key_roots, but through a read and a later write, which may be unrelated."""
+        self._uploaded_versions: set[Version] = set()
+        """Computed from data that the client has uploaded after a read of a root."""
 
     def _find_roots(self, versions: Iterable[Version]) -> frozenset[str]:
         return _NO_KEYS.union(*(self._version_roots.get(item, ()) for item in versions)) & self.root_keys
@@ -49,6 +52,10 @@ class Lineage:
             return set()
         payload_ids = _collect_leaf_payloads(expressions).keys()
         return {key for key, payloads in self._root_payloads.items() if not payload_ids.isdisjoint(payloads)}
+
+    def _find_stage_roots(self, record: StageRecord) -> frozenset[str]:
+        operands = (operand.expression for operand in record.stage.operands)
+        return self._find_roots(record.inputs) | self._find_payload_roots(operands)
 
     def record_read(self, versions: Collection[Version], expressions: Iterable[Expression]) -> None:
         self._read_versions.update(versions)
@@ -90,9 +97,12 @@ class Lineage:
             for record in records:
                 versions = [output.version for output in record.stage.outputs]
                 outputs.update(versions)
-                operands = (operand.expression for operand in record.stage.operands)
-                if roots := self._find_roots(record.inputs) | self._find_payload_roots(operands):
+                if roots := self._find_stage_roots(record):
                     self._version_roots.update(dict.fromkeys(versions, roots))
+                if self._read_roots and (
+                    record.stage.is_upload or not self._uploaded_versions.isdisjoint(record.inputs)
+                ):
+                    self._uploaded_versions.update(versions)
             for key, value in writes:
                 if value is not None:
                     self.record_write(key, value)
@@ -102,16 +112,21 @@ class Lineage:
                 self._last_write = key, value
                 if self._read_roots:
                     self._key_read_roots[key] = self._read_roots
+        for index in {output.key[1] for output in entry.outputs if output.channel == RESULT_CHANNEL}:
+            # The tasks have sent arrays of Python objects to the client. Writers of files have no outputs.
+            if entry.records[index].stage.outputs:
+                self._read_roots |= self._find_stage_roots(entry.records[index])
         for version in outputs.difference(entry.get_output_versions()):
             self.forget_version(version)
 
     def forget_version(self, version: Version) -> None:
         self._version_roots.pop(version, None)
         self._read_versions.discard(version)
+        self._uploaded_versions.discard(version)
 
     def retain_versions(self, versions: Container[Version]) -> None:
         self._last_write = None
-        for version in self._read_versions.union(self._version_roots):
+        for version in self._read_versions.union(self._version_roots, self._uploaded_versions):
             if version not in versions:
                 self.forget_version(version)
 
@@ -125,8 +140,13 @@ class Lineage:
         }
         self._read_roots &= self.root_keys
 
-    def find_successors(self, dropped_keys: Iterable[str], live: Mapping[str, Value]) -> dict[str, Value]:
-        """Any array of its shape succeeds an untraced value, and any of its rank succeeds an empty one."""
+    def find_successors(
+        self, dropped_keys: Iterable[str], live: Mapping[str, Value], requires_upload: bool = False
+    ) -> dict[str, Value]:
+        """Any array of its shape succeeds an untraced value, and any of its rank succeeds an empty one.
+
+        With requires_upload, an array that was written after a read counts only if it has uploaded data.
+        """
         keys = set(dropped_keys)
         shapes = {shape for key in keys for shape in self._untraced_shapes.get(key, ())}
         ranks = {len(shape) for shape in shapes if 0 in shape}
@@ -136,13 +156,33 @@ class Lineage:
             if value.expression.shape in shapes
             or len(value.expression.shape) in ranks
             or not keys.isdisjoint(self._key_roots.get(key, ()))
-            # An expression over a file cannot be saved, and would withhold the drop of an unrelated array.
-            or not (keys.isdisjoint(self._key_read_roots.get(key, ())) or has_source(value.expression))
+            or not keys.isdisjoint(self._get_read_roots(key, value, requires_upload))
         }
 
-    def has_replacement(self, key: str, shape: tuple[int, ...], live: Mapping[str, Value]) -> bool:
-        """Return whether a successor of key in live has been computed from it, or has its shape."""
-        return any(
-            key in self._key_roots.get(successor, ()) or value.expression.shape == shape
-            for successor, value in self.find_successors([key], live).items()
+    def _get_read_roots(self, key: str, value: Value, requires_upload: bool) -> frozenset[str]:
+        """An expression over a file cannot be saved, and would withhold the drop of an unrelated array."""
+        roots = self._key_read_roots.get(key)
+        if not roots or (requires_upload and self._uploaded_versions.isdisjoint(value.versions)):
+            return _NO_KEYS
+        return _NO_KEYS if has_source(value.expression) else roots
+
+    def find_ancestors(self, keys: Iterable[str], live: Mapping[str, Value]) -> set[str]:
+        """Return those of keys from which one of live has been computed."""
+        return set(keys) & _NO_KEYS.union(*{self._key_roots.get(key, _NO_KEYS) for key in live})
+
+    def find_predecessors(
+        self, keys: Collection[str], live: Mapping[str, Value], requires_upload: bool = False
+    ) -> set[str]:
+        """Return those of keys for which find_successors is not empty, in a single pass over live."""
+        shapes = {value.expression.shape for value in live.values()}
+        ranks = set(map(len, shapes))
+        read_roots = _NO_KEYS.union(*{self._get_read_roots(*item, requires_upload) for item in live.items()})
+        return self.find_ancestors(keys, live).union(
+            key
+            for key in keys
+            if key in read_roots
+            or any(
+                shape in shapes or (0 in shape and len(shape) in ranks)
+                for shape in self._untraced_shapes.get(key, ())
+            )
         )

@@ -1,7 +1,7 @@
 """The retired and committed rename tables, and from them the lifetime of every version."""
 
-from collections import Counter
-from collections.abc import Collection, Container, Iterable
+from collections import Counter, defaultdict
+from collections.abc import Collection, Container, Iterable, Mapping
 from typing import NamedTuple
 
 from reorder.driver.core.cached_versions import CachedVersions
@@ -57,6 +57,15 @@ def _becomes_unstored(value: Value, successors: Iterable[Value]) -> bool:
     """Return whether value is stored, and one of its successors is an expression over a file."""
     is_stored = bool(value.versions) and not has_source(value.expression)
     return is_stored and any(has_source(item.expression) for item in successors)
+
+
+def _group_by_shape(
+    values: Mapping[str, Value], keys: Iterable[str]
+) -> defaultdict[tuple[int, ...], dict[str, Value]]:
+    groups = defaultdict[tuple[int, ...], dict[str, Value]](dict)
+    for key in keys:
+        groups[values[key].expression.shape][key] = values[key]
+    return groups
 
 
 class RenameTables:
@@ -227,12 +236,24 @@ class RenameTables:
     def _find_successors(self, dropped_keys: Iterable[str]) -> dict[str, Value]:
         return self.durability.lineage.find_successors(dropped_keys, self.retired)
 
+    def _find_updated_keys(self, keys: Collection[str]) -> set[str]:
+        """Return those of keys from which an array of the same shape, not yet saved, has been computed."""
+        if not keys:
+            return set()
+        live = _group_by_shape(self.retired, self.retired.keys() - self.saved_keys)
+        return {
+            key
+            for shape, group in _group_by_shape(self.committed, self.committed.keys() & keys).items()
+            for key in self.durability.lineage.find_ancestors(group, live[shape])
+        }
+
     def find_required_values(self) -> dict[str, Value]:
         """Return the arrays that the next cut must have on disk: updated durable ones, and successors."""
         durability = self.durability
-        successors = self._find_successors(
-            [*self._get_dropped_durable_keys(), *self.withheld, *self._get_released_keys()]
-        )
+        keys = {*self._get_dropped_durable_keys(), *self._get_released_keys()}
+        updated_keys = self._find_updated_keys(keys)
+        successors = self._find_successors([*(keys - updated_keys), *self.withheld])
+        successors |= durability.lineage.find_successors(updated_keys, self.retired, requires_upload=True)
         return {key: value for key, value in successors.items() if self._can_save(key)} | {
             key: value
             for key in self._changed_keys
@@ -267,41 +288,40 @@ class RenameTables:
             dropped_keys & self.withheld.keys(),
         )
 
-    def has_unsaved_successors(self, keys: Iterable[str], live_keys: Collection[str]) -> bool:
-        """Return whether the drop of keys would save one of live_keys."""
-        return any(
-            key in live_keys and not key.startswith(PUBLISHED_PREFIX)
-            for key in self._find_successors(keys).keys() - self.saved_keys
-        )
+    def _get_unpublished_values(self, keys: Iterable[str]) -> dict[str, Value]:
+        return {
+            key: self.retired[key]
+            for key in keys
+            if key in self.retired and not key.startswith(PUBLISHED_PREFIX)
+        }
+
+    def find_keys_with_unsaved_successors(self, keys: Collection[str], live_keys: Iterable[str]) -> set[str]:
+        """Return those of keys whose drop would save one of live_keys."""
+        unsaved = self._get_unpublished_values(set(live_keys) - self.saved_keys)
+        return self.durability.lineage.find_predecessors(keys, unsaved)
 
     def find_exit_keys(self, held_keys: Collection[str], released_keys: Collection[str]) -> set[str]:
         """Return those of released_keys whose drop would leave nothing of a saved array.
 
         The program holds held_keys. The exit of the interpreter may be why it has released the others.
+        An array that is saved itself replaces no other.
         """
         lineage = self.durability.lineage
-        held, released = (
-            {
-                key: self.retired[key]
-                for key in keys
-                if key in self.retired and not key.startswith(PUBLISHED_PREFIX)
-            }
-            for keys in (held_keys, released_keys)
-        )
-        exit_keys = set()
-        for key in (self.saved_keys & self.committed.keys()).difference(held_keys, self.withheld):
-            shape = self.committed[key].expression.shape
-            if key.startswith(PUBLISHED_PREFIX) or lineage.has_replacement(key, shape, held):
-                continue
-            if key in released:
-                exit_keys.add(key)
-            else:
-                successors = lineage.find_successors([key], released)
-                same_shape_keys = [
-                    name for name, item in successors.items() if item.expression.shape == shape
-                ]
-                exit_keys.update(same_shape_keys or successors)
-        return exit_keys
+        held = self._get_unpublished_values(set(held_keys) - self.saved_keys)
+        released = self._get_unpublished_values(released_keys)
+        keys = (self.saved_keys & self.committed.keys()).difference(held_keys, self.withheld)
+        keys = {key for key in keys if not key.startswith(PUBLISHED_PREFIX)}
+        keys -= lineage.find_ancestors(keys, held)
+        held_groups, released_groups = _group_by_shape(held, held), _group_by_shape(released, released)
+        exit_keys, reshaped_keys = set[str](), set[str]()
+        for shape, group in _group_by_shape(self.committed, keys).items():
+            keys = group.keys() - lineage.find_predecessors(group, held_groups[shape], requires_upload=True)
+            dropped_keys = {key for key in keys if key not in released}
+            exit_keys.update(
+                keys - dropped_keys, lineage.find_successors(dropped_keys, released_groups[shape])
+            )
+            reshaped_keys |= dropped_keys - lineage.find_predecessors(dropped_keys, released_groups[shape])
+        return exit_keys.union(lineage.find_successors(reshaped_keys, released))
 
     def _update_withheld_drops(self) -> None:
         """Withhold each drop with a successor that cannot be saved, until all live successors are on disk."""

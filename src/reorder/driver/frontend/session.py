@@ -109,7 +109,9 @@ class Session(FrontEnd):
     def _collect_cycles(self) -> bool:
         """A reference cycle delays the drop that saves a successor. Return whether an array has died."""
         if not self.channel.saved_keys or not self.inspect_core(
-            lambda core: core.tables.has_unsaved_successors(core.tables.saved_keys, core.tables.retired)
+            lambda core: core.tables.find_keys_with_unsaved_successors(
+                core.tables.saved_keys, core.tables.retired
+            )
         ):
             return False
         gc.collect()
@@ -356,10 +358,9 @@ class Session(FrontEnd):
         def find_exit_values(core: DriverCore) -> dict[str, Value | None]:
             """Return the arrays that stay, each with its value if it has successors to save."""
             tables = core.tables
-            return {
-                key: tables.retired[key] if tables.has_unsaved_successors([key], live_keys) else None
-                for key in tables.find_exit_keys(live_keys - unheld_keys, released_keys)
-            }
+            keys = tables.find_exit_keys(live_keys - unheld_keys, released_keys)
+            predecessors = tables.find_keys_with_unsaved_successors(keys, live_keys)
+            return {key: tables.retired[key] if key in predecessors else None for key in keys}
 
         values = self.inspect_core(find_exit_values)
         self.queue.exit_keys = set(values)
