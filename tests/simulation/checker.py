@@ -498,9 +498,9 @@ class CheckedProgram:
             kept_count = launches_before if self._settings.mode == "precise" else model.observed_launch_count
             if fault.launch_index <= kept_count:
                 raise Violation(f"P5/P9: {fault} undid some of {kept_count} finished launches") from error
-        self._check_rollback(fault, is_task_error)
+        self._check_rollback(fault, is_task_error, error)
 
-    def _check_rollback(self, fault, is_task_error):
+    def _check_rollback(self, fault, is_task_error, error):
         """P2: the arrays are those from before the rollback point, and the others are discarded."""
         session, model, pending = self._session, self._model, self._pending_error
         if pending is not None and session.launch_count >= pending.launches_after:
@@ -526,7 +526,10 @@ class CheckedProgram:
             if name not in self._variables and values.get(key) is not None:
                 self._variables[name] = Variable(array)
         if len(printed_lines) > len(model.current.lines):
-            raise Violation(f"P2: {fault} has undone a launch whose output was printed")
+            # Only while too few nodes remain for a commit is text shown before it, and the error says so.
+            if is_task_error or "have printed" not in str(getattr(error, "__notes__", "")):
+                raise Violation(f"P2: {fault} has undone a launch whose output was printed")
+            model.history[-1] = model.current._replace(lines=printed_lines)
         model.history[-1] = model.current._replace(live_keys=self._get_live_keys())
         if self._random.random() < 0.5:
             fault.release()

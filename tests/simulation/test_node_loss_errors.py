@@ -24,15 +24,17 @@ def test_launch_that_no_longer_fits_raises_node_lost_error():
 
 
 @pytest.mark.parametrize("mode", ["precise", "deferred"])
-def test_rolled_back_launch_prints_nothing(mode, capsys):
+def test_launch_prints_while_too_few_nodes_remain_for_a_commit(mode, capsys):
     run = EffectRun(0)
     with run.connect(mode=mode, commit_interval=1000, recovery_timeout=3) as session:
         for node_id in ("node-1", "node-2"):
             run.cluster.nodes[node_id].process.kill()
-        with pytest.raises(ro.NodeLostError):
-            _result = launch_printing_tiles()
+        result = launch_printing_tiles()
+        result.compute()
+        assert capsys.readouterr().out
+        with pytest.raises(ro.NodeLostError) as caught:
             session.sync()
-    assert not capsys.readouterr().out
+        assert "have printed" in str(caught.value.__notes__)
 
 
 @pytest.mark.parametrize("mode", ["precise", "deferred"])

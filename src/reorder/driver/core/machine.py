@@ -242,6 +242,7 @@ class DriverCore:
             self.limits, self._checked_movable_bytes = limits, 0
         if self.is_attached:
             self._replay.begin_epoch(self.recovery.forces_cuts)
+        self.observations.begin_epoch(self.window.dispatcher.can_replicate)
         self.is_attached = True
         if self.recovery.has_too_many_restarts:
             self._abandon_work()
@@ -555,6 +556,12 @@ class DriverCore:
         self._requests.discard_requests()
         self.recovery.handle_rollback()
         self.failure = failure
+        if (
+            isinstance(failure.cause, Exception)
+            and failure.entry is not None
+            and failure.entry.position <= self.observations.printed_position
+        ):
+            failure.cause.add_note("Text that tasks have printed since that launch describes discarded work.")
         self.window.discard_entries(retired_entries)
 
     def _abandon_work(self) -> None:

@@ -43,8 +43,13 @@ class RequestQueue:
     def _has_retired(self, request: SyncRequest) -> bool:
         return _is_after(self._window.get_oldest_entry(), request)
 
+    def _accepts_uncommitted(self, request: SyncRequest) -> bool:
+        if request.level == SyncLevel.PRINTABLE:
+            return not self._observations.withholds_text
+        return request.level == SyncLevel.OBSERVABLE
+
     def _needs_cut(self, request: SyncRequest) -> bool:
-        if request.level == SyncLevel.OBSERVABLE:
+        if self._accepts_uncommitted(request):
             return not self._observations.can_observe(request.position)
         if request.level == SyncLevel.DURABLE:
             return not request.is_done
@@ -57,7 +62,7 @@ class RequestQueue:
 
     @property
     def will_await_commit(self) -> bool:
-        return any(request.level != SyncLevel.OBSERVABLE for request in self.requests)
+        return not all(map(self._accepts_uncommitted, self.requests))
 
     def get_durability_request(self) -> SyncRequest | None:
         requests = self.requests if self._window.is_empty else ()
@@ -67,8 +72,10 @@ class RequestQueue:
         for request in self.requests:
             if request.is_done or not self._has_retired(request) or self._needs_cut(request):
                 continue
-            if request.level == SyncLevel.OBSERVABLE:
+            if self._accepts_uncommitted(request):
                 self._observations.record_observation(request.position)
+                if request.level == SyncLevel.PRINTABLE:
+                    self._observations.printed_position = request.position
             if isinstance(request, ReadRequest):
                 self._serve_read(request)
             else:

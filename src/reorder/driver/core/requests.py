@@ -8,6 +8,8 @@ from reorder.protocol.identifiers import LaunchPosition
 class SyncLevel(Enum):
     OBSERVABLE = auto()
     """Every launch has retired, and those that a replay may not reproduce have committed."""
+    PRINTABLE = auto()
+    """LAUNCHES_COMMITTED, or OBSERVABLE while too few nodes remain for a commit. Text is then shown."""
     LAUNCHES_COMMITTED = auto()
     COMMITTED = auto()
     """The drops after the last launch have committed too."""

@@ -370,9 +370,9 @@ class Forwarder:
         queue.output_release.release_outputs()
 
     def _commit_printed_launches(self, results: Sequence[_Result]) -> None:
-        """The text of adopted results is shown only once no rollback can undo their launches."""
+        """The text of adopted results waits for the commit of their launches, if one is possible."""
         if any(channel in STREAM_CHANNELS for result in results for channel, _ in result.outputs):
-            self._session.waiter.wait_for_level(SyncLevel.LAUNCHES_COMMITTED)
+            self._session.waiter.wait_for_level(SyncLevel.PRINTABLE)
 
     def _plan_output(self, record: LogRecord, result: _Result) -> Step:
         """Plan to queue the output in the step that adopts result, so that an interrupt cannot lose it."""
