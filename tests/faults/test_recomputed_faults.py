@@ -186,7 +186,7 @@ def test_forwarded_launch_prints_on_the_last_node(tmp_path, capsys):
     with ro.LocalCluster(**CLUSTER_OPTIONS | {"nodes": 2}) as cluster:
         with connect_with_capacity(cluster, 0.4) as client:
             cluster.kill_node(0)
-            wait_until(lambda: client.get_statistics()["recoveries"])
+            wait_until(lambda: client.session.get_statistics()["recoveries"])
             series = open_archive(tmp_path).rechunk(SERIES_CHUNKS)
             with ro.deferred():
                 result = series.map_blocks(double_slowly, dtype=float).max(axis=0)

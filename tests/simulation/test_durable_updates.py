@@ -287,17 +287,22 @@ def test_close_keeps_a_successor_of_a_constant_that_has_another_shape(case):
         assert read_available_values(session.recover_arrays().values()) == [[[0] * 4, *VALUES.tolist()]]
 
 
-def test_close_that_raises_the_error_of_a_task_keeps_the_successor():
+@pytest.mark.parametrize("is_in_cycle", [False, True])
+def test_close_that_raises_the_error_of_a_task_keeps_the_successor(is_in_cycle):
     run = DurableRun(0)
     with run.connect(commit_interval=1000) as session:
-        array = run.save_array()
-        array = array + 1
+        holder = [run.save_array()]
+        if is_in_cycle:
+            holder.append(holder)
+            gc.collect()  # Only a full collection frees holder from now on.
+        holder = [holder[0] + 1]
         session.default_mode = "deferred"
         _discarded = ro.asarray(VALUES)[ro.asarray([99])]
         with pytest.raises(IndexError):
             session.close()
+    retained = [VALUES.tolist()] if is_in_cycle else []  # It was alive when the fault arose.
     with run.connect() as session:
-        assert read_available_values(session.recover_arrays().values()) == [(VALUES + 1).tolist()]
+        assert read_available_values(session.recover_arrays().values()) == [*retained, (VALUES + 1).tolist()]
 
 
 @pytest.mark.parametrize("idle_seconds", [0, 0.2, 2])

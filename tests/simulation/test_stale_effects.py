@@ -106,6 +106,20 @@ def test_cancellation_returns_if_a_killed_executor_does_not_exit():
         assert run.get_running_effects()
 
 
+def test_interrupted_wait_for_effects_leaves_the_error_to_the_next_sync_point():
+    run = EffectRun(0)
+    with run.connect(mode="deferred") as session:
+        for node in run.cluster.nodes.values():
+            node.kill_task = lambda slot: None
+        _result = launch_tiles(seconds=inf, failing=[(0,)])
+        run.cluster.scheduler.call_later(1, setattr, run.backend, "is_interrupt_pending", True)
+        with pytest.raises(KeyboardInterrupt):
+            session.sync()
+        assert session.channel.has_stale_effects
+        with pytest.raises(kernels.TileError):
+            session.sync()
+
+
 def test_join_repeats_no_finished_fast_tile():
     run = EffectRun(0, mean_task_time=0.0001)
     with run.connect(mode="deferred") as session:

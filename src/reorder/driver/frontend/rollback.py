@@ -9,6 +9,7 @@ from reorder.driver.frontend.faults import FaultHistory, describe_launch
 from reorder.driver.frontend.registers import Retention
 from reorder.driver.frontend.submission import LaunchQueue
 from reorder.driver.launch import Origin
+from reorder.errors import LaunchCancelledError
 from reorder.primitives.kernel_results import DtypeMismatchError
 
 
@@ -20,6 +21,9 @@ def roll_back(
     entry = failure.entry
     origin = entry.origin if entry else next((record.origin for record in queue.batch if record.origin), None)
     next_origin = origin or Origin(queue.launch_count + 1, "sync", *find_user_line())
+    undoes_returned_launch = next_origin.launch_index <= queue.launch_count
+    if undoes_returned_launch and not isinstance(failure.cause, LaunchCancelledError):
+        queue.channel.wait_for_stale_effects()  # An interrupt of this long wait leaves failure pending.
     error, fault = build_error(failure, next_origin)
     reason = (
         f"it was rolled back by {fault.error_type} in {describe_launch(origin)}" if origin else fault.message
@@ -47,7 +51,6 @@ def roll_back(
         steps.append((setattr, queue.registers, "retention", retention))
     queue.views.mark_changed(registers.values())
     queue.output_release.discard_outputs(next_origin.launch_index)
-    undoes_returned_launch = next_origin.launch_index <= queue.launch_count
     try:
         apply_steps(steps)
         queue.channel.wake()

@@ -375,20 +375,21 @@ class Session(FrontEnd):
         return bool(self.channel.saved_keys) and self.queue.has_uncommitted_launches()
 
     def _disconnect(self, frees_arrays: bool, is_committed: bool) -> None:
-        registers = self.get_registers()
+        registers: list[Register] = []
         try:
             self.queue.stop_runahead("client closed")
             if frees_arrays:
                 if self.channel.saved_keys and not is_committed:
                     # A task's error has ended close(), and saved_keys lacks the uncommitted successors.
                     self._commit_last_changes(keep_arrays=False)
+                registers += self.get_registers()  # Any earlier, they would survive _collect_cycles.
                 kept_keys = {*self.registers.published, *self.registers.orphans, *self.channel.saved_keys}
                 keys = [item.key for item in registers if item.key not in kept_keys]
                 apply_steps([step for key in keys for step in self.queue.plan_drop(key)])
                 self.waiter.wait_for_level(SyncLevel.COMMITTED)
         finally:
             self.queue.is_closed = True
-            for register in registers:
+            for register in (*registers, *self.get_registers()):
                 register.value, register.discard_reason = None, "its client is closed"
             if self in _open_sessions:
                 _open_sessions.remove(self)
