@@ -5,9 +5,9 @@
   was gone, and the name held an unreadable reference.
 - **Cause:** Such a variable was read only after its reference had been committed under the name.
 - **Fix:** It is stored before the name changes, after the derived variables of the same object. If it fits only in place of the
-  earlier value, it is read once without being stored, and stored after the commit.
-- **Still open:** In that last case, a file that changes between the two reads. The two values do not fit together, so one must be
-  freed first. The error has a note that the name was published, and the test has an expected failure for it.
-- **Failed attempts:** None.
-- **Cost:** A second read of a variable that does not fit beside the value that it replaces.
+  earlier value, `publish` raises `ClusterMemoryError` before anything changes.
+- **Failed attempts:** In that case it was first read once without being stored, and stored after the commit. A file that changed
+  between the two reads still lost both values. The first fix also copied before earlier launches had committed, and its suppressed
+  `ClusterMemoryError` was raised again, as the third test of the file fixes found (`publish_of_nearly_fitting_variable_raises`).
+- **Cost:** Such a replacement needs `unpublish` first. A reference that replaces a value is read once, unless it exceeds the capacity.
 - **Test:** `tests/integration/test_saved_references.py`

@@ -61,19 +61,21 @@ def test_publish_that_cannot_read_a_large_variable_changes_nothing(cluster, tmp_
     with connect_with_capacity(cluster, 1.5) as client:
         if old_row_count:
             client.publish("values", ro.asarray(VALUES[:old_row_count]))
-        with pytest.raises(ro.CorruptSourceError):
+        is_refused = old_row_count == len(VALUES)
+        with pytest.raises(ro.ClusterMemoryError if is_refused else ro.CorruptSourceError):
             client.publish("values", ro.from_zarr(tmp_path))
         if old_row_count:
             np.testing.assert_array_equal(client.get_published("values").compute(), VALUES[:old_row_count])
         else:
             assert not client.session.get_published_names()
         chunk_path.write_bytes(chunk)
+        if is_refused:
+            client.unpublish("values")
         client.publish("values", ro.from_zarr(tmp_path))
         chunk_path.unlink()
         assert client.get_published("values").compute().tobytes() == values.tobytes()
 
 
-@pytest.mark.xfail(strict=True, raises=ro.SourceChangedError, reason="the two values do not fit together")
 def test_earlier_value_outlasts_a_file_that_is_removed_during_publish(cluster, tmp_path, monkeypatch):
     with connect_with_capacity(cluster, 1.5) as client:
         client.publish("values", ro.asarray(VALUES))
@@ -81,9 +83,22 @@ def test_earlier_value_outlasts_a_file_that_is_removed_during_publish(cluster, t
         monkeypatch.setattr(
             client.session, "publish", lambda *args: (shutil.rmtree(tmp_path / "archive"), publish(*args))
         )
-        with pytest.raises(ro.SourceChangedError):
+        with pytest.raises(ro.ClusterMemoryError, match="unpublish"):
             client.publish("values", values)
         np.testing.assert_array_equal(client.get_published("values").compute(), VALUES)
+
+
+def test_variable_whose_blocks_cannot_be_replicated_stays_a_reference(tmp_path, caplog):
+    zarr.create_array(tmp_path, shape=(3, 7_000_000), chunks=(1, 7_000_000), dtype="f8")[:] = 1
+    with (
+        ro.LocalCluster(nodes=2, executors_per_node=1, memory_limit="256MiB", disk_limit="32MiB") as cluster,
+        ro.connect(cluster.address, commit_interval=1000) as client,
+    ):
+        values, counter = ro.from_zarr(tmp_path), ro.asarray(np.zeros(100_000))
+        client.sync()
+        counter += 1
+        assert save_array(client, values, "publish")[0, 0].item() == counter[0].item() == 1
+    assert caplog.text.count("stays a reference") == 1
 
 
 def test_published_reference_does_not_take_the_storage_of_a_derived_variable(cluster, tmp_path):

@@ -5,7 +5,7 @@ A variable or a selection that does not fit stays a reference to its file, and t
 
 import logging
 from collections.abc import Container, Iterator, Sequence
-from contextlib import suppress
+from contextlib import contextmanager
 from functools import reduce
 from math import prod
 
@@ -82,28 +82,34 @@ def save_arrays(session: Session) -> None:
             if _reads_file(selection) and MaterializationPolicy(session).can_keep(selection):
                 _store_region(session, "sync", register, region)
         session.sync(durable=True)
-        _store_large_references(session, keys, is_durable=True)
+        _store_large_references(session, keys)
 
 
 def publish_values(
     session: Session, name: str, values: Sequence[tuple[Expression, Grid]], is_object: bool = False
 ) -> None:
     """The arrays among values are results of prepare_publication."""
-    copies = _read_large_references(session, values, name in session.get_published_names())
+    copies = _read_large_references(session, name, values)
     values = [
         (copies[index].get_expression() if index in copies else expression, tiles)
         for index, (expression, tiles) in enumerate(values)
     ]
     session.publish(name, values, is_object)
+    for register, region in _find_references(session, publication.get_keys(name, len(values))):
+        _log_reference("publish", register, region)
+
+
+@contextmanager
+def _suppress_shortage(session: Session) -> Iterator[None]:
+    """The caller has committed all else, so the rollback undoes nothing that the program must learn of."""
     try:
-        _store_large_references(session, publication.get_keys(name, len(values)), is_durable=False)
-    except Exception as error:
-        error.add_note(f"name={name!r} has been published, with a reference to the file.")
-        raise
+        yield
+    except ClusterMemoryError as error:
+        session.waiter.delivery.untrack_error(error)
 
 
 def _read_large_references(
-    session: Session, values: Sequence[tuple[Expression, Grid]], is_replacement: bool
+    session: Session, name: str, values: Sequence[tuple[Expression, Grid]]
 ) -> dict[int, Array]:
     """Return stored copies by index, so that a read error is raised before the published name changes."""
     derived_indices = [index for index, (item, _) in enumerate(values) if is_derived(item)]
@@ -117,43 +123,55 @@ def _read_large_references(
         expression, tiles = values[index]
         with session.begin_launch("publish", wait=True) as launch:
             copies[index] = create_array(launch, launch.evaluate(expression, tiles), tiles)
+    if sizes:
+        session.sync()
     for index in sorted(sizes, key=sizes.__getitem__):
         expression, tiles = values[index]
-        if sizes[index] <= session.get_free_bytes():
-            with suppress(ClusterMemoryError):
+        if sizes[index] <= (free_bytes := session.get_free_bytes()):
+            with _suppress_shortage(session):
                 with session.begin_launch("publish", wait=True) as launch:
                     copy = create_array(launch, store_tiles(launch, expression, tiles), tiles)
                 session.sync()
                 copies[index] = copy
+        elif sizes[index] <= free_bytes + publication.count_exclusive_bytes(session, name):
+            raise ClusterMemoryError(
+                f"a variable with nbytes={sizes[index]:,} fits only in place of the value that is published "
+                f"as name={name!r}, which a read error would then lose. Call unpublish({name!r}) first"
+            )
+        is_replacement = name in session.get_published_names()
         if index not in copies and is_replacement and sizes[index] <= session.channel.limits.capacity_bytes:
-            # It may fit once the earlier value is freed, which no error can undo.
+            # An unreadable reference must not replace the earlier value.
             with session.begin_launch("publish") as launch:
                 reference = create_array(launch, expression, tiles)
             (reference == reference).sum().item()
     return copies
 
 
-def _store_large_references(session: Session, keys: Container[str], is_durable: bool) -> None:
-    """Store and commit each reference that fits. All else has committed, so a failure undoes nothing else."""
-    operation = "sync" if is_durable else "publish"
+def _store_large_references(session: Session, keys: Container[str]) -> None:
+    """Put each reference that fits on disk. All else has committed, so a failure undoes nothing else."""
     for register, region in _find_references(session, keys):
         if not _reads_file(selection := _select_region(register, region)):
             continue
         free_bytes = session.get_free_bytes()
-        if is_durable and (view := session.channel.view):
+        if view := session.channel.view:
             disk_bytes = USABLE_STORAGE_FRACTION * view.compute_capacity(lambda member: member.disk_bytes)
             free_bytes = min(free_bytes, int(disk_bytes) - session.channel.stored_bytes)
-        if (nbytes := get_nbytes(selection)) <= free_bytes:
-            with suppress(ClusterMemoryError):
-                _store_region(session, operation, register, region)
-                session.sync(is_durable)
+        if get_nbytes(selection) <= free_bytes:
+            with _suppress_shortage(session):
+                _store_region(session, "sync", register, region)
+                session.sync(durable=True)
                 continue
+        _log_reference("sync", register, region)
+
+
+def _log_reference(operation: str, register: Register, region: Region) -> None:
+    if _reads_file(selection := _select_region(register, region)):
         _logger.warning(
             "%s has not stored the array from %s: its %s bytes do not fit in the cluster. It stays a "
             "reference, and is lost if its file is changed or removed",
             operation,
             register.get_value().origin.label,
-            f"{nbytes:,}",
+            f"{get_nbytes(selection):,}",
         )
 
 

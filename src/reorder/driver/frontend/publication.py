@@ -12,6 +12,7 @@ from reorder.driver.frontend.registers import PART_SEPARATOR, PUBLISHED_PREFIX
 from reorder.driver.launch import Register, Value
 from reorder.primitives.expressions import Expression, is_derived
 from reorder.protocol.grid import Grid
+from reorder.protocol.version import Version
 
 _OBJECT_OPERATION = "publish_object"
 """The origin of a published value tells whether it is an array or a pickle."""
@@ -27,6 +28,15 @@ def get_names(session: FrontEnd) -> list[str]:
 
 def get_keys(name: str, value_count: int) -> set[str]:
     return {_make_key(name, index) for index in range(value_count)}
+
+
+def count_exclusive_bytes(session: FrontEnd, name: str) -> int:
+    """Return the bytes that the removal of name would free."""
+    keys = get_keys(name, len(session.registers.published))
+    versions, other_versions = set[Version](), set[Version]()
+    for register in session.registers.get_registers():
+        (versions if register.key in keys else other_versions).update(register.get_value().versions)
+    return sum(version.nbytes for version in versions - other_versions)
 
 
 def write_values(
