@@ -249,6 +249,8 @@ class Failure(Struct):
     """The oldest squashed launch."""
     cause: TaskFault | Exception
     table: dict[str, Value]
+    has_printed: bool = False
+    """Whether the text of a launch that is rolled back has been shown."""
 
 
 class TimelineEvent(NamedTuple):

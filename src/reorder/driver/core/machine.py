@@ -556,12 +556,8 @@ class DriverCore:
         self._requests.discard_requests()
         self.recovery.handle_rollback()
         self.failure = failure
-        if (
-            isinstance(failure.cause, Exception)
-            and failure.entry is not None
-            and failure.entry.position <= self.observations.printed_position
-        ):
-            failure.cause.add_note("Text that tasks have printed since that launch describes discarded work.")
+        if failure.entry is not None:
+            failure.has_printed = failure.entry.position <= self.observations.printed_position
         self.window.discard_entries(retired_entries)
 
     def _abandon_work(self) -> None:

@@ -38,6 +38,8 @@ def build_error(failure: Failure, next_origin: Origin) -> tuple[BaseException, F
         error = copy.copy(cause) if isinstance(cause, Exception) else ClusterError()
         fault = make_fault(error, first_origin)
     lines = [describe_fault(fault), f"Arrays are as they were before launch {first_origin.launch_index}."]
+    if failure.has_printed:
+        lines.append("Text that tasks have printed since that launch describes discarded work.")
     if fault.tile_index is not None and not isinstance(error, ClusterError):
         lines.append(DEBUGGING_HINT)
     elif fault.output:
