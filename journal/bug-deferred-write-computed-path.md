@@ -11,7 +11,8 @@
   task opens the public path with any library, in any process, so it cannot be given the old files afterwards.
   It also assumed that libraries get only constant paths. The third test of the changes passed them joined paths and patterns
   (`deferred_write_loses_file_read_by_computed_path`), so directories above the target, patterns, and `dask.delayed` calls with computed
-  arguments now count too.
+  arguments now count too. That took the attribute names of Dask's layers, such as `output`, for directories, as the third test of the file
+  fixes found (`template_below_output_directory_raises`). A string that is an identifier now counts only in a `dask.delayed` call.
 - **Cost:** Over an existing target, such a graph runs at the call, even if the result is never computed. A large one is refused
   until the target is removed, although it may not read it.
 - **Test:** `tests/integration/test_deferred_writes.py`

@@ -12,6 +12,6 @@
 
 **Failed attempts:** 256 probes, 128 at a time, made opening take 3 to 4 s on Python's HTTP server.
 
-**Cost:** Up to 1,024 requests per array at opening. One more request per read, and one per chunk at opening for a server without times.
+**Cost:** Up to 1,024 requests per array at opening: 5 variables of 1,000 chunks take 28 s instead of 5 s over plain HTTP with a latency of 50 ms (`http_opening_requests_every_chunk`). A limit per dataset would leave removals undetected again. One more request per read, and one per chunk at opening for a server without times.
 
 **Test:** `tests/integration/test_opened_versions.py`

@@ -6,10 +6,10 @@
 
 **Cause:** A task can record the id of an upload only after it has created the upload.
 
-**Fix:** The listing that confirms a write's uploads also yields the other uploads to the same keys. They are aborted after the publication, if no staging area of the store, or of a group above or below it, holds an object. Otherwise they may be a concurrent writer's, and are left to a later write.
+**Fix:** The listing that confirms a write's uploads also yields the other uploads to the same keys. They are aborted after the publication, if the cluster's epoch changed during the write and no staging area of the store, or of a group above or below it, holds an object. Otherwise they may be a concurrent writer's, and are left to the bucket's lifecycle rule.
 
-**Failed attempts:** None.
+**Failed attempts:** At first every write aborted them, and with them the live upload of another tool, as the third test of the file fixes found (`write_aborts_live_upload_of_other_tool`).
 
-**Cost:** One listing per level of the store, only if there are such uploads. Another tool's concurrent multipart upload of the same chunk fails with an error.
+**Cost:** One listing per level of the store, only if there are such uploads. If a node dies or joins during the write, another tool's concurrent multipart upload of the same chunk fails with an error.
 
 **Test:** `tests/integration/stores/test_orphaned_uploads.py`

@@ -5,9 +5,12 @@
   opened before had the new ones.
 - **Cause:** Only local files had fingerprints, and GDAL caches the blocks, sizes and listings of remote files in each process.
 - **Fix:** Opening records the ETag or modification time, and each read compares it. A process clears GDAL's cache for the directory
-  when it first reads for an opening, and the client does so in `rasterio.open`. A write to the URL first loads the live arrays.
+  when it first reads for an opening, and the client does so in `open_rasterio`. A write to the URL first loads the live arrays.
 - **Still open:** The remote files of a VRT after its eighth, and a server that sends neither header, have no
   version. A VRT may have thousands of sources, and each would take a request per read. The test has an expected failure for it.
 - **Failed attempts:** The test hung with the server in a thread, because rasterio holds the GIL while it closes a written file.
+  The third test of the file fixes found two more. Clearing the cache in every `rasterio.open` made the program's own loops send 100 times
+  as many requests (`rasterio_open_discards_gdal_cache`). And `open_rasterio` without `chunks=` recorded the version only at `.chunk()`
+  (`remote_raster_chunked_later_has_new_values`), so its reader now records it when it is created.
 - **Cost:** One request per file at opening and at each read. A directory is listed again for each opened raster.
 - **Test:** `tests/optional_packages/test_remote_rasters.py`

@@ -183,14 +183,16 @@ def test_idle_nodes_steal_the_slow_tiles_of_a_pass(cluster, tmp_path):
 
 @pytest.mark.long
 def test_forwarded_launch_prints_on_the_last_node(tmp_path, capsys):
-    with ro.LocalCluster(**CLUSTER_OPTIONS | {"nodes": 2}) as cluster:
-        with connect_with_capacity(cluster, 0.4) as client:
-            cluster.kill_node(0)
-            wait_until(lambda: client.session.get_statistics()["recoveries"])
-            series = open_archive(tmp_path).rechunk(SERIES_CHUNKS)
-            with ro.deferred():
-                result = series.map_blocks(double_slowly, dtype=float).max(axis=0)
-            assert_same(result, 2 * VALUES.max(axis=0))
-            assert len(capsys.readouterr().out.splitlines()) == series.npartitions
-            assert client.session.forwarder.forwarded_count
-            cluster.restart_node(0)
+    with (
+        ro.LocalCluster(**CLUSTER_OPTIONS | {"nodes": 2}) as cluster,
+        connect_with_capacity(cluster, 0.4) as client,
+    ):
+        cluster.kill_node(0)
+        wait_until(lambda: client.session.get_statistics()["recoveries"])
+        series = open_archive(tmp_path).rechunk(SERIES_CHUNKS)
+        with ro.deferred():
+            result = series.map_blocks(double_slowly, dtype=float).max(axis=0)
+        assert_same(result, 2 * VALUES.max(axis=0))
+        assert len(capsys.readouterr().out.splitlines()) == series.npartitions
+        assert client.session.forwarder.forwarded_count
+        cluster.restart_node(0)

@@ -168,7 +168,7 @@ def test_dask_task_reads_the_replaced_file_by_a_computed_path(tmp_path, method, 
     assert (stored.v.values.tolist(), stored.total.item(), len(calls)) == ([2, 2, 2], 3, 1)
 
 
-@pytest.mark.parametrize("form", ["function", "pathlib", "pattern", "group"])
+@pytest.mark.parametrize("form", ["function", "pathlib", "pattern", "group", "group of output"])
 def test_library_reads_the_replaced_file_by_a_computed_path(tmp_path, monkeypatch, form):
     monkeypatch.chdir(tmp_path)
     load = dask.delayed(xr.load_dataset)
@@ -177,8 +177,12 @@ def test_library_reads_the_replaced_file_by_a_computed_path(tmp_path, monkeypatc
         "pathlib": load(dask.delayed(Path()) / dask.delayed(str.lower)("2020.NC")),
         "pattern": dask.delayed(xr.open_mfdataset)(f"{tmp_path}/*.nc", chunked_array_type="dask"),
         "group": load("a.zarr", group="ocean"),
+        "group of output": load("output", group="a.zarr", engine="zarr", consolidated=False),
     }[form]
     path, options = (Path("a.zarr"), {"group": "ocean"}) if form == "group" else (Path("2020.nc"), {})
+    if form == "group of output":
+        xr.Dataset().to_zarr("output", consolidated=False)
+        path = Path("output/a.zarr")
     write_file(make_vector(np.ones(3)), path, **options)
     dataset = xr.Dataset({"v": ("x", dask.array.from_delayed(opened["v"].values, (3,), float) * 2)})
     write_file(dataset, path, mode="w", compute=False, **options).compute()
@@ -196,6 +200,15 @@ def test_large_graph_that_names_only_other_files_replaces_its_target(tmp_path, m
     )
     (first + second.rolling(x=1).mean() + loaded).to_netcdf("b.nc", compute=False).compute()
     assert xr.load_dataset("b.nc").v.values.tolist() == [3, 3, 3]
+
+
+@pytest.mark.parametrize("directory", ["output", "data"])
+def test_large_template_replaces_a_target_below_the_name_of_an_attribute(tmp_path, monkeypatch, directory):
+    monkeypatch.setattr(dask_writes, "_fits_in_memory", lambda byte_count: False)
+    monkeypatch.chdir(tmp_path)
+    template = xr.Dataset({"v": ("x", dask.array.zeros(4, chunks=2) + 1)}, {"x": np.arange(4)})
+    for _ in range(2):
+        template.interp(x=[0.5]).to_zarr(f"{directory}/a.zarr", mode="w", compute=False, consolidated=False)
 
 
 def make_opaque_dataset(read_values, *args):

@@ -2,10 +2,12 @@
 
 import contextlib
 import functools
+import gzip
 import http.server
 import os
 import shutil
 import threading
+import time
 
 import numpy as np
 import pytest
@@ -238,6 +240,23 @@ def test_chunk_that_is_removed_from_a_server_is_detected(tmp_path, length, index
         (tmp_path / f"c/{index}").unlink()
         with pytest.raises(SourceChangedError, match=f"c/{index} was removed"):
             array[index].item()
+
+
+class EncodingStore(zarr.storage.WrapperStore):
+    """Compresses each chunk again, with the time of the request in its header."""
+
+    async def get(self, key, prototype, byte_range=None):
+        value = await super().get(key, prototype, byte_range)
+        if value is None or not key.startswith("c/"):
+            return value
+        data = gzip.compress(gzip.decompress(value.to_bytes()), mtime=time.time_ns() % (1 << 32))
+        return prototype.buffer.from_bytes(data)
+
+
+@pytest.mark.long
+def test_store_that_encodes_on_demand_is_unchanged(tmp_path):
+    zarr.create_array(tmp_path, data=np.ones(4), chunks=(2,), compressors=zarr.codecs.GzipCodec())
+    assert ro.from_zarr(EncodingStore(zarr.storage.LocalStore(tmp_path, read_only=True))).sum().item() == 4
 
 
 class DirectoryStore(zarr.storage.WrapperStore):

@@ -100,6 +100,22 @@ def test_raster_that_another_program_replaces_is_detected(raster_url, upload_ras
         earlier.max().item()
 
 
+@pytest.mark.parametrize("lock", [None, False])
+def test_raster_that_is_replaced_before_it_is_chunked_is_detected(raster_url, upload_raster, lock):
+    raster = rioxarray.open_rasterio(raster_url, lock=lock)
+    upload_raster(make_raster(2, origin=100), raster_url)
+    with pytest.raises(ro.SourceChangedError, match="was modified"):
+        raster.chunk(x=20).max().item()
+
+
+def test_rasterio_keeps_the_cache_of_gdal(raster_url, options):
+    with rasterio.open(raster_url) as dataset:
+        values = dataset.read()
+    s3fs.S3FileSystem(**options).rm(raster_url)
+    with rasterio.open(raster_url) as dataset:
+        np.testing.assert_array_equal(dataset.read(), values)
+
+
 def test_removed_raster_is_not_read_from_the_cache(raster_url, options):
     raster = rioxarray.open_rasterio(raster_url).chunk(x=20)
     assert raster.mean().item() == 1

@@ -159,7 +159,14 @@ def submit_deferred_write(draw):
     return open_file(draw, path, engine="zarr", consolidated=False)
 
 
-@register_property("open_raster", "write_raster", "encode_window", seed_count=3, required_module="rioxarray")
+@register_property(
+    "open_raster",
+    "create_raster_reader",
+    "write_raster",
+    "encode_window",
+    seed_count=3,
+    required_module="rioxarray",
+)
 def round_trip_raster(draw):
     values, path = np.full((4, 3), draw.draw_integer(1, 20), "f4"), f"{draw.make_path()}.tif"
     raster = xr.DataArray(values, {"y": np.arange(4.0), "x": np.arange(3.0)}, ("y", "x"))

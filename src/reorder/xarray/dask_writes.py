@@ -139,7 +139,8 @@ class _PathFinder(cloudpickle.Pickler):
                 f"{location}/{path}" if isinstance(location, str) else make_client(location).get_url(path)
             )
         elif isinstance(value, str | os.PathLike):
-            self._add_path(os.fsdecode(value))
+            name = os.fsdecode(value)
+            self._add_path(f"./{name}" if name.isidentifier() and not isinstance(value, str) else name)
         elif not isinstance(value, bytes) and not (
             isinstance(value, np.ndarray) and not value.dtype.hasobject
         ):
@@ -161,15 +162,15 @@ def _may_lead_to(prefix: str, path: str) -> bool:
     return is_at_or_below(path, prefix) or (is_pattern and all(map(fnmatch, path.split("/"), patterns)))
 
 
-def _iterate_delayed_consumers(graph: HighLevelGraph) -> Iterator[Any]:
-    """Yield the functions of dask.delayed calls that take the result of another task, which may be a path."""
+def _iterate_delayed_calls(graph: HighLevelGraph) -> Iterator[tuple[Any, Any, bool]]:
+    """Yield each task of dask.delayed, its function, and whether it takes the result of another task."""
     for name, layer in graph.layers.items():
         for key, task in layer.items() if layer.is_materialized() else ():
             # The key of a block is a tuple.
-            if isinstance(key, str) and (graph.dependencies[name] or getattr(task, "dependencies", False)):
+            if isinstance(key, str):
                 function = task[0] if istask(task) and type(task) is tuple else getattr(task, "func", None)
                 if function not in (None, getattr, getitem):
-                    yield function
+                    yield task, function, bool(graph.dependencies[name] or getattr(task, "dependencies", ()))
 
 
 def _inspect_graph(array: Any, replaced_paths: Sequence[str]) -> tuple[bool, bool]:
@@ -181,11 +182,19 @@ def _inspect_graph(array: Any, replaced_paths: Sequence[str]) -> tuple[bool, boo
         for name in (name.removeprefix("file://") for name in names if name and "\0" not in name)
     }
     is_named = any(is_at_or_below(path, item) for path in paths.values() for item in replaced_paths)
-    # "/" and "." are also the name of a group and separators.
-    prefixes = [path for name, path in paths.items() if name.strip("./")]
+    calls, arguments = list(_iterate_delayed_calls(graph)), set[str]()
+    _PathFinder(arguments.add).dump([task for task, _, _ in calls])
+    # "/" and "." are also the name of a group and separators, and "output" that of an attribute of a layer.
+    prefixes = [
+        path
+        for name, path in paths.items()
+        if name.strip("./") and (name in arguments or not name.isidentifier())
+    ]
+    # The result of another task may be a path.
+    consumers = [function for _, function, has_dependencies in calls if has_dependencies]
     return is_named, (
         any(_may_lead_to(prefix, item) for prefix in prefixes for item in replaced_paths)
-        or not all(map(is_stateless, [*finder.user_code.values(), *_iterate_delayed_consumers(graph)]))
+        or not all(map(is_stateless, [*finder.user_code.values(), *consumers]))
     )
 
 

@@ -1,11 +1,15 @@
 """A write aborts the multipart uploads whose ids no task has recorded."""
 
+import itertools
+
 import numpy as np
 import pytest
+import s3fs
 import xarray as xr
 import zarr
 
 import reorder as ro
+from reorder.files.object_store import staging
 from tests.concurrent_writes import run_before_publication
 from tests.integration.stores.s3_requests import UPLOAD_REQUEST, list_uploads, request_hooks
 
@@ -22,6 +26,14 @@ def test_uploads_of_a_killed_node_are_aborted(url, options):
     assert not list_uploads(url, options)
 
 
+def test_upload_of_another_tool_is_kept(url, options):
+    ro.to_zarr(ro.zeros(4), url, storage_options=options)
+    bucket, key, _ = (file_system := s3fs.S3FileSystem(**options)).split_path(f"{url}/c/0")
+    file_system.call_s3("create_multipart_upload", Bucket=bucket, Key=key)
+    ro.to_zarr(ro.ones(4), url, overwrite=True, storage_options=options)
+    assert len(list_uploads(url, options)) == 1
+
+
 @pytest.mark.parametrize("is_nested", [False, True])
 def test_uploads_of_a_concurrent_write_are_kept(url, options, monkeypatch, is_nested):
     def write_values(value, store=url, group="daily", mode="r+"):
@@ -29,6 +41,7 @@ def test_uploads_of_a_concurrent_write_are_kept(url, options, monkeypatch, is_ne
         dataset.to_zarr(store, group=group, mode=mode, consolidated=False, storage_options=options)
 
     write_values(1, mode="w")
+    monkeypatch.setattr(staging, "_get_epoch", itertools.count().__next__)  # As if nodes kept failing.
     target = (f"{url}/daily", None) if is_nested else ()
     run_before_publication(monkeypatch, lambda: write_values(2, *target))
     write_values(3)

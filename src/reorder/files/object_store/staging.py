@@ -14,6 +14,8 @@ from msgspec.structs import replace
 from zarr.core.buffer import Buffer
 from zarr.storage import StorePath, WrapperStore
 
+from reorder.driver.frontend.session import get_session
+from reorder.errors import ClusterError
 from reorder.files.chunk_files import FileWriter, make_conflict_error
 from reorder.files.locations import join_key
 from reorder.files.object_store import late_changes, publication
@@ -72,6 +74,12 @@ class _StagingStore(WrapperStore[Any]):
         self.digests[key] = publication.compute_digest(data)
 
 
+def _get_epoch() -> int | None:
+    with suppress(ClusterError):
+        return view.epoch if (view := get_session().channel.view) else None
+    return None
+
+
 class ObjectStagingArea:
     def __init__(self, client: StoreClient) -> None:
         self._client = client
@@ -86,6 +94,7 @@ class ObjectStagingArea:
         self._unused_manifest_keys: set[str] = set()
         self._other_uploads: dict[str, str] = {}
         """By id, the key of each upload that the plan does not complete, although it writes that key."""
+        self._initial_epoch = _get_epoch()
         self._outer_clients = list_outer_clients(client)
         self.node_paths: Collection[str] = ()
         self.is_empty: bool | None = None
@@ -370,7 +379,9 @@ class ObjectStagingArea:
             with suppress(Exception):
                 wait_for(abort_uploads(client, self._unused_manifest_keys))
                 wait_for(client.delete_objects(self._unused_manifest_keys))
-                wait_for(self._abort_orphaned_uploads())
+                # Unless a node may have died during this write, they are likely to be another tool's.
+                if _get_epoch() != self._initial_epoch:
+                    wait_for(self._abort_orphaned_uploads())
             return
         if self._lock in wait_for(publication.read_locks(client)):
             publication.settle_for_owner(client, self._lock)

@@ -4,6 +4,8 @@ The libraries below the store handle credentials and retries.
 """
 
 import asyncio
+import gzip
+import zlib
 from collections.abc import Collection, Hashable, Mapping
 from contextlib import suppress
 from typing import Any, NamedTuple
@@ -22,6 +24,8 @@ from reorder.primitives.public_pickles import remove_credentials
 
 _VERSION_FIELDS = ("ETag", "etag", "e_tag", "generation", "mtime", "last_modified", "Last-Modified")
 _CREATE_RETRY_SECONDS = (0.1, 0.5, 2.0)
+
+_GZIP_SIGNATURE = b"\x1f\x8b\x08"
 
 
 class ObjectInfo(NamedTuple):
@@ -224,6 +228,14 @@ class StoreClient:
         """Has no effect on an upload that was completed."""
 
 
+def _compute_content_digest(data: bytes) -> str:
+    """The header of gzip holds the time, so a store that encodes on demand never repeats its bytes."""
+    if data.startswith(_GZIP_SIGNATURE):
+        with suppress(EOFError, OSError, zlib.error):
+            data = gzip.decompress(data)
+    return xxhash.xxh3_128_hexdigest(data)
+
+
 class DigestClient(StoreClient):
     """For a store without versions. The version of an object is the digest of its contents."""
 
@@ -231,7 +243,7 @@ class DigestClient(StoreClient):
         self, key: str, byte_range: ByteRequest | None
     ) -> tuple[bytes | None, str | None]:
         data = await self.read_object(key, byte_range)
-        return data, None if data is None or byte_range else xxhash.xxh3_128_hexdigest(data)
+        return data, None if data is None or byte_range else _compute_content_digest(data)
 
     async def read_version(self, key: str) -> str:
         if (version := (await self.read_with_version(key, None))[1]) is None:

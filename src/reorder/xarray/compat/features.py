@@ -13,6 +13,7 @@ FEATURES = (
     Feature("reorder.xarray.interop.flox_reductions", "flox's own functions", patched_module="flox"),
     Feature(f"{_PACKAGE}.writing.rasters", "overwriting opened raster files", patched_module="rasterio"),
     Feature(f"{_PACKAGE}.writing.raster_staging", "atomic rio.to_raster", patched_module="rioxarray"),
+    Feature(f"{_PACKAGE}.raster_opening", "versions of remote rasters", patched_module="rioxarray"),
     Feature(f"{_PACKAGE}.writing.scipy_scalars", "scalars in NetCDF 3 files", patched_module="scipy.io"),
     Feature("reorder.xarray.interop.icechunk_writes", "to_icechunk", patched_module="icechunk.xarray"),
     Feature("reorder.xarray.interop.icechunk_arrays", "store_dask", patched_module="icechunk.dask"),
