@@ -10,10 +10,13 @@ import pytest
 import xarray as xr
 
 import reorder as ro
-from tests.optional_packages.test_raster_writes import make_raster, rasterio, rioxarray
 
+rasterio = pytest.importorskip("rasterio")
+rioxarray = pytest.importorskip("rioxarray")
 s3fs = pytest.importorskip("s3fs")
 pytest.importorskip("moto.moto_server.werkzeug_app")
+
+from tests.optional_packages.test_raster_writes import make_raster  # noqa: E402
 
 pytestmark = [pytest.mark.long, pytest.mark.filterwarnings("ignore")]
 
