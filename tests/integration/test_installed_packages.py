@@ -261,6 +261,35 @@ def test_a_cached_object_outlasts_launches(install_module):
     assert get_values(lambda tile: module.get_load_time() - tile) == load_times
 
 
+def test_a_hard_link_to_an_imported_file_replaces_no_executor(install_module, root):
+    """uv and conda link the files of their cache into each environment that they create."""
+    (table := root / "site-packages/linked.txt").write_text("1")
+    source = f"import os\nopen({str(table)!r}).close()\ndef get_pid(tile): return tile + os.getpid()"
+    module = install_module("linked", source)
+    links = {root / "code_link": module.__file__, root / "table_link": table}
+    pids = get_values(module.get_pid)
+    for link, target in links.items():
+        link.hardlink_to(target)
+    assert get_values(module.get_pid) == pids
+    for link in links:
+        link.unlink()
+    assert get_values(module.get_pid) == pids
+
+
+@pytest.mark.parametrize("action", ["utime", "unlink"])
+def test_an_executor_is_replaced_when_a_linked_file_is_overwritten(install_module, root, action):
+    module = install_module(name := f"overwritten_{action}", "def add_one(tile): return tile + 1")
+    (link := root / f"{name}_link").hardlink_to(module.__file__)
+    assert get_values(module.add_one) == {1}
+    status = link.stat()
+    module = install_module(name, "def add_one(tile): return tile + 2")
+    if action == "utime":
+        os.utime(link, ns=(status.st_atime_ns, status.st_mtime_ns))
+    else:
+        link.unlink()
+    assert get_values(module.add_one) == {2}
+
+
 def test_no_variable_is_stored_on_a_coordinator(client, cluster, monkeypatch):
     monkeypatch.setenv("REORDER_TEST_TOKEN", token := os.urandom(8).hex())
     lengths = ro.map_blocks(

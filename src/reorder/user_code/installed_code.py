@@ -19,7 +19,7 @@ from xxhash import xxh3_128
 
 from reorder.user_code.classification import CodeManifest
 from reorder.user_code.client_settings import ClientSettings
-from reorder.user_code.file_times import MAX_LISTED_FILES, find_change_time, read_file_signature
+from reorder.user_code.file_times import MAX_LISTED_FILES, find_change_time
 from reorder.user_code.package_scope import (
     STATELESS_PACKAGES,
     find_dependencies,
@@ -61,12 +61,36 @@ def _find_owning_package(name: str) -> str:
     return get_package_name(spec.name) if spec and is_extension else name
 
 
+class _FileWatch:
+    """Detects a change of an installed file.
+
+    uv and conda add a hard link to it for each environment that they create, which changes its ctime.
+    """
+
+    def __init__(self, path: str) -> None:
+        self._path = path
+        self._version, self._link_count, self._ctime = self._read_status()
+
+    def _read_status(self) -> tuple[tuple[int, ...], int, int]:
+        try:
+            status = os.stat(self._path)
+        except OSError:
+            return (), 0, 0
+        return (status.st_ino, status.st_size, status.st_mtime_ns), status.st_nlink, status.st_ctime_ns
+
+    def has_changed(self) -> bool:
+        version, link_count, ctime = self._read_status()
+        if version == self._version and link_count != self._link_count:
+            self._link_count, self._ctime = link_count, ctime
+        return (version, ctime) != (self._version, self._ctime)
+
+
 class InstalledCode:
     """The modules that an executor has imported since it started."""
 
     def __init__(self) -> None:
         self._known_names = set(sys.modules)
-        self._signatures = defaultdict[str, dict[str, object]](dict)
+        self._watches = defaultdict[str, dict[str, _FileWatch]](dict)
         """By file. The submodules of a platform package are under its name, and all else under ""."""
         self._import_variables: dict[str, dict[bytes, bytes | None]] = {}
         """By package, the client's variables when a task imported it."""
@@ -87,18 +111,16 @@ class InstalledCode:
                     self._import_variables.setdefault(package_name, settings.variables)
                 if type(module := sys.modules[name]) is ModuleType and (path := get_filename(module)):
                     is_platform_part = is_platform_module(name) and name != package_name
-                    self._signatures[package_name if is_platform_part else ""][path] = read_file_signature(
-                        path
-                    )
+                    self._watches[package_name if is_platform_part else ""][path] = _FileWatch(path)
 
     def record_data_file(self, path: str) -> None:
         """Call this before an import reads path, whose contents the module may keep."""
-        self._signatures[""].setdefault(path, read_file_signature(path))
+        self._watches[""].setdefault(path, _FileWatch(path))
 
     def has_changed(self, packages: tuple[str, ...]) -> bool:
         """Of a platform package that is not in packages, only the top-level file counts."""
-        files = (item for name in ("", *packages) for item in self._signatures.get(name, {}).items())
-        return any(read_file_signature(path) != known for path, known in files)
+        watches = (item for name in ("", *packages) for item in self._watches.get(name, {}).values())
+        return any(watch.has_changed() for watch in watches)
 
     def has_other_variables(self, packages: tuple[str, ...], settings: ClientSettings) -> bool:
         """Return whether the import of one of packages may have read a variable that has changed."""
