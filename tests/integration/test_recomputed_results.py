@@ -2,6 +2,7 @@
 
 import os
 import runpy
+import sys
 import warnings
 from itertools import product
 
@@ -16,6 +17,7 @@ from reorder.demo.job import run_job
 from reorder.demo.timing import StepTimer
 from reorder.demo.verification import Outputs, compute_expected_outputs, verify_outputs
 from reorder.demo.xarray_job import run_xarray_job
+from reorder.driver.frontend import submission
 from reorder.primitives.expressions import iterate_nodes, measure_expression
 from tests.array_support import assert_same, get_stored_bytes
 from tests.capacity_support import (
@@ -173,6 +175,27 @@ def test_function_of_xarray_objects_is_computed_again(client, series):
     np.testing.assert_allclose(result.std("time"), VALUES.std(axis=0))
     np.testing.assert_allclose(result.max("time"), VALUES.max(axis=0) - VALUES.mean(axis=0))
     assert count_recomputed_tiles(client) >= SERIES_TILE_COUNT
+
+
+@pytest.mark.long
+def test_first_task_of_an_executor_runs_several_functions_after_an_error(tmp_path, monkeypatch):
+    """The node reports the error to all of its executors, and only one of them has run a task."""
+
+    def add_one(tile):
+        sys.getrecursionlimit()  # The function is not provably self-contained.
+        return tile + 1
+
+    monkeypatch.setattr(submission, "MAX_HOLD_SECONDS", 60.0)
+    with (
+        ro.LocalCluster(nodes=1, executors_per_node=4, memory_limit="512MiB") as cluster,
+        connect_with_capacity(cluster, 0.4, mode="deferred") as client,
+    ):
+        with pytest.raises(KeyError):
+            ro.map(lambda item: {}[item], [0])
+        series = open_archive(tmp_path, (24, 4, 5))
+        result = series.map_blocks(add_one, dtype=float).map_blocks(add_one, dtype=float)
+        assert_same(result.max(axis=0), VALUES.max(axis=0) + 1 + 1)
+        assert (client.get_stats()["launches_forwarded"], count_recomputed_tiles(client)) == (2, 0)
 
 
 def test_function_is_computed_again_under_the_error_state_of_its_line(series):

@@ -121,6 +121,8 @@ class TaskRunner:
         manifest = None if request.is_probe else get_user_manifest(stage)
         if monitor.is_executor_stale(request, stage, manifest):
             return TaskResult(TaskStatus.STALE_EXECUTOR, 0, b"", [])
+        if request.squashed_sequence is not None:  # The squash precedes the functions that this task runs.
+            request = replace(request, squashed_sequence=None)
         call_runner.run_call = partial(run_recorded_call, monitor, self._capture, request)
         decoded_cache.begin_task((manifest or get_user_manifest(stage)) is None, stage.lazy_operands)
         network_access.can_move_task = monitor.is_confined and manifest is None
