@@ -105,6 +105,29 @@ def test_deferred_writer_runs_the_function_once(client, series, tmp_path, functi
     assert (count_forwarded_launches(client), count_recomputed_tiles(client)) == (1, 0)
 
 
+def test_timer_does_not_flush_a_launch_that_is_held_while_it_takes_the_lock(client, series, monkeypatch):
+    queue, results = client.session.queue, []
+
+    class DelayedLock:
+        """The program makes a launch just before the timer's attempt."""
+
+        def acquire(self, blocking):
+            monkeypatch.setattr(queue, "lock", lock)
+            results.append(series.map_blocks(add_constant, 1, dtype=float))
+            return lock.acquire(blocking)
+
+    client.sync()
+    with ro.deferred():
+        with (lock := queue.lock):
+            try_flush = queue._try_flush
+            monkeypatch.setattr(queue, "_try_flush", bool)  # The I/O thread must not take DelayedLock.
+            client.sync()
+            monkeypatch.setattr(queue, "lock", DelayedLock())
+            try_flush()
+        assert_same(results[0].max(axis=0), VALUES.max(axis=0) + 1)
+    assert (count_forwarded_launches(client), count_recomputed_tiles(client)) == (1, 0)
+
+
 def test_output_and_warnings_keep_their_order_and_lines(client, series, capsys):
     def report_tile(tile, name, block_id):
         print(name, *block_id)

@@ -344,10 +344,12 @@ class LaunchQueue:
             self._try_flush()
 
     def _try_flush(self) -> bool:
-        if self.backend.get_time() < self._hold_deadline or not self.lock.acquire(blocking=False):
+        if not self.lock.acquire(blocking=False):
             return False
         self._is_timer_flushing = True
         try:
+            if self.backend.get_time() < self._hold_deadline:
+                return False
             if not self.is_closed:
                 self.prepare_operation()
                 self.flush_batch()
