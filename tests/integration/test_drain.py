@@ -158,6 +158,7 @@ def test_commits_and_repairs_store_the_shared_blocks_of_snapshots_once(host_coun
     """A node that restarts with its disk has the blocks of the first snapshot, and lacks the other names."""
 
     def get_block_bytes():
+        """For a moment after the last copy, this includes the buffers of cancelled transfers."""
         metrics = [entry.metrics for entry in cluster.get_status().members]
         counts = {item.get("block_count") for item in metrics}
         return counts == {16 * 9} and [item["memory_used_bytes"] + item["spilled_bytes"] for item in metrics]
@@ -176,10 +177,10 @@ def test_commits_and_repairs_store_the_shared_blocks_of_snapshots_once(host_coun
             snapshots.append((array.copy(), values.copy()))
             array[index] = values[index] = -index
         client.sync()
-        assert max(wait_until(get_block_bytes)) == expected_bytes
+        wait_until(lambda: max(get_block_bytes() or [0]) == expected_bytes)
         cluster.restart_node(0, wipe=is_wiped)
         wait_until(lambda: not cluster.get_status().repairing_shard_count)
-        assert max(wait_until(get_block_bytes)) == expected_bytes
+        wait_until(lambda: max(get_block_bytes() or [0]) == expected_bytes)
         cluster.kill_node(1)
         for snapshot, expected in [*snapshots, (array, values)]:
             assert np.array_equal(snapshot.compute(), expected)

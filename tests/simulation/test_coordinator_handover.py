@@ -391,3 +391,30 @@ def test_shards_return_to_a_shared_file_system_only_if_it_has_room_for_all_its_n
         cluster.nodes[1].link.set_metrics({"disk_free_bytes": 400})
         cluster.scheduler.run_for(8)
         assert len(get_holder_ids(cluster)) == holder_count
+
+
+@pytest.mark.parametrize("volatile_bytes", [5000, 8000])
+def test_shards_move_to_a_larger_disk_only_if_their_other_blocks_fit_too(volatile_bytes):
+    def get_fill_fraction(node_id):
+        record = cluster.get_record()
+        shard_count = sum(node_id in shard.holders for shard in record.shards)
+        member = record.members[node_id]
+        return shard_count * sum(sizes) / (member.memory_bytes + member.disk_bytes)
+
+    cluster = LinkCluster(node_count=0, expected_node_count=4)
+    for index, host in enumerate("abcd"):
+        memory_bytes, disk_bytes = (1000, 4000) if index > 1 else (20_000, 400)
+        node = cluster.start_node(index, host=host, disk_bytes=disk_bytes, memory_bytes=memory_bytes)
+        node.link.set_metrics({"disk_free_bytes": 100_000, "shards_without_space": index < 2})
+    driver = cluster.start_driver()
+    cluster.scheduler.run_until(lambda: cluster.is_settled() and driver.view)
+    count = len(driver.view.shards)
+    sizes, initial_shards = [600 // count, volatile_bytes // count], list(cluster.get_record().shards)
+    versions = [
+        Version(number, "|u1", (((count, size),),), Placement(count, count, 0), number)
+        for number, size in enumerate(sizes, 1)
+    ]
+    driver.link.request_commit(driver.view.epoch, Cut(1, versions, durable_versions=[1]))
+    cluster.scheduler.run_for(10)
+    assert cluster.get_record().shards != initial_shards
+    assert max(map(get_fill_fraction, ["node-2", "node-3"])) <= 0.9

@@ -246,6 +246,33 @@ def test_write_in_progress_does_not_count_as_room_on_a_full_file_system(tmp_path
             is_write_allowed.set()
 
 
+def test_shortage_lasts_until_the_file_system_has_inodes_for_the_former_blocks(tmp_path, monkeypatch):
+    def measure_space(free_inode_count):
+        free_bytes = (1 << 40) + free_inode_count
+        monkeypatch.setattr(os, "statvfs", lambda _: Mock(f_files=100, f_favail=free_inode_count))
+        for measured_bytes in (free_bytes, 2 * free_bytes):  # The first measurement may have begun earlier.
+            monkeypatch.setattr("shutil.disk_usage", Mock(return_value=Mock(free=measured_bytes)))
+            harness.wait_until(
+                lambda nbytes=measured_bytes: (
+                    harness.advance_time(1) or harness.get_metric("disk_free_bytes") == nbytes
+                )
+            )
+        return harness.get_metric("disk_missing_bytes")
+
+    with StoreHarness(tmp_path) as harness:
+        keys = [(1, index) for index in range(4)]
+        for key in keys:
+            harness.put(key, BLOCK_BYTES)
+        assert harness.persist(keys[:3]) is None
+        error = OSError(errno.ENOSPC, "No space")
+        monkeypatch.setattr("reorder.storage.segment_writer.write_segment", Mock(side_effect=error))
+        assert harness.persist(keys) is not None
+        assert measure_space(0)
+        harness.store.discard_version(1)
+        assert measure_space(3)
+        assert not measure_space(10)
+
+
 def test_node_delays_the_fault_of_a_failed_disk_so_that_its_shards_can_move(tmp_path):
     def get_reports(now):
         machine.advance(now)

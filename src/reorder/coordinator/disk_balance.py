@@ -5,6 +5,7 @@ shards differ in size.
 """
 
 from collections import Counter
+from operator import add
 
 from reorder.coordinator.record import Record
 from reorder.coordinator.shard_map import ShardRecord, set_holders
@@ -13,6 +14,8 @@ from reorder.protocol.version import Placement
 
 OVERLOAD_FRACTION = 0.9
 """Below this share of disk_limit, the durable blocks are not the cause of a shortage."""
+SPARE_CAPACITY_FRACTION = 0.5
+"""Once a donor's blocks fit, a receiver keeps the memory and disk to store its committed blocks twice."""
 
 
 def relieve_members(
@@ -27,18 +30,17 @@ def relieve_members(
     disk usage of the receivers.
     """
     shards, free_sizes = list(record.shards), dict(free_sizes)
-    shard_sizes = _estimate_durable_bytes(record)
-    loads = dict.fromkeys(record.members, 0.0)
-    for shard, nbytes in zip(shards, shard_sizes, strict=True):
-        for node_id in shard.holders:
-            loads[node_id] += nbytes
+    shard_sizes = _estimate_shard_sizes(record, is_durable=True)
+    loads = _compute_loads(record, shard_sizes)
     # Versions share blocks, which the record does not show. No member has more durable bytes than it uses.
     measured_members = [member for member, nbytes in used_sizes.items() if nbytes and loads[member.node_id]]
     if measured_members:
         estimated_bytes = sum(loads[member.node_id] for member in measured_members)
         scale = min(1, sum(used_sizes[member] for member in measured_members) / estimated_bytes)
         shard_sizes = [scale * nbytes for nbytes in shard_sizes]
-        loads = {node_id: scale * nbytes for node_id, nbytes in loads.items()}
+        loads = _compute_loads(record, shard_sizes)
+    total_sizes = list(map(add, shard_sizes, _estimate_shard_sizes(record, is_durable=False)))
+    total_loads = _compute_loads(record, total_sizes)
 
     def get_fill_fraction(member: Member, added_bytes: float = 0) -> float:
         return (loads[member.node_id] + added_bytes) / max(1, member.disk_bytes)
@@ -51,10 +53,14 @@ def relieve_members(
             nbytes = shard_sizes[number]
             kept_ids = [node_id for node_id in shards[number].holders if node_id != donor.node_id]
             excluded_hosts = {record.members[node_id].host for node_id in kept_ids} - {donor.host}
+            is_overloaded = get_fill_fraction(donor) >= OVERLOAD_FRACTION
+            max_fraction = OVERLOAD_FRACTION if is_overloaded else SPARE_CAPACITY_FRACTION
             fractions = {
                 member: get_fill_fraction(member, nbytes)
                 for member, free_bytes in free_sizes.items()
                 if 0 < nbytes <= free_bytes
+                and total_loads[member.node_id] + total_sizes[number]
+                <= max_fraction * (member.memory_bytes + member.disk_bytes)
                 and member.node_id not in kept_ids
                 and member.host not in excluded_hosts
                 and member.has_data_directory >= donor.has_data_directory
@@ -64,15 +70,24 @@ def relieve_members(
                 shards[number] = set_holders(shards[number], (*kept_ids, receiver.node_id))
                 loads[donor.node_id] -= nbytes
                 loads[receiver.node_id] += nbytes
+                total_loads[receiver.node_id] += total_sizes[number]
                 free_sizes[receiver] -= nbytes
     return shards if shards != record.shards else None
 
 
-def _estimate_durable_bytes(record: Record) -> list[float]:
-    """Return the size of each shard. Blocks that versions share count once per version."""
+def _compute_loads(record: Record, shard_sizes: list[float]) -> dict[str, float]:
+    loads = dict.fromkeys(record.members, 0.0)
+    for shard, nbytes in zip(record.shards, shard_sizes, strict=True):
+        for node_id in shard.holders:
+            loads[node_id] += nbytes
+    return loads
+
+
+def _estimate_shard_sizes(record: Record, is_durable: bool) -> list[float]:
+    """Count either the durable versions or the others. Blocks that versions share count once per version."""
     sizes: Counter[Placement] = Counter()
     for version in record.catalog.versions.values():
-        if version.id in record.catalog.durable_versions and version.placement.block_count:
+        if (version.id in record.catalog.durable_versions) == is_durable and version.placement.block_count:
             sizes[version.placement] += version.nbytes
     shard_sizes = [0.0] * len(record.shards)
     for placement, nbytes in sizes.items():

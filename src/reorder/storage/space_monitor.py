@@ -1,9 +1,11 @@
 """Tracks the free space of the file system, and whether a write has failed for lack of it."""
 
 import errno
+import os
 import shutil
 from collections.abc import Callable
-from math import ceil
+from contextlib import suppress
+from math import ceil, inf
 from pathlib import Path
 
 from reorder.storage.table import BlockTable
@@ -27,6 +29,7 @@ class SpaceMonitor:
         self._is_measuring = False
         self._measurement_time = 0.0
         self._required_bytes = 0
+        self._required_inode_count = 0
         self._error_count = 0
         self.free_bytes = self._measure_free_bytes()
         self.get_pending_bytes: Callable[[], int] = lambda: 0
@@ -43,6 +46,8 @@ class SpaceMonitor:
         if isinstance(error, OSError) and error.errno == errno.ENOSPC:
             required_bytes = ceil(RECOVERY_FACTOR * (self._get_used_bytes() + requested_bytes))
             self._required_bytes = max(self._required_bytes, min(required_bytes, self._table.disk_bytes))
+            inode_count = ceil(RECOVERY_FACTOR * self._table.key_count)
+            self._required_inode_count = max(self._required_inode_count, inode_count)
             self._error_count += 1
 
     def handle_tick(self, uptime: float) -> None:
@@ -51,7 +56,8 @@ class SpaceMonitor:
             self._is_measuring, self._measurement_time = True, uptime + MEASUREMENT_INTERVAL_SECONDS
             error_count = self._error_count
             self._workers.submit(
-                self._measure_free_bytes, lambda free_bytes: self._finish_measurement(free_bytes, error_count)
+                lambda: (self._measure_free_bytes(), self._count_free_inodes()),
+                lambda result: self._finish_measurement(*result, error_count),
             )
 
     def _get_used_bytes(self) -> int:
@@ -63,7 +69,14 @@ class SpaceMonitor:
         except OSError:
             return 0
 
-    def _finish_measurement(self, free_bytes: int, initial_error_count: int) -> None:
+    def _count_free_inodes(self) -> float:
+        with suppress(OSError):
+            if (status := os.statvfs(self._directory)).f_files:  # Some file systems have no fixed number.
+                return status.f_favail
+        return inf
+
+    def _finish_measurement(self, free_bytes: int, free_inode_count: float, initial_error_count: int) -> None:
         self._is_measuring, self.free_bytes = False, free_bytes
-        if initial_error_count == self._error_count and free_bytes >= self.get_missing_bytes():
-            self._required_bytes = 0
+        has_inodes = free_inode_count > max(0, self._required_inode_count - len(self._table.blocks_by_path))
+        if initial_error_count == self._error_count and free_bytes >= self.get_missing_bytes() and has_inodes:
+            self._required_bytes = self._required_inode_count = 0
