@@ -302,3 +302,27 @@ def test_close_raises_if_the_only_copy_is_not_saved(tmp_path, caplog, has_other_
         with nullcontext() if has_other_copy else pytest.raises(ro.ClusterError, match="did not save"):
             cluster.close()
     assert ("did not save" in caplog.text) == has_other_copy
+
+
+@pytest.mark.parametrize("backup_start", [0, 10])
+def test_backup_without_manifests_is_restored_only_over_its_own_continuation(tmp_path, backup_start):
+    """A node that was killed has no valid manifest."""
+
+    def copy_directory(source, target):
+        shutil.copytree(tmp_path / source, tmp_path / target, dirs_exist_ok=True)
+
+    for start in (0, 10, 20):
+        with start_cluster(tmp_path / "data") as cluster:
+            publish_range(cluster, start)
+        for path in tmp_path.glob("data/*/blocks/manifest"):
+            path.unlink()
+        copy_directory("data", f"backup-{start}")
+        if start:
+            copy_directory(f"backup-{0 if start == 10 else backup_start}", "data")
+    if backup_start:
+        with pytest.raises(ro.ClusterError, match="two histories"):
+            start_cluster(tmp_path / "data").close()
+        shutil.rmtree(tmp_path / "data")
+        copy_directory(f"backup-{backup_start}", "data")
+    with start_cluster(tmp_path / "data") as cluster:
+        check_range(cluster, backup_start)

@@ -10,8 +10,8 @@ pytestmark = pytest.mark.long
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a segment does not name its history")
-def test_backup_without_manifests_is_restored_over_another_history(tmp_path):
-    """A node that was killed, or ran release 0.3, has no valid manifest."""
+def test_backup_of_an_earlier_release_is_restored_over_another_history(tmp_path):
+    """Release 0.3 wrote neither manifests nor history files."""
 
     def copy_directory(source, target):
         ignore = shutil.ignore_patterns("manifest")
@@ -23,7 +23,7 @@ def test_backup_without_manifests_is_restored_over_another_history(tmp_path):
         copy_directory("data", f"backup-{start}")
         if start:
             copy_directory(f"backup-{start - 10}", "data")
-    for path in tmp_path.glob("data/*/blocks/manifest"):
+    for path in [*tmp_path.glob("data/*/blocks/manifest"), *tmp_path.glob("data/*/blocks/history-*")]:
         path.unlink()
     with start_cluster(tmp_path / "data") as cluster:
         check_range(cluster, 10)

@@ -9,6 +9,7 @@ from pathlib import Path
 from msgspec import DecodeError, Struct, json
 
 from reorder.errors import ClusterError
+from reorder.node.history_files import has_diverged_histories, record_token
 from reorder.protocol.cluster import HistoryPosition
 from reorder.protocol.identifiers import ID_BITS_PER_EPOCH
 from reorder.storage.segment import list_version_ids
@@ -41,6 +42,7 @@ class DiskIdentity:
         self._node_id = node_id
         self._position: HistoryPosition | None = None
         self._has_failed = False
+        self._written_token: int | None = None
         self.orphan_paths: set[Path] = set()
         """Segments of another history, as after a restore over the directory. The store must ignore them.
         They are renamed only once the coordinators have accepted the file's position."""
@@ -65,17 +67,27 @@ class DiskIdentity:
                 f"node_id={self._node_id}; restore the directory's name, or remove it"
             )
         self.orphan_paths = {path for path in epochs if epochs[path] > content.position.epoch}
-        with suppress(FileNotFoundError, DecodeError, UnicodeDecodeError):
-            manifest = json.decode(self._manifest_path.read_bytes(), type=_Manifest)
-            if manifest.position == content.position:  # Otherwise the node has run since, and was killed.
-                self.orphan_paths.update(path for path in epochs if path.name not in manifest.segment_names)
+        if (segment_names := self._read_manifest(content.position)) is not None:
+            self.orphan_paths.update(path for path in epochs if path.name not in segment_names)
+        elif has_diverged_histories(self._path.parent):
+            raise ClusterError(
+                f"{self._path.parent} has segments of two histories of the cluster, and no manifest that "
+                "tells them apart; restore the backup into empty directories"
+            )
         if self.orphan_paths:
             logger.warning(
                 "%d segments are from another history than %s, and are not used",
                 *(len(self.orphan_paths), self._path),
             )
-        self._position = content.position
+        self._position, self._written_token = content.position, content.position.token
         return content.position
+
+    def _read_manifest(self, position: HistoryPosition) -> set[str] | None:
+        with suppress(FileNotFoundError, DecodeError, UnicodeDecodeError):
+            manifest = json.decode(self._manifest_path.read_bytes(), type=_Manifest)
+            if manifest.position == position:  # Otherwise the node has run since, and was killed.
+                return manifest.segment_names
+        return None
 
     def _read_content(self) -> _Content:
         """The copy replaces a missing or corrupt file, but not one that an operator has emptied."""
@@ -95,7 +107,7 @@ class DiskIdentity:
             is_new_epoch = previous is None or position.epoch != previous.epoch
             self._position, self._has_failed = position, False
             data = json.encode(_Content(self._node_id, position)).ljust(_FILE_BYTES)
-            store.submit_write(partial(self._write_file, data, is_new_epoch))
+            store.submit_write(partial(self._write_file, data, position.token, is_new_epoch))
 
     def rewrite_file(self, store: BlockStore) -> None:
         """The file may have been deleted, together with the segments that a final save writes again."""
@@ -113,13 +125,16 @@ class DiskIdentity:
             except OSError as error:
                 logger.warning("Cannot write %s: %s", self._manifest_path, error)
 
-    def _write_file(self, data: bytes, is_durable: bool) -> None:
+    def _write_file(self, data: bytes, token: int, is_durable: bool) -> None:
         flags = os.O_WRONLY | os.O_CREAT | (os.O_SYNC if is_durable else 0)
         try:
             for path in list(self.orphan_paths):
                 with suppress(FileNotFoundError):
                     path.rename(path.with_suffix(".orphan"))
                 self.orphan_paths.remove(path)
+            if is_durable:
+                record_token(self._path.parent, self._written_token, token)
+                self._written_token = token
             for path in (self._path, self._copy_path):
                 with open(os.open(path, flags, 0o600), "wb") as file:
                     file.write(data)
