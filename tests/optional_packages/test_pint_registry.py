@@ -23,3 +23,10 @@ def test_a_redefined_unit_or_another_system_raises(client, monkeypatch):
     monkeypatch.setattr(registry, "default_system", "cgs")
     with pytest.raises(pickle.PicklingError, match="default_system"):
         ro.map(count_days, [1])
+
+
+@pytest.mark.long
+@pytest.mark.xfail(strict=True, raises=(TypeError, KeyError), reason="a registry cannot be pickled")
+def test_a_function_may_capture_a_registry(client):
+    registry = pint.UnitRegistry()
+    assert ro.map(lambda count: registry.Quantity(count, "km").to("m").magnitude, [1]) == [1000]
