@@ -9,10 +9,13 @@ import time
 import netCDF4
 import numpy as np
 import pytest
+import xarray as xr
+import zarr
 
 import reorder as ro
 from reorder.user_code import client_settings
 from reorder.user_code.package_scope import find_dependencies
+from tests.capacity_support import VALUES, connect_with_capacity
 from tests.fusion_support import force_fusion, pause_dispatch
 from tests.integration.test_user_modules import get_values
 from tests.log_support import read_coordinator_files
@@ -413,6 +416,77 @@ def test_an_executor_is_replaced_when_a_file_that_an_import_read_changes(install
     assert get_values(module.add_entry) == {1}
     path.write_text("2")
     assert get_values(module.add_entry) == {2}
+
+
+ENGINE_SOURCE = """
+import os, numpy, xarray
+from xarray.core import indexing
+
+OFFSET = int(os.environ.get("REORDER_TEST_OFFSET", 0))
+
+def add_offset(tile):
+    return tile + OFFSET
+
+class Reader(xarray.backends.BackendArray):
+    def __init__(self, path):
+        self.path, self.shape, self.dtype = path, numpy.load(path).shape, numpy.dtype(float)
+
+    def __getitem__(self, key):
+        support, values = indexing.IndexingSupport.BASIC, numpy.load(self.path)
+        return indexing.explicit_indexing_adapter(key, self.shape, support, values.__getitem__)
+
+class Engine(xarray.backends.BackendEntrypoint):
+    def open_dataset(self, path, drop_variables=None):
+        return xarray.Dataset({"v": (("t", "y", "x"), indexing.LazilyIndexedArray(Reader(str(path))))})
+"""
+
+
+@pytest.fixture
+def engine_module(tmp_path, monkeypatch):
+    """Only the function add_offset depends on the variable, which the caller's cluster may inherit."""
+    (directory := tmp_path / "site-packages").mkdir()
+    (directory / "offset_engine.py").write_text(ENGINE_SOURCE)
+    np.save(tmp_path / "values.npy", VALUES)
+    monkeypatch.syspath_prepend(directory)
+    monkeypatch.setenv("REORDER_TEST_OFFSET", "3")
+    yield importlib.import_module("offset_engine")
+    del sys.modules["offset_engine"]
+
+
+def start_cluster(monkeypatch, inherits_offset):
+    with monkeypatch.context() as patch:
+        if not inherits_offset:
+            patch.delenv("REORDER_TEST_OFFSET")
+        return ro.LocalCluster(nodes=1, executors_per_node=1, memory_limit="256MiB")
+
+
+def open_with_engine(module, directory):
+    return xr.open_dataset(directory / "values.npy", engine=module.Engine, chunks={"y": 4, "x": 5}).v.data
+
+
+@pytest.mark.long
+def test_a_function_sees_its_variable_in_a_package_that_a_reader_imported(
+    engine_module, tmp_path, monkeypatch
+):
+    with start_cluster(monkeypatch, inherits_offset=False) as cluster, ro.connect(cluster.address):
+        assert get_values(lambda tile: tile + int(os.environ["REORDER_TEST_OFFSET"])) == {3}
+        assert open_with_engine(engine_module, tmp_path).max() == VALUES.max()
+        assert get_values(engine_module.add_offset) == {3}
+
+
+_IMPORT_FAILURE = pytest.mark.xfail(strict=True, raises=ro.UnrepeatableResultError)
+"""See journal/bug-reader-imports-without-variables.md."""
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("inherits_offset", [True, pytest.param(False, marks=_IMPORT_FAILURE)])
+def test_a_recomputed_function_uses_the_package_of_its_reader(
+    engine_module, tmp_path, monkeypatch, inherits_offset
+):
+    with start_cluster(monkeypatch, inherits_offset) as cluster, connect_with_capacity(cluster, 0.4):
+        result = open_with_engine(engine_module, tmp_path).map_blocks(engine_module.add_offset, dtype=float)
+        ro.to_zarr(result, tmp_path / "result")
+        np.testing.assert_array_equal(zarr.open_array(tmp_path / "result")[...], VALUES + 3)
 
 
 HANDLER_SOURCE = """

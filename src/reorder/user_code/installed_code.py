@@ -26,6 +26,7 @@ from reorder.user_code.package_scope import (
     is_inspected_module,
     is_platform_module,
 )
+from reorder.user_code.task_scope import get_task_scope
 from reorder.user_code.user_modules import (
     get_filename,
     get_package_name,
@@ -98,7 +99,8 @@ class InstalledCode:
         self._digest: bytes | None = None
 
     def record_imports(self, settings: ClientSettings) -> None:
-        """Call this after each import."""
+        """Call this after each import. settings apply only while a user's function runs."""
+        variables = settings.variables if get_task_scope() else {}
         for name in sys.modules.keys() - self._known_names:
             package_name = get_package_name(name)
             # Only an installer changes these packages, and it replaces their top-level file too.
@@ -108,7 +110,7 @@ class InstalledCode:
             elif is_installed_module(name):
                 self._known_names.add(name)
                 if is_inspected_module(name):
-                    self._import_variables.setdefault(package_name, settings.variables)
+                    self._import_variables.setdefault(package_name, variables)
                 if type(module := sys.modules[name]) is ModuleType and (path := get_filename(module)):
                     is_platform_part = is_platform_module(name) and name != package_name
                     self._watches[package_name if is_platform_part else ""][path] = _FileWatch(path)
@@ -123,9 +125,12 @@ class InstalledCode:
         return any(watch.has_changed() for watch in watches)
 
     def has_other_variables(self, packages: tuple[str, ...], settings: ClientSettings) -> bool:
-        """Return whether the import of one of packages may have read a variable that has changed."""
+        """Return whether the import of one of packages may have read a variable that has changed.
+
+        Call this while no function runs. A variable that the client has not sent has the executor's value.
+        """
         return any(
-            variables.get(name) != settings.variables.get(name)
+            variables.get(name, own_value := os.environb.get(name)) != settings.variables.get(name, own_value)
             for package_name in packages
             if (variables := self._import_variables.get(package_name)) is not None
             for name in settings.import_variables
