@@ -3,6 +3,7 @@
 import errno
 import os
 import random
+import shutil
 import tempfile
 import threading
 from unittest.mock import Mock
@@ -290,3 +291,20 @@ def test_node_delays_the_fault_of_a_failed_disk_so_that_its_shards_can_move(tmp_
         harness.wait_until(lambda: machine._epoch.context.tree.replicas.fault)
         assert get_reports(1.0) == []
         assert "No such file" in repr(get_reports(1.0 + SHORTAGE_TIMEOUT))
+
+
+def test_copy_without_hard_links_gets_them_back_if_it_exceeds_the_disk_limit(tmp_path):
+    keys = [(version_id, index) for version_id in range(1, 9) for index in range(2)]
+    with StoreHarness(tmp_path / "original") as harness:
+        for key in keys:
+            harness.put(key, BLOCK_BYTES) if key[0] == 1 else harness.store.alias(key, (1, key[1]))
+        assert harness.persist(keys) is None
+        expected_bytes = harness.get_metric("disk_used_bytes")
+    directory = shutil.copytree(tmp_path / "original", tmp_path / "copy")
+    corrupt_file(min(directory.glob("*.segment"), key=os.path.getmtime), 100)
+    expected_contents = {path: path.read_bytes() for path in directory.glob("*.segment")}
+    with StoreHarness(directory, 0, 4 * BLOCK_BYTES) as harness:
+        assert sorted(harness.store.get_keys()) == keys
+        assert harness.get_metric("disk_used_bytes") == 3 * expected_bytes // 2
+    assert {path: path.read_bytes() for path in directory.glob("*.segment*")} == expected_contents
+    assert len({path.stat().st_ino for path in expected_contents}) == 3

@@ -16,6 +16,7 @@ from reorder.storage.interface import CACHE_VERSION_ID, Buffer, StorageFullError
 from reorder.storage.mapping import round_up
 from reorder.storage.overflow_checksums import OverflowChecksums
 from reorder.storage.persistence import Persistence
+from reorder.storage.relinking import relink_segments
 from reorder.storage.segment import SegmentFile, get_segment_disk_bytes, map_segment, scan_segments
 from reorder.storage.space_monitor import SpaceMonitor
 from reorder.storage.table import BlockTable
@@ -43,6 +44,7 @@ class BlockStore:
         segment_files = [
             item for item in scan_segments(self._directory) if Path(item.location.path) not in ignored_paths
         ]
+        segment_files = relink_segments(segment_files, disk_bytes + memory_bytes)
         self._readers = WorkerPool("read", READER_THREAD_COUNT, call_soon_threadsafe)
         copiers = WorkerPool("copy", COPIER_THREAD_COUNT, call_soon_threadsafe)
         self._jobs = WorkerPool("job", COPIER_THREAD_COUNT, call_soon_threadsafe)
