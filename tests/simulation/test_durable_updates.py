@@ -479,6 +479,21 @@ def test_successor_of_a_saved_array_whose_drop_is_rolled_back_is_kept():
         assert (VALUES + 1).tolist() in read_available_values(session.recover_arrays().values())
 
 
+@pytest.mark.parametrize("idle_seconds", [0, 2])
+def test_restored_array_that_the_program_takes_back_needs_no_successor_on_disk(idle_seconds):
+    run = DurableRun(0)
+    with run.connect() as session:
+        array = run.save_array()
+        result = (array + 1).persist()
+        run.fill_disks()
+        with pytest.raises(IndexError) as caught, ro.deferred():
+            array = array[ro.asarray([99])]
+        session.backend.sleep(idle_seconds)
+        array = next(iter(ro.get_fault(caught.value).arrays.values()))
+        session.sync()
+        assert read_available_values([array, result]) == [VALUES.tolist(), (VALUES + 1).tolist()]
+
+
 def test_successor_of_a_retained_array_that_the_cut_in_progress_saves_is_kept():
     run = DurableRun(0)
     with run.connect(commit_interval=1000) as session:

@@ -131,9 +131,13 @@ class LaunchQueue:
         retention = self.registers.retention
         for register in retention.registers:
             key, value, index = register.key, register.value, register.release_index or -1
-            if value is None or register.view_references or register.has_untracked_array:
+            if value is None:
                 continue
-            if index != retention.logged_indices.get(key):
+            if register.view_references or register.has_untracked_array:
+                if retention.logged_indices.get(key) == -1:  # The program has taken a restored array back.
+                    record = make_write_record(key, value)
+                    apply_steps([(self.batch.append, record), (retention.logged_indices.pop, key, None)])
+            elif index != retention.logged_indices.get(key):
                 record = make_write_record(key, replace(value, release_index=index))
                 apply_steps([(self.batch.append, record), (setitem, retention.logged_indices, key, index)])
 
