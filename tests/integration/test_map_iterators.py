@@ -172,6 +172,28 @@ def test_a_change_of_a_large_object_raises_although_it_is_undone(client, monkeyp
         ro.map(lambda _: len(large_object), generate_items())
 
 
+OBJECT_READERS = {
+    "array": lambda values: values[-1],
+    "frame": lambda frame: frame.iloc[0, 0],
+    "attributes": lambda array: array.attrs["a"],
+    "instances": lambda items: items[-1].a,
+}
+
+
+@pytest.mark.parametrize("name", LARGE_OBJECTS)
+def test_an_undone_change_of_a_large_object_is_not_missed_at_the_default_limit(client, name):
+    create_object, assign_value = LARGE_OBJECTS[name]
+    large_object, read_value, expected = create_object(), OBJECT_READERS[name], [0, 0, 0, 1, 0]
+
+    def generate_items():
+        for value in expected:
+            assign_value(large_object, value)
+            yield value
+
+    with pytest.raises(pickle.PicklingError) if name == "instances" else contextlib.nullcontext():
+        assert ro.map(lambda _: read_value(large_object), generate_items()) == expected
+
+
 def test_a_few_changes_of_a_large_object_are_replayed(client):
     def generate_items():
         for value in (0, 0, 1, 1, 0):

@@ -14,6 +14,8 @@ from tests.capacity_support import VALUES, connect_with_capacity, open_archive
 
 pytestmark = pytest.mark.long
 
+DTYPES = ["f8", "M8[s]", "S8", [("a", "i4"), ("b", "i4")]]
+
 
 @pytest.fixture
 def cluster():
@@ -52,12 +54,29 @@ def test_variable_that_does_not_fit_is_reported(cluster, tmp_path, operation, ca
     assert caplog.text.count("stays a reference") == 1
 
 
-@pytest.mark.parametrize("dtype", ["f8", "M8[s]", "S8", [("a", "i4"), ("b", "i4")]])
+def create_corrupt_array(directory, values):
+    """Return the path of the truncated chunk and its original bytes."""
+    zarr.create_array(directory, data=values, chunks=(len(values) // 16, *values.shape[1:]), zarr_format=2)
+    (chunk_path := max(directory.glob("1*"))).write_bytes((chunk := chunk_path.read_bytes())[:9])
+    return chunk_path, chunk
+
+
+@pytest.mark.parametrize("dtype", DTYPES)
+def test_unreadable_reference_does_not_replace_a_published_value(cluster, tmp_path, dtype):
+    create_corrupt_array(tmp_path, VALUES.view(dtype))
+    with connect_with_capacity(cluster, 1.5) as client:
+        _other_array = ro.asarray(VALUES)  # The variable fits neither beside nor in place of the old value.
+        client.publish("values", ro.asarray(VALUES[:1]))
+        with pytest.raises(ro.CorruptSourceError):
+            client.publish("values", ro.from_zarr(tmp_path))
+        np.testing.assert_array_equal(client.get_published("values").compute(), VALUES[:1])
+
+
+@pytest.mark.parametrize("dtype", DTYPES)
 @pytest.mark.parametrize("old_row_count", [0, 1, len(VALUES)])
 def test_publish_that_cannot_read_a_large_variable_changes_nothing(cluster, tmp_path, old_row_count, dtype):
     values = VALUES.view(dtype)
-    zarr.create_array(tmp_path, data=values, chunks=(len(values) // 16, *values.shape[1:]), zarr_format=2)
-    (chunk_path := max(tmp_path.glob("1*"))).write_bytes((chunk := chunk_path.read_bytes())[:9])
+    chunk_path, chunk = create_corrupt_array(tmp_path, values)
     with connect_with_capacity(cluster, 1.5) as client:
         if old_row_count:
             client.publish("values", ro.asarray(VALUES[:old_row_count]))

@@ -50,6 +50,21 @@ def test_launch_that_has_printed_is_not_rolled_back(mode, capsys):
         with pytest.raises(ro.NodeLostError) as caught:
             session.sync()
         assert ro.get_fault(caught.value).operation == "asarray"
+        assert "have printed" not in str(caught.value.__notes__)
+
+
+@pytest.mark.parametrize("prints", [False, True])
+def test_rollback_says_whether_it_has_undone_printed_work(prints, capsys):
+    run = EffectRun(0)
+    with run.connect(commit_interval=1000, recovery_timeout=3) as session:
+        for node_id in ("node-1", "node-2"):
+            run.cluster.nodes[node_id].process.kill()
+        _result = ro.zeros(2, dtype=np.int64).map_blocks(
+            kernels.transform_tile, step=0, prints=prints, dtype=np.int64
+        )
+        with pytest.raises(ro.NodeLostError) as caught:
+            session.sync()
+        assert bool(capsys.readouterr().out) == ("printed" in str(caught.value.__notes__)) == prints
 
 
 def launch_printing_tiles():
