@@ -25,6 +25,28 @@ come from reading, unless they name a run.
 | Other tests that left `tests/known_issues` | Moved or merged | As strict. Their versions at fe8ae47 pass, except that a replaced generator now raises, and that real foreign bytecode replaces a patched version number |
 | The remaining changed lines | Signatures, removed `xfail` marks, other inputs | As strict |
 
-Not reviewed: new tests, later commits, and whether added lines that exempt nothing are right. No test of an object store
+Not reviewed: new tests, and whether added lines that exempt nothing are right. No test of an object store
 was run. The audit still has no `cancel()`; its other gaps (floating-point data, orderly stops, impure fused functions)
 were not examined.
+
+## Later commits
+
+A second review, by another model that wrote none of the changes, read `338354b..0d02883`, including the tests that
+were added and then changed within that range. No existing line of `tests/faults` or `test_stored_cluster.py` changed.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `simulation/checker.py` | Text of a rolled-back launch is accepted only if the error has a note that says so | Stricter: any `ClusterError` was exempt. It trusts the note, so direct tests check that text waits for its commit (planted) |
+| `test_rollback_says_whether_it_has_undone_printed_work` | Replaced by two tests of [the commit before text](bug-output-before-rollback.md) | **Weaker without reason.** They passed with the note on every rollback. Restored, with the nodes killed before the launch (planted) |
+| `test_rolled_back_launch_prints_nothing` | Removed | Follows the same change: with too few nodes for a commit, text is shown and stays. That case is a known issue without an expected failure, since the test of its opposite passes |
+| `unit/test_driver_core.py` | Text waits for a commit, and a warning takes its place in the test of a replay | Follows the same change (planted) |
+| Seed 1208 of `test_regression_seeds.py` | Counts recoveries instead of `NodeLostError`. `test_futile_epochs.py` [replaces it](bug-seed-of-broken-link.md) | As strict (planted: without `MAX_FUTILE_EPOCHS`, the seed fails at 338354b, and all three new cases fail now). The new test does not compare the arrays with the model |
+| `test_publish_that_cannot_read_a_large_variable_changes_nothing`, `test_earlier_value_outlasts_a_file_that_is_removed_during_publish` | A variable that fits only in place of the earlier value is refused | Follow [a fix](bug-failed-publish-replaces-name.md), but **lost a check**: they passed without the trial read of a reference that replaces a value. Added `test_unreadable_reference_does_not_replace_a_published_value` (planted) |
+| `test_a_change_of_a_large_object_raises_although_it_is_undone` | Lowers `MAX_HISTORY_BYTES` to 8 MiB | Follows [the replay of such changes](bug-iterator-variables.md), but left three of its four objects untested at the default limit. Added a test of all four |
+| `test_commits_and_repairs_store_the_shared_blocks_of_snapshots_once` | Waits up to 60 s for the exact size instead of reading it once | Weaker for a transient excess, since the metric includes the buffers of cancelled transfers. It still detects a copy per snapshot (planted) |
+| `test_separate_commands_and_coordinator_replacement` | Waits until all coordinators vote before it stops one | Same assertions, in a later state. The test was wrong: a replica that is catching up [does not vote](consensus.md), so it could take two out of the quorum. The manual now says so |
+| `test_a_struct_is_not_initialized_again` | Expects `PicklingError` instead of the value | Follows [a refusal](bug-msgspec-struct.md) |
+| `test_uploads_of_a_concurrent_write_are_kept` | Forces a change of epoch | As strict: only such a write aborts uploads |
+| `known_issues/test_backup_restore.py` | Also removes the history files | Follows [a fix](bug-restore-of-newer-backup.md). The former case expects a refusal in `test_restarts.py` |
+| `test_close_that_raises_the_error_of_a_task_keeps_the_successor`, `test_random_reuse_with_spatial_operations` | One more case, and nine more seeds | Stricter |
+| The remaining changed lines | Imports, skips without rasterio, names of patches, and an expected failure that passes now | As strict |
