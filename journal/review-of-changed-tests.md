@@ -38,7 +38,7 @@ were added and then changed within that range. No existing line of `tests/faults
 | --- | --- | --- |
 | `simulation/checker.py` | Text of a rolled-back launch is accepted only if the error has a note that says so | Stricter: any `ClusterError` was exempt. It trusts the note, so direct tests check that text waits for its commit (planted) |
 | `test_rollback_says_whether_it_has_undone_printed_work` | Replaced by two tests of [the commit before text](bug-output-before-rollback.md) | **Weaker without reason.** They passed with the note on every rollback. Restored, with the nodes killed before the launch (planted) |
-| `test_rolled_back_launch_prints_nothing` | Removed | Follows the same change: with too few nodes for a commit, text is shown and stays. That case is a known issue without an expected failure, since the test of its opposite passes |
+| `test_rolled_back_launch_prints_nothing` | Removed | Follows the same change: with too few nodes for a commit, text is shown and stays. That is a known issue, so the test is an expected failure again |
 | `unit/test_driver_core.py` | Text waits for a commit, and a warning takes its place in the test of a replay | Follows the same change (planted) |
 | Seed 1208 of `test_regression_seeds.py` | Counts recoveries instead of `NodeLostError`. `test_futile_epochs.py` [replaces it](bug-seed-of-broken-link.md) | As strict (planted: without `MAX_FUTILE_EPOCHS`, the seed fails at 338354b, and all three new cases fail now). The new test does not compare the arrays with the model |
 | `test_publish_that_cannot_read_a_large_variable_changes_nothing`, `test_earlier_value_outlasts_a_file_that_is_removed_during_publish` | A variable that fits only in place of the earlier value is refused | Follow [a fix](bug-failed-publish-replaces-name.md), but **lost a check**: they passed without the trial read of a reference that replaces a value. Added `test_unreadable_reference_does_not_replace_a_published_value` (planted) |

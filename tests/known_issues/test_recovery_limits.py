@@ -9,6 +9,7 @@ import reorder as ro
 from reorder.protocol.dispatch_level import DispatchLevel
 from tests.simulation.link_clients import LinkCluster
 from tests.simulation.test_durable_updates import DurableRun
+from tests.simulation.test_node_loss_errors import launch_printing_tiles
 from tests.simulation.test_stale_effects import EffectRun
 
 pytestmark = pytest.mark.long
@@ -57,3 +58,15 @@ def test_rolled_back_launch_shows_no_warning():
             session.wait_until_observable()
             session.sync()
     assert not shown
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="with too few nodes, text is shown uncommitted")
+def test_rolled_back_launch_prints_nothing(capsys):
+    run = EffectRun(0)
+    with run.connect(commit_interval=1000, recovery_timeout=3) as session:
+        for node_id in ("node-1", "node-2"):
+            run.cluster.nodes[node_id].process.kill()
+        with pytest.raises(ro.NodeLostError):
+            _result = launch_printing_tiles()
+            session.sync()
+    assert not capsys.readouterr().out
