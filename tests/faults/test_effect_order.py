@@ -54,18 +54,28 @@ def test_task_of_dead_client_ends_before_effects_of_the_next(tmp_path):
             assert ro.map(psutil.pid_exists, [int(path.read_text())], side_effects=True) == [False]
 
 
-def run_until_released(tile, directory, seconds, block_id=None):
-    """Each node finishes six tiles, and then waits in the next for the file 'release'."""
-    append_record(directory / "log", "begin", block_id[0], os.getppid())
-    time.sleep(seconds)
-    is_waiting = sum(record[2] == str(os.getppid()) for record in read_records(directory / "log")) > 12
-    while is_waiting and not (directory / "release").exists():
-        time.sleep(0.01)
-    append_record(directory / "log", "end", block_id[0], os.getppid())
-    return tile
-
-
 def test_returning_node_repeats_no_finished_tile(cluster, tmp_path):
+    """The function uses no helper of this module, so that every subtask has one tile.
+
+    The module's source would be a large payload, whose import counts as the setup time of each subtask. A
+    subtask would then get several tiles, and lose the finished ones when its waiting tile is killed.
+    """
+
+    def run_until_released(tile, directory, seconds, block_id=None):
+        """Each node finishes six tiles, and then waits in the next for the file 'release'."""
+
+        def record_event(event):
+            with open(directory / "log", "a") as file:
+                file.write(f"{event} {block_id[0]} {os.getppid()}\n")
+
+        record_event("begin")
+        time.sleep(seconds)
+        is_waiting = (directory / "log").read_text().split()[2::3].count(str(os.getppid())) > 12
+        while is_waiting and not (directory / "release").exists():
+            time.sleep(0.01)
+        record_event("end")
+        return tile
+
     with ro.connect(cluster.address, mode="deferred") as client:
         cluster.kill_node(0)
         wait_until(lambda: client.get_stats()["node_count"] == 2)

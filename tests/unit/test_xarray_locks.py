@@ -1,5 +1,6 @@
 """KeyboardInterrupt at any point where CPython runs signal handlers leaves xarray's locks released."""
 
+import gc
 import io
 import itertools
 import sys
@@ -43,6 +44,7 @@ def run_with_interrupt(function, event_index):
         if is_interruptible and next(indices) == event_index:
             raise KeyboardInterrupt
 
+    gc.disable()  # A collection runs the callbacks of unrelated objects, which would ignore the interrupt.
     try:
         sys.setprofile(raise_interrupt)
         function()
@@ -50,6 +52,7 @@ def run_with_interrupt(function, event_index):
         return interrupt
     finally:
         sys.setprofile(None)
+        gc.enable()
     return None
 
 
