@@ -54,33 +54,36 @@ def test_task_of_dead_client_ends_before_effects_of_the_next(tmp_path):
             assert ro.map(psutil.pid_exists, [int(path.read_text())], side_effects=True) == [False]
 
 
-def test_returning_node_repeats_no_finished_tile(cluster, tmp_path):
-    """The function uses no helper of this module, so that every subtask has one tile.
+def run_until_released(tile, directory, seconds, block_id=None):
+    """Each node finishes six tiles, and then waits in the next for the file 'release'."""
+    append_record(directory / "log", "begin", block_id[0], os.getppid())
+    time.sleep(seconds)
+    is_waiting = sum(record[2] == str(os.getppid()) for record in read_records(directory / "log")) > 12
+    while is_waiting and not (directory / "release").exists():
+        time.sleep(0.01)
+    append_record(directory / "log", "end", block_id[0], os.getppid())
+    return tile
 
-    The module's source would be a large payload, whose import counts as the setup time of each subtask. A
-    subtask would then get several tiles, and lose the finished ones when its waiting tile is killed.
-    """
 
-    def run_until_released(tile, directory, seconds, block_id=None):
-        """Each node finishes six tiles, and then waits in the next for the file 'release'."""
+class SlowlyLoadedSeconds(float):
+    """Makes the setup of a task as long as it is on a loaded host."""
 
-        def record_event(event):
-            with open(directory / "log", "a") as file:
-                file.write(f"{event} {block_id[0]} {os.getppid()}\n")
+    def __reduce__(self):
+        return load_seconds, (float(self),)
 
-        record_event("begin")
-        time.sleep(seconds)
-        is_waiting = (directory / "log").read_text().split()[2::3].count(str(os.getppid())) > 12
-        while is_waiting and not (directory / "release").exists():
-            time.sleep(0.01)
-        record_event("end")
-        return tile
 
+def load_seconds(seconds):
+    time.sleep(seconds)
+    return seconds
+
+
+@pytest.mark.parametrize("seconds", [0.6, SlowlyLoadedSeconds(0.6)], ids=["plain", "slow-setup"])
+def test_returning_node_repeats_no_finished_tile(cluster, tmp_path, seconds):
     with ro.connect(cluster.address, mode="deferred") as client:
         cluster.kill_node(0)
         wait_until(lambda: client.get_stats()["node_count"] == 2)
         _result = ro.zeros(24, chunks=1).map_blocks(
-            run_until_released, tmp_path, 0.6, dtype=float, side_effects=True
+            run_until_released, tmp_path, seconds, dtype=float, side_effects=True
         )
         wait_until(lambda: len(read_records(tmp_path / "log")) == 26)
         cluster.restart_node(0)

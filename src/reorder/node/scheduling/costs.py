@@ -122,5 +122,7 @@ def exceeds_transfer_seconds(subtask: Subtask, cost: StageCost) -> bool:
 
 def _has_repeated_setup(task: BlockTask) -> bool:
     """Return whether each subtask may read a file or unpickle a large object, not just import a module."""
+    if task.launch.command.side_effects:
+        return False  # A task that is killed repeats the effects of its finished tiles, so it stays short.
     leaves = (leaf for operand in task.stage.operands for leaf in iterate_leaves(operand.expression))
     return bool(task.launch.payloads) or any(type(leaf) is Source for leaf in leaves)

@@ -1,0 +1,10 @@
+# A join repeated finished tiles of a function with effects and a slow setup
+
+- **Found by:** `test_returning_node_repeats_no_finished_tile`, in 2 of 16 runs on a loaded host.
+- **Symptom:** A tile that had finished ran again, with its effects, after its shard had moved.
+- **Cause:** The import of the function's module counted as the setup time of each subtask, so a subtask got several tiles. A
+  subtask that is killed loses its finished tiles.
+- **Fix:** The subtasks of a launch with `side_effects=True` are sized without setup time: 0.1 s or one tile.
+- **Failed attempts:** The test's function was first made self-contained, which only avoided the case. That change was undone.
+- **Cost:** Such a function loads a large payload once per subtask.
+- **Test:** The same test, whose case `slow-setup` fails every time without the fix.
