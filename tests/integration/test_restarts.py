@@ -9,8 +9,10 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import nullcontext, suppress
+from unittest.mock import Mock, patch
 
 import numpy as np
+import psutil
 import pytest
 import xarray as xr
 from click.testing import CliRunner
@@ -272,7 +274,42 @@ def test_resumed_cluster_changes_replicas_with_its_node_count_or_on_request(tmp_
     assert get_replica_count(1) == 1
     assert get_replica_count(3) == 2
     assert get_replica_count(3, replicas=1) == 1
-    assert get_replica_count(3) == 1
+    assert get_replica_count(3) == 2
+
+
+def test_cluster_that_grew_from_one_node_resumes_with_two_copies(tmp_path):
+    with start_cluster(tmp_path, 1) as cluster:
+        cluster.add_node()
+    with start_cluster(tmp_path, 2) as cluster:
+        publish_range(cluster, 0)
+        cluster.restart_node(1, wipe=True)
+        check_range(cluster, 0)
+
+
+@pytest.mark.parametrize("is_request_interrupted", [False, True])
+def test_close_reports_a_failed_save_after_sigterm_of_the_launcher(tmp_path, is_request_interrupted):
+    with start_cluster(tmp_path, 1) as cluster:
+        publish_range(cluster, 0)
+        (tmp_path / "node-0/blocks").rename(tmp_path / "unavailable")
+        launcher, control = cluster.launcher, cluster.launcher._control
+
+        def send_and_resume_node(packet):
+            control.send(packet)
+            os.kill(cluster.node_pids[0], signal.SIGCONT)
+            if is_request_interrupted:
+                raise KeyboardInterrupt
+
+        cluster.pause_node(0)
+        os.kill(launcher.pid, signal.SIGTERM)
+        wait_until(lambda: not any(map(psutil.pid_exists, cluster.coordinator_pids)))
+        with (
+            patch.object(launcher, "_control", Mock(wraps=control, send=send_and_resume_node)),
+            pytest.raises(KeyboardInterrupt if is_request_interrupted else ro.ClusterError),
+        ):
+            launcher.get_exit_codes()
+        launcher.close()
+        with pytest.raises(ro.ClusterError, match="did not save"):
+            cluster.close()
 
 
 def test_up_keeps_the_replicas_of_its_data_directory(tmp_path, monkeypatch):

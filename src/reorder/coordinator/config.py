@@ -23,8 +23,9 @@ class ClusterSettings(Struct, frozen=True, kw_only=True):
     """The first epoch starts once this many nodes have joined."""
     replica_count: int = 2
     """Holders per shard."""
+    min_replica_count: int = 1
     max_replica_count: int | None = None
-    """Limits replica_count, also an inherited one."""
+    """Both limit replica_count, also an inherited one. The maximum takes precedence."""
     failure_timeout: float = 4.0
     """A node that is silent for this long is evicted. It grows up to 5 times while many nodes are late."""
     driver_timeout: float = 10.0

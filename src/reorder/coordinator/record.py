@@ -117,9 +117,8 @@ class Record(Struct):
         inherited = {name: value for name in settings.inherited_names if (value := getattr(self, name))}
         has_data_directory = settings.has_data_directory or self.has_data_directory
         settings = replace(settings, has_data_directory=has_data_directory, **inherited)
-        if settings.max_replica_count is not None and settings.replica_count > settings.max_replica_count:
-            return replace(settings, replica_count=settings.max_replica_count)
-        return settings
+        count = max(settings.replica_count, settings.min_replica_count)
+        return replace(settings, replica_count=min(count, settings.max_replica_count or count))
 
     def needs_temporary_copies(self) -> bool:
         """Return whether a block that must outlast a stop may be only on nodes without a data directory."""

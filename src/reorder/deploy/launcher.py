@@ -134,10 +134,10 @@ class Launcher:
         self._is_closed = True
         atexit.unregister(self.close)
         with suppress(OSError):
+            # Clears the ECONNRESET of an unread request, which recv would report before the final packet.
+            self._control.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)
             while packet := self._control.recv(MAX_PACKET_BYTES, socket.MSG_DONTWAIT):
-                response_id, result = pickle.loads(packet)
-                if response_id is None:
-                    self.failed_nodes = result
+                self._process_response(packet)
         self._control.close()
         self._error_output.close()
         if self.is_temporary and self._process.returncode != StopFailure.HANDOVER:
@@ -161,6 +161,13 @@ class Launcher:
         if description := self.describe_stop_failures():
             raise ClusterError(description)
 
+    def _process_response(self, packet: bytes) -> tuple[int | None, Any]:
+        """The launcher's final packet has no request id. After SIGTERM, it can arrive during any request."""
+        response_id, result = pickle.loads(packet)
+        if response_id is None:
+            self.failed_nodes = result
+        return response_id, result
+
     def _call_service(self, method_name: str, *arguments: object) -> Any:
         if os.getpid() != self._owner_pid:
             raise ClusterError(f"only pid={self._owner_pid}, which started the cluster, can control it")
@@ -171,7 +178,7 @@ class Launcher:
             try:
                 self._control.send(pickle.dumps((request_id, method_name, arguments)))
                 while packet := self._control.recv(MAX_PACKET_BYTES):
-                    response_id, result = pickle.loads(packet)
+                    response_id, result = self._process_response(packet)
                     if response_id == request_id:  # Otherwise its caller was interrupted.
                         break
             except ConnectionError:

@@ -40,7 +40,7 @@ class LocalCluster:
         nodes: Number of node processes.
         memory_limit: Per node, in bytes or as a string such as "4GiB". By default a share of half the RAM.
         replicas: Copies of each committed block. Lowered to nodes if there are fewer nodes. By default that
-            of the cluster in data_directory, if it has several nodes, or else 2.
+            of the cluster in data_directory, but at least 2.
         executors_per_node: By default the nodes share the usable cores, with at least one executor each.
         disk_limit: Per node. By default 20 times memory_limit, or a share of the free disk if that is less.
         hosts: A number of failure domains to spread the nodes over, or one label per node. Nodes with
@@ -71,11 +71,11 @@ class LocalCluster:
         preload: Sequence[str] = (),
         startup_timeout: float = 180.0,
     ) -> None:
-        if replicas is None and _had_single_node(data_directory):
-            replicas = _DEFAULT_SETTINGS.replica_count  # The stored count has been lowered to 1.
         settings = ClusterSettings.from_options(
             expected_node_count=check_count(nodes, "nodes"),
             replica_count=None if replicas is None else check_count(replicas, "replicas"),
+            # A stored count of 1 may only have been lowered to the nodes of an earlier run.
+            min_replica_count=_DEFAULT_SETTINGS.replica_count if replicas is None else 1,
             max_replica_count=nodes,
             failure_timeout=failure_timeout,
             driver_timeout=driver_timeout,
@@ -258,10 +258,6 @@ class LocalCluster:
 
     def _get_node_name(self, index: int) -> str:
         return _select_name(list(self._servers.node_hosts), index, "node")
-
-
-def _had_single_node(data_directory: str | os.PathLike[str] | None) -> bool:
-    return data_directory is not None and len(list(Path(data_directory).expanduser().glob("node-*"))) == 1
 
 
 def _get_coordinator_name(index: int) -> str:
