@@ -614,3 +614,47 @@ def test_exit_after_an_interrupted_loop_keeps_a_value_of_a_saved_array(seed):
         session.close(wait=False)
     with run.connect() as session:
         assert read_available_values(session.recover_arrays().values())
+
+
+def test_exit_keeps_a_saved_accumulator_that_began_as_a_constant():
+    run = DurableRun(0)
+    with run.connect() as session:
+        inputs, total = ro.asarray(VALUES), ro.zeros(VALUES.shape, dtype=int)
+        session.sync(durable=True)
+        total += inputs * 50
+        session.sync(durable=True)
+        _preview = inputs * 2
+        del total
+        session.postpone_drops()
+        session.close()
+    with run.connect() as session:
+        assert (VALUES * 50).tolist() in read_available_values(session.recover_arrays().values())
+
+
+@pytest.mark.parametrize("idle_seconds", [0, 0.2, 2])
+@pytest.mark.parametrize("start", [0, 1])
+def test_exit_keeps_the_last_update_of_a_saved_local(start, idle_seconds):
+    run = DurableRun(0)
+    with run.connect() as session:
+        array = run.save_array()
+        array = array[start:] + 1
+        del array  # As the return from main() does.
+        session.backend.sleep(idle_seconds)
+        session.postpone_drops()
+        session.close()
+    with run.connect() as session:
+        run.restart_nodes()
+        actual = read_available_values(session.recover_arrays().values())
+        assert actual == [VALUES.tolist(), (VALUES[start:] + 1).tolist()]
+
+
+def test_exit_frees_a_result_that_was_released_before_the_saved_local():
+    run = DurableRun(0)
+    with run.connect() as session:
+        array = run.save_array()
+        result = (array * 2).persist()
+        del result, array
+        session.postpone_drops()
+        session.close()
+    with run.connect() as session:
+        assert read_available_values(session.recover_arrays().values()) == [VALUES.tolist()]

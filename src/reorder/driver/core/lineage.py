@@ -173,8 +173,11 @@ class Lineage:
     def find_predecessors(
         self, keys: Collection[str], live: Mapping[str, Value], requires_upload: bool = False
     ) -> set[str]:
-        """Return those of keys for which find_successors is not empty, in a single pass over live."""
-        shapes = {value.expression.shape for value in live.values()}
+        """Return those of keys for which find_successors is not empty, in a single pass over live.
+
+        With requires_upload, the shape of an untraced value does not count either.
+        """
+        shapes = set() if requires_upload else {value.expression.shape for value in live.values()}
         ranks = set(map(len, shapes))
         read_roots = _NO_KEYS.union(*{self._get_read_roots(*item, requires_upload) for item in live.items()})
         return self.find_ancestors(keys, live).union(

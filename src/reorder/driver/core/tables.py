@@ -2,6 +2,7 @@
 
 from collections import Counter, defaultdict
 from collections.abc import Collection, Container, Iterable, Mapping
+from itertools import dropwhile
 from typing import NamedTuple
 
 from reorder.driver.core.cached_versions import CachedVersions
@@ -304,7 +305,7 @@ class RenameTables:
         """Return those of released_keys whose drop would leave nothing of a saved array.
 
         The program holds held_keys. The exit of the interpreter may be why it has released the others.
-        An array that is saved itself replaces no other.
+        An array that is saved itself replaces no other. released_keys is in the order of release.
         """
         lineage = self.durability.lineage
         held = self._get_unpublished_values(set(held_keys) - self.saved_keys)
@@ -321,7 +322,14 @@ class RenameTables:
                 keys - dropped_keys, lineage.find_successors(dropped_keys, released_groups[shape])
             )
             reshaped_keys |= dropped_keys - lineage.find_predecessors(dropped_keys, released_groups[shape])
-        return exit_keys.union(lineage.find_successors(reshaped_keys, released))
+        # After a final `x = f(x)` of a local, the new value is released later than the saved one.
+        saved_keys = exit_keys & self.saved_keys
+        later_keys = dropwhile(lambda key: key not in saved_keys, released)
+        updates = {key: released[key] for key in later_keys if key not in self.saved_keys}
+        return exit_keys.union(
+            lineage.find_successors(reshaped_keys, released),
+            lineage.find_successors(saved_keys, updates, requires_upload=True),
+        )
 
     def _update_withheld_drops(self) -> None:
         """Withhold each drop with a successor that cannot be saved, until all live successors are on disk."""

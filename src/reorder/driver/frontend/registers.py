@@ -87,9 +87,9 @@ class RegisterFile:
         """Whether a dropped reference still stands for its key, which a rollback may have revived."""
         return self._references.get(reference.key) is reference
 
-    def get_released_keys(self) -> set[str]:
-        """Return the keys of the registers that have died, and whose drops have not been logged."""
-        return {reference.key for reference in list(self.dropped) if self.is_current(reference)}
+    def get_released_keys(self) -> KeysView[str]:
+        """Return the keys of the registers whose drops have not been logged, in the order of their deaths."""
+        return dict.fromkeys(item.key for item in list(self.dropped) if self.is_current(item)).keys()
 
     def get_undropped_keys(self) -> KeysView[str]:
         return self._references.keys()

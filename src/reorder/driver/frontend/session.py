@@ -359,7 +359,7 @@ class Session(FrontEnd):
             """Return the arrays that stay, each with its value if it has successors to save."""
             tables = core.tables
             keys = tables.find_exit_keys(live_keys - unheld_keys, released_keys)
-            predecessors = tables.find_keys_with_unsaved_successors(keys, live_keys)
+            predecessors = tables.find_keys_with_unsaved_successors(keys, live_keys | keys)
             return {key: tables.retired[key] if key in predecessors else None for key in keys}
 
         values = self.inspect_core(find_exit_values)
