@@ -1,4 +1,4 @@
-"""The result of xr.map_blocks has the encoding of its template, or the one that the function sets."""
+"""The result of xr.map_blocks has the links of its template, or the encoding that the function sets."""
 
 import numpy as np
 import pytest
@@ -16,13 +16,15 @@ def make_dataset(value_dtype=float, **encoding):
     return dataset
 
 
-def test_saved_result_has_the_encoding_of_the_template(tmp_path):
+@pytest.mark.parametrize("factor", [1 / 86400, 1e6])
+def test_saved_result_has_the_links_of_the_template_but_not_its_packing(tmp_path, factor):
     dataset = make_dataset(**PACKING, **LINK)
-    assert dataset.t.map_blocks(lambda tile: tile + 1, template=dataset.t).encoding == PACKING | LINK
-    dataset.map_blocks(lambda tile: tile + 1, template=dataset).to_netcdf(tmp_path / "a.nc")
+    assert dataset.t.map_blocks(lambda tile: tile * factor, template=dataset.t).encoding == LINK
+    dataset.map_blocks(lambda tile: tile * factor, template=dataset).to_netcdf(tmp_path / "a.nc")
     stored = xr.load_dataset(tmp_path / "a.nc", decode_cf=False).t
-    assert (stored.dtype, stored.attrs["grid_mapping"]) == (np.int16, "crs")
-    assert (stored.values == 200).all()
+    assert (stored.dtype, stored.attrs["grid_mapping"]) == (np.float64, "crs")
+    assert (stored.values == factor).all()
+    assert dataset.t.encoding == PACKING | LINK
 
 
 def test_widened_result_does_not_get_the_dtype_of_the_template():

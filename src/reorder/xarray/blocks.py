@@ -312,9 +312,9 @@ def _convert_template(template: Labelled, input_chunks: Mapping[Hashable, Chunks
             raise ValueError(
                 f"dimension {name!r} has {counts[0]} tiles in the input, {counts[1]} in template"
             )
-    return Template(
-        _remove_variables(template, computed), [variables[name].dtype for name in computed], chunks, {}
-    )
+    # The template is often the input, whose packing would round the result or overflow.
+    partial_object = _remove_variables(template, computed).drop_storage_encodings(computed)
+    return Template(partial_object, [variables[name].dtype for name in computed], chunks, {})
 
 
 @dataclass(frozen=True)
