@@ -259,6 +259,26 @@ def test_store_that_encodes_on_demand_is_unchanged(tmp_path):
     assert ro.from_zarr(EncodingStore(zarr.storage.LocalStore(tmp_path, read_only=True))).sum().item() == 4
 
 
+class NonceStore(zarr.storage.WrapperStore):
+    """Appends a skippable Zstandard frame with a random nonce to each chunk."""
+
+    async def get(self, key, prototype, byte_range=None):
+        value = await super().get(key, prototype, byte_range)
+        if value is None or not key.startswith("c/"):
+            return value
+        frame = b"\x50\x2a\x4d\x18" + (16).to_bytes(4, "little") + os.urandom(16)
+        return prototype.buffer.from_bytes(value.to_bytes() + frame)
+
+
+@pytest.mark.long
+@pytest.mark.xfail(strict=True, raises=SourceChangedError, reason="The digest covers the encoded bytes")
+def test_store_whose_bytes_differ_at_each_read_is_unchanged(tmp_path):
+    zarr.create_array(tmp_path, data=np.ones(4), chunks=(2,), compressors=zarr.codecs.ZstdCodec())
+    store = NonceStore(zarr.storage.LocalStore(tmp_path, read_only=True))
+    assert zarr.open_array(store, mode="r")[:].sum() == 4
+    assert ro.from_zarr(store).sum().item() == 4
+
+
 class DirectoryStore(zarr.storage.WrapperStore):
     async def get(self, key, prototype, byte_range=None):
         return await zarr.storage.LocalStore("".join(self.path_parts)).get(key, prototype, byte_range)
