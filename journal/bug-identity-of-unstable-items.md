@@ -9,7 +9,7 @@ Matplotlib object differs each time.
 
 **Fix.** Items of an iterable that runs no code are always shared. For any other iterable, such an item raises `PicklingError`.
 
-**Failed attempts.** None.
+**Failed attempts.** That refused unchanged Matplotlib objects too: see [bug-matplotlib-items.md](bug-matplotlib-items.md).
 
 **Cost.** A generator of such items must be passed as a list.
 

@@ -228,7 +228,7 @@ def test_loading_a_variable_is_no_change_but_writing_to_it_is(client, tmp_path, 
 
 
 class CountedPickle:
-    """Like an object of Matplotlib, it has another pickle each time."""
+    """It has another pickle each time."""
 
     def __init__(self):
         self.counter = iter(range(1000))

@@ -25,6 +25,7 @@ from reorder.user_code.item_pickling import (
     load_item,
     pickle_item,
 )
+from reorder.user_code.library_caches import is_callback_registry
 from reorder.user_code.reductions import reduce_extended_instance
 from reorder.user_code.struct_classes import reduce_returned_struct
 from reorder.user_code.variable_history import (
@@ -102,6 +103,12 @@ def _is_unchanged(value: object, item: PickledItem, shared: SharedObjects) -> bo
         raise pickle.PicklingError(
             f"an item of type {type(value).__name__} shares objects with the function, and has another "
             "pickle each time, so a change by its iterator cannot be detected. Pass list(items)"
+        )
+    if any(map(is_callback_registry, item.mutable_objects.values())):
+        # A call would draw on a copy of the figure that the function captures.
+        raise pickle.PicklingError(
+            f"an item of type {type(value).__name__} holds a Matplotlib object, shares objects with the "
+            "function, and has changed since its iterator yielded it. Pass list(items)"
         )
     return False
 

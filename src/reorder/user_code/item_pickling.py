@@ -16,6 +16,7 @@ import numpy as np
 from reorder.user_code.code_facts import analyze_code, get_function_state
 from reorder.user_code.code_loading import set_function_state
 from reorder.user_code.code_pickling import CodePickler
+from reorder.user_code.library_caches import is_callback_registry, round_callback_counter
 from reorder.user_code.named_callables import is_numba_object
 from reorder.user_code.object_graph import CACHED_FUNCTION_TYPE, SCALAR_TYPES, is_code
 from reorder.user_code.random_streams import is_global_generator, reduce_generator
@@ -99,6 +100,12 @@ class _ItemPickler(CodePickler):
         if index is None and not (is_named or issubclass(type(value), BuiltinFunctionType | np.dtype)):
             self._mutable_objects[id(value)] = value
         return super().persistent_id(value) if index is None else index
+
+    def reducer_override(self, value: Any) -> Any:
+        reduction = super().reducer_override(value)
+        if reduction is NotImplemented and is_callback_registry(value):
+            return round_callback_counter(value.__reduce_ex__(5))
+        return reduction
 
     def _reduce_generator(self, generator: Any) -> Any:
         if is_global_generator(generator) or isinstance(generator, random.SystemRandom):

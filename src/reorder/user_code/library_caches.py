@@ -8,6 +8,24 @@ from reorder.user_code.user_modules import get_package_name
 
 _CACHE_PREFIXES = {"pandas": ("_cache",), "scipy": ("_has_",), "xarray": ("_cache",)}
 """By package, the prefixes of the names of such attributes."""
+_CALLBACK_ID_STEP = 1 << 32
+
+
+def is_callback_registry(value: object) -> bool:
+    value_type = type(value)
+    return (
+        value_type.__name__ == "CallbackRegistry"
+        and get_package_name(str(value_type.__module__)) == "matplotlib"
+    )
+
+
+def round_callback_counter(reduction: Any) -> Any:
+    """Return the reduction of a CallbackRegistry with its next id rounded up, so that its pickle repeats."""
+    state = reduction[2]
+    if type(state) is not dict or type(next_id := state.get("_cid_gen")) is not int:
+        return reduction
+    rounded_id = (next_id // _CALLBACK_ID_STEP + 1) * _CALLBACK_ID_STEP
+    return *reduction[:2], state | {"_cid_gen": rounded_id}, *reduction[3:]
 
 
 def reduce_without_caches(value: Any) -> Any:
@@ -15,7 +33,7 @@ def reduce_without_caches(value: Any) -> Any:
     package_name = get_package_name(str(type(value).__module__))
     if issubclass(type(value), np.ma.MaskedArray) and value is not np.ma.masked:
         return int, (), (value.data, value.mask, value.view().fill_value)
-    if package_name == "matplotlib" and type(value).__name__ == "CallbackRegistry":
+    if is_callback_registry(value):
         return int, ()  # Pickling advances its counter.
     if package_name == "zarr" and str(type(value).__module__).startswith("zarr.codecs."):
         return int, (), value.to_dict() if hasattr(value, "to_dict") else vars(value)
