@@ -238,6 +238,12 @@ def _find_cell(size: int | tuple[int, ...], element: int) -> tuple[int, int, int
     return index, size[index], size[index + 1]
 
 
+def count_cells(shape: tuple[int, ...], cell_shape: CellShape) -> tuple[int, ...]:
+    """Return the number of cells along each axis."""
+    pairs = zip(shape, cell_shape, strict=True)
+    return tuple(_find_cell(size, length - 1)[0] + 1 if length else 0 for length, size in pairs)
+
+
 def iterate_cells(selection: Selection, cell_shape: CellShape) -> Iterator[Cell]:
     """Yield, in C order, the cells that hold a selected element."""
     positions, inner_ranges, outer_slices = [], [], []

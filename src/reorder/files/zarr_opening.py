@@ -31,9 +31,10 @@ from reorder.files.object_store.store_client import StoreClient
 from reorder.files.posix.snapshots import take_directory_snapshot
 from reorder.files.posix.staging import wait_for_publications
 from reorder.files.zarr_keys import NODE_METADATA_NAMES
-from reorder.files.zarr_layout import iterate_cells
+from reorder.files.zarr_layout import count_cells
 from reorder.files.zarr_metadata import get_layout
 from reorder.files.zarr_source import ZarrSource
+from reorder.protocol.grid import unravel_index
 
 Node = TypeVar("Node")
 _DECODING_ATTRIBUTES = (
@@ -159,8 +160,9 @@ def make_source(array: zarr.Array[Any], listing: PrefetchedListing | None = None
 
 def _iterate_chunk_names(array: zarr.Array[Any]) -> Iterator[str]:
     layout = get_layout(array)
-    for cell in iterate_cells(tuple(map(range, layout.shape)), layout.file_shape):
-        yield layout.key_format.format(*cell.position)
+    counts = count_cells(layout.shape, layout.file_shape)
+    for index in range(prod(counts)):
+        yield layout.key_format.format(*unravel_index(index, counts))
 
 
 def _make_metadata_error(path: str) -> SourceChangedError:
