@@ -14,8 +14,10 @@ except for a named file that still has its signature. Without that exception, a 
 a server shows its present time only through a write, which neither a confined task nor a client without the path can make.
 
 **Cost.** One more field in `Dispatch`. A node whose clock is behind that of the file system raises `SourceChangedError` for a computed
-path that changed within that skew before the line.
+path that changed within that skew before the line (`node_clock_behind_fails_read_of_computed_path`). The node cannot tell this from a
+client's clock that is ahead, where accepting the file would give a wrong value.
 
 **Test.** `test_a_computed_path_is_checked_although_the_clock_of_the_client_is_ahead`,
 `test_an_unchanged_named_file_is_accepted_although_the_clocks_of_the_nodes_are_behind`.
-`test_a_computed_path_is_checked_although_the_clock_of_its_server_is_behind` is an expected failure.
+`test_a_computed_path_is_checked_although_the_clock_of_its_server_is_behind` and
+`test_an_unchanged_computed_path_is_accepted_although_the_clock_of_a_node_is_behind` are expected failures.

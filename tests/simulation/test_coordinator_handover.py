@@ -418,3 +418,30 @@ def test_shards_move_to_a_larger_disk_only_if_their_other_blocks_fit_too(volatil
     cluster.scheduler.run_for(10)
     assert cluster.get_record().shards != initial_shards
     assert max(map(get_fill_fraction, ["node-2", "node-3"])) <= 0.9
+
+
+@pytest.mark.parametrize("has_repaired", [True, False])
+def test_blocks_that_snapshots_share_count_once_also_if_they_are_not_durable(has_repaired):
+    """The usage of a member that still lacks blocks does not show the size of its shards."""
+
+    def list_shards(node_id):
+        shards = cluster.get_record().shards
+        return [number for number, shard in enumerate(shards) if node_id in shard.holders]
+
+    cluster = LinkCluster(node_count=0, expected_node_count=4)
+    for index, host in enumerate("abcd"):
+        disk_bytes = 10_000 if index else 1000
+        node = cluster.start_node(index, host=host, disk_bytes=disk_bytes, memory_bytes=20_000 - disk_bytes)
+        node.link.set_metrics({"disk_free_bytes": 100_000, "memory_used_bytes": 3000, "spilled_bytes": 1000})
+    driver = cluster.start_driver()
+    cluster.scheduler.run_until(lambda: cluster.is_settled() and driver.view)
+    count, initial_count = len(driver.view.shards), len(list_shards("node-0"))
+    chunks = (((count, 2000 // initial_count),),)
+    versions = [Version(number, "|u1", chunks, Placement(count, count, 0), number) for number in range(1, 51)]
+    driver.link.request_commit(driver.view.epoch, Cut(1, versions, durable_versions=[1]))
+    for index in (1, 2, 3) if has_repaired else ():
+        cluster.nodes[index].link.report_repaired(driver.view.epoch, list_shards(f"node-{index}"))
+    cluster.nodes[0].link.set_metrics({"shards_without_space": 1, "disk_used_bytes": 1000})
+    cluster.scheduler.run_for(10)
+    final_count = len(list_shards("node-0"))
+    assert final_count <= initial_count // 2 if has_repaired else final_count == initial_count

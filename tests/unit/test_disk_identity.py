@@ -1,10 +1,12 @@
 """The position that a node derives from its directory."""
 
+import shutil
 from contextlib import closing
 from pathlib import Path
 
 import pytest
 
+from reorder.errors import ClusterError
 from reorder.node.disk_identity import DiskIdentity
 from reorder.protocol.cluster import HistoryPosition
 from reorder.protocol.identifiers import ID_BITS_PER_EPOCH
@@ -69,3 +71,24 @@ def test_manifest_excludes_other_segments_only_at_its_own_position(tmp_path):
         identity.record_position(HistoryPosition(7, 7, 2), harness.store)
     restarted_identity.load_position()
     assert not restarted_identity.orphan_paths
+
+
+def test_node_without_segments_continues_the_history_of_its_restored_identity(tmp_path):
+    def run_node(position):
+        identity = DiskIdentity(directory, "node-0")
+        identity.load_position()
+        with StoreHarness(directory) as harness:
+            identity.record_position(position, harness.store)
+            harness.restart()
+            if position.token == 3:
+                write_segments(harness)
+
+    (directory := tmp_path / "blocks").mkdir()
+    for token in (1, 2):
+        run_node(HistoryPosition(token, 4 + token, 0))
+        shutil.copytree(directory, tmp_path / f"backup-{token}")
+    shutil.copytree(tmp_path / "backup-1", directory, dirs_exist_ok=True)
+    run_node(HistoryPosition(3, 6, 0))
+    shutil.copytree(tmp_path / "backup-2", directory, dirs_exist_ok=True)
+    with pytest.raises(ClusterError, match="two histories"):
+        DiskIdentity(directory, "node-0").load_position()

@@ -8,6 +8,7 @@ from collections import Counter
 from operator import add
 
 from reorder.coordinator.record import Record
+from reorder.coordinator.repair import RepairTracker
 from reorder.coordinator.shard_map import ShardRecord, set_holders
 from reorder.protocol.cluster import Member
 from reorder.protocol.version import Placement
@@ -23,11 +24,13 @@ def relieve_members(
     blocked_members: list[Member],
     free_sizes: dict[Member, float],
     used_sizes: dict[Member, float],
+    stored_sizes: dict[Member, float],
+    repair: RepairTracker,
 ) -> list[ShardRecord] | None:
     """Return a map in which the keys of free_sizes take shards of blocked_members, if any can.
 
     A receiver stays less full than the donor was, so no shard moves back. used_sizes has the measured
-    disk usage of the receivers.
+    disk usage of the receivers, and stored_sizes the bytes of all their blocks, in memory or on disk.
     """
     shards, free_sizes = list(record.shards), dict(free_sizes)
     shard_sizes = _estimate_shard_sizes(record, is_durable=True)
@@ -40,6 +43,7 @@ def relieve_members(
         shard_sizes = [scale * nbytes for nbytes in shard_sizes]
         loads = _compute_loads(record, shard_sizes)
     total_sizes = list(map(add, shard_sizes, _estimate_shard_sizes(record, is_durable=False)))
+    total_sizes = _scale_to_stored_sizes(total_sizes, stored_sizes, repair)
     total_loads = _compute_loads(record, total_sizes)
 
     def get_fill_fraction(member: Member, added_bytes: float = 0) -> float:
@@ -73,6 +77,19 @@ def relieve_members(
                 total_loads[receiver.node_id] += total_sizes[number]
                 free_sizes[receiver] -= nbytes
     return shards if shards != record.shards else None
+
+
+def _scale_to_stored_sizes(
+    shard_sizes: list[float], stored_sizes: dict[Member, float], repair: RepairTracker
+) -> list[float]:
+    """The complete shards of a member are no larger than all the blocks that it stores."""
+    sizes_by_id = {member.node_id: nbytes for member, nbytes in stored_sizes.items() if nbytes}
+    estimated_bytes = sum(
+        nbytes * len(sizes_by_id.keys() & repair.get_repaired_holders(number))
+        for number, nbytes in enumerate(shard_sizes)
+    )
+    scale = min(1, sum(sizes_by_id.values()) / estimated_bytes) if estimated_bytes else 1
+    return [scale * nbytes for nbytes in shard_sizes]
 
 
 def _compute_loads(record: Record, shard_sizes: list[float]) -> dict[str, float]:

@@ -168,7 +168,11 @@ class ShortageTracker:
             and not (node_id in unavailable_ids or node_id in record.draining_ids)
         }
         used_sizes = {member: self._get_metric(member, "disk_used_bytes") for member in free_sizes}
-        if shards := relieve_members(record, members, free_sizes, used_sizes):
+        stored_sizes = {
+            member: self._get_metric(member, "memory_used_bytes") + self._get_metric(member, "spilled_bytes")
+            for member in free_sizes
+        }
+        if shards := relieve_members(record, members, free_sizes, used_sizes, stored_sizes, self._repair):
             self._relieved_members = list(record.members.values())
         return shards
 

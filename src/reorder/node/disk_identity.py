@@ -53,6 +53,8 @@ class DiskIdentity:
             path: value >> ID_BITS_PER_EPOCH for path, value in list_version_ids(self._path.parent).items()
         }
         if not (epoch := max(epochs.values(), default=0)):
+            with suppress(OSError, DecodeError, UnicodeDecodeError):  # It selects the history to continue.
+                self._written_token = self._read_content().position.token
             return None
         try:
             content = self._read_content()
