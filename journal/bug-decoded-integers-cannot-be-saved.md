@@ -6,6 +6,6 @@
   knew that value only for time dtypes. xarray also divides by `scale_factor` in place, which works for integers only in Dask.
 - **Fix:** The encoder and the check treat that value as missing under xarray's conditions. Packing that NumPy refuses in
   place is done in float64.
-- **Failed attempts:** None.
+- **Failed attempts:** That also accepted packings that cannot be read back: see [bug-integer-packing.md](bug-integer-packing.md).
 - **Cost:** None.
 - **Test:** `tests/integration/test_integer_encodings.py`.

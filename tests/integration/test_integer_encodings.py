@@ -50,3 +50,17 @@ def test_update_accepts_a_coordinate_of_day_counts(tmp_path):
 def test_overflow_of_integers_is_refused(tmp_path, value, units, encoding):
     dataset = make_vector([10, value], units=units)
     assert_refused(dataset, tmp_path / "a.nc", "cannot be", encoding={"v": {"dtype": "int16", **encoding}})
+
+
+@pytest.mark.parametrize(
+    ("value", "encoding"),
+    [
+        (20, {"scale_factor": 10, "_FillValue": -999}),
+        (20, {"scale_factor": 10, "missing_value": -999}),
+        (2**53 + 1, {"scale_factor": 1}),
+        (40_000, {"scale_factor": np.int16(10)}),
+    ],
+)
+def test_integer_packing_that_xarray_cannot_decode_is_refused(tmp_path, value, encoding):
+    encoding = {"v": {"dtype": "int64", **encoding}}
+    assert_refused(make_vector([10, value]), tmp_path / "a.nc", "integer scale_factor", encoding=encoding)

@@ -28,6 +28,8 @@ _PACKING_KEYS = (*_SCALING_KEYS, "_Unsigned")
 _FILL_KEYS = ("_FillValue", "missing_value")
 _TIME_KEYS = ("units", "calendar")
 _NAT_INTEGER = np.iinfo(np.int64).min
+_MAX_EXACT_INTEGER = 2**53
+"""In float64."""
 _ORIGIN_KEYS = ("source", "preferred_chunks")
 """The encoding of a variable that was opened from a file has one of these."""
 _CALENDAR_ALIASES = {
@@ -128,7 +130,26 @@ def _encode_loaded(variable: xr.Variable, name: Hashable, coders: Any) -> xr.Var
     floats = xr.Variable(variable.dims, variable.values.astype(np.float64), variable.attrs, encoding)
     encoded = _encode_unchecked(floats, name=name, coders=coders)
     encoded.attrs.update(packing)
+    _check_integer_packing(name, variable.values, encoded)
     return encoded
+
+
+def _check_integer_packing(name: Hashable, values: NDArray[Any], encoded: xr.Variable) -> None:
+    """xarray unpacks stored integers in the dtype of scale_factor, which has no NaN for a fill value."""
+    scale_factor = np.asarray(encoded.attrs.get("scale_factor", 1.0))
+    has_integer_scale = scale_factor.dtype.kind in "iu"
+    if has_integer_scale and any(np.any(pd.notnull(encoded.attrs.get(key))) for key in _FILL_KEYS):
+        raise ValueError(
+            f"variable {name!r} has the integer scale_factor={scale_factor} and a fill value, which xarray "
+            "cannot decode; make scale_factor a float"
+        )
+    minimum, maximum = -_MAX_EXACT_INTEGER, _MAX_EXACT_INTEGER
+    if has_integer_scale and encoded.dtype.kind in "iu":
+        limits = np.iinfo(scale_factor.dtype)
+        minimum, maximum = max(minimum, limits.min), min(maximum, limits.max)
+    if (is_lost := (values < minimum) | (values > maximum)).any():
+        description = f"the integer scale_factor or add_offset, whose range is {minimum} to {maximum}"
+        raise make_storage_error(name, values[is_lost][0], description)
 
 
 def _convert_objects(variable: xr.Variable, name: Hashable) -> xr.Variable:
@@ -136,7 +157,7 @@ def _convert_objects(variable: xr.Variable, name: Hashable) -> xr.Variable:
     objects, dtype = variable.values.ravel(), np.dtype(variable.encoding["dtype"])
     numbers = pd.to_numeric(objects)
     if numbers.dtype.kind == "f" and dtype.kind in "iu" and _get_packing(variable.encoding) == (1, 0):
-        for index in np.flatnonzero(np.isfinite(numbers) & (abs(numbers) >= 2**53)):
+        for index in np.flatnonzero(np.isfinite(numbers) & (abs(numbers) >= _MAX_EXACT_INTEGER)):
             if int(objects[index]) != int(numbers[index]):
                 raise ValueError(
                     f"variable {name!r} has the value {objects[index]}, which cannot be stored exactly from "
