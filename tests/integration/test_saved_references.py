@@ -107,6 +107,15 @@ def test_earlier_value_outlasts_a_file_that_is_removed_during_publish(cluster, t
         np.testing.assert_array_equal(client.get_published("values").compute(), VALUES)
 
 
+@pytest.mark.xfail(strict=True, raises=ro.ClusterMemoryError, reason="the two copies do not fit together")
+def test_large_variable_can_be_published_again_under_its_name(cluster, tmp_path):
+    with connect_with_capacity(cluster, 1.5) as client:
+        values = open_archive(tmp_path)
+        client.publish("values", values)
+        client.publish("values", values)
+        np.testing.assert_array_equal(client.get_published("values").compute(), VALUES)
+
+
 def test_variable_whose_blocks_cannot_be_replicated_stays_a_reference(tmp_path, caplog):
     zarr.create_array(tmp_path, shape=(3, 7_000_000), chunks=(1, 7_000_000), dtype="f8")[:] = 1
     with (

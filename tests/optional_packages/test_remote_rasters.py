@@ -4,6 +4,7 @@ import subprocess
 import sys
 import uuid
 import zipfile
+from functools import partial
 
 import numpy as np
 import pytest
@@ -165,3 +166,20 @@ def test_replaced_source_of_a_vrt_is_detected(raster_url, upload_raster, tmp_pat
     upload_raster(make_raster(2), urls[index])
     with pytest.raises(ro.SourceChangedError):
         raster.max().item()
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="rioxarray reads in the client")
+@pytest.mark.parametrize(
+    "open_lazily", [rioxarray.open_rasterio, partial(xr.open_dataarray, engine="rasterio")]
+)
+def test_raster_without_chunks_does_not_mix_versions(raster_url, upload_raster, open_lazily):
+    def create_raster(value):
+        raster = xr.DataArray(np.full((1, 2000, 2000), value, "u1"), dims=("band", "y", "x"))
+        return raster.assign_coords(y=np.arange(2000.0), x=np.arange(2000.0))
+
+    upload_raster(create_raster(1), raster_url)
+    raster = open_lazily(raster_url)
+    assert raster[0, 0, 0].values == 1
+    upload_raster(create_raster(2), raster_url)
+    with pytest.raises(ro.SourceChangedError, match="was modified"):
+        np.unique(raster.values)
