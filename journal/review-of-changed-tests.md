@@ -31,8 +31,8 @@ were not examined.
 
 ## Later commits
 
-A second review, by another model that wrote none of the changes, read `338354b..0d02883`, including the tests that
-were added and then changed within that range. No existing line of `tests/faults` or `test_stored_cluster.py` changed.
+A second review, by another model that wrote none of the changes, read `338354b..c82d536`, including the tests that
+were added and then changed within that range. `test_stored_cluster.py` did not change.
 
 | Test | Change | Verdict |
 | --- | --- | --- |
@@ -49,4 +49,8 @@ were added and then changed within that range. No existing line of `tests/faults
 | `test_uploads_of_a_concurrent_write_are_kept` | Forces a change of epoch | As strict: only such a write aborts uploads |
 | `known_issues/test_backup_restore.py` | Also removes the history files | Follows [a fix](bug-restore-of-newer-backup.md). The former case expects a refusal in `test_restarts.py` |
 | `test_close_that_raises_the_error_of_a_task_keeps_the_successor`, `test_random_reuse_with_spatial_operations` | One more case, and nine more seeds | Stricter |
+| `faults/test_effect_order.py` | 39b957a changed its function. a6ad332 undid that, [fixed the system](bug-subtasks-with-effects.md) and added a case | Stricter: the original case is unchanged, and the new one fails without the fix (planted) |
+| `test_interrupt_leaves_no_lock_acquired` | [Disables the garbage collector](bug-flaky-lock-test.md) during the injection | As strict |
+| `test_resumed_cluster_changes_replicas_with_its_node_count_or_on_request` | A stored count of 1 resumes as 2 | Follows [a fix](bug-resumed-cluster-changes-settings.md) |
+| `test_saved_result_has_the_encoding_of_the_template` | Expects exact values and no packing | Follows [a fix](bug-packing-of-template.md) |
 | The remaining changed lines | Imports, skips without rasterio, names of patches, and an expected failure that passes now | As strict |
