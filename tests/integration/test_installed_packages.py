@@ -576,3 +576,14 @@ def test_a_loop_runs_the_code_of_a_package_that_it_has_reloaded(client, install_
             module = install_module("reloaded_step", f"def add_offset(tile): return tile + {10**step}")
         array = ro.map_blocks(module.add_offset, array, dtype=float)
     np.testing.assert_array_equal(array, 8 + 8 * 10**8)
+
+
+def test_the_wrapper_of_a_decorator_sees_the_clients_context_variable(install_module):
+    source = """
+        import contextvars
+        SCALE = contextvars.ContextVar("scale", default=1)
+        def scale_result(function): return lambda value: SCALE.get() * function(value)
+    """
+    module = install_module("context_decorators", source)
+    module.SCALE.set(2)
+    assert ro.map(module.scale_result(abs), [-3]) == [6]

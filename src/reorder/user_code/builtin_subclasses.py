@@ -9,7 +9,7 @@ import pickle
 from collections import OrderedDict, deque
 from contextlib import suppress
 from copy import deepcopy
-from inspect import CO_VARARGS
+from inspect import CO_VARARGS, CO_VARKEYWORDS
 from types import FunctionType
 from typing import Any
 
@@ -78,15 +78,19 @@ def _compute_digests(members: dict[str, Any]) -> dict[str, str]:
 
 
 def reduce_without_constructor(value: Any) -> Any:
-    """Return NotImplemented unless the default reduction would pass __new__ the wrong number of arguments."""
+    """Return NotImplemented unless the default reduction would pass __new__ the wrong arguments."""
     value_type: Any = type(value)
     if type(constructor := value_type.__new__) is not FunctionType:
         return NotImplemented
     base, code = tuple if issubclass(value_type, tuple) else object, constructor.__code__
     required_count = code.co_argcount - 1 - len(constructor.__defaults__ or ())
     takes_elements = base is tuple and code.co_argcount == 1 and code.co_flags & CO_VARARGS
+    needs_arguments = takes_elements or required_count > (base is tuple)
+    has_parameters = (
+        code.co_argcount > 1 or code.co_kwonlyargcount or code.co_flags & (CO_VARARGS | CO_VARKEYWORDS)
+    )
     if (
-        not (takes_elements or required_count > (base is tuple))
+        not (needs_arguments or (has_parameters and base is object))
         or any(getattr(value_type, name, None) is not getattr(base, name, None) for name in _CREATING_METHODS)
         or any(
             not item.__flags__ & _HEAP_TYPE_FLAG for item in value_type.__mro__ if item not in (base, object)
@@ -95,8 +99,16 @@ def reduce_without_constructor(value: Any) -> Any:
     ):
         return NotImplemented
     _, _, *state = value.__reduce_ex__(2)
+    if not needs_arguments:
+        return allocate_instance, (value_type,), *state
     elements = (tuple(tuple.__iter__(value)),) if base is tuple else ()
     return base.__new__, (value_type, *elements), *state
+
+
+def allocate_instance(value_type: Any) -> Any:
+    """Without arguments, __new__ may select another class, as that of scipy.stats.Normal does."""
+    value = value_type.__new__(value_type)
+    return value if type(value) is value_type else object.__new__(value_type)
 
 
 def _overrides_any(value_type: type, names: tuple[str, ...]) -> bool:

@@ -11,6 +11,7 @@ import pickle
 import sys
 import threading
 from contextlib import suppress
+from contextvars import ContextVar
 from functools import lru_cache
 from importlib import import_module
 from pathlib import PurePath
@@ -115,6 +116,15 @@ def _list_installed_imports(name: str, _spec_id: int, _global_count: int) -> str
     """Return the names, separated by spaces. The other arguments change when the result may have."""
     modules = [item for item in list(vars(sys.modules[name]).values()) if type(item) is ModuleType]
     return " ".join(item.__name__ for item in modules if not is_user_module(item.__name__))
+
+
+def _refer_to_context_variables(namespace: dict[str, Any], values: dict[str, Any]) -> dict[str, PickledCall]:
+    """A copy of an installed decorator's wrapper, such as np.errstate's, sets its module's ContextVar."""
+    return {
+        name: PickledCall(getattr, sys.modules[namespace["__name__"]], name)
+        for name, value in values.items()
+        if type(value) is ContextVar and is_installed_module(namespace.get("__name__"))
+    }
 
 
 class _PendingClassState(NamedTuple):
@@ -332,6 +342,7 @@ class CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         )
         if type(self._get_namespace(function, analyze_code(code, code.co_filename))) is ModuleType:
             global_values.clear()  # The module travels as source.
+        global_values.update(_refer_to_context_variables(function.__globals__, global_values))
         cells = {code.co_freevars[index]: value for index, value in cell_values.items()}
         if self._captures_modules and (
             attributes := self._list_used_attributes(

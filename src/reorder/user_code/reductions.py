@@ -4,6 +4,7 @@ Stored array descriptions can name the public functions and classes of this modu
 """
 
 import dataclasses
+import gc
 import io
 import types
 import typing
@@ -125,6 +126,12 @@ def reduce_standard_object(value: Any) -> Any:
     ):
         # The first read creates these dictionaries, which would count as a change of state.
         _ = value.attrs, value.encoding
+    if type(value) is np.vectorize:  # A call fills the cache _ufunc.
+        return object.__new__, (np.vectorize,), vars(value) | {"_ufunc": {}}
+    if type(value) is np.ufunc and value.__name__.endswith(" (vectorized)"):
+        function = next(filter(callable, gc.get_referents(value)))
+        options = {} if value.identity is None else {"identity": value.identity}
+        return partial(np.frompyfunc, **options), (function, value.nin, value.nout)
     if value is dataclasses.MISSING:
         return getattr, (dataclasses, "MISSING")
     if type(value) is cached_property:
