@@ -363,3 +363,60 @@ def test_backup_without_manifests_is_restored_only_over_its_own_continuation(tmp
         copy_directory(f"backup-{backup_start}", "data")
     with start_cluster(tmp_path / "data") as cluster:
         check_range(cluster, backup_start)
+
+
+def restore_without_history_files(directory):
+    """Restore backup-10 over another history. Release 0.3 wrote neither manifests nor history files."""
+
+    def copy_directory(source, target):
+        shutil.copytree(directory / source, directory / target, dirs_exist_ok=True)
+
+    for start in (0, 10, 20):
+        with start_cluster(directory / "data") as cluster:
+            publish_range(cluster, start)
+        for path in [*directory.glob("data/*/blocks/manifest"), *directory.glob("data/*/blocks/history-*")]:
+            path.unlink()
+        copy_directory("data", f"backup-{start}")
+        if start:
+            copy_directory(f"backup-{start - 10}", "data")
+
+
+def test_backup_of_an_earlier_release_is_refused_over_another_history(tmp_path):
+    restore_without_history_files(tmp_path)
+    paths = set(tmp_path.glob("data/*/blocks/*.segment"))
+    with pytest.raises(ro.ClusterError, match="different contents"):
+        start_cluster(tmp_path / "data").close()
+    assert set(tmp_path.glob("data/*/blocks/*.segment")) == paths
+    with start_cluster(tmp_path / "backup-10") as cluster:
+        check_range(cluster, 10)
+
+
+@pytest.mark.parametrize("is_shutdown_requested", [False, True])
+def test_close_without_a_leader_raises_if_the_only_copy_is_not_saved(tmp_path, is_shutdown_requested):
+    with start_cluster(tmp_path) as cluster:
+        publish_range(cluster, 0)
+        os.kill(cluster.node_pids[1], signal.SIGTERM)
+        assert wait_until(cluster.launcher.get_exit_codes) == {"node-1": 0}
+        shutil.rmtree(tmp_path / "node-1")
+        cluster.kill_coordinator(0)
+        (tmp_path / "node-0/blocks").rename(tmp_path / "unavailable")
+        if is_shutdown_requested:
+            request_shutdown(cluster.connection)
+            wait_until(lambda: len(cluster.launcher.get_exit_codes()) == 5)
+        else:
+            cluster.kill_coordinator(1)
+        with pytest.raises(ro.ClusterError, match="did not save"):
+            cluster.close()
+
+
+def test_close_after_a_shutdown_request_only_warns_if_another_copy_is_saved(tmp_path, caplog):
+    with start_cluster(tmp_path, 3) as cluster:
+        publish_range(cluster, 0)
+        cluster.drain_node(2)
+        cluster.pause_node(0)
+        (tmp_path / "node-0/blocks").rename(tmp_path / "unavailable")
+        request_shutdown(cluster.connection)
+        cluster.resume_node(0)
+    assert "did not save" in caplog.text
+    with start_cluster(tmp_path, 3) as cluster:
+        check_range(cluster, 0)

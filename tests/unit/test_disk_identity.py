@@ -1,7 +1,7 @@
 """The position that a node derives from its directory."""
 
 import shutil
-from contextlib import closing
+from contextlib import closing, nullcontext
 from pathlib import Path
 
 import pytest
@@ -10,6 +10,8 @@ from reorder.errors import ClusterError
 from reorder.node.disk_identity import DiskIdentity
 from reorder.protocol.cluster import HistoryPosition
 from reorder.protocol.identifiers import ID_BITS_PER_EPOCH
+from reorder.storage.interface import CACHE_VERSION_ID
+from reorder.storage.segment import create_segment_path, write_segment
 from reorder.storage.store import BlockStore
 from tests.unit.storage_harness import StoreHarness
 
@@ -92,3 +94,15 @@ def test_node_without_segments_continues_the_history_of_its_restored_identity(tm
     shutil.copytree(tmp_path / "backup-2", directory, dirs_exist_ok=True)
     with pytest.raises(ClusterError, match="two histories"):
         DiskIdentity(directory, "node-0").load_position()
+
+
+@pytest.mark.parametrize(
+    ("key", "contents", "is_refused"),
+    [(KEYS[0], b"aa", False), (KEYS[0], b"ab", True), ((CACHE_VERSION_ID, 0), b"ab", False)],
+)
+def test_segments_of_one_block_must_have_equal_contents(tmp_path, key, contents, is_refused):
+    for segment_key, data in ((KEYS[1], b"c"), (key, contents[:1]), (key, contents[1:])):
+        write_segment(create_segment_path(tmp_path, segment_key), memoryview(data), lambda: False)
+    Path(create_segment_path(tmp_path, key)).touch()  # A torn file has no checksum.
+    with pytest.raises(ClusterError, match="different contents") if is_refused else nullcontext():
+        assert DiskIdentity(tmp_path, "node-0").load_position() == HistoryPosition(0, 5, 0)

@@ -14,6 +14,8 @@ MAX_COORDINATOR_COUNT = 3
 """The rule for replicas that lost state, in consensus/replica.py, is safe only up to this count."""
 SHUTDOWN_MARKER_NAME = "shutdown-requested"
 """Exists in a coordinator's directory from its exit on a shutdown request until the next start."""
+REPLICATED_MARKER_CONTENT = b"replicated\n"
+"""The content of that file if no shard lacked a copy. It is empty otherwise."""
 
 
 class ClusterSettings(Struct, frozen=True, kw_only=True):

@@ -77,6 +77,10 @@ class Coordinator:
     def is_stopped(self) -> bool:
         return self._running_time >= self._stop_time
 
+    @property
+    def is_shutdown_requested(self) -> bool:
+        return self._stop_time != inf
+
     def handle_tick(self, now: float) -> None:
         now = self._advance_clock(now)
         if self._stop_time == inf:

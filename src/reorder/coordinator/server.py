@@ -9,7 +9,7 @@ from contextlib import closing, suppress
 
 from reorder.consensus.disk import FileDisk
 from reorder.consensus.encrypted_disk import EncryptedDisk, is_log_encrypted
-from reorder.coordinator.config import SHUTDOWN_MARKER_NAME, CoordinatorConfig
+from reorder.coordinator.config import REPLICATED_MARKER_CONTENT, SHUTDOWN_MARKER_NAME, CoordinatorConfig
 from reorder.coordinator.coordinator import TICK_INTERVAL, Coordinator, CoordinatorMessage
 from reorder.coordinator.credential_removal import clean_log_value
 from reorder.transport.address import parse_address
@@ -67,6 +67,8 @@ async def _serve(config: CoordinatorConfig) -> None:
         while not (stop_signal.is_set() or coordinator.is_stopped):
             coordinator.handle_tick(time.monotonic())
             await asyncio.sleep(TICK_INTERVAL)
-    if coordinator.is_stopped:
+    if coordinator.is_shutdown_requested:
         with suppress(OSError):
             marker_path.touch(0o600)
+            if not coordinator.record.has_missing_copies():
+                marker_path.write_bytes(REPLICATED_MARKER_CONTENT)

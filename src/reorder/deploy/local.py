@@ -11,7 +11,12 @@ from pathlib import Path
 from typing import Self
 
 from reorder.coordinator.admin import drain_nodes, get_status
-from reorder.coordinator.config import MAX_COORDINATOR_COUNT, ClusterSettings
+from reorder.coordinator.config import (
+    MAX_COORDINATOR_COUNT,
+    REPLICATED_MARKER_CONTENT,
+    SHUTDOWN_MARKER_NAME,
+    ClusterSettings,
+)
 from reorder.deploy.directories import CONNECTION_FILE_NAME
 from reorder.deploy.launcher import Launcher
 from reorder.deploy.local_servers import COORDINATOR_NAMES, LocalServers
@@ -211,11 +216,11 @@ class LocalCluster:
         Raise ClusterError if the nodes that could not save their blocks may have had every copy of one.
         """
         notify_shutdown(self.connection.coordinators)
-        is_degraded = not self.launcher.is_temporary and self._has_missing_copies()
+        status = None if self.launcher.is_temporary else self._fetch_final_status()
         self.launcher.close()
         description, failure_count = self.launcher.describe_stop_failures(), len(self.launcher.failed_nodes)
         self.launcher.failed_nodes = {}
-        if description and (is_degraded or failure_count >= self._replica_count):
+        if description and (failure_count >= self._replica_count or self._has_missing_copies(status)):
             raise ClusterError(description)
         if description:
             logging.getLogger(__name__).warning("%s", description)
@@ -249,12 +254,21 @@ class LocalCluster:
             "reorder.LocalCluster", render_fields(size), render_fields(per_node), render_fields(address)
         )
 
-    def _has_missing_copies(self) -> bool:
-        """Return False also without a leader, as after `reorder down`, which reports every failed save."""
+    def _fetch_final_status(self) -> ClusterStatus | None:
         with suppress(ClusterError, OSError, RuntimeError):  # No thread can start at interpreter exit.
             if self._servers.has_quorum():
-                return self.get_status(_CLOSE_STATUS_TIMEOUT).repairing_shard_count > 0
-        return False
+                return self.get_status(_CLOSE_STATUS_TIMEOUT)
+        return None
+
+    def _has_missing_copies(self, status: ClusterStatus | None) -> bool:
+        """Return True unless status, or else the markers of a shutdown request, confirm every copy."""
+        if status is not None:
+            return status.repairing_shard_count > 0
+        contents = set()
+        for directory in self.coordinator_directories:
+            with suppress(OSError):
+                contents.add((directory / SHUTDOWN_MARKER_NAME).read_bytes())
+        return contents != {REPLICATED_MARKER_CONTENT}
 
     def _get_node_name(self, index: int) -> str:
         return _select_name(list(self._servers.node_hosts), index, "node")

@@ -12,7 +12,7 @@ from reorder.errors import ClusterError
 from reorder.node.history_files import has_diverged_histories, record_token
 from reorder.protocol.cluster import HistoryPosition
 from reorder.protocol.identifiers import ID_BITS_PER_EPOCH
-from reorder.storage.segment import list_version_ids
+from reorder.storage.segment import find_conflicting_segments, list_version_ids
 from reorder.storage.store import BlockStore
 
 logger = logging.getLogger(__name__)
@@ -59,6 +59,7 @@ class DiskIdentity:
         try:
             content = self._read_content()
         except FileNotFoundError:
+            self._check_segment_conflicts(epochs)
             return HistoryPosition(0, epoch, 0)  # Releases up to 0.3 have neither this file nor tokens.
         except (DecodeError, UnicodeDecodeError):
             logger.warning("%s is empty or corrupt, so the origin of the segments is not checked", self._path)
@@ -76,6 +77,8 @@ class DiskIdentity:
                 f"{self._path.parent} has segments of two histories of the cluster, and no manifest that "
                 "tells them apart; restore the backup into empty directories"
             )
+        else:
+            self._check_segment_conflicts(epochs)
         if self.orphan_paths:
             logger.warning(
                 "%d segments are from another history than %s, and are not used",
@@ -83,6 +86,16 @@ class DiskIdentity:
             )
         self._position, self._written_token = content.position, content.position.token
         return content.position
+
+    def _check_segment_conflicts(self, epochs: dict[Path, int]) -> None:
+        """Detect a history that has left no history file. Cached blocks have epoch 0, and are exempt."""
+        paths = (path for path, epoch in epochs.items() if epoch and path not in self.orphan_paths)
+        if names := [path.name for path in find_conflicting_segments(paths)]:
+            raise ClusterError(
+                f"{self._path.parent} has segments of one block with different contents, {names}, as after a "
+                "restore over another history; restore the backup into empty directories, or delete the "
+                "older file if nothing was restored"
+            )
 
     def _read_manifest(self, position: HistoryPosition) -> set[str] | None:
         with suppress(FileNotFoundError, DecodeError, UnicodeDecodeError):

@@ -5,7 +5,8 @@ import os
 import re
 import secrets
 import struct
-from collections.abc import Callable, Iterator
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 from typing import NamedTuple
@@ -112,6 +113,18 @@ def list_version_ids(directory: Path) -> dict[Path, int]:
     """Return the version id in the name of each segment."""
     matches = {path: _FILE_NAME.fullmatch(path.name) for path in directory.glob("*.segment")}
     return {path: int(match[1]) for path, match in matches.items() if match}
+
+
+def find_conflicting_segments(paths: Iterable[Path]) -> list[Path]:
+    """Return the segments of the first key that has several of paths, with different checksums."""
+    paths_by_key = defaultdict[str, list[Path]](list)
+    for path in paths:
+        paths_by_key[path.name.rpartition("_")[0]].append(path)
+    for group in paths_by_key.values():
+        locations = map(_read_location, map(str, group))
+        if len(group) > 1 and len({location.token for location in locations if location is not None}) > 1:
+            return sorted(group)
+    return []
 
 
 def scan_segments(directory: Path) -> list[SegmentFile]:
