@@ -648,6 +648,27 @@ def test_exit_keeps_the_last_update_of_a_saved_local(start, idle_seconds):
         assert actual == [VALUES.tolist(), (VALUES[start:] + 1).tolist()]
 
 
+@pytest.mark.parametrize("idle_seconds", [0, 0.2, 2])
+@pytest.mark.parametrize("length", [5, len(VALUES)])
+@pytest.mark.parametrize("is_constant", [False, True])
+def test_exit_keeps_a_last_update_from_a_scalar_in_the_client(is_constant, length, idle_seconds):
+    def create_array(module, value):
+        return module.full(length, value) if is_constant else module.linspace(0, value, length)
+
+    run = DurableRun(0)
+    with run.connect() as session:
+        array = run.save_array()
+        array = create_array(ro, array.max().item())
+        del array  # As the return from main() does.
+        session.backend.sleep(idle_seconds)
+        session.postpone_drops()
+        session.close()
+    with run.connect() as session:
+        run.restart_nodes()
+        actual = read_available_values(session.recover_arrays().values())
+        assert actual == [VALUES.tolist(), create_array(np, VALUES.max()).tolist()]
+
+
 def test_exit_frees_a_result_that_was_released_before_the_saved_local():
     run = DurableRun(0)
     with run.connect() as session:

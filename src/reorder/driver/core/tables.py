@@ -328,7 +328,7 @@ class RenameTables:
         updates = {key: released[key] for key in later_keys if key not in self.saved_keys}
         return exit_keys.union(
             lineage.find_successors(reshaped_keys, released),
-            lineage.find_successors(saved_keys, updates, requires_upload=True),
+            lineage.find_successors(saved_keys, updates),
         )
 
     def _update_withheld_drops(self) -> None:
