@@ -59,3 +59,22 @@ def test_node_joins_only_if_the_record_contains_its_history(seed):
         node.link.position = position
         scheduler.run_until(lambda node=node: node.view or node.rejection)
         assert (node.view is None) == ("another history" in str(node.rejection)) == (index > restored_index)
+
+
+def test_restarted_cluster_is_forming_until_its_first_epoch_has_committed():
+    def get_formed_status():
+        if (coordinator := coordinators.get_leader()) is None:
+            return None
+        status = coordinator.leader.get_status(0, 0)
+        return None if status.is_forming else status
+
+    cluster = LinkCluster(node_count=1)
+    coordinators = cluster.coordinators
+    cluster.scheduler.run_until(cluster.is_settled)
+    cluster.nodes[0].process.kill()
+    for address in coordinators.addresses:
+        coordinators.kill_replica(address)
+        coordinators.start_replica(address)
+    node = cluster.start_node(0)
+    cluster.scheduler.run_until(get_formed_status)
+    assert [entry.member for entry in get_formed_status().members] == [node.identity]

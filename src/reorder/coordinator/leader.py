@@ -56,6 +56,8 @@ class Leader:
         self._pending_cut: tuple[int, int] | None = None
         self._barrier_indices: dict[HistoryPosition, int] = {}
         """For each position that the record lacks, a log entry that was appended after its report."""
+        self._is_formation_pending = False
+        """The first epoch after a restart has not committed, so the record has the members that stopped."""
         self._lease_barrier_index = 0
         self._sessions: dict[str, PeerSession] = {}
         self._repair = RepairTracker(record)
@@ -122,7 +124,7 @@ class Leader:
         if isinstance(command, StartEpoch):
             level = logging.WARNING if "evicted" in record.reason else logging.INFO
             logger.log(level, "Epoch %d: %s", record.epoch, record.reason)
-            self._is_epoch_pending = False
+            self._is_epoch_pending = self._is_formation_pending = False
             self._repair.handle_epoch()
             self._handover.handle_epoch(self._now)
             self._membership.handle_epoch(self._now)
@@ -150,7 +152,7 @@ class Leader:
             epoch_reason=record.reason,
             members=members,
             joining_nodes=self._membership.get_joining_ids(),
-            is_forming=self._membership.is_forming,
+            is_forming=self._membership.is_forming or self._is_formation_pending,
             replica_count=record.replica_count,
             shard_count=len(record.shards),
             repairing_shard_count=self._repair.count_repairing(),
@@ -177,8 +179,9 @@ class Leader:
         return self._replica.log.last_index
 
     def _propose_epoch(self) -> None:
+        was_forming = self._membership.is_forming
         if not self._is_epoch_pending and (command := self._membership.plan_epoch(self._now)) is not None:
-            self._is_epoch_pending = True
+            self._is_epoch_pending, self._is_formation_pending = True, was_forming
             command.history_token = self._replica.get_term_token()
             command.failure_timeout = self._settings.failure_timeout
             command.has_data_directory = self._settings.has_data_directory
