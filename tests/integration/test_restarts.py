@@ -21,7 +21,7 @@ import reorder as ro
 from reorder.cli import main
 from reorder.coordinator.admin import get_status, request_shutdown, wait_for_members
 from reorder.coordinator.config import ClusterSettings
-from reorder.transport.credentials import read_connection_file
+from reorder.transport.credentials import read_connection_file, write_connection_file
 from tests.support import wait_until
 from tests.unit.storage_harness import corrupt_file
 
@@ -419,4 +419,17 @@ def test_close_after_a_shutdown_request_only_warns_if_another_copy_is_saved(tmp_
         cluster.resume_node(0)
     assert "did not save" in caplog.text
     with start_cluster(tmp_path, 3) as cluster:
+        check_range(cluster, 0)
+
+
+def test_start_at_other_coordinator_addresses_names_the_stored_ones(tmp_path):
+    with start_cluster(tmp_path) as cluster:
+        publish_range(cluster, 0)
+    connection = read_connection_file(cluster.address)
+    connection.coordinators = [item.replace("127.0.0.1", "127.0.0.2") for item in connection.coordinators]
+    write_connection_file(cluster.address, connection)
+    with pytest.raises(ro.ClusterError, match=f"stored addresses.*{cluster.connection.coordinators[0]}"):
+        start_cluster(tmp_path, advertised_host="127.0.0.2", startup_timeout=5)
+    write_connection_file(cluster.address, cluster.connection)
+    with start_cluster(tmp_path) as cluster:
         check_range(cluster, 0)
