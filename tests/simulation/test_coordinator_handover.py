@@ -393,6 +393,18 @@ def test_shards_return_to_a_shared_file_system_only_if_it_has_room_for_all_its_n
         assert len(get_holder_ids(cluster)) == holder_count
 
 
+def test_shards_return_to_separate_disks_of_one_host_that_each_have_room_for_their_node():
+    cluster = LinkCluster(node_count=0, expected_node_count=4)
+    for index, host in enumerate("aabc"):
+        cluster.start_node(index, host=host, disk_bytes=1000).link.set_metrics({"disk_free_bytes": 1000})
+    cluster.scheduler.run_until(cluster.is_settled)
+    for name, nbytes, holder_count in (("disk_missing_bytes", 220, 2), ("disk_free_bytes", 300, 4)):
+        for index in (0, 1):
+            cluster.nodes[index].link.set_metrics({name: nbytes, "disk_device_number": 2049 + index})
+        cluster.scheduler.run_for(8)
+        assert len(get_holder_ids(cluster)) == holder_count
+
+
 @pytest.mark.parametrize("volatile_bytes", [5000, 8000])
 def test_shards_move_to_a_larger_disk_only_if_their_other_blocks_fit_too(volatile_bytes):
     def get_fill_fraction(node_id):

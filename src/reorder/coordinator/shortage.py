@@ -15,6 +15,9 @@ from reorder.protocol.coordination import NodeHeartbeat
 SHORTAGE_DEBOUNCE = 1.5
 """Within this time, the other members report the free space that they had after a shortage began."""
 
+_FileSystem = tuple[str, float]
+"""The host label and the device number."""
+
 
 class ShortageTracker:
     def __init__(self, record: Record, repair: RepairTracker) -> None:
@@ -28,8 +31,8 @@ class ShortageTracker:
         self._evacuated_members: set[Member] = set()
         self._neighbors: set[Member] = set()
         """Those that were evacuated only together with a full member of their host."""
-        self._required_sizes: dict[str, float] = {}
-        """By host with several evacuated members: the free bytes that all of them need for their shards."""
+        self._required_sizes: dict[_FileSystem, float] = {}
+        """By file system with several evacuated members: the free bytes that all their shards need."""
         self._demoted_primaries: dict[int, str] = {}
         """Node id by shard number."""
         self._relief_deadline = 0.0
@@ -73,18 +76,19 @@ class ShortageTracker:
             if member in self._evacuated_members or member.node_id in record.draining_ids
         }
         hosts = {member.host for member in members & full_members}
+        full_systems = set(map(self._get_file_system, members & full_members))
         # The space that one member has released can end the shortage of another, which needs only its share.
         self._required_sizes = {
-            host: nbytes
-            for host, nbytes in self._required_sizes.items()
-            if host in hosts or self._get_free_bytes(members, host) < nbytes
+            file_system: nbytes
+            for file_system, nbytes in self._required_sizes.items()
+            if file_system in full_systems or self._get_free_bytes(members, file_system) < nbytes
         }
         self._evacuated_members = {
             member
             for member in members
             if member in full_members
             or (member.host in hosts and member in self._neighbors)
-            or (member.host in self._required_sizes and member in self._evacuated_members)
+            or (self._get_file_system(member) in self._required_sizes and member in self._evacuated_members)
         }
         if (
             full_members - self._evacuated_members
@@ -96,18 +100,21 @@ class ShortageTracker:
                 self._record_required_sizes()
         return {member.node_id for member in self._evacuated_members}
 
-    def _get_free_bytes(self, members: set[Member], host: str) -> float:
-        """Return the highest measurement of the members on host, or infinity if there is none."""
-        sizes = [self._get_metric(member, "disk_free_bytes") for member in members if member.host == host]
-        return max(sizes, default=inf)
+    def _get_file_system(self, member: Member) -> _FileSystem:
+        return member.host, self._get_metric(member, "disk_device_number")
+
+    def _get_free_bytes(self, members: set[Member], file_system: _FileSystem) -> float:
+        """Return the highest measurement of the members on file_system, or infinity if there is none."""
+        members = {member for member in members if self._get_file_system(member) == file_system}
+        return max((self._get_metric(member, "disk_free_bytes") for member in members), default=inf)
 
     def _record_required_sizes(self) -> None:
-        for host in {member.host for member in self._full_times}:
-            members = [member for member in self._evacuated_members if member.host == host]
+        for file_system in set(map(self._get_file_system, self._full_times)):
+            members = [item for item in self._evacuated_members if self._get_file_system(item) == file_system]
             if len(members) > 1:
                 names = ("disk_used_bytes", "disk_missing_bytes")
                 nbytes = sum(self._get_metric(member, name) for member in members for name in names)
-                self._required_sizes[host] = max(nbytes, self._required_sizes.get(host, 0))
+                self._required_sizes[file_system] = max(nbytes, self._required_sizes.get(file_system, 0))
 
     def _find_neighbors(self) -> set[Member]:
         """Return the members that seem to share a full file system, but have had no failed write yet."""

@@ -32,6 +32,9 @@ class SpaceMonitor:
         self._required_inode_count = 0
         self._error_count = 0
         self.free_bytes = self._measure_free_bytes()
+        device_number = directory.stat().st_dev
+        self.device_number = device_number if os.major(device_number) else 0
+        """0 without a block device. Such file systems can share their space, as ZFS datasets do."""
         self.get_pending_bytes: Callable[[], int] = lambda: 0
         """Returns the part of the table's used bytes that is reserved for writes in progress."""
 

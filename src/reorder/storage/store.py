@@ -270,6 +270,7 @@ class BlockStore:
             "disk_used_bytes": self._table.segment_bytes + self._overflow.used_bytes,
             "disk_free_bytes": self._space.free_bytes,
             "disk_missing_bytes": self._space.get_missing_bytes(),
+            "disk_device_number": self._space.device_number,
             "spilled_bytes": self._table.evicted_bytes + self._overflow.used_bytes,
             "block_count": self._table.key_count,
         }
