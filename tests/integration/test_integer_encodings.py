@@ -64,3 +64,36 @@ def test_overflow_of_integers_is_refused(tmp_path, value, units, encoding):
 def test_integer_packing_that_xarray_cannot_decode_is_refused(tmp_path, value, encoding):
     encoding = {"v": {"dtype": "int64", **encoding}}
     assert_refused(make_vector([10, value]), tmp_path / "a.nc", "integer scale_factor", encoding=encoding)
+
+
+@pytest.mark.parametrize("name", ["a.nc", "a.zarr"])
+@pytest.mark.parametrize(
+    ("value", "encoding"),
+    [
+        (20, {"dtype": "int16", "scale_factor": 10, "_FillValue": -999}),
+        (20, {"dtype": "float32", "scale_factor": 1, "missing_value": -999}),
+        (40_000, {"dtype": "int32", "scale_factor": np.int16(10), "_FillValue": None}),
+        (19, {"dtype": "float32", "scale_factor": 10, "_FillValue": None}),
+        (np.nan, {"dtype": "float32", "scale_factor": 10, "_FillValue": None}),
+    ],
+)
+def test_floats_that_xarray_would_decode_as_integers_are_refused(tmp_path, value, encoding, name):
+    assert_refused(
+        make_vector([10.0, value]), tmp_path / name, "integer scale_factor", encoding={"v": encoding}
+    )
+
+
+@pytest.mark.parametrize("name", ["a.nc", "a.zarr"])
+@pytest.mark.parametrize(
+    ("values", "encoding"),
+    [
+        ([10, 40_000], {"dtype": "int32", "scale_factor": np.int16(10), "add_offset": 0, "_FillValue": -999}),
+        ([10, np.nan], {"dtype": "int16", "scale_factor": 10, "add_offset": 0, "_FillValue": -999}),
+        ([15, np.nan], {"dtype": "float32", "scale_factor": 10}),
+        ([15, 2.0**60], {"dtype": "float64", "scale_factor": 1}),
+    ],
+)
+def test_integer_packing_that_xarray_decodes_as_floats_is_accepted(tmp_path, values, encoding, name):
+    for dataset in (make_vector(values), make_vector(values).chunk()):
+        write_file(dataset, tmp_path / name, mode="w", encoding={"v": encoding})
+        np.testing.assert_array_equal(xr.load_dataset(tmp_path / name).v, values)

@@ -205,3 +205,11 @@ def test_raster_in_memory_can_be_chunked():
         with file.open() as dataset:
             for source in (dataset, file.name):
                 assert rioxarray.open_rasterio(source, chunks={"x": 20}).mean().item() == 7
+
+
+@pytest.mark.parametrize("dtype", ["int32", "float32"])
+def test_integer_scale_factor_with_nodata_is_accepted(tmp_path, dtype):
+    raster = make_raster(20, dtype)
+    raster.encoding.update(dtype="int16", scale_factor=10, _FillValue=-999)
+    raster.rio.to_raster(path := tmp_path / "a.tif")
+    assert read_value_and_origin(path) == (20, 0)

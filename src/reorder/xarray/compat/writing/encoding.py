@@ -119,6 +119,13 @@ def _has_integer_nat(variable: xr.Variable) -> bool:
 
 
 def _encode_loaded(variable: xr.Variable, name: Hashable, coders: Any) -> xr.Variable:
+    encoded = _pack_variable(variable, name, coders)
+    if "scale_factor" in variable.encoding:
+        _check_integer_packing(name, variable.values, encoded)
+    return encoded
+
+
+def _pack_variable(variable: xr.Variable, name: Hashable, coders: Any) -> xr.Variable:
     """xarray packs in place, which NumPy refuses if the data or scale_factor makes the dtype an integer."""
     try:
         return _encode_unchecked(variable, name=name, coders=coders)
@@ -130,25 +137,34 @@ def _encode_loaded(variable: xr.Variable, name: Hashable, coders: Any) -> xr.Var
     floats = xr.Variable(variable.dims, variable.values.astype(np.float64), variable.attrs, encoding)
     encoded = _encode_unchecked(floats, name=name, coders=coders)
     encoded.attrs.update(packing)
-    _check_integer_packing(name, variable.values, encoded)
+    if (values := variable.values).dtype.kind in "iu":
+        is_lost = (values < -_MAX_EXACT_INTEGER) | (values > _MAX_EXACT_INTEGER)
+        if is_lost.any():
+            description = "the integer scale_factor or add_offset, which is applied in float64"
+            raise make_storage_error(name, values[is_lost][0], description)
     return encoded
 
 
 def _check_integer_packing(name: Hashable, values: NDArray[Any], encoded: xr.Variable) -> None:
-    """xarray unpacks stored integers in the dtype of scale_factor, which has no NaN for a fill value."""
-    scale_factor = np.asarray(encoded.attrs.get("scale_factor", 1.0))
-    has_integer_scale = scale_factor.dtype.kind in "iu"
-    if has_integer_scale and any(np.any(pd.notnull(encoded.attrs.get(key))) for key in _FILL_KEYS):
+    """Without add_offset, xarray casts the stored values to the dtype of scale_factor, and unpacks in it."""
+    scale_factor = np.asarray(encoded.attrs.get("scale_factor"))
+    if scale_factor.dtype.kind not in "iu" or encoded.attrs.get("add_offset") is not None:
+        return
+    fill_values = [value for key in _FILL_KEYS if (value := encoded.attrs.get(key)) is not None]
+    if any(np.any(pd.notnull(value)) for value in fill_values):
         raise ValueError(
             f"variable {name!r} has the integer scale_factor={scale_factor} and a fill value, which xarray "
             "cannot decode; make scale_factor a float"
         )
-    minimum, maximum = -_MAX_EXACT_INTEGER, _MAX_EXACT_INTEGER
-    if has_integer_scale and encoded.dtype.kind in "iu":
-        limits = np.iinfo(scale_factor.dtype)
-        minimum, maximum = max(minimum, limits.min), min(maximum, limits.max)
-    if (is_lost := (values < minimum) | (values > maximum)).any():
-        description = f"the integer scale_factor or add_offset, whose range is {minimum} to {maximum}"
+    # Stored floats with NaN as their fill value keep their dtype.
+    if values.dtype.kind not in "iuf" or (fill_values and encoded.dtype.kind == "f"):
+        return
+    limits, stored = np.iinfo(scale_factor.dtype), encoded.values.astype(np.float64)
+    unpacked = stored * scale_factor.item()
+    if (
+        is_lost := (unpacked < limits.min) | (unpacked >= limits.max + 1) | (np.trunc(stored) != stored)
+    ).any():
+        description = f"the integer scale_factor={scale_factor}, which xarray applies in {scale_factor.dtype}"
         raise make_storage_error(name, values[is_lost][0], description)
 
 

@@ -62,6 +62,8 @@ class RasterCheck:
         variable, dtype = variable.copy(deep=False), np.dtype(self.options["dtype"]) if has_dtype else None
         # Resampling an integer raster yields fractions, which GDAL's own tools round too.
         variable.encoding = request_dtype(variable.encoding, dtype)
+        if isinstance(scale_factor := variable.encoding.get("scale_factor"), int | np.integer):
+            variable.encoding["scale_factor"] = np.float64(scale_factor)  # As GDAL stores it.
         encoded = encode_variable(variable if self.is_written_by_dask else variable.compute(), self.name)
         if dtype is not None and dtype != encoded.dtype:
             cast = partial(
