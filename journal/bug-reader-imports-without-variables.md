@@ -7,9 +7,11 @@
 - **Cause:** A reader imports with the node's variables, but the executor recorded those of its last function. It also counted a
   variable that had not been sent as different from the same value in its own environment.
 - **Fix:** An import outside a function is recorded with no variables of the client, and the effective values are compared.
-- **Still open:** Symptom 2, if the node's value differs from the client's. Each new executor reads the operand, and so imports the
-  package, before it decodes the function and its variables. Accepting that import would give wrong values in a forwarded pass,
-  which has no digests to compare. Sending the variables ahead of the read has not been tried.
-- **Cost:** None.
+- **Second cause:** A task read its operand, and so imported the package, after the check of the variables and before it set them. A
+  stored result then silently had the node's value, and an unstored one raised. The check also covered only a task's first function.
+- **Second fix:** A reader imports with the variables of its task's function. A consumer learns those only after the read, so it
+  returns them to the node, which resends the task to a new executor. The variables are checked for every function.
+- **Cost:** In that case, one more restart of the executor.
 - **Test:** `tests/integration/test_installed_packages.py`: `test_a_function_sees_its_variable_in_a_package_that_a_reader_imported`,
-  `test_a_recomputed_function_uses_the_package_of_its_reader` (`[False]` is an expected failure).
+  `test_a_recomputed_function_uses_the_package_of_its_reader`,
+  `test_a_function_sees_its_variable_in_the_package_that_reads_its_operand`.

@@ -474,12 +474,8 @@ def test_a_function_sees_its_variable_in_a_package_that_a_reader_imported(
         assert get_values(engine_module.add_offset) == {3}
 
 
-_IMPORT_FAILURE = pytest.mark.xfail(strict=True, raises=ro.UnrepeatableResultError)
-"""See journal/bug-reader-imports-without-variables.md."""
-
-
 @pytest.mark.long
-@pytest.mark.parametrize("inherits_offset", [True, pytest.param(False, marks=_IMPORT_FAILURE)])
+@pytest.mark.parametrize("inherits_offset", [True, False])
 def test_a_recomputed_function_uses_the_package_of_its_reader(
     engine_module, tmp_path, monkeypatch, inherits_offset
 ):
@@ -487,6 +483,22 @@ def test_a_recomputed_function_uses_the_package_of_its_reader(
         result = open_with_engine(engine_module, tmp_path).map_blocks(engine_module.add_offset, dtype=float)
         ro.to_zarr(result, tmp_path / "result")
         np.testing.assert_array_equal(zarr.open_array(tmp_path / "result")[...], VALUES + 3)
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("capacity", [0.4, 10])
+@pytest.mark.parametrize("has_earlier_function", [False, True])
+def test_a_function_sees_its_variable_in_the_package_that_reads_its_operand(
+    engine_module, tmp_path, monkeypatch, capacity, has_earlier_function
+):
+    with (
+        start_cluster(monkeypatch, inherits_offset=False) as cluster,
+        connect_with_capacity(cluster, capacity),
+    ):
+        array = open_with_engine(engine_module, tmp_path)
+        if has_earlier_function:
+            array = array.map_blocks(lambda tile: tile * len(os.sep), dtype=float)
+        assert array.map_blocks(engine_module.add_offset, dtype=float).max() == VALUES.max() + 3
 
 
 HANDLER_SOURCE = """

@@ -48,9 +48,9 @@ class LibraryState:
         if self.packages.is_stale(kernel):
             return True
         launch, self._checked_launch = self._checked_launch, (request.epoch, request.sequence)
-        return launch != self._checked_launch and (
-            self.installed_code.has_changed(request.environment.packages)
-            or self.installed_code.has_other_variables(
-                request.environment.packages, decode_settings(request.environment.settings)
-            )
+        packages = request.environment.packages
+        if launch != self._checked_launch and self.installed_code.has_changed(packages):
+            return True
+        return self.installed_code.has_other_variables(
+            packages, decode_settings(request.environment.settings)
         )

@@ -74,6 +74,8 @@ class TaskRequest(Struct, array_like=True, gc=False):
     """The task stops once its results exceed MAX_TASK_RESULT_BYTES. The other tiles run as subtasks."""
     driver_clock_lead: float = 0.0
     """As in node.context.EpochContext."""
+    import_settings: bytes = b""
+    """The ClientSettings of a function inside the task. Its readers import with the same variables."""
 
 
 class TaskStatus(IntEnum):
@@ -88,7 +90,7 @@ class TaskStatus(IntEnum):
     STOPPED = 5
     """The node asked the task to stop. tile is the first that has not run; the earlier ones are valid."""
     STALE_EXECUTOR = 6
-    """The task has not run, and needs a new executor. The pool handles this status itself."""
+    """The task has not run, and needs a new executor. The pool resends it with detail as import_settings."""
     NETWORK_REQUIRED = 7
     """A built-in task needs the unconfined executor. The pool handles this status itself."""
 

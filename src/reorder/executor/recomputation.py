@@ -35,10 +35,9 @@ def run_recorded_call(
             request,
             environment=call.environment,
             return_time=first_run.return_time if first_run else 0.0,
-            driver_clock_lead=0.0,
         )
         if monitor.is_executor_stale(request, call.stage, manifest):
-            raise RestartRequired
+            raise RestartRequired(call.environment.settings)
         monitor.run_function(request, call.stage, manifest, run, None)
         if first_run and first_run.is_predicted and TaskProperties.READS_FILES in monitor.properties:
             raise RuntimeError("a predicted function has read a file, which may change before its line")

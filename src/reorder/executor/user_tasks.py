@@ -44,9 +44,9 @@ from reorder.user_code.import_seeds import preserve_global_generators
 from reorder.user_code.installed_code import compute_existence_digest
 from reorder.user_code.library_settings import LibrarySettings
 from reorder.user_code.package_versions import check_package_versions
-from reorder.user_code.process_state import ProcessState
+from reorder.user_code.process_state import ProcessState, override_variables
 from reorder.user_code.random_streams import bind_generators, collect_generators
-from reorder.user_code.task_scope import isolate_modules
+from reorder.user_code.task_scope import get_task_scope, isolate_modules
 
 RERUN_SECONDS = 0.02
 RERUN_FRACTION = 0.02
@@ -92,6 +92,8 @@ class UserTaskMonitor:
         self._packages = self._library_state.packages
         self._settings = ClientSettings()
         """Of the last user task that is not stateless."""
+        self.import_settings = b""
+        """The ClientSettings whose variables apply to the imports of the running task's readers."""
         self._file_reads = FileReadDetector(
             self._accept_import, self._library_state.installed_code.record_data_file
         )
@@ -106,15 +108,18 @@ class UserTaskMonitor:
 
     @contextmanager
     def _accept_import(self) -> Iterator[None]:
+        is_in_function = bool(get_task_scope())
+        variables = (self._settings if is_in_function else decode_settings(self.import_settings)).variables
         try:
             with (
+                override_variables({} if is_in_function else variables),
                 self._library_settings.accept_changes(),
                 self._packages.accept_import(),
                 preserve_global_generators(),
             ):
                 yield
         finally:
-            self._library_state.installed_code.record_imports(self._settings)
+            self._library_state.installed_code.record_imports(variables)
 
     def is_executor_stale(self, request: TaskRequest, stage: Stage, manifest: CodeManifest | None) -> bool:
         """Return whether an earlier task may have left something that would give this one a wrong value.

@@ -102,6 +102,8 @@ class TaskRunner:
             payloads = {digest: data or self._payloads[digest] for digest, data in request.payloads.items()}
             self._payloads.clear()
             self._payloads.update(payloads)
+        if self._monitor is not None:
+            self._monitor.import_settings = request.import_settings or request.environment.settings
         try:
             result = self._run_stage(request, self._decode_stage(request.stage))
             # A lease ends with its epoch, so the result stands only if every owner is still in that epoch.
@@ -220,12 +222,13 @@ class TaskRunner:
                 is_complete = self._monitor.run_function(request, stage, manifest, run, on_failure)
             else:
                 is_complete = run.run_kernel(load_kernel(stage, run.get_current_tile), on_failure)
-        except RestartRequired:
+        except RestartRequired as restart:
             self._capture.finish()
-            if self._is_first_task:
+            (settings,) = restart.args
+            if self._is_first_task and (request.import_settings or not settings):
                 detail = encode_exception(UnrepeatableResultError(_STATE_CONFLICT_MESSAGE), "")
                 return TaskResult(TaskStatus.EXCEPTION, self._progress[CURRENT_TILE], detail, [])
-            return TaskResult(TaskStatus.STALE_EXECUTOR, 0, b"", [])
+            return TaskResult(TaskStatus.STALE_EXECUTOR, 0, settings if self._is_first_task else b"", [])
         except NetworkRequired:
             self._capture.finish()
             return TaskResult(TaskStatus.NETWORK_REQUIRED, 0, b"", [])

@@ -317,7 +317,9 @@ class ExecutorPool:
             needs_network = result.status == TaskStatus.NETWORK_REQUIRED
             successor = self._get_executor(executor.slot, executor.side_effects or needs_network)
             successor.progress[:] = executor.progress
-            self._send_task(successor, request)
+            self._send_task(
+                successor, replace(request, import_settings=result.detail or request.import_settings)
+            )
         else:
             del self._busy[executor.slot]
             self._on_result(executor.slot, result)

@@ -60,7 +60,7 @@ _decode_call = make_decoder(RecordedCall)
 
 
 class RestartRequired(BaseException):
-    """The executor holds state that could change the result of the function."""
+    """The executor holds state that could change the function's result. args[0] is its ClientSettings."""
 
 
 class FirstRun(NamedTuple):

@@ -26,7 +26,6 @@ from reorder.user_code.package_scope import (
     is_inspected_module,
     is_platform_module,
 )
-from reorder.user_code.task_scope import get_task_scope
 from reorder.user_code.user_modules import (
     get_filename,
     get_package_name,
@@ -98,9 +97,8 @@ class InstalledCode:
         self._digest_key: object = None
         self._digest: bytes | None = None
 
-    def record_imports(self, settings: ClientSettings) -> None:
-        """Call this after each import. settings apply only while a user's function runs."""
-        variables = settings.variables if get_task_scope() else {}
+    def record_imports(self, variables: dict[bytes, bytes | None]) -> None:
+        """Call this after each import, with the client's variables that were set during it."""
         for name in sys.modules.keys() - self._known_names:
             package_name = get_package_name(name)
             # Only an installer changes these packages, and it replaces their top-level file too.

@@ -6,7 +6,8 @@ import posix
 import random
 import sys
 import time
-from collections.abc import Callable, Collection, Iterable
+from collections.abc import Callable, Collection, Iterable, Iterator
+from contextlib import contextmanager
 from functools import wraps
 from types import FrameType, ModuleType
 from typing import Any
@@ -46,6 +47,26 @@ def _is_called_by_user() -> bool:
     return frame is not None and not is_installed_module(frame.f_globals.get("__name__"))
 
 
+def _assign_variables(variables: dict[bytes, bytes | None]) -> None:
+    for name, value in variables.items():
+        if value is None:
+            os.environb.pop(name, None)
+        elif os.environb.get(name) != value:
+            os.environb[name] = value
+    if b"TZ" in variables:
+        time.tzset()
+
+
+@contextmanager
+def override_variables(variables: dict[bytes, bytes | None]) -> Iterator[None]:
+    original_variables = {name: os.environb.get(name) for name in variables}
+    _assign_variables(variables)
+    try:
+        yield
+    finally:
+        _assign_variables(original_variables)
+
+
 class ProcessState:
     """There must be only one per process, because its hooks cannot be removed."""
 
@@ -76,13 +97,7 @@ class ProcessState:
         If the user's code looks for one of unsent_names and this process lacks it, the lookup raises.
         """
         _CheckedEnvironment.unsent_names = unsent_names
-        for name, value in variables.items():
-            if value is None:
-                os.environb.pop(name, None)
-            elif os.environb.get(name) != value:
-                os.environb[name] = value
-        if b"TZ" in variables:
-            time.tzset()
+        _assign_variables(variables)
 
     def begin_task(self, assignable_modules: Iterable[str]) -> None:
         """Call this after unpickling the function, which imports the modules that it refers to.
