@@ -32,7 +32,7 @@ def enter_directory(tmp_path, monkeypatch):
 def read_deferred(client, read_value, change_files, **options):
     """Return the task's value. It runs after change_files, unless its launch waits."""
     window, waiter = client.session.core.window, client.session.waiter
-    wait_for_completion = waiter.wait_for_completion
+    wait_for_completion, wait_for_entry = waiter.wait_for_completion, client.session.channel.wait_for_entry
     array = ro.asarray(np.zeros(1))
     client.sync()
     time.sleep(SETTLING_SECONDS)
@@ -40,6 +40,11 @@ def read_deferred(client, read_value, change_files, **options):
         patches.setattr(window, "_is_held", lambda entry, now: True)
         patches.setattr(
             waiter, "wait_for_completion", lambda entry: (patches.undo(), wait_for_completion(entry))
+        )
+        patches.setattr(
+            client.session.channel,
+            "wait_for_entry",
+            lambda *arguments: (patches.undo(), wait_for_entry(*arguments)),
         )
         array = ro.map_blocks(lambda tile: tile + read_value(), array, dtype=float, **options)
         change_files()
@@ -94,6 +99,13 @@ def test_a_python_file_that_a_library_reads_is_checked(client):
         )
 
 
+@pytest.fixture
+def hide_clock_lead(client, monkeypatch):
+    """No node has reported its clock yet, so a deferred launch does not wait."""
+    monkeypatch.setattr(type(client.session.channel), "clock_lead", 0.0)
+
+
+@pytest.mark.usefixtures("hide_clock_lead")
 def test_a_named_file_is_checked_although_the_clock_of_the_client_is_ahead(client, monkeypatch):
     (path := Path("scale.txt")).write_text("1")
     monkeypatch.setattr(time, "time", lambda: time.time_ns() / 1e9 + 600)
@@ -102,6 +114,7 @@ def test_a_named_file_is_checked_although_the_clock_of_the_client_is_ahead(clien
 
 
 @pytest.mark.long
+@pytest.mark.usefixtures("hide_clock_lead")
 def test_a_computed_path_is_checked_although_the_clock_of_the_client_is_ahead(client, monkeypatch):
     def change_file():
         time.sleep(2)  # The nodes know the client's clock only to within the latency of a launch.
@@ -114,6 +127,7 @@ def test_a_computed_path_is_checked_although_the_clock_of_the_client_is_ahead(cl
     assert read_deferred(client, lambda index=0: int(Path(f"scale_{index}").read_text()), lambda: None) == 2
 
 
+@pytest.mark.usefixtures("hide_clock_lead")
 def test_an_unchanged_named_file_is_accepted_although_the_clocks_of_the_nodes_are_behind(client, monkeypatch):
     (path := Path("scale.txt")).write_text("1")
     monkeypatch.setattr("reorder.driver.core.dispatch.time", Mock(time=lambda: time.time() + 600))

@@ -13,7 +13,7 @@ from reorder.driver.backend import Backend
 from reorder.driver.core.limits import Limits
 from reorder.driver.core.machine import DriverCore
 from reorder.driver.core.requests import SyncRequest
-from reorder.driver.entry import Entry, Failure, Load, StageRecord
+from reorder.driver.entry import Entry, EntryState, Failure, Load, StageRecord
 from reorder.driver.launch import Value
 from reorder.errors import ClusterError
 from reorder.protocol.cluster import View
@@ -85,6 +85,15 @@ class Channel:
             if self.fatal_error is not None or self.seconds_without_quorum > timeout:
                 return
 
+    def wait_for_entry(self, entry: Entry, timeout: float) -> None:
+        """Return once entry is complete, an error is pending, or timeout seconds have passed."""
+        self._backend.wait_until(
+            lambda: (
+                entry.state >= EntryState.COMPLETE or self.failure is not None or self.fatal_error is not None
+            ),
+            timeout,
+        )
+
     def inspect_core(self, function: Callable[[DriverCore], Result]) -> Result:
         """Return function(core), called on the I/O thread so that the state cannot change meanwhile."""
         results: list[Result] = []
@@ -115,6 +124,11 @@ class Channel:
     @property
     def retired_load(self) -> Load:
         return self._core.retired_load
+
+    @property
+    def clock_lead(self) -> float:
+        """The most seconds by which a node has reported its wall clock to be behind, in this epoch."""
+        return self._core.window.dispatcher.tree.driver_clock_lead if self.is_attached else 0.0
 
     @property
     def failure(self) -> Failure | None:

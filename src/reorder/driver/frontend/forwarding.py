@@ -127,7 +127,9 @@ class Forwarder:
         )
         plan = None
         if nbytes <= MAX_PAYLOAD_BYTES and not (
-            record.properties.has_side_effects or caller.has_error_handler
+            record.properties.has_side_effects
+            or caller.has_error_handler
+            or (is_deferred and queue.compute_skew_delay(launch))
         ):
             plan = make_launch_plan(launch, [item.environment for item in record.stages])
         if self._lookahead_count:

@@ -317,6 +317,9 @@ class FrontEnd:
         queue.yield_to_backend()
         queue.flush_batch(wakes=False)
         entry = self.create_entry(launch, record)
+        if entry.is_deferred and (delay := queue.compute_skew_delay(launch)):
+            queue.submit_delayed_launch(launch, entry, delay)
+            return
         if entry.is_deferred or queue.is_predicting:
             queue.submit_returned_launch(launch, entry)
             return

@@ -22,6 +22,7 @@ from reorder.driver.frontend.output import OutputRelease
 from reorder.driver.frontend.registers import RegisterFile
 from reorder.driver.frontend.views import ViewTracker
 from reorder.driver.launch import Launch, Origin, Register, Value
+from reorder.primitives.execution import get_user_manifest
 from reorder.user_code.file_times import wait_until_files_are_old
 
 MAX_BATCH_STAGES = 128
@@ -234,6 +235,27 @@ class LaunchQueue:
         """Submit a fallible launch whose call does not wait. The batch must be empty."""
         self._record_return(launch, entry)
         self._submit_entry(entry, self._plan_writes(launch.origin, launch.writes))
+
+    def compute_skew_delay(self, launch: Launch) -> float:
+        """Return the seconds after which a node's late clock has certainly passed the present time."""
+        if not (clock_lead := self.channel.clock_lead) or self.is_predicting:
+            return 0.0
+        manifests = filter(None, map(get_user_manifest, launch.stages))
+        # clock_lead omits the latency of a message, and the node may measure a higher value later.
+        return 0.0 if all(manifest.is_stateless for manifest in manifests) else 2 * clock_lead
+
+    def submit_delayed_launch(self, launch: Launch, entry: Entry, delay: float) -> None:
+        """Like submit_returned_launch, but return only after delay seconds or at the end of the launch.
+
+        A node then cannot mistake a change of a file before the call for one after it.
+        """
+        self._record_return(launch, entry)
+        entry.return_time += delay
+        try:
+            self._submit_entry(entry, self._plan_writes(launch.origin, launch.writes))
+            self.channel.wait_for_entry(entry, delay)
+        finally:
+            entry.return_time = time.time()
 
     def submit_fused_launch(self, launch: Launch, entry: Entry) -> bool:
         """Submit a fallible launch without a wait if it has already succeeded. Return whether it has."""

@@ -41,6 +41,7 @@ class NodeLaunch:
         self, command: Dispatch, payloads: dict[bytes, bytes], context: EpochContext, resolver: BlockResolver
     ) -> None:
         context.driver_clock_lead = max(context.driver_clock_lead, command.send_time - time.time())
+        context.tree.record_clock_lead(context.driver_clock_lead)
         self.command = command
         self.sequence = command.sequence
         self.descriptor: Descriptor = _decode_descriptor(command.descriptor)
