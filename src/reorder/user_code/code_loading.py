@@ -153,13 +153,13 @@ def load_compiled_function(data: bytes) -> Any:
     return load_separately(data)
 
 
-def load_separately(data: bytes) -> Any:
+def load_separately(data: bytes, load: Callable[[bytes], Any] = pickle.loads) -> Any:
     """Unpickle an object that shares no globals with the running task."""
     if (outer_scope := get_task_scope()) is None:
-        return pickle.loads(data)
+        return load(data)
     with isolate_modules({}) as scope:
         scope.classes = dict.fromkeys(outer_scope.classes, True)
-        return pickle.loads(data)
+        return load(data)
 
 
 def create_cached_function(function: Callable[..., Any], parameters: dict[str, Any]) -> Any:

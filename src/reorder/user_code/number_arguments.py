@@ -9,6 +9,7 @@ from collections.abc import Callable, Iterable
 from functools import cache, partial
 from typing import Any
 
+from reorder.user_code.code_loading import load_separately
 from reorder.user_code.function_keys import NUMBER_TYPES
 from reorder.user_code.purity import ADAPTER_ATTRIBUTE
 from reorder.user_code.substitutes import substitute_nan
@@ -41,15 +42,18 @@ def bind_numbers(data: bytes, numbers: list[Any]) -> bytes:
 
 
 def load_functions(pickles: Iterable[bytes]) -> list[Any]:
-    """Unpickle each of pickles. Those that differ only in their bound numbers share one function."""
-    load_with_numbers = partial(_load_with_numbers, load=cache(pickle.loads))
+    """Unpickle each of pickles with its own globals, since they come from different lines.
+
+    Those that differ only in their bound numbers share one function.
+    """
+    load_with_numbers = partial(_load_with_numbers, load=cache(load_separately))
 
     class SharingUnpickler(pickle.Unpickler):
         def find_class(self, module_name: str, name: str) -> Any:
             value = super().find_class(module_name, name)
             return load_with_numbers if value is _load_with_numbers else value
 
-    return [SharingUnpickler(io.BytesIO(data)).load() for data in pickles]
+    return [load_separately(item, lambda data: SharingUnpickler(io.BytesIO(data)).load()) for item in pickles]
 
 
 def _load_with_numbers(
