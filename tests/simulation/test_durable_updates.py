@@ -679,3 +679,26 @@ def test_exit_frees_a_result_that_was_released_before_the_saved_local():
         session.close()
     with run.connect() as session:
         assert read_available_values(session.recover_arrays().values()) == [VALUES.tolist()]
+
+
+_UNKNOWN_ORDER = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a collection looks like a del")
+
+
+@pytest.mark.parametrize("idle_seconds", [0, 2])
+@pytest.mark.parametrize("is_collected_early", [False, pytest.param(True, marks=_UNKNOWN_ORDER)])
+def test_exit_keeps_the_last_update_of_a_saved_array_in_a_cycle(idle_seconds, is_collected_early):
+    run = DurableRun(0)
+    with run.connect() as session:
+        cycle = [run.save_array()]
+        cycle.append(cycle)
+        array = cycle[0] + 1
+        del array  # As the return from main() does.
+        session.backend.sleep(idle_seconds)
+        if is_collected_early:
+            cycle.clear()
+        session.postpone_drops()
+        del cycle
+        session.close()
+    with run.connect() as session:
+        run.restart_nodes()
+        assert (VALUES + 1).tolist() in read_available_values(session.recover_arrays().values())

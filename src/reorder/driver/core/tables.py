@@ -301,6 +301,9 @@ class RenameTables:
         unsaved = self._get_unpublished_values(set(live_keys) - self.saved_keys)
         return self.durability.lineage.find_predecessors(keys, unsaved)
 
+    def select_successors(self, keys: Iterable[str], candidate_keys: Iterable[str]) -> Collection[str]:
+        return self.durability.lineage.find_successors(keys, self._get_unpublished_values(candidate_keys))
+
     def find_exit_keys(self, held_keys: Collection[str], released_keys: Collection[str]) -> set[str]:
         """Return those of released_keys whose drop would leave nothing of a saved array.
 

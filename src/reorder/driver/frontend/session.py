@@ -2,7 +2,7 @@
 
 import gc
 from _thread import RLock
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Container, Sequence
 from functools import partial
 from typing import Any, TypeVar
 
@@ -87,6 +87,7 @@ class Session(FrontEnd):
         self._create_arrays = create_arrays
         self.max_gather_bytes = self.settings.max_gather_bytes
         self._bytes_gathered = 0
+        self._keys_released_before_exit: Container[str] = ()
 
     def enter_sync_point(self, operation: str = "sync") -> None:
         """The program needs a result that the fork cannot have, so no prediction goes further."""
@@ -339,6 +340,7 @@ class Session(FrontEnd):
         """The interpreter exits, and has released variables that the program has not dropped."""
         if saved_keys := self.channel.saved_keys:
             self.queue.exit_keys = saved_keys.union(item.key for item in list(self.registers.dropped))
+            self._keys_released_before_exit = self.registers.get_released_keys()
 
     def _commit_last_changes(self, keep_arrays: bool) -> None:
         self.queue.prepare_operation()
@@ -353,7 +355,11 @@ class Session(FrontEnd):
         self.waiter.wait_for_level(SyncLevel.OBSERVABLE)
         self._collect_cycles()
         live_keys = {register.key for register in self.get_registers()}
-        released_keys, unheld_keys = self.registers.get_released_keys(), self.faults.get_unheld_keys()
+        unheld_keys = self.faults.get_unheld_keys()
+        # The program may have dropped an array long before the garbage collector released it.
+        released_keys = sorted(
+            self.registers.get_released_keys(), key=lambda key: key in self._keys_released_before_exit
+        )
 
         def find_exit_values(core: DriverCore) -> dict[str, Value | None]:
             """Return the arrays that stay, each with its value if it has successors to save."""

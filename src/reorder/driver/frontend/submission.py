@@ -149,13 +149,17 @@ class LaunchQueue:
         """
         core, keys = self.backend.core, self.registers.get_undropped_keys()
         saved_keys = core.tables.saved_keys | self.exit_keys
-        released_keys = self.registers.get_released_keys()
-        has_saved_drop = core.tables.saved_keys.difference(keys, core.tables.withheld)
-        if not has_saved_drop and core.tables.saved_keys.isdisjoint(released_keys):
+        if not core.tables.saved_keys:
             return saved_keys
+        released_keys = self.registers.get_released_keys()
         if self.batch or core.commands or not core.window.is_empty:
             return released_keys  # Lineage is recorded when a launch retires.
-        return saved_keys | core.tables.find_exit_keys(keys - released_keys, released_keys)
+        held_keys = keys - released_keys
+        return saved_keys.union(
+            core.tables.find_exit_keys(held_keys, released_keys),
+            # A saved array may be held only by a reference cycle.
+            core.tables.select_successors(core.tables.saved_keys & held_keys, released_keys),
+        )
 
     def prepare_operation(self) -> None:
         """Catch up with what happened since the last operation. No launch may be in progress."""
