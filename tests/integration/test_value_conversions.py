@@ -1,5 +1,7 @@
 """Results depend on values, and not on their representation or on the route by which they arrive."""
 
+import operator
+
 import netCDF4
 import numpy as np
 import pandas as pd
@@ -204,11 +206,27 @@ def test_vectorized_identity_keeps_the_dtype(client, dtype):
 
 @pytest.mark.long
 @pytest.mark.filterwarnings("ignore:you are shuffling")
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="NumPy swaps views, and offers no override")
-def test_shuffle_keeps_all_rows(client):
+@pytest.mark.parametrize("create_generator", [np.random.default_rng, np.random.RandomState])
+def test_shuffle_keeps_all_rows(client, create_generator):
     array = ro.arange(16).reshape(8, 2)
-    np.random.default_rng(0).shuffle(array)
-    assert np.unique(array).size == 16
+    with pytest.raises(TypeError, match="permutation"):
+        create_generator(0).shuffle(array)
+    assert_array_equal(array.compute().ravel(), np.arange(16))
+    create_generator(0).shuffle(vector := ro.arange(8))
+    assert_array_equal(vector.compute(), create_generator(0).permutation(8))
+
+
+def test_row_assignments_are_not_mistaken_for_a_shuffle(client):
+    def assign_rows(array):
+        array[0], array[1] = array[1], array[0]
+        rows = [array[index] for index in (3, 2)]
+        array[2] = rows[0]
+        operator.setitem(array, 2, rows[0])
+        list(map(array.__setitem__, [4, 5], map(array.__getitem__, [5, 6])))
+        return np.asarray(array)
+
+    values = np.arange(16).reshape(8, 2)
+    assert_array_equal(assign_rows(ro.asarray(values)), assign_rows(values.copy()))
 
 
 @pytest.mark.parametrize(("output_dtypes", "repeated"), [([float], []), (None, ["10.0"])])

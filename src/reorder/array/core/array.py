@@ -14,6 +14,7 @@ from numpy.typing import DTypeLike, NDArray
 import reorder
 from reorder.array.core.dispatch import IMPLEMENTATIONS, compute_dask_operands
 from reorder.array.core.reading import gather_expression
+from reorder.array.core.row_swaps import row_reads
 from reorder.array.core.views import (
     ComponentView,
     Shape,
@@ -430,9 +431,14 @@ class Array(NDArrayOperatorsMixin):
         return self._raise_to_power(exponent, out=(self,))
 
     def __getitem__(self, key: Any) -> "Array":
-        return IMPLEMENTATIONS["Array.__getitem__"](self, key)  # type: ignore[no-any-return]
+        result: Array = IMPLEMENTATIONS["Array.__getitem__"](self, key)
+        if type(key) is int and result.shape:
+            row_reads.record_read(self, key, result)
+        return result
 
     def __setitem__(self, key: Any, value: Any) -> None:
+        if type(key) is int:
+            row_reads.reject_swap(self, key, value)
         IMPLEMENTATIONS["Array.__setitem__"](self, key, value)
 
     def transpose(self, *axes: Any) -> "Array":
