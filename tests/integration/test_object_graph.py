@@ -270,6 +270,28 @@ def test_lazy_imports_and_deferred_annotations_are_sent(client, define_program):
     assert ro.map(define_program(source, "script").function, [0]) == [1 / 3]
 
 
+@pytest.mark.skipif(sys.version_info < (3, 15), reason="it needs lazy imports")
+def test_a_lazy_import_of_an_absent_module_raises_only_if_it_is_used(client, define_program):
+    source = """
+        lazy import absent_accelerator
+        def function(is_used): return absent_accelerator.VERSION if is_used else 1
+    """
+    function = define_program(source, "script").function
+    assert ro.map(function, [False]) == [1]
+    with pytest.raises(ModuleNotFoundError, match="absent_accelerator"):
+        ro.map(function, [True])
+
+
+@pytest.mark.skipif(sys.version_info < (3, 14), reason="it needs deferred annotations")
+def test_a_partial_function_may_have_an_undefined_annotation(client, define_program):
+    source = """
+        import functools
+        def scale_tile(tile: Missing, factor): return factor * tile
+        function = functools.partial(scale_tile, factor=2)
+    """
+    assert ro.ones(4).map_blocks(define_program(source, "script").function, dtype=float).sum() == 8
+
+
 @pytest.mark.skipif(sys.version_info < (3, 15), reason="it needs the built-in type sentinel")
 @pytest.mark.parametrize("location", LOCATIONS)
 def test_a_sentinel_keeps_its_identity(client, define_program, location):

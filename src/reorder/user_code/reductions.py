@@ -113,10 +113,26 @@ def reduce_writable_file(value: Any) -> Any:
     return NotImplemented
 
 
+def _reduce_lazy_import(value: Any) -> tuple[Any, ...]:
+    try:
+        return select_last, (value.resolve(),)
+    except ModuleNotFoundError as error:
+        if not error.name:
+            raise
+        return create_failing_import, (error.name,)
+
+
+def create_failing_import(module_name: str) -> Any:
+    """Return a lazy import whose use raises ImportError, even if this host has the module."""
+    namespace: dict[str, Any] = {}
+    exec(f"lazy from {module_name} import absent_in_the_client", namespace)
+    return namespace["absent_in_the_client"]
+
+
 def reduce_standard_object(value: Any) -> Any:
     """Return NotImplemented for a value that needs no special reduction."""
     if type(value) is _LAZY_IMPORT_TYPE:
-        return select_last, (value.resolve(),)
+        return _reduce_lazy_import(value)
     if (type(value).__module__, type(value).__name__) == ("numba.core.serialize", "_CustomPickled"):
         return type(value), (value.ctor, value.states)  # Numba's own pickler would name the user's modules.
     if (type(value).__module__, type(value).__name__) == ("annotationlib", "ForwardRef"):

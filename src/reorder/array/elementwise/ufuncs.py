@@ -134,7 +134,7 @@ def apply_ufunc(
         if target is not None:
             check_writeable(target)
     if ufunc.ntypes == 1 and set(ufunc.types[0]) == set("O->") and where is True:
-        # A ufunc of np.frompyfunc cannot be pickled, and returns Python objects.
+        # A ufunc of np.frompyfunc returns Python objects.
         results = call_on_driver(ufunc, *values, **options)
         if ufunc.nout == 1:
             return store_output(results, out or None, "unsafe", broadcasts=True)

@@ -2,6 +2,7 @@
 
 import inspect
 import operator
+import sys
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 from functools import partial
@@ -116,6 +117,15 @@ def _describe_tile(context: TaskContext, axes: Axes, shape: tuple[int, ...]) -> 
     }
 
 
+def _read_signature(function: Callable[..., Any]) -> inspect.Signature:
+    """Leave deferred annotations unevaluated, since they may name what does not exist."""
+    if sys.version_info >= (3, 14):
+        import annotationlib
+
+        return inspect.signature(function, annotation_format=annotationlib.Format.STRING)
+    return inspect.signature(function)
+
+
 def _find_tile_keywords(function: Callable[..., Any]) -> frozenset[str]:
     names: Any
     if type(function) is FunctionType and not hasattr(function, "__wrapped__"):
@@ -123,7 +133,7 @@ def _find_tile_keywords(function: Callable[..., Any]) -> frozenset[str]:
         names = code.co_varnames[: code.co_argcount + code.co_kwonlyargcount]
     else:
         try:
-            names = inspect.signature(function).parameters
+            names = _read_signature(function).parameters
         except ValueError:
             names = ()
     return frozenset({"block_id", "block_info"}.intersection(names))
