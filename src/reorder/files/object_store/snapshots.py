@@ -113,6 +113,12 @@ class ObjectSnapshot:
     """Without versions, this detects an array that was written before the opening and moved in after it."""
     present_names: frozenset[str] = frozenset()
     """Without versions, the chunks that are known to have existed at the opening."""
+    probed_versions: NDArray[np.uint64] | None = None
+    """Like versions, for present_names."""
+    metadata_time: float | None = None
+    """The metadata of another array can have an equal ETag."""
+    is_fully_probed: bool = False
+    """Whether the chunks outside present_names were absent at the opening."""
 
     @property
     def paths(self) -> tuple[str, ...]:
@@ -140,9 +146,13 @@ class ObjectSnapshot:
         """An append changes the version too, but gives the metadata a later time."""
         key = join_key(self.prefix, self.metadata_name)
         try:
-            if wait_for(self.client.read_version(key)) == self.metadata_version:
+            has_same_version = wait_for(self.client.read_version(key)) == self.metadata_version
+            if has_same_version and self.metadata_time is None:
                 return
-            if (wait_for(self.client.read_modification_time(key)) or 0) <= self.opening_time:
+            modification_time = wait_for(self.client.read_modification_time(key)) or 0
+            if has_same_version and modification_time == self.metadata_time:
+                return
+            if modification_time <= self.opening_time:
                 raise self._make_change_error(self.metadata_name, "replaced")
         except FileNotFoundError:
             raise self._make_change_error(self.metadata_name, "removed") from None
@@ -166,6 +176,7 @@ class ObjectSnapshot:
             if expected_version is not None or name in self.present_names:
                 raise self._make_change_error(name, "removed") from None
             read(None)
+            is_unlisted |= self.is_fully_probed
         except RequestError as carrier:
             # A range that is past the end of a replaced object is refused too.
             with suppress(Exception):
@@ -179,12 +190,12 @@ class ObjectSnapshot:
             self._check_unchanged(name, file.version_hashes, expected_version)
 
     def _find_version(self, name: str) -> int | None:
-        if self.versions is None:
+        if (versions := self.probed_versions if self.versions is None else self.versions) is None:
             return None
         name_hash = np.uint64(_hash_text(name))
-        index = self.versions[0].searchsorted(name_hash)
-        is_listed = index < self.versions.shape[1] and self.versions[0, index] == name_hash
-        return int(self.versions[1, index]) if is_listed else None
+        index = versions[0].searchsorted(name_hash)
+        is_listed = index < versions.shape[1] and versions[0, index] == name_hash
+        return int(versions[1, index]) if is_listed else None
 
     def _check_unchanged(
         self, name: str, read_versions: list[int | None], expected_version: int | None
@@ -313,7 +324,7 @@ def take_object_snapshot(
         is_local = all(url.startswith("file://") for url in urls)
         return snapshot if is_local else _add_digests(snapshot, first_names, file_bytes)
     objects: dict[str, ObjectInfo] = {}
-    versions, present_names = None, frozenset[str]()
+    versions, probed_chunks, metadata_time, is_fully_probed = None, dict[str, ObjectInfo](), None, False
     with suppress(NotImplementedError, PermissionError):
         objects = (listing and listing.wait_for_objects()) or {}
         if metadata_name not in objects and client.store.supports_listing:
@@ -322,7 +333,7 @@ def take_object_snapshot(
     # A listing without the metadata, which is known to exist, says nothing about the chunks.
     if metadata_name not in objects:
         metadata_version = wait_for(read_versions(client, [metadata_key])).get(metadata_key)
-        if metadata_version and not wait_for(client.read_modification_time(metadata_key)):
+        if metadata_version and not (metadata_time := wait_for(client.read_modification_time(metadata_key))):
             all_names = chain([metadata_name], first_names, remaining_names)
             objects, metadata_version = _probe_objects(client, prefix, all_names), None
         elif metadata_version:
@@ -338,7 +349,7 @@ def take_object_snapshot(
                         None,
                     )
                 else:
-                    present_names = frozenset(chunks)
+                    probed_chunks, is_fully_probed = chunks, is_complete
     if metadata_name in objects:
         versions = _make_version_table(objects)
     else:
@@ -364,6 +375,9 @@ def take_object_snapshot(
         identity,
         fingerprints,
         metadata_version,
-        present_names,
+        frozenset(probed_chunks),
+        _make_version_table(probed_chunks) if probed_chunks else None,
+        metadata_time,
+        is_fully_probed,
     )
     return _add_digests(snapshot, first_names, file_bytes) if type(client) is StoreClient else snapshot

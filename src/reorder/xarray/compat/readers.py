@@ -7,11 +7,13 @@ import copy
 import io
 import os
 import pickle
+import re
 import secrets
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager, suppress
 from contextvars import ContextVar
 from dataclasses import dataclass
+from importlib import import_module
 from typing import Any
 
 import numpy as np
@@ -20,7 +22,7 @@ from xarray.backends.common import BackendArray
 from xarray.core import indexing
 
 from reorder.errors import SourceChangedError
-from reorder.files.backend_source import BackendSource, capture_reader_state, identify_reader
+from reorder.files.backend_source import BackendSource, ReaderIdentity, capture_reader_state, identify_reader
 from reorder.files.decoding import DecodedSource
 from reorder.files.gdal_options import capture_gdal_options
 from reorder.files.hdf5_chunks import has_known_filters
@@ -47,6 +49,9 @@ from reorder.protocol.grid import Grid
 
 _IDENTITY_ATTRIBUTE = "_reorder_identity"
 """Of the array of another library's backend."""
+_INFO_ATTRIBUTE = "_reorder_object_info"
+"""Of the file manager of a remote NetCDF file, and of its arrays, because a copy of the manager lacks it."""
+_BYTE_RANGE_URL_PATTERN = re.compile(r"(https?://[^#]*)#.*\bbytes\b.*")
 
 PRIVATE_ATTRIBUTES = [
     "xarray.backends:CachingFileManager._args",
@@ -226,7 +231,7 @@ def is_file_reader(reader: Any) -> bool:
 
 
 def record_identity(reader: Any) -> None:
-    """Identify the inputs of another library's backend at its opening. It may be chunked much later."""
+    """Identify the inputs of a backend at its opening. It may be chunked much later."""
     *wrappers, backend = get_wrapper_chain(reader)
     if isinstance(backend, BackendArray) and not is_xarray_object(backend):
         if wrappers and not hasattr(backend, "__dict__"):
@@ -235,6 +240,34 @@ def record_identity(reader: Any) -> None:
         with suppress(Exception):
             if _IDENTITY_ATTRIBUTE not in vars(backend):
                 vars(backend)[_IDENTITY_ATTRIBUTE] = identify_reader(backend)
+    elif isinstance(backend, BackendArray):
+        manager, opened = _find_file(backend)
+        with suppress(Exception):
+            if location := _locate_object(opened):
+                if _INFO_ATTRIBUTE not in vars(manager):
+                    vars(manager)[_INFO_ATTRIBUTE] = (
+                        None  # A failed request is not repeated for each variable.
+                    )
+                    vars(manager)[_INFO_ATTRIBUTE] = _read_object_info(opened, *location)
+                vars(backend).setdefault(_INFO_ATTRIBUTE, vars(manager)[_INFO_ATTRIBUTE])
+
+
+def get_recorded_identity(backend: Any) -> ReaderIdentity | None:
+    return getattr(backend, _IDENTITY_ATTRIBUTE, None)
+
+
+def _locate_object(opened: Any) -> tuple[Any, str] | None:
+    """Return the file system and path of a file of fsspec, or of a URL that netCDF-C reads by ranges."""
+    if isinstance(opened, str) and (match := _BYTE_RANGE_URL_PATTERN.fullmatch(opened)):
+        with suppress(ImportError):
+            return import_module("fsspec").filesystem("http"), match[1]
+    return (opened.fs, opened.path) if hasattr(opened, "fs") and hasattr(opened, "path") else None
+
+
+def _read_object_info(opened: Any, file_system: Any, path: str) -> ObjectInfo:
+    info = make_object_info(getattr(opened, "details", None) or {})
+    # The details of an HTTP file hold only its size.
+    return info if info.version else make_object_info(file_system.info(path))
 
 
 def _find_file(backend: Any) -> tuple[Any, Any]:
@@ -253,8 +286,8 @@ def make_reader_source(reader: Any) -> tuple[object, Grid | None]:
         return _wrap_source(get_opened_source(stored), get_chunk_grid(stored), wrappers, backend)
     datastore = getattr(backend, "datastore", None)
     manager, path = _find_file(backend)
-    if hasattr(path, "fs") and hasattr(path, "path"):
-        return _make_file_object_source(_convert_reader(reader), path), None
+    if location := _locate_object(path):
+        return _make_file_object_source(_convert_reader(reader), backend, *location), None
     if (
         not is_xarray_object(backend)
         or not isinstance(path, str)
@@ -285,18 +318,19 @@ def make_reader_source(reader: Any) -> tuple[object, Grid | None]:
     return _wrap_source(source, get_netcdf_chunks(backend.shape, chunk_shape), wrappers, backend)
 
 
-def _make_file_object_source(reader: Any, file: Any) -> FileObjectSource:
-    info = make_object_info(getattr(file, "details", None) or {})
-    if not info.version:
-        # The details of an HTTP file hold only its size.
-        info = make_object_info(file.fs.info(file.path))
-    return FileObjectSource(
-        reader, file.fs, file.path, info, b"" if info.version else secrets.token_bytes(16)
-    )
+def _make_file_object_source(reader: Any, backend: Any, file_system: Any, path: str) -> object:
+    manager, opened = _find_file(backend)
+    info = getattr(backend, _INFO_ATTRIBUTE, None) or getattr(manager, _INFO_ATTRIBUTE, None)
+    if isinstance(opened, str):
+        # The request of fsspec fails if only netCDF-C has the credentials.
+        reader = FileObjectSource(reader, file_system, path, info) if info and info.version else reader
+        return _make_backend_source(reader, backend, manager, opened)
+    info = info or _read_object_info(opened, file_system, path)
+    return FileObjectSource(reader, file_system, path, info, b"" if info.version else secrets.token_bytes(16))
 
 
 def _make_backend_source(reader: Any, backend: Any, manager: Any, path: Any) -> BackendSource:
-    identity = getattr(backend, _IDENTITY_ATTRIBUTE, None) or identify_reader(backend)
+    identity = get_recorded_identity(backend) or identify_reader(backend)
     if (fingerprint := getattr(manager, FINGERPRINT_ATTRIBUTE, None)) is not None:
         identity = identity._replace(fingerprints=(fingerprint, *identity.fingerprints))
     manager = manager if isinstance(path, str | os.PathLike) else None

@@ -1,0 +1,122 @@
+"""A source on an HTTP server is compared with the versions of its opening."""
+
+import os
+import subprocess
+import sys
+
+import numpy as np
+import pytest
+import xarray as xr
+import zarr
+
+import reorder as ro
+
+pytest.importorskip("werkzeug")
+
+pytestmark = [
+    pytest.mark.long,
+    pytest.mark.usefixtures("client"),
+    pytest.mark.filterwarnings("ignore::UserWarning"),
+]
+
+SERVER_PROGRAM = """
+import hashlib
+from pathlib import Path
+
+from werkzeug import Request, Response
+from werkzeug.serving import make_server
+from werkzeug.utils import redirect, send_file
+
+
+@Request.application
+def handle_request(request):
+    if (path := Path.cwd() / request.path[1:]) != path.resolve():
+        return redirect(f"/{path.resolve().relative_to(Path.cwd())}")
+    if not path.is_file():
+        return Response(status=404)
+    return send_file(path, request.environ, etag=hashlib.sha256(path.read_bytes()).hexdigest())
+
+
+server = make_server("127.0.0.1", 0, handle_request, threaded=True)
+print(server.server_port, flush=True)
+server.serve_forever()
+"""
+
+
+@pytest.fixture
+def server_url(tmp_path):
+    """Serves tmp_path. As on S3, an ETag depends only on the contents. A symbolic link is a redirect."""
+    with subprocess.Popen(
+        [sys.executable, "-c", SERVER_PROGRAM], stdout=subprocess.PIPE, cwd=tmp_path
+    ) as server:
+        try:
+            yield f"http://127.0.0.1:{int(server.stdout.readline())}"
+        finally:
+            server.kill()
+
+
+def create_dated_array(path, value, length, modification_time):
+    stored = zarr.create_array(path, shape=(length,), chunks=(1,), dtype=float)
+    stored[-1] = value
+    for item in path.rglob("*"):
+        os.utime(item, (modification_time, modification_time))
+    return stored
+
+
+@pytest.mark.parametrize(
+    ("length", "time_difference"),
+    [
+        (4, 0),
+        (4, 60),
+        (1100, 60),
+        pytest.param(
+            1100,
+            0,
+            marks=pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="64 chunks are probed"),
+        ),
+    ],
+)
+def test_redirect_to_another_existing_store_is_detected(tmp_path, server_url, length, time_difference):
+    create_dated_array(tmp_path / "first", 1, length, 10**9)
+    create_dated_array(tmp_path / "second", 2, length, 10**9 + time_difference)
+    (link := tmp_path / "latest").symlink_to("first")
+    array = ro.from_zarr(f"{server_url}/latest")[-2:]
+    assert array.sum().item() == 1
+    link.unlink()
+    link.symlink_to("second")
+    with pytest.raises(ro.SourceChangedError):
+        array.max().item()
+
+
+@pytest.mark.parametrize(
+    ("length", "absent_count"),
+    [
+        (4, 1),
+        (1100, 0),
+        pytest.param(
+            1100,
+            1,
+            marks=pytest.mark.xfail(strict=True, raises=ro.SourceChangedError, reason="64 chunks are probed"),
+        ),
+    ],
+)
+def test_rewritten_metadata_and_an_append_are_allowed(tmp_path, server_url, length, absent_count):
+    stored = create_dated_array(tmp_path, 1, length, 10**9)
+    array = ro.from_zarr(server_url)[-1 - absent_count :]
+    (tmp_path / "zarr.json").touch()
+    assert array.sum().item() == 1
+    stored.append(np.full(1, 2.0))
+    assert array.max().item() == 1
+
+
+@pytest.mark.parametrize("chunks", [None, {}])
+@pytest.mark.parametrize(("engine", "fragment"), [("h5netcdf", ""), ("netcdf4", "#mode=bytes")])
+def test_replaced_netcdf_file_is_detected(tmp_path, server_url, engine, fragment, chunks):
+    pytest.importorskip(engine.replace("cdf4", "CDF4"))
+    xr.Dataset({"t": ("x", np.full(4, 1))}).to_netcdf(tmp_path / "a.nc")
+    with xr.open_dataset(f"{server_url}/a.nc{fragment}", engine=engine, chunks=chunks) as opened:
+        assert opened.t.chunk().sum().item() == 4
+        xr.Dataset({"t": ("x", np.full(4, 2))}).to_netcdf(tmp_path / "a.nc")
+        for variable in (opened.t, opened.t.copy()[1:]):
+            with pytest.raises(ro.SourceChangedError):
+                variable.chunk().max().item()
