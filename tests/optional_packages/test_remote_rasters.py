@@ -168,7 +168,6 @@ def test_replaced_source_of_a_vrt_is_detected(raster_url, upload_raster, tmp_pat
         raster.max().item()
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="rioxarray reads in the client")
 @pytest.mark.parametrize(
     "open_lazily", [rioxarray.open_rasterio, partial(xr.open_dataarray, engine="rasterio")]
 )
@@ -183,3 +182,15 @@ def test_raster_without_chunks_does_not_mix_versions(raster_url, upload_raster, 
     upload_raster(create_raster(2), raster_url)
     with pytest.raises(ro.SourceChangedError, match="was modified"):
         np.unique(raster.values)
+
+
+def test_raster_without_chunks_is_read_after_the_environment_of_its_opening(raster_url, monkeypatch):
+    monkeypatch.setenv("AWS_HTTPS", "YES")  # The server has no TLS.
+    with rasterio.Env(AWS_HTTPS="NO"):
+        raster = rioxarray.open_rasterio(raster_url)
+    assert raster.copy().values.max() == raster.values.max() == 1
+
+
+def test_raster_without_chunks_can_replace_its_source(raster_url):
+    rioxarray.open_rasterio(raster_url).rio.to_raster(raster_url, windowed=True, compress="deflate")
+    assert rioxarray.open_rasterio(raster_url).values.max() == 1

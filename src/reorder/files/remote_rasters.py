@@ -3,11 +3,11 @@
 import ctypes
 import posixpath
 import re
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from contextlib import contextmanager
 from importlib import import_module
 from itertools import count, takewhile
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from reorder.errors import SourceChangedError
 from reorder.files.gdal_options import load_gdal
@@ -47,9 +47,17 @@ def _read_version(path: str) -> str:
     return headers.get("etag") or headers.get("last-modified", "")
 
 
-def _read_versions(url: str, paths: Iterable[str]) -> dict[str, str]:
-    """Use the credentials with which rasterio opens url."""
-    add_credentials = import_module("rasterio.env").ensure_env_with_credentials
+def _read_versions(
+    url: str, paths: Collection[str], options: Mapping[str, Any] | None = None
+) -> dict[str, str]:
+    """Use options, or, if a request fails with them, the credentials with which rasterio opens url."""
+    module = import_module("rasterio.env")
+    if options is not None:
+        with module.Env(module.DummySession()):
+            module.setenv(**options)  # The constructor refuses credentials as options.
+            if all((versions := {path: _read_version(path) for path in paths}).values()):
+                return versions
+    add_credentials = module.ensure_env_with_credentials
     return dict(add_credentials(lambda _: {path: _read_version(path) for path in paths})(url))
 
 
@@ -66,15 +74,26 @@ class RemoteRaster(NamedTuple):
         if stale_paths := [path for path in self.paths if _cache_tokens.get(path) != token]:
             clear_cache(stale_paths)
             _cache_tokens.update(dict.fromkeys(stale_paths, token))
+        with self.check_versions_afterwards():
+            yield
+
+    @contextmanager
+    def check_versions_afterwards(self, options: Mapping[str, Any] | None = None) -> Iterator[None]:
+        """options, from capture_environment, are tried before the active rasterio.Env."""
         try:
             yield
         except Exception:
-            self._check_versions(allows_missing=True)
+            self._check_versions(allows_missing=True, options=options)
             raise
-        self._check_versions(allows_missing=False)
+        self._check_versions(allows_missing=False, options=options)
 
-    def _check_versions(self, allows_missing: bool) -> None:
-        for path, version in _read_versions(self.url, self.versions).items():
+    def capture_environment(self) -> dict[str, Any]:
+        """Return GDAL's options with the credentials. An open dataset keeps them after its Env has ended."""
+        module = import_module("rasterio.env")
+        return dict(module.ensure_env_with_credentials(lambda _: module.getenv())(self.url))
+
+    def _check_versions(self, allows_missing: bool, options: Mapping[str, Any] | None) -> None:
+        for path, version in _read_versions(self.url, self.versions, options).items():
             if version == self.versions[path]:
                 continue
             clear_cache([path])

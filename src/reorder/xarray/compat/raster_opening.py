@@ -1,20 +1,45 @@
-"""Records the version of a remote raster at rioxarray.open_rasterio, which bypasses xarray's open_dataset."""
+"""Records the version of a remote raster at its opening, and compares it after each read in the client."""
 
 import sys
+from collections import OrderedDict
 from typing import Any
 
 from reorder.files.gdal_options import resolve_virtual_path
 from reorder.files.remote_rasters import find_remote_file
 from reorder.xarray.compat.patching import Original, Patch
-from reorder.xarray.compat.readers import record_identity
+from reorder.xarray.compat.readers import get_recorded_identity, record_identity
+
+_MAX_ENVIRONMENT_COUNT = 4096
+"""xarray keeps 128 files open by default, and opens any other again in the active rasterio.Env."""
+_environments: OrderedDict[bytes, dict[str, Any]] = OrderedDict()
+"""By the token of an opening. As an attribute, the credentials would be pickled with the reader."""
 
 
 def create_raster_reader(original: Original, reader: Any, *args: Any, **options: Any) -> None:
+    """rioxarray.open_rasterio bypasses xarray's open_dataset."""
     original(reader, *args, **options)
-    if find_remote_file(resolve_virtual_path(reader.manager.acquire().name)):
+    dataset = reader.manager.acquire()
+    if find_remote_file(resolve_virtual_path(dataset.name)) or (
+        dataset.driver == "VRT" and any(map(find_remote_file, dataset.files))
+    ):
         record_identity(reader)
+    if (identity := get_recorded_identity(reader)) and identity.remote_raster:
+        _environments[identity.token] = identity.remote_raster.capture_environment()
+        if len(_environments) > _MAX_ENVIRONMENT_COUNT:
+            _environments.popitem(last=False)
+
+
+def read_raster_window(original: Original, reader: Any, key: Any) -> Any:
+    if not (identity := get_recorded_identity(reader)) or not identity.remote_raster:
+        return original(reader, key)
+    with identity.remote_raster.check_versions_afterwards(_environments.get(identity.token)):
+        return original(reader, key)
 
 
 def list_patches() -> list[Patch]:
-    module = sys.modules.get("rioxarray._io")
-    return [Patch(module.RasterioArrayWrapper, "__init__", create_raster_reader)] if module else []
+    if not (module := sys.modules.get("rioxarray._io")):
+        return []
+    return [
+        Patch(module.RasterioArrayWrapper, "__init__", create_raster_reader),
+        Patch(module.RasterioArrayWrapper, "__getitem__", read_raster_window),
+    ]
