@@ -45,3 +45,24 @@ def test_inferred_result_has_the_encoding_that_the_function_sets(input_encoding)
 def test_inferred_result_does_not_inherit_the_packing_of_the_input():
     result = make_dataset(**PACKING, **LINK).t.map_blocks(lambda tile: tile.copy(data=tile.data * 1e6))
     assert result.encoding == LINK
+
+
+@pytest.mark.parametrize(
+    ("input_encoding", "assigned", "expected"),
+    [
+        ({"least_significant_digit": 2}, {}, {}),
+        ({"least_significant_digit": 2}, {"dtype": "float32"}, {"dtype": "float32"}),
+        (PACKING | {"add_offset": 300.0}, {"dtype": "float32", "zlib": True}, {"zlib": True}),
+        (PACKING | {"add_offset": 300.0}, {"scale_factor": 1e-9}, {}),
+        (PACKING, PACKING | {"dtype": "int32"}, {}),
+        ({"dtype": "int16"}, {"_FillValue": -1}, {"_FillValue": -1}),
+        ({"_FillValue": -1}, {"dtype": "int16"}, {"dtype": "int16", "_FillValue": -1}),
+    ],
+)
+def test_assigned_key_does_not_pass_on_the_precision_of_the_input(input_encoding, assigned, expected):
+    def convert_to_flux(tile):
+        result = tile.copy(data=tile.data / 86400)
+        result.encoding.update(assigned)
+        return result
+
+    assert make_dataset(**input_encoding, **LINK).t.map_blocks(convert_to_flux).encoding == expected | LINK

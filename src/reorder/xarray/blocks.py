@@ -28,7 +28,9 @@ from reorder.xarray.objects import VALUES_NAME, Labelled, convert_to_dataset, ge
 MAX_TEMPLATE_BYTES = 1 << 20
 _LINK_KEYS = ("grid_mapping", "bounds", "cell_measures")
 """The keys of an encoding that name other variables, and suit any values."""
-_STORAGE_KEYS = ("dtype", "scale_factor", "add_offset", "units")
+_SCALING_DEFAULTS = {"scale_factor": 1, "add_offset": 0, "units": None}
+_STORAGE_KEYS = {*_SCALING_DEFAULTS, "dtype", "_FillValue", "missing_value", "_Unsigned"}
+"""They are valid only together."""
 
 
 class PartialObject(NamedTuple):
@@ -204,8 +206,28 @@ def _make_operands(call: TileCall, variables: Sequence[xr.Variable]) -> list[Ope
     ]
 
 
-def _describe_storage(variable: xr.Variable) -> str:
-    return ", ".join(f"{key}={variable.encoding[key]!r}" for key in _STORAGE_KEYS if key in variable.encoding)
+def _select_assigned_encoding(encoding: dict[Any, Any], inputs: Sequence[xr.Variable]) -> dict[Any, Any]:
+    """Omit the entries that equal an input's, because its precision may not suit the new values."""
+    inherited_keys = {
+        key
+        for variable in inputs
+        for key in variable.encoding.keys() & encoding.keys() - set(_LINK_KEYS)
+        if repr(variable.encoding[key]) == repr(encoding[key])
+    }
+    if any(
+        np.any(encoding[key] != _SCALING_DEFAULTS[key]) for key in inherited_keys & _SCALING_DEFAULTS.keys()
+    ):
+        inherited_keys |= _STORAGE_KEYS
+    elif {"dtype", "scale_factor"} & (encoding.keys() - inherited_keys):
+        inherited_keys -= _STORAGE_KEYS
+    return {key: value for key, value in encoding.items() if key not in inherited_keys}
+
+
+def _list_object_variables(data: Labelled) -> list[Hashable]:
+    """Return the data variables of Python objects, which cannot be outputs, if there is another output."""
+    variables = {name: item for name, item in get_variables(data).items() if name not in data.coords}
+    names = [name for name, item in variables.items() if item.dtype.hasobject and item.chunks is None]
+    return names if len(names) < len(variables) else []
 
 
 @dataclass(frozen=True)
@@ -221,25 +243,29 @@ class ProbeKernel:
         inherited = {
             name: index
             for index, argument in reversed(list(enumerate(arguments)))
-            for name in result.coords
-            if name in argument.coords and variables[name].equals(get_variables(argument)[name])  # type: ignore[no-untyped-call]
+            for name in (
+                *(result.coords.keys() & argument.coords.keys()),
+                *(get_variables(argument).keys() & _list_object_variables(result)),
+            )
+            if variables[name].equals(get_variables(argument)[name])  # type: ignore[no-untyped-call]
         }
         computed = [
             name
             for name, variable in variables.items()
-            if name not in result.coords
-            or (name not in inherited and self.split_dimensions.intersection(variable.dims))
+            if name not in inherited
+            and (name not in result.coords or self.split_dimensions.intersection(variable.dims))
         ]
         if changed_indexes := set(computed) & set(result.xindexes):
             raise ValueError(f"the function changed the split indexes {changed_indexes}; pass template")
         # As in xarray, the result keeps the packing that the function sets, and inherits none from an input.
-        input_formats = {
-            _describe_storage(item) for argument in arguments for item in get_variables(argument).values()
-        } - {""}
-        partial_object = _remove_variables(result, computed).drop_storage_encodings(
-            [name for name in computed if _describe_storage(variables[name]) in input_formats]
+        inputs = [item for argument in arguments for item in get_variables(argument).values()]
+        partial_object = _remove_variables(result, computed)
+        partial_object = partial_object._replace(
+            rest=partial_object.rest.drop_vars(list(inherited)),
+            encodings={
+                name: _select_assigned_encoding(variables[name].encoding, inputs) for name in computed
+            },
         )
-        partial_object = partial_object._replace(rest=partial_object.rest.drop_vars(list(inherited)))
         attributes = {name: variables[name].attrs for name in inherited}
         dtypes = [variables[name].dtype for name in computed]
         data = cloudpickle.dumps((partial_object, dtypes, dict(result.sizes), inherited, attributes))
@@ -250,6 +276,11 @@ class ProbeKernel:
         buffer, length = context.outputs
         buffer[...] = np.frombuffer(data.ljust(MAX_TEMPLATE_BYTES, b"\0"), np.uint8)
         length[...] = len(data)
+
+
+def _copy_as_coordinates(dataset: xr.Dataset) -> xr.Dataset:
+    """Turn the data variables into coordinates. An assignment to the result must not change an input."""
+    return dataset.assign_coords({name: item.variable.copy() for name, item in dataset.data_vars.items()})
 
 
 def _infer_template(
@@ -279,11 +310,12 @@ def _infer_template(
                 f"{tiles[0][0]} to {sizes[name]}; pass template, or use .chunk({{{name!r}: -1}})"
             )
     for index, data in enumerate(objects):
-        coordinates = data.coords.to_dataset()
+        # assemble_object decides which of them are coordinates of the result.
+        coordinates = convert_to_dataset(data)
         coordinates = coordinates.drop_vars(
-            [name for name in coordinates.coords if inherited.get(name) != index]
+            [name for name in coordinates.variables if inherited.get(name) != index]
         )
-        coordinates = coordinates.copy()
+        coordinates = _copy_as_coordinates(coordinates).copy()
         for name, variable in coordinates.variables.items():
             variable.attrs = attributes[name]
         partial_object = partial_object._replace(rest=partial_object.rest.assign_coords(coordinates.coords))
@@ -297,11 +329,11 @@ def _convert_template(template: Labelled, input_chunks: Mapping[Hashable, Chunks
     if all(item.chunks is None for item in get_variables(template).values()):
         raise ValueError("template must be a chunked Dataset or DataArray; call .chunk() on it")
     template = template.unify_chunks()
-    variables = get_variables(template)
+    variables, copied_names = get_variables(template), {*template.coords, *_list_object_variables(template)}
     computed = [
         name
         for name, item in variables.items()
-        if name not in template.coords or (item.chunks is not None and item.ndim)
+        if name not in copied_names or (item.chunks is not None and item.ndim)
     ]
     chunks = {
         name: encode_chunks(template.chunksizes.get(name, (size,))) for name, size in template.sizes.items()
@@ -314,6 +346,7 @@ def _convert_template(template: Labelled, input_chunks: Mapping[Hashable, Chunks
             )
     # The template is often the input, whose packing would round the result or overflow.
     partial_object = _remove_variables(template, computed).drop_storage_encodings(computed)
+    partial_object = partial_object._replace(rest=_copy_as_coordinates(partial_object.rest))
     return Template(partial_object, [variables[name].dtype for name in computed], chunks, {})
 
 
@@ -325,7 +358,7 @@ class TileKernel:
     output_dimensions: dict[Hashable, tuple[Hashable, ...]]
     chunks: dict[Hashable, Chunks]
     coordinates: Payload
-    """A Dataset with those of the template that are neither computed nor distributed."""
+    """A Dataset with the variables of the template that are neither computed nor distributed."""
     distributed_coordinates: dict[Hashable, int | None]
     """Those that are distributed and not computed, with the index of the argument that has them, if any."""
     coordinate_names: tuple[Hashable, ...]
@@ -360,10 +393,10 @@ class TileKernel:
             if name not in variables and name in coordinates.xindexes:
                 raise ValueError(f"the function returned no index {name!r}, which the template has")
             if name in variables and not variables[name].broadcast_equals(expected):  # type: ignore[no-untyped-call]
-                raise ValueError(
-                    f"the function returned a coordinate {name!r} that differs from the template's"
-                )
-        if missing_names := set(self.output_dimensions) - set(variables):
+                kind = "coordinate" if name in self.coordinate_names else "variable of Python objects"
+                raise ValueError(f"the function returned a {kind} {name!r} that differs from the template's")
+        object_names = set(coordinates.coords).difference(self.coordinate_names)
+        if missing_names := {*self.output_dimensions, *object_names} - set(variables):
             raise ValueError(
                 f"the function returned no variable {missing_names.pop()!r}, which the template has"
             )
