@@ -12,9 +12,9 @@
 Instances first used the reduction of msgspec, which runs `__post_init__` again (`struct_post_init_runs_again`). Allocating them
 through a subclass without that hook ran `__init_subclass__` for it (`struct_copy_replaces_registered_class`), and missed exceptions
 (`struct_in_exception_runs_post_init_again`). An instance that its constructor would change now raises `PicklingError`, and arrives as
-text in an exception. Decoding in a task still raises if an annotation is a string or a type variable
-(`struct_with_string_annotations_cannot_decode`).
+text in an exception. A task lacked the globals that string annotations name (`struct_with_string_annotations_cannot_decode`), so the client
+evaluates them. A generic class could not be created, because `Generic[T]` was taken for a class.
 
 **Cost.** Each task creates the class again. Pickling an instance runs its `__post_init__` on a copy.
 
-**Test.** `tests/integration/test_struct_classes.py`. `test_a_task_decodes_a_struct_with_a_string_annotation` is an expected failure.
+**Test.** `tests/integration/test_struct_classes.py`.

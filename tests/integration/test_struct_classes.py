@@ -104,3 +104,22 @@ def test_a_struct_with_a_hook_keeps_its_options(client, options):
         (sample, msgspec.json.encode(sample))
     ]
     assert Sample.__subclasses__() == []
+
+
+@pytest.mark.parametrize("location", ["script", "module"])
+@pytest.mark.parametrize("type_name", ["Station", "Box[Position]"])
+def test_a_task_decodes_a_struct_that_is_generic_or_has_string_annotations(
+    client, define_program, location, type_name
+):
+    source = f"""
+        import msgspec, typing
+        Item = typing.TypeVar("Item")
+        class Position(msgspec.Struct): latitude: int
+        class Box(msgspec.Struct, typing.Generic[Item]): position: Item
+        class Station(msgspec.Struct):
+            position: "Position"
+            neighbors: list["Station"] = []
+        def decode_latitude(text): return msgspec.json.decode(text, type={type_name}).position.latitude
+    """
+    function = define_program(source, location).decode_latitude
+    assert ro.map(function, ['{"position": {"latitude": 1}, "neighbors": []}'] * 12) == [1] * 12

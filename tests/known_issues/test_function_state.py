@@ -138,17 +138,14 @@ def test_a_change_of_an_unpicklable_object_of_a_package_reaches_tasks(install_mo
     assert ro.map(module.read_version, [0]) == [2]
 
 
-def test_a_task_decodes_a_struct_with_a_string_annotation(client, define_program):
-    source = """
-        import msgspec
-        class Position(msgspec.Struct): latitude: int
-        class Station(msgspec.Struct): position: "Position"
-        def decode_latitude(text): return msgspec.json.decode(text, type=Station).position.latitude
-    """
-    function, results = define_program(source, "script").decode_latitude, None
-    with suppress(NameError):
-        results = ro.map(function, ['{"position": {"latitude": 1}}'])
-    assert results == [1]
+def test_each_call_has_the_environment_variable_of_its_item(client, monkeypatch):
+    def generate_items():
+        for member in ("r1", "r2"):
+            monkeypatch.setenv("REORDER_TEST_MEMBER", member)
+            yield member
+
+    with suppress(pickle.PicklingError):
+        assert ro.map(lambda _: os.environ["REORDER_TEST_MEMBER"], generate_items()) == ["r1", "r2"]
 
 
 def test_an_iterator_may_fill_a_cache_of_a_huge_object(client):

@@ -3,9 +3,11 @@
 Stored array descriptions can name the public functions of this module.
 """
 
+from contextlib import suppress
 from functools import partial
 from operator import methodcaller
-from typing import Any
+from types import resolve_bases
+from typing import Any, get_type_hints
 
 import msgspec
 from cloudpickle.cloudpickle import (
@@ -42,6 +44,9 @@ def describe_struct(
     attributes = {
         name: item for name, item in attributes.items() if not name.startswith(("__struct_", "__msgspec_"))
     }
+    with suppress(Exception):  # msgspec would evaluate the strings in the globals of the task's module.
+        hints = get_type_hints(class_object, include_extras=True)
+        attributes["__annotations__"] = {name: hints[name] for name in annotations}
     return create_struct, (options, *arguments[:3], namespace, *arguments[4:]), attributes
 
 
@@ -51,7 +56,11 @@ def create_struct(options: dict[str, Any], metaclass: type, *arguments: Any) -> 
     forget_earlier_class(tracking_id)  # Its defaults are those of an earlier launch, and cannot be assigned.
     make_skeleton = partial(_make_skeleton_class, partial(metaclass, **options))
     return _prepare_class(
-        make_skeleton, arguments, (namespace["__module__"], namespace["__qualname__"]), metaclass, bases
+        make_skeleton,
+        arguments,
+        (namespace["__module__"], namespace["__qualname__"]),
+        metaclass,
+        resolve_bases(bases),
     )
 
 
