@@ -5,6 +5,7 @@ import sys
 import time
 import traceback
 import warnings
+from dataclasses import dataclass
 
 import numpy as np
 import pytest
@@ -193,3 +194,18 @@ def test_rerun_has_the_captured_class_attributes(client):
 def test_find_failures_lists_a_task_that_exits(client):
     fault = catch_fault(ro.map, lambda item: sys.exit() if item is None else int(item), ["a", "1", None])
     assert [item.error_type for item in fault.find_failures()] == ["ValueError", "SystemExit"]
+
+
+def test_an_exception_may_be_a_frozen_dataclass(client):
+    @dataclass(frozen=True)
+    class StationError(Exception):
+        station: str
+
+    def check_tile(tile):
+        raise StationError("Oslo")
+
+    for launch in (lambda: ro.map(check_tile, [0]), lambda: ro.ones(4).map_blocks(check_tile, dtype=float)):
+        with pytest.raises(StationError) as caught:
+            launch()
+        assert caught.value.station == "Oslo"
+        assert ro.get_fault(caught.value).tile_index == (0,)

@@ -40,7 +40,7 @@ from reorder.executor.result_frames import send_result_frame
 from reorder.executor.user_tasks import UserTaskMonitor
 from reorder.linux import request_kill_on_parent_exit
 from reorder.primitives.decoded_cache import decoded_cache, get_cache_capacity
-from reorder.primitives.exceptions import encode_exception
+from reorder.primitives.exceptions import encode_exception, unwrap_frozen_error
 from reorder.primitives.execution import (
     CURRENT_TILE,
     KEYS_REQUESTED,
@@ -267,7 +267,7 @@ class TaskRunner:
 
     def _record_failure(self, failures: list[tuple[int, bytes]], error: BaseException) -> None:
         output = self._capture.get_tile_output() if self._monitor is not None else ""
-        detail = encode_exception(error, output, is_brief=bool(failures))
+        detail = encode_exception(unwrap_frozen_error(error), output, is_brief=bool(failures))
         failures.append((self._progress[CURRENT_TILE], detail))
         # The frames of the traceback hold tiles, and the exception may be part of a reference cycle.
         traceback.clear_frames(error.__traceback__)

@@ -12,6 +12,7 @@ import pickle
 import traceback
 from collections.abc import Callable, Sequence
 from contextlib import suppress
+from dataclasses import FrozenInstanceError
 from functools import partial
 from itertools import islice
 from types import MemberDescriptorType, TracebackType
@@ -85,6 +86,17 @@ def encode_exception(error: BaseException, task_output: str = "", is_brief: bool
         if len(data) <= MAX_ENCODED_BYTES:
             return data
     return msgpack.encode([encoder.summarize_exception(error)])
+
+
+def unwrap_frozen_error(error: BaseException) -> BaseException:
+    """Return the frozen dataclass whose __traceback__ contextlib has failed to assign, or else error."""
+    if (
+        type(error) is FrozenInstanceError
+        and "'__traceback__'" in str(error)
+        and error.__context__ is not None
+    ):
+        return error.__context__
+    return error
 
 
 def decode_exception(data: bytes) -> tuple[BaseException, str]:

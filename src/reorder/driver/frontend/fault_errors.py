@@ -44,7 +44,7 @@ def build_error(failure: Failure, next_origin: Origin) -> tuple[BaseException, F
         lines.append(DEBUGGING_HINT)
     elif fault.output:
         lines.append("ro.get_fault().output has the task's output and its stack.")
-    error.add_note("\n".join(lines))
+    vars(error).setdefault("__notes__", []).append("\n".join(lines))  # add_note fails if error is frozen.
     return error, fault
 
 
