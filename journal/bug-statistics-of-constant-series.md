@@ -13,4 +13,4 @@
   `std` is wrong by the same residue. Reproducing that takes two passes over the data with the grouping of `sum`, and
   would turn the NaN of every constant series back into noise.
 - **Cost:** One more value per partial mean, and two more passes over a strip that may have a constant series.
-- **Test:** `tests/integration/test_constant_series.py`.
+- **Test:** `tests/integration/test_constant_series.py`. `test_anomaly_from_a_sum_has_a_finite_ratio_to_std` is an expected failure.

@@ -17,6 +17,7 @@ Two narrower changes each made their test pass, and were undone:
 
 - Without the limit on size, every launch carries all entries, used or not. With 40 cached fields of 16 MiB, a launch took 17 s instead
   of 0.2 s. A cache of files that fills the client's memory would exhaust that of each executor.
+  A limit of 256 MiB only moves the bound, and took 4.1 s instead of 0.1 s. A module with over 32 MiB travels as source, without its entries.
 - Sending a package's cached objects whose attributes are plain data gave a new wrong value: `get_planet("earth") is EARTH` was false.
 
 **Cost.** None.
