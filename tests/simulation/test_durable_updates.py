@@ -9,6 +9,7 @@ import pytest
 import reorder as ro
 from reorder.driver.core.durability import DurabilityTable
 from reorder.driver.core.lineage import Lineage
+from reorder.driver.frontend import publication
 from reorder.driver.settings import Settings
 from reorder.protocol.cluster import Binding, Catalog
 from tests.simulation import front_end_adapter, kernels, membership_adapter
@@ -526,6 +527,23 @@ def test_successor_of_a_retained_array_that_does_not_fit_on_disk_raises_once():
         session.close()
     with run.connect() as session:
         assert VALUES.tolist() in read_available_values(session.recover_arrays().values())
+
+
+def test_added_part_of_a_durable_name_must_fit_on_disk():
+    def publish_arrays(*arrays):
+        values = [(array.get_expression(), array.tiles) for array in arrays]
+        publication.write_values(session, "state", values, is_object=True)
+
+    run = DurableRun(0)
+    with run.connect() as session:
+        array = run.save_array()
+        publish_arrays(array)
+        session.sync(durable=True)
+        run.fill_disks()
+        with pytest.raises(ro.ClusterMemoryError):
+            publish_arrays(array, array + 1)
+            session.sync()
+        assert len(publication.copy_values(session, "state")[0]) == 1
 
 
 def test_drop_of_a_scalar_is_withheld_if_a_large_successor_does_not_fit():

@@ -29,6 +29,8 @@ from reorder.protocol.identifiers import VersionSerial
 from reorder.protocol.version import Version, encode_dtype
 
 PUBLISHED_PREFIX = "published/"
+PART_SEPARATOR = "\0"
+"""Precedes the index of an array of a published object in its key."""
 MAX_MEASURED_KERNEL_BYTES = 1 << 15
 """The latest launch of each measured function stays in memory, with its pickle."""
 

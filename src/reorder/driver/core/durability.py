@@ -4,7 +4,7 @@ from collections.abc import Iterable, Mapping
 from typing import NamedTuple
 
 from reorder.driver.core.lineage import Lineage
-from reorder.driver.launch import PUBLISHED_PREFIX, Value
+from reorder.driver.launch import PART_SEPARATOR, PUBLISHED_PREFIX, Value
 from reorder.primitives.expressions import has_source
 from reorder.protocol.cluster import Catalog
 from reorder.protocol.version import Version
@@ -64,6 +64,10 @@ class DurabilityTable:
         self.lineage.forget_version(version)
         for versions in (self.versions, self._confirmed_versions, self.lost_versions):
             versions.discard(version)
+
+    def is_durable_key(self, key: str) -> bool:
+        """Return whether a write to key must be saved, as must each new part of a durable published name."""
+        return key in self.keys or key.partition(PART_SEPARATOR)[0] in self.keys
 
     def is_confirmed(self, value: Value) -> bool:
         return self._confirmed_versions.issuperset(value.versions)

@@ -258,7 +258,7 @@ class RenameTables:
         return {key: value for key, value in successors.items() if self._can_save(key)} | {
             key: value
             for key in self._changed_keys
-            if key in durability.keys and (value := self._get_next_value(key)) is not None
+            if durability.is_durable_key(key) and (value := self._get_next_value(key)) is not None
         }
 
     @property
@@ -274,7 +274,7 @@ class RenameTables:
         return [
             key
             for key, value in cut.required_values.items()
-            if key not in self.durability.keys
+            if not self.durability.is_durable_key(key)
             and 0 < OVERSIZE_FACTOR * dropped_bytes < get_nbytes(value.expression)
         ]
 

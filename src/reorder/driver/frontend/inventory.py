@@ -11,7 +11,8 @@ from reorder.confinement.interpreter import get_ipython_shell
 from reorder.driver.call_site import find_user_call, get_source_name
 from reorder.driver.frontend.arguments import find_arrays
 from reorder.driver.frontend.faults import FaultHistory
-from reorder.driver.frontend.registers import PART_SEPARATOR, PUBLISHED_PREFIX, RegisterFile
+from reorder.driver.frontend.registers import PUBLISHED_PREFIX, RegisterFile
+from reorder.driver.launch import PART_SEPARATOR
 
 MAX_SEARCHED_ITEMS = 10_000
 """Per list, tuple or dict."""

@@ -8,8 +8,8 @@ from collections.abc import Sequence
 from reorder.driver.call_site import escape_surrogates
 from reorder.driver.frontend.atomic import apply_steps
 from reorder.driver.frontend.front_end import FrontEnd
-from reorder.driver.frontend.registers import PART_SEPARATOR, PUBLISHED_PREFIX
-from reorder.driver.launch import Register, Value
+from reorder.driver.frontend.registers import PUBLISHED_PREFIX
+from reorder.driver.launch import PART_SEPARATOR, Register, Value
 from reorder.primitives.expressions import Expression, is_derived
 from reorder.protocol.grid import Grid
 from reorder.protocol.version import Version

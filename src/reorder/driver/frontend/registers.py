@@ -11,8 +11,6 @@ from reorder.driver.launch import LaunchSink, Register, Value
 
 FORWARDED_PREFIX = "forwarded/"
 """Of the result of a launch that the program has not reached. It is never offered as an array."""
-PART_SEPARATOR = "\0"
-"""Precedes the index of an array of a published object in its key."""
 
 
 class _RegisterReference(ref[Register]):
