@@ -274,3 +274,18 @@ def test_autoreload_and_a_breakpoint_in_the_failing_task(connect_kernel, tmp_pat
     path.write_text(HELPER_MODULE.format(statement="return 0 * tile"))
     os.utime(path, (path.stat().st_atime, path.stat().st_mtime + 2))
     assert kernel.run_valid_cell(f"{launch}\n%autoreload 0\nprint((y == 0).sum().item())").text == "20\n"
+
+
+@pytest.mark.parametrize(
+    "cell", ["saved", "reject(saved)", "import xarray as xr; xr.DataArray(saved, dims=())"]
+)
+def test_successor_of_an_array_in_the_history_is_saved(connect_kernel, shared_cluster, cell):
+    kernel = connect_kernel()
+    kernel.run_valid_cell("def reject(array): raise ValueError\nsaved = ro.arange(4).persist()")
+    kernel.run_valid_cell("client.sync(durable=True)")
+    kernel.run_cell(cell)
+    kernel.run_valid_cell("result = saved + 5; client.sync()")
+    assert kernel.run_valid_cell("print(len(client.session.channel.saved_keys)); del result").text == "1\n"
+    kernel.run_valid_cell("saved = saved + 10; client.close()")
+    with ro.connect(shared_cluster.address) as client:
+        assert [10, 11, 12, 13] in [array.compute().tolist() for array in client.recover_arrays().values()]

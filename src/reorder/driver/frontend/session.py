@@ -21,6 +21,7 @@ from reorder.driver.frontend.batch import make_write_record
 from reorder.driver.frontend.failed_launch import FailedLaunch
 from reorder.driver.frontend.faults import ArrayFactory, Fault, FaultHistory, label_registers
 from reorder.driver.frontend.front_end import FrontEnd
+from reorder.driver.frontend.inventory import find_shell_history_keys
 from reorder.driver.frontend.registers import FORWARDED_PREFIX
 from reorder.driver.launch import Register, Value
 from reorder.errors import SHUTDOWN_MESSAGE, ClusterError, LaunchCancelledError
@@ -108,16 +109,29 @@ class Session(FrontEnd):
                 self.waiter.wait_for_level(SyncLevel.COMMITTED)
 
     def _collect_cycles(self) -> bool:
-        """A reference cycle delays the drop that saves a successor. Return whether an array has died."""
-        if not self.channel.saved_keys or not self.inspect_core(
-            lambda core: core.tables.find_keys_with_unsaved_successors(
-                core.tables.saved_keys, core.tables.retired
-            )
-        ):
+        """A reference cycle delays the drop that saves a successor, and so does the history of a notebook.
+
+        Return whether an array has died or has been released.
+        """
+
+        def find_predecessors(core: DriverCore) -> dict[str, Value | None]:
+            keys = core.tables.find_keys_with_unsaved_successors(core.tables.saved_keys, core.tables.retired)
+            return {key: core.tables.retired.get(key) for key in keys}
+
+        if not self.channel.saved_keys or not (values := self.inspect_core(find_predecessors)):
             return False
+        keys = find_shell_history_keys() & {
+            key for key, value in values.items() if value is not None and not value.release_index
+        }
+        releases = [
+            make_write_record(register.key, replace(register.get_value(), release_index=-1))
+            for register in self.get_registers()
+            if register.key in keys
+        ]
+        self.queue.batch.extend(releases)
         gc.collect()
         self.queue.prepare_operation()
-        return bool(self.registers.dropped or self.registers.retention.registers)
+        return bool(releases or self.registers.dropped or self.registers.retention.registers)
 
     def _store_derived_arrays(self) -> None:
         """Evaluate the expressions over files, so that their arrays no longer depend on those files."""
@@ -355,7 +369,7 @@ class Session(FrontEnd):
         self.waiter.wait_for_level(SyncLevel.OBSERVABLE)
         self._collect_cycles()
         live_keys = {register.key for register in self.get_registers()}
-        unheld_keys = self.faults.get_unheld_keys()
+        unheld_keys = self.faults.get_unheld_keys() | find_shell_history_keys()
         # The program may have dropped an array long before the garbage collector released it.
         released_keys = sorted(
             self.registers.get_released_keys(), key=lambda key: key in self._keys_released_before_exit

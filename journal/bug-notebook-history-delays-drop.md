@@ -1,0 +1,12 @@
+# The history of a notebook kept the updates of a saved array from being saved
+
+- **Found by:** notebook test.
+- **Symptom:** After an uncaught error in `state = f(state)`, later updates were lost in a restart despite `sync()`
+  (`uncaught_notebook_error_ends_durability`). A cell that had displayed `state` had the same effect.
+- **Cause:** Successors are saved when the saved array is dropped, and `sys.last_traceback` or `Out` kept it alive.
+- **Fix:** A commit that the program waits for releases a saved array that these hold and no variable does, as for one that a fault retains.
+- **Failed attempts:** None. Clearing the traceback's frames would break `%debug`, and does not cover `Out`.
+- **Open:** As for a [reference cycle](bug-delayed-drop-of-saved-array.md), a background commit does not do this.
+- **Cost:** The old value outlasts `close()` beside the new one. An attribute of your own object does not count as a variable, so the
+  results of a displayed array that only it holds are saved too.
+- **Test:** `test_successor_of_an_array_in_the_history_is_saved`.
