@@ -1,6 +1,8 @@
 """Defaults and validation of a node's limits, addresses and Slurm placement."""
 
+import os
 import socket
+from unittest.mock import Mock
 
 import pytest
 
@@ -114,3 +116,12 @@ def test_home_directory_is_expanded(monkeypatch, tmp_path):
     monkeypatch.setenv("HOME", str(tmp_path))
     with Launcher("~/data") as launcher:
         assert launcher.data_directory == tmp_path / "data"
+
+
+def test_default_disk_limit_counts_hard_links_once(monkeypatch, tmp_path):
+    monkeypatch.setattr("shutil.disk_usage", lambda _: Mock(free=8 << 20))
+    (directory := tmp_path / "node-0").mkdir()
+    (directory / "segment").write_bytes(os.urandom(2 << 20))
+    for index in range(10):
+        os.link(directory / "segment", directory / f"link-{index}")
+    assert resources.divide_resources(1, tmp_path, 1, "1GiB", None).disk_limit < 9 << 20

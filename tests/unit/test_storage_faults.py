@@ -15,6 +15,7 @@ from reorder.protocol.cluster import Catalog, Member, Shard, View
 from reorder.protocol.messages import Replicate, Report
 from reorder.storage.interface import CorruptSegmentError, StorageFullError
 from reorder.storage.mapper import LocationMapper
+from reorder.storage.segment import write_segment
 from tests.unit.scripted_node import make_version
 from tests.unit.storage_harness import KIB, MIB, StoreHarness, corrupt_file, make_bytes
 
@@ -308,3 +309,33 @@ def test_copy_without_hard_links_gets_them_back_if_it_exceeds_the_disk_limit(tmp
         assert harness.get_metric("disk_used_bytes") == 3 * expected_bytes // 2
     assert {path: path.read_bytes() for path in directory.glob("*.segment*")} == expected_contents
     assert len({path.stat().st_ino for path in expected_contents}) == 3
+
+
+def test_equal_blocks_of_different_indices_are_not_linked(tmp_path):
+    with StoreHarness(tmp_path / "original") as harness:
+        harness.put(KEY, BLOCK_BYTES)
+        for key in (keys := [(1, 0), (1, 1), (2, 0), (2, 1)]):
+            harness.store.alias(key, KEY)
+        assert harness.persist(keys) is None
+    with StoreHarness(shutil.copytree(tmp_path / "original", tmp_path / "copy"), 0, BLOCK_BYTES) as harness:
+        assert harness.store.get_aliases((2, 1), 16) == [(1, 1)]
+
+
+@pytest.mark.parametrize(("method_name", "block_count"), [("persist_before_exit", 132), ("persist", 100)])
+def test_save_of_overflow_blocks_needs_only_the_disk_limit_and_the_memory(
+    tmp_path, monkeypatch, method_name, block_count
+):
+    def write_within_capacity(path, data, is_cancelled):
+        used_bytes = sum(item.stat().st_size for item in tmp_path.glob("*.segment"))
+        if used_bytes + harness.store._overflow.used_bytes + len(data) > sum(harness.limits):
+            raise OSError(errno.ENOSPC, "No space")
+        return write_segment(path, data, is_cancelled)
+
+    monkeypatch.setattr("reorder.storage.segment_writer.FILE_SYSTEM_RESERVE_BYTES", 1 << 60)
+    monkeypatch.setattr("reorder.storage.segment_writer.write_segment", write_within_capacity)
+    with StoreHarness(tmp_path, MIB, 16 * MIB) as harness:
+        for key in (keys := [(1, index) for index in range(block_count)]):
+            harness.put(key, BLOCK_BYTES)
+        assert harness.call(getattr(harness.store, method_name), keys[::-1]) is None
+        harness.restart()
+        assert sorted(harness.store.get_keys()) == keys

@@ -111,7 +111,8 @@ def _get_usable_disk(data_directory: str | os.PathLike[str] | None) -> int:
     data_directory = Path(data_directory).expanduser().absolute()
     if not data_directory.exists():
         return shutil.disk_usage(next(path for path in data_directory.parents if path.exists())).free
-    used_bytes = sum(path.lstat().st_blocks * 512 for path in data_directory.glob("node-*/**/*"))
+    statuses = map(Path.lstat, data_directory.glob("node-*/**/*"))
+    used_bytes = sum({(item.st_dev, item.st_ino): item.st_blocks * 512 for item in statuses}.values())
     return shutil.disk_usage(data_directory).free + used_bytes
 
 

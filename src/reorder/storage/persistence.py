@@ -154,6 +154,8 @@ class Persistence:
             request = self._requests[0]
             self._select_requested(request)
             if self._batch:
+                if request.is_final:  # The batch can need the space that the previous one has released.
+                    self._writer.submit(self._table.submit_cleaner_barrier(), lambda _: None)
                 function = partial(write_durable_batch, self._directory, list(self._batch.values()))
                 self._submit_batch(function, request)
             else:
@@ -183,11 +185,14 @@ class Persistence:
         """Fill the batch. A key stays in request until a later call finds it durable or absent."""
         table = self._table
         selected_keys = []
-        batch_bytes = 0
+        batch_bytes = overflow_bytes = 0
+        # A block in the overflow arena takes its disk space twice until the batch ends.
+        max_overflow_bytes = min(table.disk_bytes // 16, table.memory.capacity // 4)
         while (
             request.keys
             and (request.error is None or request.is_final)
             and batch_bytes < 4 * BATCH_BYTES
+            and overflow_bytes <= max_overflow_bytes
             and len(self._batch) < BATCH_JOB_COUNT
         ):
             key, _ = request.keys.popitem()
@@ -206,6 +211,7 @@ class Persistence:
                         )
                     break
                 batch_bytes += disk_bytes
+                overflow_bytes += disk_bytes if block.arena is table.overflow else 0
             if block.job is None:
                 self._add_job(block, needs_verification=True)
                 table.redundant_blocks.pop(block, None)

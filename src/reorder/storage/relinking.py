@@ -8,14 +8,18 @@ from reorder.storage.segment import TEMPORARY_SUFFIX, SegmentFile, get_segment_d
 
 
 def relink_segments(segments: list[SegmentFile], max_bytes: int) -> list[SegmentFile]:
-    """If segments take more than max_bytes, make the files with equal contents links to one inode."""
+    """If segments take more than max_bytes, make the files with equal contents links to one inode.
+
+    Blocks of different indices stay separate, because a repair shares a buffer only within one shard.
+    """
     sizes = {segment.inode: get_segment_disk_bytes(segment.location.nbytes) for segment in segments}
     if sum(sizes.values()) <= max_bytes:
         return segments
-    originals: dict[tuple[int, int], list[SegmentFile]] = {}
+    originals: dict[tuple[int, int, int], list[SegmentFile]] = {}
     result = []
     for segment in segments:
-        candidates = originals.setdefault((segment.location.nbytes, segment.location.token), [])
+        identity = (segment.key[1], segment.location.nbytes, segment.location.token)
+        candidates = originals.setdefault(identity, [])
         original = next((item for item in candidates if _link_if_equal(item, segment)), None)
         if original is None:
             candidates.insert(0, segment)

@@ -229,6 +229,8 @@ class BlockStore:
         for block in filter(None, map(self._table.get_block, keys)):
             if block.arena is not None and block.segment is not None:
                 block.segment.durable_keys.clear()  # It is verified again while memory can still replace it.
+        # The last keys are written first. Overflow blocks briefly need the space that the others then take.
+        keys = sorted(keys, key=self._is_in_overflow)
         self._table.flush_deletions()
         self._cleaner.submit(lambda: None, lambda _: self._persistence.persist(keys, callback, is_final=True))
 
@@ -287,6 +289,10 @@ class BlockStore:
         self._copier.forget_peers()
         self._memory.close()
         self._overflow.close()
+
+    def _is_in_overflow(self, key: BlockKey) -> bool:
+        block = self._table.get_block(key)
+        return block is not None and block.arena is self._overflow
 
     def _restore_segments(self, segment_files: list[SegmentFile]) -> None:
         table = self._table

@@ -1,6 +1,7 @@
 """The names of blocks, and the state transitions between their copies in arenas and in segments."""
 
 import os
+from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
 
@@ -134,6 +135,10 @@ class BlockTable:
         paths, self._obsolete_paths = self._obsolete_paths, []
         if paths:
             self._cleaner.submit(partial(_unlink_paths, paths), lambda _: None)
+
+    def submit_cleaner_barrier(self) -> Callable[[], None]:
+        """Return a function that blocks until the releases of disk space that are queued have run."""
+        return self._cleaner.submit(lambda: None, lambda _: None)
 
     def _free_range(self, block: Block) -> None:
         if block.arena is not None and block.size:
