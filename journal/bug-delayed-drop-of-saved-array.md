@@ -14,7 +14,10 @@
   had taken it back, so a result of it that did not fit on disk failed the next commit, as the third test of the driver's fixes found
   (`caught_deferred_error_requires_successors_on_disk`). That mark is now withdrawn.
 - **Open:** A background commit does not collect cycles, so a restart before the next commit that the program waits for leaves only
-  the old value (`test_background_commit_saves_the_successor_of_an_array_in_a_reference_cycle`).
+  the old value (`test_background_commit_saves_the_successor_of_an_array_in_a_reference_cycle`). A collection in the I/O thread's
+  timer was tried. It runs the program's finalizers on that thread, so a `__del__` that reads an array deadlocked the client, and a
+  loop beside 2 million objects became 9 times as slow. The `.reorder` accessor no longer creates a cycle
+  (`test_accessor_creates_no_reference_cycle`), but those of other libraries do.
 - **Cost:** One full garbage collection per `sync()`, `persist()`, `publish()` or `close()` while a saved array has an unsaved successor.
   With 2 million objects, each such call takes 0.4 s instead of 2 ms (`persist_runs_full_garbage_collection`).
   The retained array outlasts `close()` beside its successor. Recovered arrays that you keep outlast

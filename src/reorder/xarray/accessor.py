@@ -11,8 +11,6 @@ from reorder.xarray.blocks import map_blocks
 from reorder.xarray.writers import write_zarr
 
 
-@xr.register_dataarray_accessor("reorder")  # type: ignore[no-untyped-call]
-@xr.register_dataset_accessor("reorder")  # type: ignore[no-untyped-call]
 class ReorderAccessor:
     """Atomic writers and a distributed map_blocks."""
 
@@ -41,3 +39,17 @@ class ReorderAccessor:
     ) -> Any:
         """See reorder.xarray.map_blocks."""
         return map_blocks(func, self._data, args, kwargs, template)
+
+
+class _UncachedAccessor:
+    """xarray caches an accessor on its object. That reference cycle would delay the drop of its arrays."""
+
+    def __init__(self) -> None:
+        self._accessor = ReorderAccessor  # classification.get_accessor reads it.
+
+    def __get__(self, data: xr.Dataset | xr.DataArray | None, owner: type | None = None) -> Any:
+        return self._accessor if data is None else self._accessor(data)
+
+
+for _owner in (xr.DataArray, xr.Dataset):
+    _owner.reorder = _UncachedAccessor()  # type: ignore[union-attr]
