@@ -1,9 +1,11 @@
-# A restore at other coordinator addresses failed without naming the cause
+# A copy at other coordinator addresses changed the original cluster
 
-- **Found by:** a lead of an operator test.
-- **Symptom:** With other addresses in the connection file, the start timed out with "have no leader". Nothing was lost.
-- **Cause:** The log stores the replicas' addresses, and a replica that is not among them never starts an election.
-- **Fix:** The error names the stored addresses, and the manual states the requirement. Moving all replicas at once is not supported.
-- **Failed attempts:** None.
+- **Found by:** fourth operator test.
+- **Symptom:** With other addresses in its connection file, a restored copy started, and its client deleted an array of the running
+  original (`restored_copy_on_new_ports_writes_to_original`). Without the original, the start timed out.
+- **Cause:** The log stores the replicas' addresses. A replica that was not among them redirected every client there.
+- **Fix:** A coordinator refuses to start if its log has neither its address nor one of the connection file. The manual states the
+  requirement. Moving all replicas at once is not supported.
+- **Failed attempts:** Naming the stored addresses in the timeout error left the redirection.
 - **Cost:** None.
 - **Test:** `test_start_at_other_coordinator_addresses_names_the_stored_ones`.

@@ -186,8 +186,6 @@ async def _poll_replicas(
         if isinstance(reply, NotLeader):
             addresses.update(reply.coordinators)
             disk_errors[peer] = reply.disk_error
-            if reply.coordinators and peer not in reply.coordinators and not reply.disk_error:
-                disk_errors[peer] = f"is not among its stored addresses {list(reply.coordinators)}"
             if not has_leader_replied:
                 failure_reason = (
                     f"coordinators={connection.coordinators} have no leader, which needs a majority that has "

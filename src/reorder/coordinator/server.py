@@ -12,6 +12,7 @@ from reorder.consensus.encrypted_disk import EncryptedDisk, is_log_encrypted
 from reorder.coordinator.config import REPLICATED_MARKER_CONTENT, SHUTDOWN_MARKER_NAME, CoordinatorConfig
 from reorder.coordinator.coordinator import TICK_INTERVAL, Coordinator, CoordinatorMessage
 from reorder.coordinator.credential_removal import clean_log_value
+from reorder.errors import ClusterError
 from reorder.transport.address import parse_address
 from reorder.transport.endpoint import Endpoint
 from reorder.transport.process_log import LogRequest, read_log_tail
@@ -60,6 +61,14 @@ async def _serve(config: CoordinatorConfig) -> None:
             # Only the releases that did not encrypt the log stored credentials in it.
             None if is_log_encrypted(disk.read()[0]) else clean_log_value,
         )
+        addresses = coordinator.replica.log.get_addresses()
+        # The replica would redirect its clients there, where the original of a copied cluster may run.
+        if addresses and {config.address, *config.connection.coordinators}.isdisjoint(addresses):
+            raise ClusterError(
+                f"data_directory={config.data_directory} has the stored addresses {list(addresses)}, but the "
+                f"connection file has coordinators={config.connection.coordinators}; start the coordinators "
+                "at the stored addresses, and move them with --replace"
+            )
         if config.trust_disk and coordinator.replica.log.last_index > 1:  # A bootstrap creates index 1.
             coordinator.replica.log.mark_current()
         host, port = parse_address(config.address)
