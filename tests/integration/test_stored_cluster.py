@@ -127,6 +127,10 @@ def run_until_killed(directory):
     else:
         with cluster:
             wait_until(lambda: -signal.SIGKILL in cluster.launcher.get_exit_codes().values())
+            try:
+                cluster.close()
+            except ro.ClusterError as error:  # The kill of another node can occur during the stop.
+                assert "did not save" in str(error)
 
 
 def check_stored_cluster(directory, commit):

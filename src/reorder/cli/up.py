@@ -26,7 +26,10 @@ from reorder.deploy.local import LocalCluster
     "--advertised-host", default="127.0.0.1", help="Address of this host, if other hosts are to join."
 )
 def start_cluster(detach: bool, connection_file: Path, **cluster_options: Any) -> None:
-    """Start three coordinators and some nodes on this host. Ctrl-C or `reorder down` stops them."""
+    """Start three coordinators and some nodes on this host. Ctrl-C or `reorder down` stops them.
+
+    A resumed cluster keeps at least 2 copies, unless you repeat --replicas 1.
+    """
     data_directory = cluster_options["data_directory"]
     if (
         data_directory is None

@@ -17,9 +17,10 @@ from typing import Any
 
 from reorder.coordinator.config import CoordinatorConfig
 from reorder.deploy.temporary import create_temporary_directory, set_temporary_marker
+from reorder.driver.frontend.process_exit import close_at_exit
 from reorder.errors import ClusterError
 from reorder.node.config import NodeConfig
-from reorder.node.stopping import StopFailure
+from reorder.node.stopping import SAVED_MARKER_NAME, StopFailure
 from reorder.transport.process_log import read_log_tail
 from reorder.user_code.client_settings import record_changed_variables
 
@@ -65,7 +66,8 @@ class Launcher:
         self._lock = threading.Lock()
         self._request_ids = count()
         self._directories: dict[str, Path] = {}
-        self._is_closed = False
+        self._node_names: set[str] = set()
+        self._is_closed = self._has_final_packet = False
         self.failed_nodes: dict[str, int] = {}
         """After close, the exit code of each node that has not stopped successfully."""
         record_changed_variables()
@@ -89,7 +91,7 @@ class Launcher:
                 start_new_session=True,
             )
         self.pid = self._process.pid
-        atexit.register(self.close)
+        atexit.register(self._close_at_exit)
         try:
             self._call_service("lock_directory", self.data_directory)
             set_temporary_marker(self.data_directory, self.is_temporary)
@@ -105,6 +107,8 @@ class Launcher:
     def start_server(self, name: str, config: NodeConfig | CoordinatorConfig) -> int:
         """Return the pid of the new process."""
         self._directories[name] = config.data_directory
+        if isinstance(config, NodeConfig):
+            self._node_names.add(name)
         return int(self._call_service("start_server", name, config))
 
     def signal_servers(self, names: Sequence[str], signal_number: int) -> None:
@@ -129,15 +133,22 @@ class Launcher:
         """Stop every server and wait for it. Has no effect in a fork of the process that owns them."""
         if os.getpid() != self._owner_pid or self._is_closed:
             return
+        was_running = self._process.poll() is None
         self._control.shutdown(socket.SHUT_WR)
         self._process.wait()
         self._is_closed = True
-        atexit.unregister(self.close)
+        atexit.unregister(self._close_at_exit)
         with suppress(OSError):
             # Clears the ECONNRESET of an unread request, which recv would report before the final packet.
             self._control.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)
             while packet := self._control.recv(MAX_PACKET_BYTES, socket.MSG_DONTWAIT):
                 self._process_response(packet)
+        if was_running and not (self._has_final_packet or self.is_temporary):  # The nodes died with it.
+            self.failed_nodes = {
+                name: StopFailure.SAVE
+                for name in self._node_names
+                if not os.path.exists(self._directories[name] / SAVED_MARKER_NAME)
+            }
         self._control.close()
         self._error_output.close()
         if self.is_temporary and self._process.returncode != StopFailure.HANDOVER:
@@ -145,13 +156,12 @@ class Launcher:
 
     def describe_stop_failures(self) -> str:
         """After close, describe the nodes that could not save or hand over their blocks, if any."""
-        failures = [item for item in sorted(self.failed_nodes.items()) if item[1] in tuple(StopFailure)]
-        if not failures:
+        names = sorted(name for name, code in self.failed_nodes.items() if code in tuple(StopFailure))
+        if not names:
             return ""
-        return (
-            f"{[name for name, _ in failures]} did not save or hand over all committed blocks. "
-            f"{self.describe_exit(*failures[0])}"
-        )
+        directory = self._directories[names[0]]
+        summary = f"{names} did not save or hand over all committed blocks. The log in {directory} ends:"
+        return "\n".join([summary, *read_log_tail(directory, line_count=15).lines])
 
     def __enter__(self) -> "Launcher":
         return self
@@ -161,11 +171,14 @@ class Launcher:
         if description := self.describe_stop_failures():
             raise ClusterError(description)
 
+    def _close_at_exit(self) -> None:
+        close_at_exit(lambda *_: self.__exit__())
+
     def _process_response(self, packet: bytes) -> tuple[int | None, Any]:
         """The launcher's final packet has no request id. After SIGTERM, it can arrive during any request."""
         response_id, result = pickle.loads(packet)
         if response_id is None:
-            self.failed_nodes = result
+            self.failed_nodes, self._has_final_packet = result, True
         return response_id, result
 
     def _call_service(self, method_name: str, *arguments: object) -> Any:

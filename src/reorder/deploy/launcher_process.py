@@ -26,7 +26,7 @@ from reorder.deploy.supervisor import STOP_SIGNALS, Supervisor
 from reorder.deploy.temporary import set_temporary_marker
 from reorder.node.config import NodeConfig
 from reorder.node.server import run_node
-from reorder.node.stopping import StopFailure
+from reorder.node.stopping import SAVED_MARKER_NAME, SAVING_MARKER_NAME, StopFailure
 from reorder.protocol.cluster import get_software_versions
 
 POLL_SECONDS = 0.2
@@ -38,6 +38,7 @@ class LauncherService(Supervisor):
     def __init__(self, control: socket.socket) -> None:
         super().__init__([control.fileno()])
         self._coordinator_names: set[str] = set()
+        self._node_directories: dict[str, Path] = {}
 
     def import_modules(self, module_names: list[str]) -> None:
         gc.disable()  # Imports leave little garbage, and collections would add a fifth to their time.
@@ -59,6 +60,8 @@ class LauncherService(Supervisor):
     def start_server(self, name: str, config: NodeConfig | CoordinatorConfig) -> int:
         if isinstance(config, CoordinatorConfig):
             self._coordinator_names.add(name)
+        else:
+            self._node_directories[name] = config.data_directory
         return self.start_process(name, config.data_directory, partial(_run_server, config))
 
     def stop_servers(self, is_temporary: bool) -> dict[str, int]:
@@ -68,11 +71,17 @@ class LauncherService(Supervisor):
         """
         has_quorum = len(self._coordinator_names) > MAX_COORDINATOR_COUNT // 2
         grace_seconds = 0 if is_temporary and has_quorum else STOP_GRACE_SECONDS
+        exited_names = set(self.reap_processes())
         # Coordinators stop first, so that they do not record the exit of the nodes as a series of failures.
         self.stop_processes(list(self._coordinator_names), grace_seconds)
         self.stop_all_processes(grace_seconds)
-        timeout_code = StopFailure.HANDOVER if is_temporary else StopFailure.SAVE
-        exit_codes = self.reap_processes() | dict.fromkeys(self.timed_out_names, timeout_code)
+        crashed_names = {
+            name
+            for name in self._node_directories
+            if self._has_crashed_in_stop(name, name not in exited_names)
+        }
+        failure_code = StopFailure.HANDOVER if is_temporary else StopFailure.SAVE
+        exit_codes = self.reap_processes() | dict.fromkeys(self.timed_out_names | crashed_names, failure_code)
         # When the whole cluster stops, its nodes need no handover.
         success_codes = (0, StopFailure.HANDOVER) if has_quorum else (0,)
         return {
@@ -80,6 +89,14 @@ class LauncherService(Supervisor):
             for name, code in exit_codes.items()
             if grace_seconds and code not in success_codes and name not in self._coordinator_names
         }
+
+    def _has_crashed_in_stop(self, name: str, was_running: bool) -> bool:
+        """SIGTERM and SIGHUP kill only a starting node. After a shutdown request, a node saves earlier."""
+        directory = self._node_directories[name]
+        if self._exit_codes.get(name, 0) in (0, -signal.SIGTERM, -signal.SIGHUP, *StopFailure):
+            return False
+        is_save_due = was_running or os.path.exists(directory / SAVING_MARKER_NAME)
+        return is_save_due and not os.path.exists(directory / SAVED_MARKER_NAME)
 
 
 def _run_server(config: NodeConfig | CoordinatorConfig) -> None:

@@ -4,6 +4,7 @@ import logging
 import os
 import socket
 import sys
+import time
 from collections.abc import Sequence
 from contextlib import suppress
 from importlib.util import find_spec
@@ -28,6 +29,7 @@ from reorder.protocol.coordination import ClusterStatus
 
 _DEFAULT_SETTINGS = ClusterSettings()
 _CLOSE_STATUS_TIMEOUT = 1.0
+_CLOSE_CONFIRMATION_TIMEOUT = 3.0
 _INHERITED_MODULES = {
     "netCDF4": ("netCDF4", "h5py"),
     "xarray": ("xarray",),
@@ -255,10 +257,15 @@ class LocalCluster:
         )
 
     def _fetch_final_status(self) -> ClusterStatus | None:
+        """Wait briefly for the nodes to confirm their copies, which each epoch requires again."""
+        status, deadline = None, time.monotonic() + _CLOSE_CONFIRMATION_TIMEOUT
         with suppress(ClusterError, OSError, RuntimeError):  # No thread can start at interpreter exit.
-            if self._servers.has_quorum():
-                return self.get_status(_CLOSE_STATUS_TIMEOUT)
-        return None
+            while self._servers.has_quorum() and time.monotonic() < deadline:
+                status = self.get_status(_CLOSE_STATUS_TIMEOUT)
+                if not status.repairing_shard_count or len(status.members) < status.replica_count:
+                    break
+                time.sleep(0.02)
+        return status
 
     def _has_missing_copies(self, status: ClusterStatus | None) -> bool:
         """Return True unless status, or else the markers of a shutdown request, confirm every copy."""

@@ -18,7 +18,13 @@ from reorder.node.disk_identity import DiskIdentity
 from reorder.node.machine import NodeMachine
 from reorder.node.pool import ExecutorPool
 from reorder.node.scheduling.actions import ExecutorExited, SchedulingMessage, TaskFinished
-from reorder.node.stopping import SAVED_MARKER_NAME, NodeStopError, StopFailure, save_blocks
+from reorder.node.stopping import (
+    SAVED_MARKER_NAME,
+    SAVING_MARKER_NAME,
+    NodeStopError,
+    StopFailure,
+    save_blocks,
+)
 from reorder.node.transfer_pool import TransferPool
 from reorder.protocol.bulk import Upload
 from reorder.protocol.cluster import Member, Rejected, Shutdown, get_software_versions
@@ -78,7 +84,8 @@ class NodeServer:
 
     async def serve(self) -> None:
         config = self._config
-        (config.data_directory / SAVED_MARKER_NAME).unlink(missing_ok=True)
+        for name in (SAVED_MARKER_NAME, SAVING_MARKER_NAME):
+            (config.data_directory / name).unlink(missing_ok=True)
         for slot in range(config.executor_count):
             self._pool.start_executor(slot)
         address = await self._endpoint.listen(config.bind_host, config.port, config.advertised_host)
@@ -134,12 +141,15 @@ class NodeServer:
         cause = self._find_handover_failure() if keys else None
         if cause is not None or not config.is_directory_temporary:
             if self._machine.view is not None:  # Otherwise the disk is as this process found it.
+                with suppress(OSError):
+                    (config.data_directory / SAVING_MARKER_NAME).touch(0o600)
                 self._disk_identity.rewrite_file(self._store)
                 is_drained = isinstance(notice, Shutdown) and notice.is_drained
                 with suppress(NodeStopError) if is_drained else nullcontext():
                     await save_blocks(self._store, keys)
             with suppress(OSError):
                 (config.data_directory / SAVED_MARKER_NAME).touch(0o600)
+                (config.data_directory / SAVING_MARKER_NAME).unlink()
         if cause is not None:
             raise NodeStopError(
                 StopFailure.HANDOVER,
