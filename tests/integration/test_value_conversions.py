@@ -153,6 +153,16 @@ def test_interpolation_of_float32_has_the_dtype_of_unchunked_xarray(client, meth
     assert_allclose(actual, expected, rtol=1e-12, strict=True)
 
 
+@pytest.mark.parametrize("dimensions", ["x", "xy", "pp"])
+def test_interpolation_along_float32_coordinates_has_the_dtype_of_unchunked_xarray(client, dimensions):
+    values = np.sqrt(np.arange(36, dtype="f4")).reshape(6, 6)
+    data = xr.DataArray(values, dict.fromkeys("yx", np.arange(6, dtype="f4")))
+    targets = {
+        name: xr.Variable(item, np.float32([0.3, 2.7])) for name, item in zip("xy", dimensions, strict=False)
+    }
+    assert_allclose(data.chunk(2).interp(targets).values, data.interp(targets).values, rtol=1e-6, strict=True)
+
+
 @pytest.mark.parametrize("has_empty_series", [False, True])
 def test_idxmax_has_the_labels_of_unchunked_xarray(client, has_empty_series):
     values = np.where([[has_empty_series], [False]], np.nan, VALUES)

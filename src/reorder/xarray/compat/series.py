@@ -36,6 +36,7 @@ def interpolate(original: Original, var: Any, indexes_coords: Any, method: str, 
         return original(var, indexes_coords, method, **options)
     # Releases of xarray that keep the dtype import astype. Earlier ones return float64 for NumPy data.
     scipy_keeps_dtype = method == "nearest" or (method == "pchip" and len(indexes_coords) > 1)
+    scipy_keeps_dtype |= method == "linear" and _has_float32_weights(list(indexes_coords.values()))
     if not scipy_keeps_dtype and var.dtype.char == "f" and indexes_coords and not hasattr(missing, "astype"):
         var = var.astype(float)
     if (
@@ -57,6 +58,16 @@ def interpolate(original: Original, var: Any, indexes_coords: Any, method: str, 
         (known,), (targets,) = _floatize_x([known], [targets])
         array = _INTERPOLATORS[method](array, var.get_axis_num(name), known.values, targets.values)
     return xr.Variable(var.dims, array, var.attrs)
+
+
+def _has_float32_weights(pairs: list[tuple[xr.Variable, xr.Variable]]) -> bool:
+    """pairs has (known, targets). Targets that share a dimension go to interpn, which uses float64."""
+    dimensions = [dimension for _, targets in pairs for dimension in targets.dims]
+    return len(set(dimensions)) == len(dimensions) and all(
+        {known.dtype.kind, targets.dtype.kind} <= set("iuf")
+        and np.promote_types(known.dtype, targets.dtype) == np.float32
+        for known, targets in pairs
+    )
 
 
 def _has_many_series(var: xr.Variable, dimensions: list[Hashable]) -> bool:
