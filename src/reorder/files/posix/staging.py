@@ -22,6 +22,7 @@ import xxhash
 from reorder.durability import sync_ancestors, sync_path
 from reorder.files.chunk_files import FileWrite, make_conflict_error
 from reorder.files.owners import STAGING_IDLE_TIMEOUT, make_owner_name
+from reorder.files.posix.descriptors import reopen_temporary_files
 from reorder.files.posix.filesystem import copy_inner_permissions, copy_permissions, get_mount_id, remove_tree
 from reorder.files.posix.publication import (
     LOCK_SUFFIX,
@@ -231,7 +232,8 @@ def publish_files(attempts: Collection[Attempt]) -> None:
                 steps.append((source and os.path.join(link, os.path.basename(source)), destination))
         leader._check_destinations([step for step in steps if step[0] is None])
         if steps:
-            publish_renames(leader._directory, steps)
+            with reopen_temporary_files(attempt.target for attempt in attempts):
+                publish_renames(leader._directory, steps)
     finally:
         leader.close()
     for attempt in attempts:
