@@ -213,3 +213,25 @@ def test_integer_scale_factor_with_nodata_is_accepted(tmp_path, dtype):
     raster.encoding.update(dtype="int16", scale_factor=10, _FillValue=-999)
     raster.rio.to_raster(path := tmp_path / "a.tif")
     assert read_value_and_origin(path) == (20, 0)
+
+
+def test_copy_of_a_jpeg_raster_is_accepted(tmp_path):
+    (raster := make_raster(0)).values[:] = np.random.default_rng(0).integers(200, size=(40, 40))
+    raster.rio.to_raster(tmp_path / "a.tif", compress="jpeg", jpeg_quality=95)
+    with rioxarray.open_rasterio(tmp_path / "a.tif", chunks=True) as opened:
+        opened.rio.to_raster(tmp_path / "b.tif")
+
+
+def test_packing_without_a_dtype_is_checked_in_the_dtype_of_the_data(tmp_path):
+    (raster := make_raster(20, "float32")).encoding.update(scale_factor=0.5, add_offset=100.0)
+    raster.rio.to_raster(path := tmp_path / "a.tif")
+    (raster := make_raster(200)).encoding.update(scale_factor=0.5)
+    with pytest.raises(ValueError, match="cannot be stored"):
+        raster.rio.to_raster(path)
+    assert read_value_and_origin(path) == (20, 0)
+
+
+def test_open_empty_file_reads_the_raster_that_is_written_to_its_name(tmp_path):
+    with open(path := tmp_path / "a.tif", "w+b") as file:
+        make_raster(1).rio.to_raster(path)
+        assert file.read() == path.read_bytes()

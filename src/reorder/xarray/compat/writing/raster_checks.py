@@ -65,6 +65,8 @@ class RasterCheck:
         if isinstance(scale_factor := variable.encoding.get("scale_factor"), int | np.integer):
             variable.encoding["scale_factor"] = np.float64(scale_factor)  # As GDAL stores it.
         encoded = encode_variable(variable if self.is_written_by_dask else variable.compute(), self.name)
+        if dtype is None and "dtype" not in variable.encoding:
+            dtype = variable.dtype  # Packing may have widened it.
         if dtype is not None and dtype != encoded.dtype:
             cast = partial(
                 _cast_block, self.name, dtype, {} if self.nodata is None else {"_FillValue": self.nodata}
@@ -100,6 +102,9 @@ class RasterCheck:
                     and "complex" not in dataset.dtypes[0]
                     and options.keys() <= _LOSSLESS_OPTIONS
                     and str(options.get("compress")).lower() in _LOSSLESS_COMPRESSIONS
+                    # rioxarray adds the profile of an opened raster to options.
+                    and dataset.profile.get("compress", "none") in _LOSSLESS_COMPRESSIONS
+                    and "photometric" not in dataset.profile
                 )
         if is_comparable and (checksum - self._checksum) % 2**64:
             raise OSError(
