@@ -312,3 +312,19 @@ def test_append_to_native_times_names_the_cause(tmp_path, kind):
     times = np.array([1], f"{kind}8[s]")
     zarr.open_group(path := tmp_path / "a.zarr").create_array("v", data=times, dimension_names=["x"])
     assert_refused(make_vector(times), path, "numbers with units", append_dim="x", consolidated=False)
+
+
+def test_netcdf_update_accepts_a_missing_value_beside_another_fill_value(tmp_path):
+    dataset = make_vector([1.0, 2.0]).assign_coords(height=("x", [3.0, 4.0])).assign(other=("x", [5, 6]))
+    encoding = {name: {"missing_value": -999.0, "dtype": "float32"} for name in ("v", "height")}
+    dataset.to_netcdf(path := tmp_path / "a.nc", encoding=encoding)
+    for update in (dataset[["v"]].where(dataset.v < 2), dataset[["v"]].where(dataset.v > 1).chunk()):
+        update.to_netcdf(path, mode="a")
+        xr.testing.assert_identical(stored := xr.load_dataset(path).v, update.v.compute())
+        assert stored.encoding["missing_value"] == -999
+
+
+def test_netcdf_update_refuses_a_value_that_becomes_the_second_fill_value(tmp_path):
+    attributes = {"_FillValue": np.int16(-1), "missing_value": np.int16(-2), "scale_factor": 0.5}
+    make_vector(np.array([1, 2], "int16"), **attributes).to_netcdf(path := tmp_path / "a.nc")
+    assert_refused(make_vector([-1.0, 1.0]), path, "cannot be stored", mode="a")

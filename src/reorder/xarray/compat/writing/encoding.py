@@ -195,12 +195,20 @@ def _widen_strings(variable: xr.Variable, name: Hashable) -> xr.Variable:
     return xr.Variable(variable.dims, variable.data, variable.attrs, encoding)
 
 
+def separate_fill_values(variable: xr.Variable) -> None:
+    """xarray decodes a missing_value that differs from _FillValue, but writes one only from attrs."""
+    fill_value, missing_value = map(variable.encoding.get, _FILL_KEYS)
+    if fill_value is not None and missing_value is not None and np.any(fill_value != missing_value):
+        variable.attrs = {**variable.attrs, "missing_value": variable.encoding.pop("missing_value")}
+
+
 def encode_like(variable: xr.Variable, name: Hashable, stored: xr.Variable) -> NDArray[Any]:
     """Return the values that variable has in the encoding of stored, which is decoded, or raise."""
     attributes = (
         {"units": stored.attrs["units"]} if _has_integer_nat(stored) and variable.dtype == np.int64 else None
     )
     variable = xr.Variable(variable.dims, variable.values, attributes, stored.encoding)
+    separate_fill_values(variable)
     if variable.dtype.kind in "OSUT" and stored.dtype.kind in "SU":
         return variable.values.astype(object).astype(stored.dtype.kind)
     if not variable.size or not _can_lose_values(variable):

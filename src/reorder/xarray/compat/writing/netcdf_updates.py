@@ -9,7 +9,7 @@ import xarray as xr
 from xarray.conventions import CF_RELATED_DATA
 
 from reorder.files.locations import join_key
-from reorder.xarray.compat.writing.encoding import holds_times
+from reorder.xarray.compat.writing.encoding import holds_times, separate_fill_values
 from reorder.xarray.compat.writing.groups import Tree, get_groups
 from reorder.xarray.compat.writing.update_checks import TreeUpdate, check_coordinates, decode_shared_variables
 
@@ -75,6 +75,7 @@ def prepare_update(data: Tree, path: str, options: dict[str, Any]) -> tuple[Tree
                 references = {key: item for key, item in variable.encoding.items() if key in _REFERENCE_KEYS}
                 inherited = _inherit_encoding(variable, stored_variable.encoding, given.pop(name, {}))
                 variable.encoding = references | inherited
+                separate_fill_values(variable)
     return data, {**options, "encoding": encoding}
 
 
