@@ -66,3 +66,19 @@ def test_assigned_key_does_not_pass_on_the_precision_of_the_input(input_encoding
         return result
 
     assert make_dataset(**input_encoding, **LINK).t.map_blocks(convert_to_flux).encoding == expected | LINK
+
+
+@pytest.mark.parametrize("has_template", [False, True])
+def test_time_bounds_at_fractions_of_their_units_are_saved(tmp_path, has_template):
+    edges = xr.date_range("2000", periods=5, freq="3h").values
+    dataset = xr.Dataset(
+        {"time_bnds": (("time", "side"), np.stack([edges[:-1], edges[1:]], axis=1))},
+        {"time": ("time", edges[:-1], {"bounds": "time_bnds"})},
+    )
+    dataset.time.encoding.update(units="days since 1850-01-01", dtype="float64")
+    dataset.to_netcdf(tmp_path / "a.nc")
+    with xr.open_dataset(tmp_path / "a.nc", chunks={"time": 2}) as opened:
+        opened.map_blocks(lambda tile: tile, template=opened if has_template else None).to_netcdf(
+            tmp_path / "b.nc"
+        )
+    xr.testing.assert_equal(xr.load_dataset(tmp_path / "b.nc"), dataset)

@@ -182,7 +182,7 @@ def map_blocks(
         plan = _convert_template(template, chunks)
     while True:
         try:
-            return plan.partial_object.assemble_object(_launch_tiles(call, variables, chunks, plan))
+            result = plan.partial_object.assemble_object(_launch_tiles(call, variables, chunks, plan))
         except DtypeMismatchError as error:
             if find_session(item.data for item in variables).faults.has_error(error):
                 raise  # Only the mismatch of an earlier, deferred launch is recorded as a fault.
@@ -193,6 +193,19 @@ def map_blocks(
                 partial_object=plan.partial_object.drop_storage_encodings(widened_names),
                 dtypes=list(error.args[1]),
             )
+        else:
+            _set_bounds_dtypes(get_variables(result))
+            return result
+
+
+def _set_bounds_dtypes(variables: Mapping[Hashable, xr.Variable]) -> None:
+    """Time bounds are saved in the units of their coordinate, in which they may be fractions."""
+    for variable in variables.values():
+        encoding = variable.encoding
+        if variable.dtype.kind == "M" and "units" in encoding and np.dtype(encoding.get("dtype")) != np.int64:
+            bounds = variables.get(str(variable.attrs.get("bounds", encoding.get("bounds"))))
+            if bounds is not None and is_distributed(bounds):
+                bounds.encoding = {"dtype": "float64", **bounds.encoding}
 
 
 def _is_split(chunks: Chunks) -> bool:
