@@ -433,3 +433,11 @@ def test_start_at_other_coordinator_addresses_names_the_stored_ones(tmp_path):
     write_connection_file(cluster.address, cluster.connection)
     with start_cluster(tmp_path) as cluster:
         check_range(cluster, 0)
+
+
+@pytest.mark.parametrize("node_count", [2, 4])
+def test_resumption_needs_the_node_of_the_highest_index(tmp_path, node_count):
+    for index in (0, 1, 3, 4):
+        (tmp_path / f"node-{index}").mkdir()
+    with pytest.raises(ValueError, match="the data of 5 nodes"):
+        start_cluster(tmp_path, node_count).close()

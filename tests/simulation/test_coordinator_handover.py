@@ -457,3 +457,13 @@ def test_blocks_that_snapshots_share_count_once_also_if_they_are_not_durable(has
     cluster.scheduler.run_for(10)
     final_count = len(list_shards("node-0"))
     assert final_count <= initial_count // 2 if has_repaired else final_count == initial_count
+
+
+@pytest.mark.parametrize("lacks_space", [False, True])
+def test_drain_whose_command_has_died_is_cancelled_if_it_lacks_space(cluster, lacks_space):
+    cluster.nodes[1].link.set_metrics({"shards_without_space": int(lacks_space)})
+    send_drain_request(cluster, 0)
+    cluster.scheduler.run_for(15)
+    assert "node-0" not in get_holder_ids(cluster)
+    cluster.scheduler.run_for(15)
+    assert ("node-0" in get_holder_ids(cluster)) == lacks_space

@@ -339,3 +339,14 @@ def test_save_of_overflow_blocks_needs_only_the_disk_limit_and_the_memory(
         assert harness.call(getattr(harness.store, method_name), keys[::-1]) is None
         harness.restart()
         assert sorted(harness.store.get_keys()) == keys
+
+
+def test_segments_with_equal_inode_numbers_stay_separate_blocks(tmp_path, monkeypatch):
+    with StoreHarness(tmp_path) as harness:
+        for key in (keys := [(1, 0), (2, 0)]):
+            harness.put(key, BLOCK_BYTES)
+        assert harness.persist(keys) is None
+        with monkeypatch.context() as patch:
+            patch.setattr("pathlib.Path.stat", lambda *_, **options: os.stat(tmp_path))
+            harness.restart()
+        assert all(harness.read(key) == make_bytes(key, BLOCK_BYTES) for key in keys)

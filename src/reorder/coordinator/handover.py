@@ -27,6 +27,8 @@ COMMIT_TIMEOUT = 10.0
 """A drain waits at most this long for the driver to commit."""
 REQUEST_TIMEOUT = 5.0
 """A new leader waits this long to learn the cause of a drain that is in the record."""
+ABANDONED_DRAIN_TIMEOUT = 20.0
+"""`reorder drain` repeats its request. After this long without one, a drain that lacks space is cancelled."""
 SHORTAGE_INTERVAL = 0.25
 REBALANCE_INTERVAL = 1.0
 MIN_REBALANCE_FRACTION = 0.05
@@ -47,6 +49,7 @@ class Handover:
         """Members that got SIGTERM."""
         self._ordered_ids: set[str] = set()
         """Members that a DrainRequest has named."""
+        self._order_time = now
         self.disk_errors: dict[str, str] = {}
         self._full_ids: set[str] = set()
         self._shortages = ShortageTracker(record, repair)
@@ -136,6 +139,7 @@ class Handover:
             )
         else:
             self._ordered_ids |= node_ids
+            self._order_time = now
         self._select_members(now)
         return None
 
@@ -161,6 +165,10 @@ class Handover:
         if now < self._shortage_deadline:
             return None
         self._shortage_deadline = now + SHORTAGE_INTERVAL
+        is_abandoned = self._ordered_ids and now - self._order_time > ABANDONED_DRAIN_TIMEOUT
+        if is_abandoned and self._shortages.has_blocked_members(now):
+            self._ordered_ids.clear()
+            self._select_members(now)
         if (full_ids := self._shortages.select_evacuated_ids(self._selected_ids, now)) != self._full_ids:
             self._full_ids = full_ids
             self._select_members(now)

@@ -158,6 +158,9 @@ class ShortageTracker:
     def _get_blocked_members(self, now: float) -> list[Member]:
         return [member for member, time in self._blocked_times.items() if now - time >= SHORTAGE_DEBOUNCE]
 
+    def has_blocked_members(self, now: float) -> bool:
+        return bool(self._get_blocked_members(now))
+
     def plan_relief(self, unavailable_ids: Container[str], now: float) -> list[ShardRecord] | None:
         """Return a map that moves shards from the members whose repair has reached their disk_limit."""
         record = self._record

@@ -104,8 +104,9 @@ class LocalServers:
     def _prepare_directory(self) -> ConnectionInfo:
         """Return the connection of the cluster in the data directory, which is created if there is none."""
         directory, node_count = self._directory, len(self.node_hosts)
-        if (directory / f"node-{node_count}").exists():
-            previous_count = len(list(directory.glob("node-*")))
+        suffixes = (path.name.removeprefix("node-") for path in directory.glob("node-*"))
+        previous_count = max((int(suffix) + 1 for suffix in suffixes if suffix.isdecimal()), default=0)
+        if previous_count > node_count:
             raise ValueError(
                 f"nodes={node_count}, but data_directory={directory} has the data of {previous_count} nodes"
             )

@@ -32,7 +32,8 @@ _DATA_LOSS_ERRORS = {errno.ENOENT, errno.EIO, errno.EBADMSG, errno.EUCLEAN}
 
 class SegmentFile(NamedTuple):
     key: BlockKey
-    inode: int
+    inode: tuple[int, int, int]
+    """st_dev, st_ino and the checksum. In a union of file systems, inode numbers can repeat."""
     location: Location
 
 
@@ -141,7 +142,8 @@ def scan_segments(directory: Path) -> list[SegmentFile]:
         else:
             status = path.stat()
             key = (VersionId(int(match[1])), int(match[2]))
-            segments.append((status.st_mtime_ns, SegmentFile(key, status.st_ino, location)))
+            inode = (status.st_dev, status.st_ino, location.token)
+            segments.append((status.st_mtime_ns, SegmentFile(key, inode, location)))
     for path in invalid_paths:
         path.unlink()
     return [segment for _, segment in sorted(segments, key=lambda item: -item[0])]

@@ -296,7 +296,7 @@ class BlockStore:
 
     def _restore_segments(self, segment_files: list[SegmentFile]) -> None:
         table = self._table
-        restored: dict[int, tuple[Block, Segment]] = {}
+        restored: dict[tuple[int, int, int], tuple[Block, Segment]] = {}
         for key, inode, location in segment_files:
             if key in self:
                 table.delete_file(location.path)
