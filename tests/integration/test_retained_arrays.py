@@ -3,6 +3,7 @@
 import subprocess
 import sys
 import threading
+import time
 import types
 
 import pytest
@@ -118,3 +119,15 @@ def test_published_values_outlast_the_classes_of_their_metadata(client, monkeypa
         actual = client.get_published("result")
     client.unpublish("result")
     xr.testing.assert_identical(actual, convert_dataset(dataset))
+
+
+@pytest.mark.parametrize("idle_seconds", [0, 0.5])
+def test_exit_keeps_the_view_that_a_last_update_returned(shared_cluster, idle_seconds):
+    with connect_to_empty_cluster(shared_cluster) as client:
+        array = ro.asarray([1, 2])
+        client.sync(durable=True)
+        array = (array + 10)[::-1]
+        del array  # As the return from main() does.
+        time.sleep(idle_seconds)
+        client.session.postpone_drops()
+    assert recover_values(shared_cluster) == [[1, 2], [11, 12], [12, 11]]

@@ -384,9 +384,17 @@ class Session(FrontEnd):
 
         values = self.inspect_core(find_exit_values)
         self.queue.exit_keys = set(values)
+        self._record_last_views(values.keys() - self.channel.saved_keys)
         for key, value in values.items():
             if value is not None:
                 self.queue.batch.append(make_write_record(key, replace(value, release_index=-1)))
+
+    def _record_last_views(self, keys: set[str]) -> None:
+        """After a final `x = f(x)[::-1]`, the view has died before any call could record it."""
+        values = self.inspect_core(lambda core: {key: core.tables.retired[key] for key in sorted(keys)})
+        for key, value in values.items():
+            if (views := self.queue.views.add_last_view(key, value.views)) != value.views:
+                self.queue.batch.append(make_write_record(key, replace(value, views=views)))
 
     def _has_pending_results(self) -> bool:
         """Return whether closing without a commit could hide an error, or lose a write to a durable array."""

@@ -167,6 +167,7 @@ class LaunchQueue:
             self.withdraw_entry()
         if self.views.has_changes:
             self.views.record_deaths(self.launch_count)
+            self.views.retain_last_chains(self.registers.get_undropped_keys())
             for register, value in self.views.iterate_changes(
                 self.channel.saved_keys if self._is_timer_flushing else ()
             ):

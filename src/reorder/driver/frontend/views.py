@@ -21,8 +21,9 @@ ViewChain = tuple[tuple[Any, ...], ...]
 
 
 class _ArrayReference(ref[Any]):
-    __slots__ = ("chain", "parent", "register")
+    __slots__ = ("chain", "key", "parent", "register")
     chain: ViewChain
+    key: str
     parent: "_ArrayReference | None"
     register: ref[Register]
 
@@ -38,6 +39,8 @@ class ViewTracker:
     def __init__(self) -> None:
         self.dead_arrays: deque[_ArrayReference] = deque()
         self._changed: dict[str, ref[Register]] = {}
+        self._last_chains: dict[str, ViewChain] = {}
+        """By the key of a dead register that has not been dropped: the chain of its last array."""
 
     @property
     def has_changes(self) -> bool:
@@ -67,6 +70,7 @@ class ViewTracker:
         chain, register_reference = array.views, ref(register)
         reference = _ArrayReference(array, self.dead_arrays.append)
         reference.chain, reference.parent, reference.register = chain, parent, register_reference
+        reference.key = register.key
         if register.view_references is None:
             register.view_references = {}
         register.view_references[id(reference)] = reference
@@ -83,7 +87,17 @@ class ViewTracker:
                 register.view_references.pop(id(reference), None)
                 if reference.find_live_ancestor() is None:
                     self._changed[register.key] = reference.register
+            elif register is None:
+                self._last_chains[reference.key] = reference.chain
             self.dead_arrays.popleft()
+
+    def retain_last_chains(self, keys: Container[str]) -> None:
+        self._last_chains = {key: chain for key, chain in self._last_chains.items() if key in keys}
+
+    def add_last_view(self, key: str, views: bytes) -> bytes:
+        """Return Value.views with the last array of a dead register, which may have outlived the others."""
+        chain, chains = self._last_chains.get(key), decode_views(views)
+        return msgpack.encode([*chains, chain], enc_hook=int) if chain and chain not in chains else views
 
     def iterate_changes(self, postponed_keys: Container[str]) -> Iterator[tuple[Register, Value]]:
         """Yield each register whose roots differ from the recorded ones, with its new value.
