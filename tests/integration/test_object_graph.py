@@ -8,6 +8,7 @@ import os
 import pickle
 import sys
 import textwrap
+from functools import partial
 from types import ModuleType
 from unittest.mock import patch
 
@@ -412,3 +413,24 @@ def test_a_captured_set_has_the_exact_type_and_the_clients_order(client, length)
     assert ro.map(lambda _: (type(values) is set, list(values), "0" in values), [0]) == [
         (True, list(values), True)
     ]
+
+
+@pytest.mark.parametrize("location", LOCATIONS)
+def test_the_objects_of_an_array_use_the_globals_and_classes_of_the_launch(client, define_program, location):
+    source = """
+        OFFSET = 0
+        class Model:
+            scale = 1
+            def __init__(self, value): self.value = value
+            def predict_value(self): return self.scale * self.value + OFFSET
+        def function(value): return Model(value)
+    """
+    module = define_program(source, location)
+    apply_per_cell = partial(xr.apply_ufunc, vectorize=True, dask="parallelized")
+    models = apply_per_cell(module.function, xr.DataArray([1.0, 2.0]).chunk(1), output_dtypes=[object])
+    module.OFFSET, module.Model.scale = 100, 2
+    actual = apply_per_cell(lambda model: model.predict_value(), models[::-1], output_dtypes=[float])
+    assert actual.values.tolist() == [104, 102]
+    module.Model.predict_value = lambda self: -self.value
+    actual = models.map_blocks(lambda tile: tile.copy(data=[tile.item().predict_value()]))
+    assert actual.values.tolist() == [-1, -2]

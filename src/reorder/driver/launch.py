@@ -8,11 +8,13 @@ from weakref import ref
 
 import numpy as np
 from msgspec import Struct
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from reorder.driver.call_site import get_source_name
 from reorder.errors import DiscardedArrayError
 from reorder.primitives.expressions import Expression, Stored, get_versions, iterate_nodes
+from reorder.primitives.expressions.traversal import repack_objects
 from reorder.primitives.payload import Payload
 from reorder.primitives.planning import (
     ClusterShape,
@@ -293,6 +295,8 @@ class Launch:
         manifest = kernel.get_manifest() if kernel and per_tile else None
         if manifest and manifest.has_untracked_file_access:
             self.properties = self.properties._replace(is_synchronous=True)
+        if manifest and any(item.expression.dtype.hasobject for item in operands):
+            operands = [replace(item, expression=repack_objects(item.expression)) for item in operands]
         stage_outputs = []
         for shape, dtype, axes in outputs:
             if dtype.hasobject:

@@ -18,7 +18,7 @@ from reorder.driver.frontend.faults import Fault
 from reorder.driver.frontend.session import Session
 from reorder.driver.launch import Launch, OutputSpec
 from reorder.primitives.expressions.leaf_nodes import Literal
-from reorder.primitives.expressions.traversal import iterate_leaves
+from reorder.primitives.expressions.traversal import iterate_leaves, repack_objects
 from reorder.primitives.kernel_results import DtypeMismatchError
 from reorder.primitives.payload import Payload, add_libraries, pack_kernel, pack_object
 from reorder.primitives.stage import Axes, Operand
@@ -130,7 +130,7 @@ def _pack_objects(value: Input) -> list[Payload]:
         return []
     if not isinstance(value, Array):
         return [pack_object(value)]
-    leaves = iterate_leaves(value.get_expression())
+    leaves = iterate_leaves(repack_objects(value.get_expression()))
     return [leaf.value for leaf in leaves if isinstance(leaf, Literal) and leaf.value.get_manifest()]
 
 

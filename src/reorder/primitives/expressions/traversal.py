@@ -5,7 +5,7 @@ from math import prod
 from typing import Any, NamedTuple
 
 from msgspec import Struct
-from msgspec.structs import astuple
+from msgspec.structs import astuple, replace
 
 from reorder.primitives.expressions.elementwise_node import Elementwise, is_formula
 from reorder.primitives.expressions.graph_nodes import Graph
@@ -14,7 +14,7 @@ from reorder.primitives.expressions.kernel_nodes import Blockwise, Scan
 from reorder.primitives.expressions.leaf_nodes import Literal, Source, Stored
 from reorder.primitives.expressions.nodes import Expression
 from reorder.primitives.expressions.selection_nodes import Gather
-from reorder.primitives.payload import MAX_INLINE_BYTES, Payload
+from reorder.primitives.payload import MAX_INLINE_BYTES, Payload, pack_object
 from reorder.protocol.grid import Region, is_empty_region
 from reorder.protocol.version import Version
 
@@ -77,6 +77,18 @@ def collect_reads(expression: Expression, region: Region, reads: Reads) -> None:
             reads.append((node.version, part))
         elif type(node) is not Graph or get_versions(node):  # The regions of a graph take long to find.
             stack.extend(node.get_child_regions(part))
+
+
+def repack_objects(expression: Expression) -> Expression:
+    """Pickle the Python objects of expression again, with the present classes and globals of the program."""
+    if not expression.dtype.hasobject:
+        return expression
+    if type(expression) is Literal:
+        manifest = expression.value.get_manifest()
+        if manifest and manifest.has_user_code:
+            return replace(expression, value=pack_object(expression.value.load()))
+    children = expression.get_children()
+    return expression.replace_children(tuple(map(repack_objects, children))) if children else expression
 
 
 def replace_sources(expression: Expression, get_replacement: Callable[[Source], Expression]) -> Expression:
