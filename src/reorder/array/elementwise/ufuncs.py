@@ -209,6 +209,9 @@ def _apply_general_ufunc(
     if any(value.dtype.hasobject for value in operands):
         arrays = call_on_driver(_call_masked_ufunc, *arguments, *operands)
         return tuple(map(store_output, arrays if ufunc.nout > 1 else [arrays], out))
+    if ufunc.nout == 1 and getattr(np, ufunc.__name__, None) is ufunc:
+        kernel, dtype = pack_kernel(_call_masked_ufunc, *arguments), initial[0].dtype
+        return (apply_elementwise(ufunc.__name__, kernel, operands, dtype, fallible=not is_safe, out=out[0]),)
     with find_session(operands).begin_launch(ufunc.__name__, fallible=not is_safe) as launch:
         tiles = choose_tiles(operands, shape)
         labels = range(len(shape))
