@@ -64,6 +64,9 @@ _ABSENT = object()
 _RESERVED_ATTRIBUTE = re.compile(r"__\w+__|_[^_]\w*_|_abc_impl|_is_protocol|_is_runtime_protocol")
 """The attributes that the interpreter, enum, abc and typing give a class."""
 
+keeps_unsent_items = ContextVar("reorder_keeps_unsent_items", default=False)
+"""Whether an item whose ItemState has no data keeps the value from the source, instead of raising."""
+
 
 class ItemState(NamedTuple):
     fingerprint: int | str
@@ -222,6 +225,8 @@ def _restore_item(
     if value is not _ABSENT and _capture_item(value, dump).fingerprint == expected.fingerprint:
         return
     if expected.data is None:
+        if keeps_unsent_items.get():
+            return
         raise RuntimeError(
             f"{module.__name__}.{'.'.join(path)} differs from the value that its source file gives "
             f"it, and cannot be pickled in MAX_MODULE_STATE_BYTES={MAX_MODULE_STATE_BYTES}. Pass it "

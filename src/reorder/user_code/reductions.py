@@ -148,6 +148,8 @@ def reduce_standard_object(value: Any) -> Any:
         function = next(filter(callable, gc.get_referents(value)))
         options = {} if value.identity is None else {"identity": value.identity}
         return partial(np.frompyfunc, **options), (function, value.nin, value.nout)
+    if (ctypes := get_imported_module("ctypes")) and issubclass(type(value), ctypes.CDLL):
+        raise TypeError("cannot pickle a ctypes.CDLL, whose handle is valid only in this process")
     if value is dataclasses.MISSING:
         return getattr, (dataclasses, "MISSING")
     if type(value) is cached_property:

@@ -7,6 +7,7 @@ from typing import Any, NoReturn
 import cloudpickle
 from zarr.abc.store import Store
 
+from reorder.files.captured_reader import CapturedReader
 from reorder.files.object_store.fsspec_clients import make_s3_task_options
 from reorder.primitives.payload import Payload
 from reorder.primitives.public_pickles import MISSING_SOURCE_PICKLE, make_public_pickle, raise_missing_source
@@ -23,7 +24,9 @@ class _SourcePickler(cloudpickle.Pickler):  # type: ignore[misc]
     is_remote = False
 
     def reducer_override(self, value: Any) -> Any:
-        self.is_remote |= is_store_or_file_system(value)
+        self.is_remote |= is_store_or_file_system(value) or (
+            type(value) is CapturedReader and value.is_remote
+        )
         if type(value).__module__ == "s3fs.core" and is_store_or_file_system(value):
             function, (*arguments, options) = value.__reduce__()
             return function, (*arguments, make_s3_task_options(options))

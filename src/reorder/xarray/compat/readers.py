@@ -23,6 +23,7 @@ from xarray.core import indexing
 
 from reorder.errors import SourceChangedError
 from reorder.files.backend_source import BackendSource, ReaderIdentity, capture_reader_state, identify_reader
+from reorder.files.captured_reader import CapturedReader
 from reorder.files.decoding import DecodedSource
 from reorder.files.gdal_options import capture_gdal_options
 from reorder.files.hdf5_chunks import has_known_filters
@@ -44,8 +45,10 @@ from reorder.files.zarr_metadata import get_chunk_grid
 from reorder.files.zarr_opening import is_readable_by_tasks
 from reorder.files.zarr_source import ZarrSource
 from reorder.primitives.public_pickles import remove_credentials
+from reorder.primitives.remote import RemotePayload
 from reorder.primitives.source_io import read_counter
 from reorder.protocol.grid import Grid
+from reorder.user_code.code_pickling import CodePickler
 
 _IDENTITY_ATTRIBUTE = "_reorder_identity"
 """Of the array of another library's backend."""
@@ -335,9 +338,12 @@ def _make_backend_source(reader: Any, backend: Any, manager: Any, path: Any) -> 
         identity = identity._replace(fingerprints=(fingerprint, *identity.fingerprints))
     manager = manager if isinstance(path, str | os.PathLike) else None
     backend = backend.backend if isinstance(backend, IdentifiedArray) else backend
-    return BackendSource(
-        reader, identity, manager, capture_reader_state(backend), capture_gdal_options(backend)
-    )
+    if (state := capture_reader_state(backend)) is not None:
+        data, manifest = CodePickler(captures_modules=False).pickle_value((reader, manager))
+        if manifest.has_user_code:
+            is_remote = isinstance(pack_source(reader), RemotePayload)
+            reader, manager = CapturedReader(data, manifest.sources, is_remote), None
+    return BackendSource(reader, identity, manager, state, capture_gdal_options(backend))
 
 
 def _take_opened_fingerprint(manager: Any, path: str) -> FileFingerprint:

@@ -1,0 +1,105 @@
+"""The reader of the program's own xarray engine has the code and the globals of its chunking."""
+
+import importlib
+import sys
+
+import numpy as np
+import pytest
+import xarray as xr
+
+import reorder as ro
+
+pytestmark = [pytest.mark.long, pytest.mark.usefixtures("client")]
+
+ENGINE_SOURCE = """
+import numpy as np
+import xarray as xr
+from xarray.core import indexing
+
+SCALE = 1
+
+
+class StationArray(xr.backends.BackendArray):
+    shape, dtype = (8,), np.dtype(float)
+
+    def __init__(self, path):
+        self.manager = xr.backends.CachingFileManager(open_station, path, mode="r")
+
+    def __getitem__(self, key):
+        assert not self.manager.acquire().closed
+        return np.full(8, self.get_scale())[key.tuple]
+
+    @staticmethod
+    def get_scale():
+        return float(SCALE)
+
+
+def open_station(path, mode):
+    return open(path, mode)
+
+
+class StationEngine(xr.backends.BackendEntrypoint):
+    def open_dataset(self, path, *, drop_variables=None):
+        return xr.Dataset({"rain": xr.Variable("x", indexing.LazilyIndexedArray(StationArray(path)))})
+"""
+SCALE_EXPRESSIONS = {
+    "script": "SCALE",
+    "module": "SCALE",
+    "source": 'globals()["SCA" + "le".upper()]',
+    "import": '__import__("station_engine").SCALE',
+}
+
+
+@pytest.fixture(params=SCALE_EXPRESSIONS)
+def namespace(request, tmp_path, monkeypatch):
+    source = ENGINE_SOURCE.replace("float(SCALE)", f"float({SCALE_EXPRESSIONS[request.param]})")
+    if request.param == "script":
+        exec(source, namespace := {"__name__": "__main__"})
+        yield namespace
+        return
+    (tmp_path / "station_engine.py").write_text(source)
+    monkeypatch.syspath_prepend(tmp_path)
+    yield vars(importlib.import_module("station_engine"))
+    del sys.modules["station_engine"]
+
+
+def open_array(namespace, scale):
+    namespace["SCALE"] = scale
+    return xr.open_dataset(__file__, engine=namespace["StationEngine"], chunks={"x": 2}).rain.data
+
+
+def test_each_reader_has_its_own_globals(namespace):
+    first, second = open_array(namespace, 2), open_array(namespace, 3)
+    assert [array.max().item() for array in (second, first, second)] == [3, 2, 3]
+    assert (second - first).sum().item() == 8
+
+
+def test_function_and_reader_keep_their_versions_of_a_class(namespace):
+    array, array_type = open_array(namespace, 2), namespace["StationArray"]
+    namespace["SCALE"] = 10
+    assert (
+        array.map_blocks(lambda tile: tile + array_type.get_scale(), dtype=float).compute().tolist()
+        == [12] * 8
+    )
+    assert array.max().item() == 2
+
+
+def test_inputs_of_a_fault_have_the_globals_of_the_reader(namespace):
+    array = open_array(namespace, 2)
+    namespace["SCALE"] = 10
+    with pytest.raises(IndexError):
+        array.map_blocks(lambda tile: tile[9], dtype=float).compute()
+    np.testing.assert_array_equal(ro.get_fault().inputs[0], [2, 2])
+
+
+def test_top_level_runs_and_open_files_stay_in_their_process(tmp_path, monkeypatch):
+    source = ENGINE_SOURCE.replace("float(SCALE)", 'float(len(mimetypes.types_map[".station"]) * SCALE)')
+    source += '\nimport mimetypes\nmimetypes.add_type("a/b", ".station")\nOPEN_FILES = []\n'
+    source += "import ctypes\nLIBRARY = ctypes.CDLL(None)\n"
+    (tmp_path / "registering_engine.py").write_text(source)
+    monkeypatch.syspath_prepend(tmp_path)
+    module = importlib.import_module("registering_engine")
+    with open(tmp_path / "station", "wb") as file:
+        module.OPEN_FILES.append(file)
+        assert open_array(vars(module), 2).max().item() == 6
+    del sys.modules["registering_engine"]
