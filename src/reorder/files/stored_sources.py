@@ -26,6 +26,7 @@ from reorder.files.reader_conversion import (
 )
 from reorder.files.zarr_metadata import GeneralCodec
 from reorder.primitives.network_access import network_access
+from reorder.user_code.class_loading import ProtectingUnpickler
 
 _READER_MODULE = "reorder.xarray.compat.readers"
 _RECORDED_MODULES = (
@@ -105,7 +106,7 @@ def _convert_codec(codec: Any) -> Any:
     return getattr(import_module("zarr.codecs"), type(codec).__name__)(**fields)
 
 
-class SourceUnpickler(pickle.Unpickler):
+class SourceUnpickler(ProtectingUnpickler):
     has_records = True
 
     @classmethod

@@ -288,7 +288,7 @@ def _find_or_create_class(make_skeleton: Callable[..., type], *arguments: Any) -
     return make_skeleton(*arguments) if class_object is None else class_object
 
 
-class _ClassPreservingUnpickler(pickle.Unpickler):
+class ClassPreservingUnpickler(pickle.Unpickler):
     """Resolves a class that was sent by value to the driver's original, and leaves that original unchanged.
 
     cloudpickle alone would replace its methods with copies whose globals are a snapshot from the executor.
@@ -310,7 +310,7 @@ class _ClassPreservingUnpickler(pickle.Unpickler):
 
 def load_in_client(data: bytes | memoryview, buffers: Sequence[memoryview] = ()) -> Any:
     """Unpickle an object that a task has pickled with cloudpickle."""
-    return _ClassPreservingUnpickler(io.BytesIO(data), buffers=buffers).load()
+    return ClassPreservingUnpickler(io.BytesIO(data), buffers=buffers).load()
 
 
 def _unpickle_value(data: bytes | None, default: object = None) -> Any:

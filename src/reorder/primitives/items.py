@@ -3,10 +3,11 @@
 import io
 import pickle
 import struct
+import sys
 from collections.abc import Callable, Iterable, Sequence, Sized
 from functools import partial
 from itertools import combinations, permutations, product
-from types import SimpleNamespace
+from types import FunctionType, SimpleNamespace
 from typing import Any
 
 import cloudpickle
@@ -16,6 +17,7 @@ from numpy.typing import NDArray
 from reorder.primitives.exceptions import load_in_client
 from reorder.primitives.execution import send_result
 from reorder.primitives.payload import Payload, pack_object, pack_watched_object
+from reorder.user_code.cache_entries import list_plain_data
 from reorder.user_code.installed_code import record_named_files
 from reorder.user_code.item_pickling import (
     PickledItem,
@@ -28,6 +30,7 @@ from reorder.user_code.item_pickling import (
 from reorder.user_code.library_caches import is_callback_registry
 from reorder.user_code.reductions import reduce_extended_instance
 from reorder.user_code.struct_classes import reduce_returned_struct
+from reorder.user_code.value_identity import compute_value_digest
 from reorder.user_code.variable_history import (
     VariableHistory,
     VariableRecorder,
@@ -117,8 +120,28 @@ def encode_item(index: int, pickled_item: bytes) -> bytes:
     return index.to_bytes(INDEX_BYTES) + pickled_item
 
 
+def _is_script_definition(function: FunctionType) -> bool:
+    is_global = function.__module__ == "__main__" and function.__qualname__.isidentifier()
+    return is_global and not function.__closure__
+
+
+def _describe_function(function: FunctionType) -> object:
+    state = function.__defaults__ or (), function.__kwdefaults__ or {}, vars(function)
+    return function.__code__, compute_value_digest(state) if list_plain_data(state) else id(function)
+
+
+def _load_script_function(data: bytes) -> Any:
+    """Return the script's own function, unless it differs from the copy in data."""
+    copy = load_in_client(data)
+    original = getattr(sys.modules["__main__"], copy.__qualname__, None)
+    is_equal = type(original) is FunctionType and _describe_function(original) == _describe_function(copy)
+    return original if is_equal else copy
+
+
 class _ResultPickler(cloudpickle.Pickler):  # type: ignore[misc]
     def reducer_override(self, value: Any) -> Any:
+        if type(value) is FunctionType and _is_script_definition(value):
+            return _load_script_function, (cloudpickle.dumps(value),)
         is_class = issubclass(type(value), type)
         reduction = reduce_returned_struct(value) if is_class else reduce_extended_instance(value)
         return super().reducer_override(value) if reduction is NotImplemented else reduction

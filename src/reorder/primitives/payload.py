@@ -11,6 +11,7 @@ from msgspec import msgpack
 from msgspec.structs import replace
 
 from reorder.primitives.stored_names import register_stored_names
+from reorder.user_code.class_loading import load_with_protection
 from reorder.user_code.classification import CodeManifest, merge_manifests
 from reorder.user_code.code_pickling import pickle_with_modules
 from reorder.user_code.function_keys import make_function_key
@@ -63,8 +64,8 @@ class Payload:
 
 register_stored_names()
 _packed_functions: dict[Hashable, Payload] = {}
-_load_small = lru_cache(maxsize=4096)(pickle.loads)
-_load_large = lru_cache(maxsize=8)(pickle.loads)
+_load_small = lru_cache(maxsize=4096)(load_with_protection)
+_load_large = lru_cache(maxsize=8)(load_with_protection)
 
 
 class PayloadExpiry:

@@ -1,12 +1,12 @@
 """Sources whose credentials must not be stored, and those that tasks read over the network."""
 
-import pickle
 from typing import Any, NamedTuple
 
 from reorder.primitives.expressions import Expression, Source, iterate_leaves
 from reorder.primitives.network_access import network_access
 from reorder.primitives.payload import Payload
 from reorder.primitives.public_pickles import MISSING_SOURCE_PICKLE
+from reorder.user_code.class_loading import load_with_protection
 
 
 class PrivatePayload(Payload):
@@ -36,7 +36,7 @@ class RemoteSourcePickle(NamedTuple):
 
 def load_remote_source(data: bytes) -> Any:
     network_access.require_network()
-    return pickle.loads(data)
+    return load_with_protection(data)
 
 
 def has_missing_source(expression: Expression) -> bool:

@@ -4,6 +4,8 @@ A process has one object for each class, because libraries like Numba cache by c
 Stored array descriptions can name the public functions of this module, so their names must not change.
 """
 
+import io
+import pickle
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from contextvars import ContextVar
@@ -13,7 +15,12 @@ from types import resolve_bases
 from typing import Any
 from weakref import WeakKeyDictionary, WeakSet
 
-from cloudpickle.cloudpickle import _DYNAMIC_CLASS_TRACKER_BY_ID, _make_skeleton_class, _make_skeleton_enum
+from cloudpickle.cloudpickle import (
+    _DYNAMIC_CLASS_TRACKER_BY_ID,
+    _class_setstate,
+    _make_skeleton_class,
+    _make_skeleton_enum,
+)
 
 from reorder.user_code.task_scope import get_task_scope
 
@@ -29,6 +36,19 @@ def protect_class(class_object: type) -> None:
     """Keep unpickling from modifying a class that this process has defined."""
     if class_object not in _initial_class_attributes:
         _original_classes.add(class_object)
+
+
+class ProtectingUnpickler(pickle.Unpickler):
+    """Loads a result of cloudpickle without overwriting the classes that were passed to protect_class."""
+
+    def find_class(self, module_name: str, name: str) -> Any:
+        if (value := super().find_class(module_name, name)) is not _class_setstate:
+            return value
+        return lambda cls, state: cls if cls in _original_classes else value(cls, state)
+
+
+def load_with_protection(data: bytes) -> Any:
+    return ProtectingUnpickler(io.BytesIO(data)).load() if _original_classes else pickle.loads(data)
 
 
 def create_class(*arguments: Any) -> Any:

@@ -1,6 +1,5 @@
 """Applies a function of xarray objects to each tile, as one launch."""
 
-import pickle
 from collections.abc import Callable, Hashable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from functools import partial
@@ -18,6 +17,7 @@ from reorder.array.core.file_stages import launch_stage
 from reorder.array.core.lowering import create_array, find_session, pack_kernel
 from reorder.array.sorting.columnsort import differs_ignoring_nan
 from reorder.driver.launch import OutputSpec
+from reorder.primitives.exceptions import load_in_client
 from reorder.primitives.execution import TaskContext
 from reorder.primitives.kernel_results import DtypeMismatchError
 from reorder.primitives.payload import Payload, pack_object
@@ -313,7 +313,7 @@ def _infer_template(
         loop = launch.plan_loop(first_tile, operands, per_tile=True)
         results = launch.add_stage(loop, kernel, operands, outputs, per_tile=True, takes_context=True)
         buffer, length = (create_array(launch, stored, stored.version.blocks) for stored in results)
-    partial_object, dtypes, sizes, inherited, attributes = pickle.loads(
+    partial_object, dtypes, sizes, inherited, attributes = load_in_client(
         buffer[: length.item()].compute().data
     )
     for name, tiles in split.items():

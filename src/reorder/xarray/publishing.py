@@ -1,7 +1,6 @@
 """Splits an xarray object into its distributed arrays and a pickle of everything else, and joins them."""
 
 import io
-import pickle
 import sys
 import warnings
 from collections.abc import Sequence
@@ -15,6 +14,7 @@ import xarray as xr
 
 from reorder.array.core.array import Array
 from reorder.files.object_store.credentials import is_store_or_file_system
+from reorder.primitives.exceptions import ClassPreservingUnpickler
 from reorder.primitives.public_pickles import remove_credentials
 from reorder.xarray.objects import get_variables, is_distributed
 from reorder.xarray.stored_objects import reduce_object
@@ -41,7 +41,7 @@ class _ArrayPickler(cloudpickle.Pickler):  # type: ignore[misc]
         return len(self.arrays) - 1
 
 
-class _ArrayUnpickler(pickle.Unpickler):
+class _ArrayUnpickler(ClassPreservingUnpickler):
     arrays: Sequence[Array]
 
     def persistent_load(self, index: int) -> Array:

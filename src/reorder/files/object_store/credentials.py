@@ -12,6 +12,7 @@ from reorder.files.object_store.fsspec_clients import make_s3_task_options
 from reorder.primitives.payload import Payload
 from reorder.primitives.public_pickles import MISSING_SOURCE_PICKLE, make_public_pickle, raise_missing_source
 from reorder.primitives.remote import PrivatePayload, RemotePayload, RemoteSourcePickle
+from reorder.user_code.class_loading import protect_class
 
 
 def is_store_or_file_system(value: object) -> bool:
@@ -24,6 +25,8 @@ class _SourcePickler(cloudpickle.Pickler):  # type: ignore[misc]
     is_remote = False
 
     def reducer_override(self, value: Any) -> Any:
+        if issubclass(type(value), type):
+            protect_class(value)
         self.is_remote |= is_store_or_file_system(value) or (
             type(value) is CapturedReader and value.is_remote
         )

@@ -1,0 +1,57 @@
+"""Objects that return from the cluster leave the client's classes and functions as they are."""
+
+import numpy as np
+import pytest
+import xarray as xr
+import zarr
+
+import reorder as ro
+from tests.integration.test_object_graph import define_program as define_program
+from tests.integration.test_user_modules import write_module as write_module
+
+PROGRAM = """
+    import zarr
+    YEAR = 2000
+    class Scenario:
+        def get_year(self): return YEAR
+    class Store(zarr.storage.WrapperStore):
+        def get_year(self): return YEAR
+    def add_year(value, scale=1): return value + scale * YEAR
+    MODELS = []
+    for factor in (2, 3):
+        def multiply_value(value, factor=factor): return factor * value
+        MODELS.append(multiply_value)
+"""
+
+
+@pytest.fixture
+def script(client, define_program):
+    return define_program(PROGRAM, "script")
+
+
+@pytest.mark.parametrize("operation", ["get_published", "map_blocks"])
+def test_an_object_in_attrs_leaves_its_class_unchanged(client, script, operation):
+    data = xr.DataArray(ro.zeros(4, chunks=2), attrs={"scenario": script.Scenario()})
+    if operation == "get_published":
+        client.publish("state", data)
+        data = client.get_published("state")
+    else:
+        data = data.map_blocks(lambda tile: tile)
+    script.YEAR = 2050
+    assert script.Scenario().get_year() == data.attrs["scenario"].get_year() == 2050
+
+
+def test_a_store_leaves_its_class_unchanged(client, script, tmp_path):
+    zarr.create_array(tmp_path / "input", data=np.arange(4.0), chunks=(2,))
+    array = ro.from_zarr(script.Store(zarr.storage.LocalStore(tmp_path / "input")))
+    for _ in range(2):
+        ro.to_zarr(array + 1, script.Store(zarr.storage.LocalStore(tmp_path / "output")), overwrite=True)
+    assert array.compute().sum() == 6
+    client.sync()
+    script.YEAR = 2050
+    assert script.Store(zarr.storage.LocalStore(tmp_path)).get_year() == 2050
+
+
+def test_a_returned_function_of_the_script_is_the_original(script):
+    assert ro.map(lambda function: function, [script.add_year]) == [script.add_year]
+    assert [function(1) for function in ro.map(lambda function: function, script.MODELS)] == [2, 3]
