@@ -5,8 +5,10 @@
   (`uncaught_notebook_error_ends_durability`). A cell that had displayed `state` had the same effect.
 - **Cause:** Successors are saved when the saved array is dropped, and `sys.last_traceback` or `Out` kept it alive.
 - **Fix:** A commit that the program waits for releases a saved array that these hold and no variable does, as for one that a fault retains.
-- **Failed attempts:** None. Clearing the traceback's frames would break `%debug`, and does not cover `Out`.
+- **Failed attempts:** The first version missed the tracebacks of chained errors (`chained_notebook_error_ends_durability`), and released an
+  array only once (`array_restored_from_output_ends_durability`). It is now released again if a variable has held it at a `sync()`, or if
+  its saved successors are gone. Clearing the traceback's frames would break `%debug`, and does not cover `Out`.
 - **Open:** As for a [reference cycle](bug-delayed-drop-of-saved-array.md), a background commit does not do this.
 - **Cost:** The old value outlasts `close()` beside the new one. An attribute of your own object does not count as a variable, so the
   results of a displayed array that only it holds are saved too.
-- **Test:** `test_successor_of_an_array_in_the_history_is_saved`.
+- **Test:** `test_successor_of_an_array_in_the_history_is_saved`, `test_successor_of_an_array_that_returned_from_the_history_is_saved`.

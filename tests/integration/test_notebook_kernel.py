@@ -277,7 +277,13 @@ def test_autoreload_and_a_breakpoint_in_the_failing_task(connect_kernel, tmp_pat
 
 
 @pytest.mark.parametrize(
-    "cell", ["saved", "reject(saved)", "import xarray as xr; xr.DataArray(saved, dims=())"]
+    "cell",
+    [
+        "saved",
+        "reject(saved)",
+        "import xarray as xr; xr.DataArray(saved, dims=())",
+        "try: reject(saved)\nexcept ValueError: raise RuntimeError",
+    ],
 )
 def test_successor_of_an_array_in_the_history_is_saved(connect_kernel, shared_cluster, cell):
     kernel = connect_kernel()
@@ -289,3 +295,15 @@ def test_successor_of_an_array_in_the_history_is_saved(connect_kernel, shared_cl
     kernel.run_valid_cell("saved = saved + 10; client.close()")
     with ro.connect(shared_cluster.address) as client:
         assert [10, 11, 12, 13] in [array.compute().tolist() for array in client.recover_arrays().values()]
+
+
+@pytest.mark.parametrize("cell", ["saved = _", "rejected = saved; saved = _; client.sync()"])
+def test_successor_of_an_array_that_returned_from_the_history_is_saved(connect_kernel, shared_cluster, cell):
+    kernel = connect_kernel()
+    kernel.run_valid_cell("saved = ro.arange(4).persist(); client.sync(durable=True); saved")
+    kernel.run_valid_cell(f"saved = saved + 1; client.sync(); {cell}")
+    kernel.run_valid_cell("saved = saved + 10; client.sync()")
+    assert (
+        kernel.run_valid_cell("print(saved.register.key in client.session.channel.saved_keys)").text
+        == "True\n"
+    )

@@ -10,7 +10,7 @@ import builtins
 import io
 import pickle
 import traceback
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from dataclasses import FrozenInstanceError
 from functools import partial
@@ -136,12 +136,8 @@ def _get_or_build_exception(
     return errors[index]
 
 
-def break_reference_cycles(error: BaseException) -> BaseException:
-    """Clear the frames that rebuilt error, and return it.
-
-    A rebuilt frame links to its callers, whose variables hold the error. That cycle would keep the failing
-    line's arrays on the cluster until the next garbage collection.
-    """
+def iterate_linked_errors(error: BaseException | None) -> Iterator[BaseException]:
+    """Yield error, its causes and contexts, and the members of groups, each once."""
     pending: list[BaseException | None] = [error]
     seen = {id(None)}
     while pending:
@@ -150,6 +146,16 @@ def break_reference_cycles(error: BaseException) -> BaseException:
         seen.add(id(current))
         pending += [current.__cause__, current.__context__]
         pending += current.exceptions if isinstance(current, BaseExceptionGroup) else ()
+        yield current
+
+
+def break_reference_cycles(error: BaseException) -> BaseException:
+    """Clear the frames that rebuilt error, and return it.
+
+    A rebuilt frame links to its callers, whose variables hold the error. That cycle would keep the failing
+    line's arrays on the cluster until the next garbage collection.
+    """
+    for current in iterate_linked_errors(error):
         frame = current.__traceback__.tb_frame.f_back if current.__traceback__ else None
         with suppress(RuntimeError):  # Raised by the first frame that is still executing.
             while frame is not None:

@@ -16,6 +16,7 @@ from reorder.driver.frontend.arguments import find_arrays
 from reorder.driver.frontend.faults import FaultHistory
 from reorder.driver.frontend.registers import PUBLISHED_PREFIX, RegisterFile
 from reorder.driver.launch import PART_SEPARATOR
+from reorder.primitives.exceptions import iterate_linked_errors
 
 MAX_SEARCHED_ITEMS = 10_000
 """Per list, tuple or dict."""
@@ -83,7 +84,11 @@ def find_shell_history_keys() -> set[str]:
     if (shell := get_ipython_shell()) is None:
         return set()
     outputs = shell.history_manager.output_hist
-    frames = [frame for frame, _ in walk_tb(getattr(sys, "last_traceback", None))]
+    frames = [
+        frame
+        for error in iterate_linked_errors(getattr(sys, "last_value", None))
+        for frame, _ in walk_tb(error.__traceback__)
+    ]
     keys = _collect_keys(
         [outputs, *(frame.f_locals for frame in frames if frame.f_locals is not shell.user_ns)]
     )

@@ -88,6 +88,7 @@ class Session(FrontEnd):
         self._create_arrays = create_arrays
         self.max_gather_bytes = self.settings.max_gather_bytes
         self._bytes_gathered = 0
+        self._released_history_keys: set[str] = set()
         self._keys_released_before_exit: Container[str] = ()
 
     def enter_sync_point(self, operation: str = "sync") -> None:
@@ -114,21 +115,31 @@ class Session(FrontEnd):
         Return whether an array has died or has been released.
         """
 
-        def find_predecessors(core: DriverCore) -> dict[str, Value | None]:
-            keys = core.tables.find_keys_with_unsaved_successors(core.tables.saved_keys, core.tables.retired)
-            return {key: core.tables.retired.get(key) for key in keys}
+        def find_predecessors(core: DriverCore) -> tuple[set[str], set[str]]:
+            """Also return those whose release has saved a successor that is still live."""
+            tables = core.tables
+            keys = tables.find_keys_with_unsaved_successors(tables.saved_keys, tables.retired)
+            return keys, {
+                key
+                for key in keys & self._released_history_keys
+                if tables.select_successors([key], tables.saved_keys - self._released_history_keys)
+            }
 
-        if not self.channel.saved_keys or not (values := self.inspect_core(find_predecessors)):
+        if self._released_history_keys:  # A variable may hold one of them again, as after `x = _`.
+            self._released_history_keys &= find_shell_history_keys()
+        if not self.channel.saved_keys:
             return False
-        keys = find_shell_history_keys() & {
-            key for key, value in values.items() if value is not None and not value.release_index
-        }
+        predecessor_keys, replaced_keys = self.inspect_core(find_predecessors)
+        if not predecessor_keys:
+            return False
+        keys = find_shell_history_keys() & predecessor_keys - replaced_keys
         releases = [
             make_write_record(register.key, replace(register.get_value(), release_index=-1))
             for register in self.get_registers()
             if register.key in keys
         ]
         self.queue.batch.extend(releases)
+        self._released_history_keys |= keys
         gc.collect()
         self.queue.prepare_operation()
         return bool(releases or self.registers.dropped or self.registers.retention.registers)
