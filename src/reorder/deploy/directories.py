@@ -10,7 +10,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
-from reorder.durability import sync_ancestors
+from reorder.durability import sync_ancestors, sync_path
 from reorder.errors import ClusterError
 from reorder.transport.credentials import Credentials
 
@@ -94,7 +94,16 @@ def _load_value(path: Path, initial_value: str) -> str:
             file.flush()
             os.fsync(file.fileno())
         sync_ancestors(path)
+    else:
+        sync_existing_file(path)
     return path.read_text().strip()
+
+
+def sync_existing_file(path: Path) -> None:
+    """A restore may have just written path. A failing disk must not prevent reads of the other files."""
+    with suppress(OSError):
+        sync_path(path)
+        sync_ancestors(path)
 
 
 def check_link_available(link: Path) -> None:

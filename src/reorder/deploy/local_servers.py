@@ -10,7 +10,7 @@ from collections.abc import Callable
 from reorder.coordinator.admin import get_status
 from reorder.coordinator.config import MAX_COORDINATOR_COUNT, ClusterSettings
 from reorder.deploy.addresses import get_bind_host
-from reorder.deploy.directories import CONNECTION_FILE_NAME
+from reorder.deploy.directories import CONNECTION_FILE_NAME, sync_existing_file
 from reorder.deploy.host import start_coordinator
 from reorder.deploy.launcher import Launcher
 from reorder.deploy.resources import NodeResources, get_memory_domain
@@ -113,6 +113,7 @@ class LocalServers:
         path = directory / CONNECTION_FILE_NAME
         if os.path.exists(path):
             connection = read_connection_file(path)
+            sync_existing_file(path)
             for host, port in map(parse_address, connection.coordinators):
                 if host != self._advertised_host:
                     raise ValueError(

@@ -9,6 +9,8 @@ from reorder.storage.store import BlockStore
 
 SAVED_MARKER_NAME = "blocks-saved"
 """Exists in a node's directory from a successful save until the next start."""
+INCOMPLETE_MARKER_NAME = "blocks-missing"
+"""Exists from a stop during a repair until the next start."""
 SAVING_MARKER_NAME = "save-started"
 """Exists from the start of a save until it succeeds, or until the next start."""
 
