@@ -74,7 +74,8 @@ def materialize_dependents(
         except (CorruptSourceError, ClusterMemoryError) as error:
             error.add_note(
                 f"The array from {value.origin.filename}:{value.origin.lineno} reads files that this write "
-                "changes, so they must be loaded first. Delete that array, or write to another path."
+                "changes, so they must be loaded first. Delete that array, or write to another path. "
+                "If only the latest fault keeps it, call ro.get_fault().release()."
             )
             raise
 
@@ -150,13 +151,29 @@ def _find_changed_reads(expression: Expression, effects: dict[bytes, _Effect]) -
     stack = [] if 0 in expression.shape else [(expression, make_full_region(expression.shape))]
     while stack:
         node, region = stack.pop()
-        stack += node.get_child_regions(region)
+        stack += [item for item in node.get_child_regions(region) if not _hides_change(node, *item, effects)]
         effect = effects.get(node.source.data) if type(node) is Source else None
         if type(node) is not Source or effect is None or effect.changed_region is None:
             continue
         if not is_empty_region(region := intersect_regions(region, effect.changed_region)):
             regions[node.source.data] = merge_regions(regions.get(node.source.data, region), region)
     return regions
+
+
+def _hides_change(node: Expression, child: Expression, region: Region, effects: dict[bytes, _Effect]) -> bool:
+    """Return whether an assignment in node covers the changed elements in region of its base, child."""
+    if (
+        type(node) is not Overlay
+        or type(child) is not Source
+        or any(item is child for item in node.operands[1:])
+    ):
+        return False
+    if not (effect := effects.get(child.source.data)) or not effect.is_readable or not effect.changed_region:
+        return False
+    region = intersect_regions(region, effect.changed_region)
+    return not is_empty_region(region) and all(
+        item is not child for item, _ in node.get_child_regions(region)
+    )
 
 
 def _store_patch(launch: Launch, leaf: Source, region: Region, value: Value) -> Stored:
