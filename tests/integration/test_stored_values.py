@@ -328,3 +328,10 @@ def test_netcdf_update_refuses_a_value_that_becomes_the_second_fill_value(tmp_pa
     attributes = {"_FillValue": np.int16(-1), "missing_value": np.int16(-2), "scale_factor": 0.5}
     make_vector(np.array([1, 2], "int16"), **attributes).to_netcdf(path := tmp_path / "a.nc")
     assert_refused(make_vector([-1.0, 1.0]), path, "cannot be stored", mode="a")
+
+
+def test_underflow_in_a_zarr_filter_is_rounding(tmp_path):
+    encoding = {"v": {"filters": [numcodecs.AsType("f4", "f8")]}}
+    for dataset in (make_vector([0.5, 1e-50]), make_vector([0.5, 1e-50]).chunk()):
+        dataset.to_zarr(path := tmp_path / "a.zarr", mode="w", zarr_format=2, encoding=encoding)
+        assert xr.load_dataset(path).v.values.tolist() == [0.5, 0]

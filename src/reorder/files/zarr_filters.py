@@ -46,6 +46,7 @@ def find_codec_tolerance(array: zarr.Array[Any]) -> Tolerance | None:
             case "delta" | "zfpy" if epsilon or codec["id"] == "zfpy":
                 # The error depends on the neighboring elements, so only finiteness is compared.
                 absolute = inf
+        absolute += float(np.finfo(dtype).smallest_subnormal) / scale if epsilon else 0.0
     if array.dtype.kind == "f":
         absolute += offset * (relative + 4 * float(np.finfo(array.dtype).eps))
     return Tolerance(absolute, relative) if lossy_codecs else None
