@@ -235,3 +235,18 @@ def test_open_empty_file_reads_the_raster_that_is_written_to_its_name(tmp_path):
     with open(path := tmp_path / "a.tif", "w+b") as file:
         make_raster(1).rio.to_raster(path)
         assert file.read() == path.read_bytes()
+
+
+def test_band_scales_are_stored_only_with_packed_values(tmp_path):
+    counts = xr.concat([make_raster(100, "int16")] * 2, "band")
+    counts.encoding.update(scales=(0.25, 0.5), offsets=(273.0, 0.0))
+    counts.rio.to_raster(tmp_path / "counts.tif")
+    with rioxarray.open_rasterio(tmp_path / "counts.tif", mask_and_scale=True) as unpacked:
+        unpacked.rio.to_raster(tmp_path / "unpacked.tif")
+    dataset = xr.Dataset({"a": make_raster(298, "int16"), "b": make_raster(50, "int16")})
+    for variable in dataset.values():
+        variable.encoding["scale_factor"] = 2.0
+    dataset.rio.to_raster(tmp_path / "dataset.tif")
+    for path in tmp_path.glob("*.tif"):
+        with rioxarray.open_rasterio(path, mask_and_scale=True) as stored:
+            assert stored.values[:, 0, 0].tolist() == [298, 50], path

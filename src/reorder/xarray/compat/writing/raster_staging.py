@@ -1,6 +1,7 @@
 """Stages and checks rioxarray's to_raster, so that a failure leaves the old files."""
 
 import os
+import re
 import shutil
 import sys
 import tempfile
@@ -25,6 +26,8 @@ from reorder.xarray.storing import PendingWrite
 
 _SIDECAR_SUFFIXES = (".aux.xml", ".msk", ".ovr")
 """GDAL removes these files when it replaces their raster."""
+_DATASET_DIMENSION_PATTERN = re.compile(r"band_[0-9a-f-]{36}")
+"""rioxarray stacks the variables of a Dataset along this dimension."""
 
 _current_check: ContextVar[RasterCheck | None] = ContextVar("reorder_raster_check", default=None)
 
@@ -36,8 +39,7 @@ def write_raster(original: Original, self: Any, raster_path: Any, **options: Any
     )  # The accessor holds settings, such as the spatial dimensions.
     self = data.rio
     for band_key, key in (("scales", "scale_factor"), ("offsets", "add_offset")):
-        if key not in data.encoding:
-            # For a Dataset, rioxarray records the packing of each variable, and writes unpacked values.
+        if key not in data.encoding and _has_unpacked_bands(data):
             data.encoding.pop(band_key, None)
     is_written_by_dask = bool(options.get("lock") and data.chunks and is_foreign_array(data.data))
     if not options.get("compute", True) and is_written_by_dask:
@@ -61,6 +63,12 @@ def write_raster(original: Original, self: Any, raster_path: Any, **options: Any
     # With Dask data this call would return a Delayed. An Array has been written already.
     is_deferred = not options.get("compute", True) and options.get("lock") and data.chunks
     return PendingWrite(lambda: None) if is_deferred else None
+
+
+def _has_unpacked_bands(data: Any) -> bool:
+    """For a Dataset, and with mask_and_scale, rioxarray records band scales beside unpacked values."""
+    is_dataset = any(map(_DATASET_DIMENSION_PATTERN.fullmatch, map(str, data.dims)))
+    return is_dataset or ("rasterio_dtype" in data.encoding and data.dtype.kind not in "iu")
 
 
 def _find_local_path(raster_path: Any) -> Path | None:
