@@ -271,12 +271,17 @@ class NonceStore(zarr.storage.WrapperStore):
 
 
 @pytest.mark.long
-@pytest.mark.xfail(strict=True, raises=SourceChangedError, reason="The digest covers the encoded bytes")
-def test_store_whose_bytes_differ_at_each_read_is_unchanged(tmp_path):
-    zarr.create_array(tmp_path, data=np.ones(4), chunks=(2,), compressors=zarr.codecs.ZstdCodec())
+@pytest.mark.parametrize("filters", [None, zarr.codecs.TransposeCodec(order=(0,))])
+def test_store_whose_bytes_differ_at_each_read_is_unchanged(tmp_path, filters):
+    options = {"chunks": (2,), "filters": filters, "compressors": zarr.codecs.ZstdCodec()}
+    stored = zarr.create_array(tmp_path, data=np.ones(4), **options)
     store = NonceStore(zarr.storage.LocalStore(tmp_path, read_only=True))
     assert zarr.open_array(store, mode="r")[:].sum() == 4
-    assert ro.from_zarr(store).sum().item() == 4
+    array = ro.from_zarr(store)
+    assert array.sum().item() == 4
+    stored[0] = 2
+    with pytest.raises(SourceChangedError):
+        array.max().item()
 
 
 class DirectoryStore(zarr.storage.WrapperStore):

@@ -138,7 +138,7 @@ def make_source(array: zarr.Array[Any], listing: PrefetchedListing | None = None
             prod(layout.get_file_shape((0,) * array.ndim)) * array.dtype.itemsize,
         )
         snapshot = take_object_snapshot(
-            client, array.path, metadata_name, file_bytes, listing, _iterate_chunk_names(array)
+            client, array.path, metadata_name, file_bytes, listing, _iterate_chunk_names(array), layout
         )
         metadata_key = join_key(array.path, metadata_name)
         document, has_lock = wait_for_all(client.read_object(metadata_key), is_publishing(client))
@@ -146,7 +146,7 @@ def make_source(array: zarr.Array[Any], listing: PrefetchedListing | None = None
             # The listing may show a part of an update that began after the store was opened.
             wait_for_publication(client)
             snapshot = take_object_snapshot(
-                client, array.path, metadata_name, file_bytes, None, _iterate_chunk_names(array)
+                client, array.path, metadata_name, file_bytes, None, _iterate_chunk_names(array), layout
             )
             document = wait_for(client.read_object(metadata_key))
     if (

@@ -25,6 +25,7 @@ from reorder.files.object_store.event_loop import MAX_CONCURRENT_REQUESTS, Backg
 from reorder.files.object_store.publication import read_versions
 from reorder.files.object_store.store_client import DigestClient, ObjectInfo, StoreClient
 from reorder.files.posix.fingerprints import FileFingerprint, combine_clock_waits, take_fingerprint
+from reorder.files.zarr_layout import ZarrLayout
 from reorder.primitives.public_pickles import remove_credentials
 from reorder.primitives.source_io import read_counter
 
@@ -281,10 +282,16 @@ def _make_version_table(objects: Mapping[str, ObjectInfo]) -> NDArray[np.uint64]
     return table[table[:, 0].argsort()].T.copy()
 
 
-def _add_digests(snapshot: ObjectSnapshot, chunk_names: Collection[str], file_bytes: int) -> ObjectSnapshot:
+def _add_digests(
+    snapshot: ObjectSnapshot, chunk_names: Collection[str], file_bytes: int, layout: ZarrLayout | None
+) -> ObjectSnapshot:
     """Return snapshot with the digests of its chunks as their versions, if the array is small enough."""
-    if len(chunk_names) <= MAX_FULLY_PROBED_CHUNKS and len(chunk_names) * file_bytes <= MAX_DIGESTED_BYTES:
-        client = DigestClient(snapshot.client.store)
+    if (
+        layout
+        and len(chunk_names) <= MAX_FULLY_PROBED_CHUNKS
+        and len(chunk_names) * file_bytes <= MAX_DIGESTED_BYTES
+    ):
+        client = DigestClient(snapshot.client.store, layout)
         # The error of an unreadable chunk belongs to the launch that reads it.
         with suppress(Exception):
             objects = _probe_objects(client, snapshot.prefix, chunk_names)
@@ -301,6 +308,7 @@ def take_object_snapshot(
     file_bytes: int,
     listing: PrefetchedListing | None = None,
     chunk_names: Iterable[str] = (),
+    layout: ZarrLayout | None = None,
 ) -> ObjectSnapshot:
     """chunk_names are requested one by one from a store without a listing: all of them if it has no times."""
     opening_time, path = 0.0, client.get_url(prefix)
@@ -322,7 +330,7 @@ def take_object_snapshot(
             client, prefix, path, None, concurrency, metadata_name, opening_time, identity=identity
         )
         is_local = all(url.startswith("file://") for url in urls)
-        return snapshot if is_local else _add_digests(snapshot, first_names, file_bytes)
+        return snapshot if is_local else _add_digests(snapshot, first_names, file_bytes, layout)
     objects: dict[str, ObjectInfo] = {}
     versions, probed_chunks, metadata_time, is_fully_probed = None, dict[str, ObjectInfo](), None, False
     with suppress(NotImplementedError, PermissionError):
@@ -380,4 +388,6 @@ def take_object_snapshot(
         metadata_time,
         is_fully_probed,
     )
-    return _add_digests(snapshot, first_names, file_bytes) if type(client) is StoreClient else snapshot
+    return (
+        _add_digests(snapshot, first_names, file_bytes, layout) if type(client) is StoreClient else snapshot
+    )

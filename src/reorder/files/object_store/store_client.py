@@ -4,12 +4,13 @@ The libraries below the store handle credentials and retries.
 """
 
 import asyncio
-import gzip
-import zlib
+import re
 from collections.abc import Collection, Hashable, Mapping
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from typing import Any, NamedTuple
 
+import numpy as np
 import xxhash
 from zarr.abc.store import ByteRequest, Store
 from zarr.core.buffer import default_buffer_prototype
@@ -20,12 +21,11 @@ from reorder.files.backend_source import ReaderIdentity, identify_reader
 from reorder.files.locations import join_key
 from reorder.files.object_store.event_loop import run_all, run_concurrently
 from reorder.files.zarr_keys import NODE_METADATA_NAMES, is_foreign_entry
+from reorder.files.zarr_layout import ZarrLayout
 from reorder.primitives.public_pickles import remove_credentials
 
 _VERSION_FIELDS = ("ETag", "etag", "e_tag", "generation", "mtime", "last_modified", "Last-Modified")
 _CREATE_RETRY_SECONDS = (0.1, 0.5, 2.0)
-
-_GZIP_SIGNATURE = b"\x1f\x8b\x08"
 
 
 class ObjectInfo(NamedTuple):
@@ -228,22 +228,35 @@ class StoreClient:
         """Has no effect on an upload that was completed."""
 
 
-def _compute_content_digest(data: bytes) -> str:
-    """The header of gzip holds the time, so a store that encodes on demand never repeats its bytes."""
-    if data.startswith(_GZIP_SIGNATURE):
-        with suppress(EOFError, OSError, zlib.error):
-            data = gzip.decompress(data)
-    return xxhash.xxh3_128_hexdigest(data)
-
-
 class DigestClient(StoreClient):
-    """For a store without versions. The version of an object is the digest of its contents."""
+    """For a store without versions. The version of a chunk is the digest of its values."""
+
+    def __init__(self, store: Store, layout: ZarrLayout) -> None:
+        super().__init__(store)
+        self._layout = layout
+
+    def _compute_digest(self, key: str, data: bytes) -> str:
+        """A store that encodes on demand need not repeat its bytes: the header of gzip holds the time."""
+        # Structures and long doubles have padding, which decoding need not initialize.
+        if not (layout := self._layout).is_sharded and layout.dtype.char not in "VgG":
+            position = tuple(map(int, re.findall(r"\d+", key)[::-1][: len(layout.shape)][::-1]))
+            values = np.zeros(shape := layout.get_file_shape(position), layout.dtype)
+            # The error of a corrupt chunk belongs to the launch that reads it.
+            with suppress(Exception):
+                layout.codec.decode_into(data, shape, tuple(map(range, shape)), values)
+                data = values.tobytes()
+        return xxhash.xxh3_128_hexdigest(data)
 
     async def read_with_version(
         self, key: str, byte_range: ByteRequest | None
     ) -> tuple[bytes | None, str | None]:
         data = await self.read_object(key, byte_range)
-        return data, None if data is None or byte_range else _compute_content_digest(data)
+        if data is None or byte_range:
+            return data, None
+        # A codec of zarr-python waits for the event loop, and for the threads of its default executor.
+        future = (pool := ThreadPoolExecutor(1)).submit(self._compute_digest, key, data)
+        pool.shutdown(wait=False)
+        return data, await asyncio.wrap_future(future)
 
     async def read_version(self, key: str) -> str:
         if (version := (await self.read_with_version(key, None))[1]) is None:
