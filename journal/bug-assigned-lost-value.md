@@ -3,7 +3,9 @@
 - **Found by:** fault histories.
 - **Symptom:** See `assigned_durable_array_is_reported_lost_after_restart`.
 - **Cause:** Only an awaited commit rolls the assignment back, and reads await none.
-- **Fix:** A read that finds a block lost requests that commit if a durable array has been written.
-- **Failed attempts:** None.
+- **Fix:** A read or a task that finds a block lost requests that commit if a durable array has been written.
+- **Failed attempts:** The first fix covered only reads, so `x.mean()` raised at every retry (`reduction_reports_durable_array_as_lost`,
+  found by the fourth history test).
 - **Cost:** None.
-- **Test:** `test_failed_read_restores_a_durable_array_that_was_assigned_a_lost_value`.
+- **Test:** `test_failed_read_restores_a_durable_array_that_was_assigned_a_lost_value`,
+  `test_failed_task_restores_a_durable_array_that_was_assigned_a_lost_value`.

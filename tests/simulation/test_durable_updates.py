@@ -567,6 +567,33 @@ def test_failed_read_restores_a_durable_array_that_was_assigned_a_lost_value():
         assert VALUES.tolist() in read_available_values([array] * 3)
 
 
+def test_failed_task_restores_a_durable_array_that_was_assigned_a_lost_value():
+    run = DurableRun(0)
+    with run.connect(commit_interval=1000):
+        array = run.save_array()
+        array[...] = (array + 1).persist()
+        run.restart_nodes()
+        with pytest.raises(ro.DataLostError):
+            array.sum().item()
+        assert array.sum().item() == VALUES.sum()
+
+
+@pytest.mark.parametrize("idle_seconds", [0, 0.2, 2])
+def test_exit_keeps_a_change_of_shape_after_an_update(idle_seconds):
+    run = DurableRun(0)
+    with run.connect() as session:
+        array = run.save_array()
+        array = array + 1
+        array = array[1:] + 1
+        del array  # As the return from main() does.
+        session.backend.sleep(idle_seconds)
+        session.postpone_drops()
+        session.close()
+    with run.connect() as session:
+        run.restart_nodes()
+        assert (VALUES[1:] + 2).tolist() in read_available_values(session.recover_arrays().values())
+
+
 def test_durable_update_needs_no_disk_space_for_an_unrelated_array():
     run = DurableRun(0)
     with run.connect(commit_interval=1000) as session:

@@ -53,6 +53,10 @@ class Committer:
         """Retired after the cut in progress."""
 
     @property
+    def has_required_cut(self) -> bool:
+        return self._attempt is not None and self._attempt.urgency == CutUrgency.REQUIRED
+
+    @property
     def is_idle(self) -> bool:
         return self._attempt is None
 

@@ -291,8 +291,7 @@ class DriverCore:
         if reader.lost_block is not None and recovery.has_data_loss_timed_out:
             message = f"no member holds block {reader.lost_block} of the array; retry when a holder returns"
             self._requests.fail_reads(DataLostError(message))
-            if self.tables.has_durable_writes and window.dispatcher.can_replicate:
-                # If the lost value was assigned to a durable array, this cut fails and restores the old one.
+            if self._needs_restoring_cut():
                 self.add_request(SyncRequest(SyncLevel.COMMITTED))
         if recovery.has_stall_timed_out and self.committer.is_idle:
             self._abandon_work()
@@ -493,7 +492,15 @@ class DriverCore:
         """A failed replay leaves the program at a committed state. Any other error is an observation."""
         if entry.retired_digest is not None or isinstance(entry.abort_cause, NodeLostError):
             return not self.committer.has_uncommitted_launches
-        return self.observations.can_observe(entry.position)
+        return self.observations.can_observe(entry.position) and not self._needs_restoring_cut()
+
+    def _needs_restoring_cut(self) -> bool:
+        """If a lost value was assigned to a durable array, the next cut fails and restores the old one."""
+        return (
+            self.recovery.has_data_loss_timed_out
+            and (self.tables.has_durable_writes or self.committer.has_required_cut)
+            and self.window.dispatcher.can_replicate
+        )
 
     def _resolve_oldest_entry(self) -> None:
         entry = self.window.get_oldest_entry()

@@ -317,21 +317,21 @@ class RenameTables:
         keys = {key for key in keys if not key.startswith(PUBLISHED_PREFIX)}
         keys -= lineage.find_ancestors(keys, held)
         held_groups, released_groups = _group_by_shape(held, held), _group_by_shape(released, released)
-        exit_keys, reshaped_keys = set[str](), set[str]()
+        exit_keys, reshaped_keys, ancestor_keys = set[str](), set[str](), set[str]()
         for shape, group in _group_by_shape(self.committed, keys).items():
             keys = group.keys() - lineage.find_predecessors(group, held_groups[shape], requires_upload=True)
+            ancestor_keys |= keys
             dropped_keys = {key for key in keys if key not in released}
             exit_keys.update(
                 keys - dropped_keys, lineage.find_successors(dropped_keys, released_groups[shape])
             )
             reshaped_keys |= dropped_keys - lineage.find_predecessors(dropped_keys, released_groups[shape])
-        # After a final `x = f(x)` of a local, the new value is released later than the saved one.
-        saved_keys = exit_keys & self.saved_keys
-        later_keys = dropwhile(lambda key: key not in saved_keys, released)
+        # After a final `x = f(x)` of a local, the new value is released later than the one that stays.
+        later_keys = dropwhile(lambda key: key not in exit_keys, released)
         updates = {key: released[key] for key in later_keys if key not in self.saved_keys}
         return exit_keys.union(
             lineage.find_successors(reshaped_keys, released),
-            lineage.find_successors(saved_keys, updates),
+            lineage.find_successors(ancestor_keys, updates),
         )
 
     def _update_withheld_drops(self) -> None:
