@@ -107,12 +107,17 @@ def test_earlier_value_outlasts_a_file_that_is_removed_during_publish(cluster, t
         np.testing.assert_array_equal(client.get_published("values").compute(), VALUES)
 
 
-@pytest.mark.xfail(strict=True, raises=ro.ClusterMemoryError, reason="the two copies do not fit together")
 def test_large_variable_can_be_published_again_under_its_name(cluster, tmp_path):
     with connect_with_capacity(cluster, 1.5) as client:
         values = open_archive(tmp_path)
+        for _ in range(3):
+            client.publish("values", values)
+        client.unpublish("values")
         client.publish("values", values)
-        client.publish("values", values)
+        values[0] = -1
+        with pytest.raises(ro.ClusterMemoryError):
+            client.publish("values", values)
+        shutil.rmtree(tmp_path / "archive")
         np.testing.assert_array_equal(client.get_published("values").compute(), VALUES)
 
 

@@ -8,6 +8,7 @@ from collections.abc import Container, Iterator, Sequence
 from contextlib import contextmanager
 from functools import reduce
 from math import prod
+from weakref import WeakKeyDictionary
 
 from reorder.array.core.array import Array
 from reorder.array.core.lowering import create_array
@@ -34,6 +35,10 @@ from reorder.protocol.grid import Grid, Region, get_region_shape, make_full_regi
 from reorder.protocol.version import encode_dtype
 
 _logger = logging.getLogger(__name__)
+_published_copies: WeakKeyDictionary[Session, dict[str, list[tuple[Expression, Expression]]]] = (
+    WeakKeyDictionary()
+)
+"""By name, each large reference that was last published, with its stored copy."""
 
 
 def _iterate_source_regions(expression: Expression) -> Iterator[Region]:
@@ -90,11 +95,19 @@ def publish_values(
 ) -> None:
     """The arrays among values are results of prepare_publication."""
     copies = _read_large_references(session, name, values)
+    pairs = [
+        (values[index][0], copy.get_expression())
+        for index, copy in copies.items()
+        if not is_derived(values[index][0])
+    ]
     values = [
         (copies[index].get_expression() if index in copies else expression, tiles)
         for index, (expression, tiles) in enumerate(values)
     ]
     session.publish(name, values, is_object)
+    _published_copies.setdefault(session, {}).pop(name, None)
+    if pairs:
+        _published_copies[session][name] = pairs
     for register, region in _find_references(session, publication.get_keys(name, len(values))):
         _log_reference("publish", register, region)
 
@@ -106,6 +119,15 @@ def _suppress_shortage(session: Session) -> Iterator[None]:
         yield
     except ClusterMemoryError as error:
         session.waiter.delivery.untrack_error(error)
+
+
+def _find_published_copy(session: Session, name: str, expression: Expression) -> Expression | None:
+    """Return the stored copy of expression, if it is still published."""
+    values = [item.value for item in session.registers.published.values() if item.value is not None]
+    for reference, stored in _published_copies.get(session, {}).get(name, ()):
+        if reference is expression and any(value.expression is stored for value in values):
+            return stored
+    return None
 
 
 def _read_large_references(
@@ -127,7 +149,10 @@ def _read_large_references(
         session.sync()
     for index in sorted(sizes, key=sizes.__getitem__):
         expression, tiles = values[index]
-        if sizes[index] <= (free_bytes := session.get_free_bytes()):
+        if (stored := _find_published_copy(session, name, expression)) is not None:
+            with session.begin_launch("publish") as launch:
+                copies[index] = create_array(launch, stored, tiles)
+        elif sizes[index] <= (free_bytes := session.get_free_bytes()):
             with _suppress_shortage(session):
                 with session.begin_launch("publish", wait=True) as launch:
                     copy = create_array(launch, store_tiles(launch, expression, tiles), tiles)
