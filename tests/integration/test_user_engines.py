@@ -6,6 +6,7 @@ import sys
 import numpy as np
 import pytest
 import xarray as xr
+import zarr
 
 import reorder as ro
 
@@ -103,3 +104,32 @@ def test_top_level_runs_and_open_files_stay_in_their_process(tmp_path, monkeypat
         module.OPEN_FILES.append(file)
         assert open_array(vars(module), 2).max().item() == 6
     del sys.modules["registering_engine"]
+
+
+STORE_SOURCE = """
+import zarr
+
+MEMBER = "1"
+
+
+class MemberStore(zarr.storage.WrapperStore):
+    supports_listing = False
+
+    async def get(self, key, prototype, byte_range=None):
+        return await super().get(f"{MEMBER}/{key}", prototype, byte_range)
+"""
+
+
+@pytest.mark.parametrize("length", [4, 4000])
+def test_each_store_has_its_own_globals(tmp_path, monkeypatch, length):
+    (tmp_path / "member_store.py").write_text(STORE_SOURCE)
+    monkeypatch.syspath_prepend(tmp_path)
+    module, arrays = importlib.import_module("member_store"), []
+    for member in (1, 2):
+        zarr.create_array(tmp_path / f"data/{member}", shape=(length,), chunks=(2,), dtype=int)[:4] = member
+    for module.MEMBER in "12":
+        arrays.append(
+            ro.from_zarr(module.MemberStore(zarr.storage.LocalStore(tmp_path / "data", read_only=True)))
+        )
+    del sys.modules["member_store"]
+    assert [arrays[index][:4].max().item() for index in (1, 0, 1)] == [2, 1, 2]

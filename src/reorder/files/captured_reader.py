@@ -1,4 +1,4 @@
-"""The reader of an xarray engine that has user code, captured as a function is."""
+"""A Zarr store or the reader of an xarray engine that has user code, captured as a function is."""
 
 import pickle
 import sys
@@ -15,6 +15,7 @@ from cloudpickle.cloudpickle import _DYNAMIC_CLASS_TRACKER_BY_ID
 from numpy.typing import NDArray
 
 from reorder.user_code.module_state import keeps_unsent_items
+from reorder.user_code.package_state import PackageState
 from reorder.user_code.task_scope import isolate_modules
 from reorder.user_code.user_modules import ModuleSource
 
@@ -29,6 +30,26 @@ def _isolate_classes() -> Iterator[None]:
     finally:
         _DYNAMIC_CLASS_TRACKER_BY_ID.clear()
         _DYNAMIC_CLASS_TRACKER_BY_ID.update(classes)
+
+
+def _load_isolated(
+    data: bytes, sources: dict[str, ModuleSource], load_pickle: Callable[[bytes], Any]
+) -> tuple[Any, dict[str, ModuleType]]:
+    """Return the object in data, and the modules that were created from sources."""
+    with _isolate_classes(), isolate_modules(sources):
+        # A reader keeps its open files and loaded libraries in globals, which each process fills itself.
+        (context := copy_context()).run(keeps_unsent_items.set, True)
+        value = context.run(load_pickle, data)
+        return value, {name: sys.modules[name] for name in sources if name in sys.modules}
+
+
+def load_captured_store(
+    data: bytes, sources: dict[str, ModuleSource], load_pickle: Callable[[bytes], Any]
+) -> Any:
+    """The arguments are as in CapturedReader."""
+    # The client loads each source before a write, while its other threads may use sys.modules.
+    is_executor = PackageState.instance is not None
+    return _load_isolated(data, sources, load_pickle)[0] if is_executor else load_pickle(data)
 
 
 @dataclass(frozen=True)
@@ -46,11 +67,8 @@ class CapturedReader:
 
     @cached_property
     def _objects(self) -> tuple[Any, Any, dict[str, ModuleType]]:
-        with _isolate_classes(), isolate_modules(self.sources):
-            # An engine keeps its open files and loaded libraries in globals, which each process fills itself.
-            (context := copy_context()).run(keeps_unsent_items.set, True)
-            reader, manager = context.run(self.load_pickle, self.data)
-            return reader, manager, {name: sys.modules[name] for name in self.sources if name in sys.modules}
+        (reader, manager), modules = _load_isolated(self.data, self.sources, self.load_pickle)
+        return reader, manager, modules
 
     def __getitem__(self, slices: tuple[slice, ...]) -> NDArray[Any]:
         reader, manager, modules = self._objects

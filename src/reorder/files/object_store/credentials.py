@@ -7,12 +7,13 @@ from typing import Any, NoReturn
 import cloudpickle
 from zarr.abc.store import Store
 
-from reorder.files.captured_reader import CapturedReader
+from reorder.files.captured_reader import CapturedReader, load_captured_store
 from reorder.files.object_store.fsspec_clients import make_s3_task_options
 from reorder.primitives.payload import Payload
 from reorder.primitives.public_pickles import MISSING_SOURCE_PICKLE, make_public_pickle, raise_missing_source
 from reorder.primitives.remote import PrivatePayload, RemotePayload, RemoteSourcePickle
-from reorder.user_code.class_loading import protect_class
+from reorder.user_code.code_pickling import CodePickler
+from reorder.user_code.user_modules import is_user_code
 
 
 def is_store_or_file_system(value: object) -> bool:
@@ -21,19 +22,36 @@ def is_store_or_file_system(value: object) -> bool:
     )
 
 
+def _reduce_s3_file_system(value: Any) -> tuple[Any, ...] | None:
+    if type(value).__module__ != "s3fs.core" or not is_store_or_file_system(value):
+        return None
+    function, (*arguments, options) = value.__reduce__()
+    return function, (*arguments, make_s3_task_options(options))
+
+
+class ReaderPickler(CodePickler):
+    """The user's modules travel as source."""
+
+    is_remote = False
+
+    def __init__(self) -> None:
+        super().__init__(captures_modules=False)
+
+    def reducer_override(self, value: Any) -> Any:
+        self.is_remote |= is_store_or_file_system(value)
+        return _reduce_s3_file_system(value) or super().reducer_override(value)
+
+
 class _SourcePickler(cloudpickle.Pickler):  # type: ignore[misc]
     is_remote = False
 
     def reducer_override(self, value: Any) -> Any:
-        if issubclass(type(value), type):
-            protect_class(value)
-        self.is_remote |= is_store_or_file_system(value) or (
-            type(value) is CapturedReader and value.is_remote
-        )
-        if type(value).__module__ == "s3fs.core" and is_store_or_file_system(value):
-            function, (*arguments, options) = value.__reduce__()
-            return function, (*arguments, make_s3_task_options(options))
-        return super().reducer_override(value)
+        is_store = is_store_or_file_system(value)
+        self.is_remote |= is_store or (type(value) is CapturedReader and value.is_remote)
+        if is_store and is_user_code(type(value)):
+            data, manifest = ReaderPickler().pickle_value(value)
+            return load_captured_store, (data, manifest.sources, pickle.loads)
+        return _reduce_s3_file_system(value) or super().reducer_override(value)
 
 
 def _create_file_system(file_system_type: Any, options: dict[str, Any]) -> Any:

@@ -29,7 +29,7 @@ from reorder.files.gdal_options import capture_gdal_options
 from reorder.files.hdf5_chunks import has_known_filters
 from reorder.files.hdf5_sources import add_source_files
 from reorder.files.netcdf_source import NetcdfSource, check_file_read, get_netcdf_chunks
-from reorder.files.object_store.credentials import pack_source
+from reorder.files.object_store.credentials import ReaderPickler, pack_source
 from reorder.files.object_store.store_client import ObjectInfo, make_object_info
 from reorder.files.opened_arrays import get_opened_source
 from reorder.files.posix.fingerprints import FileFingerprint, make_change_error, take_fingerprint
@@ -45,10 +45,8 @@ from reorder.files.zarr_metadata import get_chunk_grid
 from reorder.files.zarr_opening import is_readable_by_tasks
 from reorder.files.zarr_source import ZarrSource
 from reorder.primitives.public_pickles import remove_credentials
-from reorder.primitives.remote import RemotePayload
 from reorder.primitives.source_io import read_counter
 from reorder.protocol.grid import Grid
-from reorder.user_code.code_pickling import CodePickler
 
 _IDENTITY_ATTRIBUTE = "_reorder_identity"
 """Of the array of another library's backend."""
@@ -339,10 +337,9 @@ def _make_backend_source(reader: Any, backend: Any, manager: Any, path: Any) -> 
     manager = manager if isinstance(path, str | os.PathLike) else None
     backend = backend.backend if isinstance(backend, IdentifiedArray) else backend
     if (state := capture_reader_state(backend)) is not None:
-        data, manifest = CodePickler(captures_modules=False).pickle_value((reader, manager))
+        data, manifest = (pickler := ReaderPickler()).pickle_value((reader, manager))
         if manifest.has_user_code:
-            is_remote = isinstance(pack_source(reader), RemotePayload)
-            reader, manager = CapturedReader(data, manifest.sources, is_remote), None
+            reader, manager = CapturedReader(data, manifest.sources, pickler.is_remote), None
     return BackendSource(reader, identity, manager, state, capture_gdal_options(backend))
 
 
