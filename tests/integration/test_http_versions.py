@@ -34,7 +34,10 @@ def handle_request(request):
         return redirect(f"/{path.resolve().relative_to(Path.cwd())}")
     if not path.is_file():
         return Response(status=404)
-    return send_file(path, request.environ, etag=hashlib.sha256(path.read_bytes()).hexdigest())
+    response = send_file(path, request.environ, etag=hashlib.sha256(path.read_bytes()).hexdigest())
+    if path.stem == "unversioned":
+        del response.headers["ETag"], response.headers["Last-Modified"]
+    return response
 
 
 server = make_server("127.0.0.1", 0, handle_request, threaded=True)
@@ -120,3 +123,19 @@ def test_replaced_netcdf_file_is_detected(tmp_path, server_url, engine, fragment
         for variable in (opened.t, opened.t.copy()[1:]):
             with pytest.raises(ro.SourceChangedError):
                 variable.chunk().max().item()
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the server sends no version")
+@pytest.mark.parametrize("engine", ["h5netcdf", "rasterio"])
+def test_replaced_file_without_a_version_is_detected(tmp_path, server_url, engine):
+    def write_file(value):
+        data = xr.DataArray(np.full((4, 4), value, "u1"), {"y": np.arange(4), "x": np.arange(4)}, name="t")
+        (data.rio.to_raster if engine == "rasterio" else data.to_netcdf)(tmp_path / name)
+
+    pytest.importorskip("rioxarray" if engine == "rasterio" else engine)
+    name = "unversioned.tif" if engine == "rasterio" else "unversioned.nc"
+    write_file(1)
+    with xr.open_dataarray(f"{server_url}/{name}", engine=engine, chunks={}) as opened:
+        write_file(2)
+        with pytest.raises(ro.SourceChangedError):
+            opened.max().item()

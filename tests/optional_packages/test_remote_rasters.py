@@ -146,16 +146,19 @@ def test_replaced_archive_is_detected(cluster, options, tmp_path, template):
 
 
 @pytest.mark.parametrize(
-    "index",
+    ("source_count", "index"),
     [
-        7,
+        (9, 8),
+        (65, 7),
         pytest.param(
-            8, marks=pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="8 are versioned")
+            65,
+            8,
+            marks=pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="8 are versioned"),
         ),
     ],
 )
-def test_replaced_source_of_a_vrt_is_detected(raster_url, upload_raster, tmp_path, index):
-    urls, bands = [raster_url.replace("first", str(number)) for number in range(9)], []
+def test_replaced_source_of_a_vrt_is_detected(raster_url, upload_raster, tmp_path, source_count, index):
+    urls, bands = [raster_url.replace("first", str(number)) for number in range(source_count)], []
     for url in urls:
         upload_raster(make_raster(1), url)
         name = f"<SourceFilename>{url.replace('s3:/', '/vsis3')}</SourceFilename>"

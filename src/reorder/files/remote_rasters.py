@@ -13,8 +13,10 @@ from reorder.errors import SourceChangedError
 from reorder.files.gdal_options import load_gdal
 from reorder.primitives.public_pickles import remove_credentials
 
-MAX_VERSIONED_FILES = 8
+MAX_FULLY_VERSIONED_FILES = 64
 """Each takes one request per read, and a VRT may have thousands of sources."""
+MAX_VERSIONED_FILES = 8
+"""Of a raster with more than MAX_FULLY_VERSIONED_FILES."""
 _REMOTE_PATH_PATTERN = re.compile(r"/vsi(adls|az|curl|gs|oss|s3|swift)[/?]")
 _ARCHIVE_PATTERN = re.compile(
     r"/vsi(?:gzip|tar|zip)(?:/\{|/)?(/vsi.*?\.(?:gz|tar|tgz|zip))(?:[/}]|$)", re.IGNORECASE
@@ -108,5 +110,6 @@ def identify_remote_raster(url: str, names: Iterable[str]) -> RemoteRaster | Non
     """names are the files of the dataset at url, with its own first."""
     if not (paths := tuple(dict.fromkeys(filter(None, map(find_remote_file, names))))):
         return None
-    versions = _read_versions(url, paths[:MAX_VERSIONED_FILES])
+    is_complete = len(paths) <= MAX_FULLY_VERSIONED_FILES
+    versions = _read_versions(url, paths if is_complete else paths[:MAX_VERSIONED_FILES])
     return RemoteRaster(url, paths, {path: version for path, version in versions.items() if version})

@@ -46,3 +46,18 @@ def test_uploads_of_a_concurrent_write_are_kept(url, options, monkeypatch, is_ne
     run_before_publication(monkeypatch, lambda: write_values(2, *target))
     write_values(3)
     assert zarr.open_array(url, path="daily/t", mode="r", storage_options=options)[:].tolist() == [3] * 4
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only an applied write aborts unrecorded uploads"
+)
+def test_uploads_of_a_killed_node_are_aborted_if_the_write_fails(url, options, monkeypatch):
+    with (
+        ro.LocalCluster(1, executors_per_node=1, memory_limit="256MiB") as cluster,
+        ro.connect(cluster.address),
+    ):
+        request_hooks[UPLOAD_REQUEST] = lambda: (cluster.kill_node(0), cluster.add_node())
+        run_before_publication(monkeypatch, lambda: 1 / 0)
+        with pytest.raises(ZeroDivisionError):
+            ro.to_zarr(ro.ones((3, 200_000), chunks=(1, -1)), url, storage_options=options)
+    assert not list_uploads(url, options)
