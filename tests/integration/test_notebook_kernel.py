@@ -307,3 +307,6 @@ def test_successor_of_an_array_that_returned_from_the_history_is_saved(connect_k
         kernel.run_valid_cell("print(saved.register.key in client.session.channel.saved_keys)").text
         == "True\n"
     )
+    kernel.run_valid_cell("client.close()")
+    with ro.connect(shared_cluster.address) as client:
+        assert [10, 11, 12, 13] in [array.compute().tolist() for array in client.recover_arrays().values()]
