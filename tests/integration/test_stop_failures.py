@@ -1,5 +1,6 @@
 """A stop reports every failed save, and a failed report stops nothing."""
 
+import dataclasses
 import signal
 import subprocess
 import sys
@@ -86,3 +87,21 @@ def test_unwritable_stderr_does_not_end_the_wait_for_servers(monkeypatch):
             patch.setattr(sys, name, file)
         wait_for_servers(launcher)
     assert launcher.get_exit_codes.call_count == 2
+
+
+@pytest.mark.long
+def test_close_after_a_shutdown_request_raises_if_the_other_copy_is_incomplete(tmp_path):
+    with start_cluster(tmp_path) as cluster:
+        publish_range(cluster, 0, 1 << 23)
+        cluster._servers._resources = dataclasses.replace(
+            cluster.resources, memory_limit=32 << 20, disk_limit=0
+        )
+        cluster.restart_node(1, wipe=True)
+        wait_until(lambda: any(item.metrics.get("blocks_to_repair") for item in cluster.get_status().members))
+        cluster.pause_node(0)
+        (tmp_path / "node-0/blocks").rename(tmp_path / "unavailable")
+        request_shutdown(cluster.connection)
+        cluster.resume_node(0)
+        wait_until(lambda: len(cluster.launcher.get_exit_codes()) == 5)
+        with pytest.raises(ro.ClusterError, match="did not save"):
+            cluster.close()

@@ -9,6 +9,7 @@ import pytest
 import reorder as ro
 from reorder.deploy import resources
 from reorder.deploy.addresses import find_advertised_host, get_bind_host, reserve_port
+from reorder.deploy.directories import load_node_id
 from reorder.deploy.launcher import Launcher
 from reorder.deploy.slurm import SlurmTask
 
@@ -125,3 +126,11 @@ def test_default_disk_limit_counts_hard_links_once(monkeypatch, tmp_path):
     for index in range(10):
         os.link(directory / "segment", directory / f"link-{index}")
     assert resources.divide_resources(1, tmp_path, 1, "1GiB", None).disk_limit < 9 << 20
+
+
+def test_restored_node_id_is_synced(monkeypatch, tmp_path):
+    (path := tmp_path / "node-id").write_text("restored\n")
+    synced_inodes = []
+    monkeypatch.setattr(os, "fsync", lambda descriptor: synced_inodes.append(os.fstat(descriptor).st_ino))
+    assert load_node_id(tmp_path) == "restored"
+    assert synced_inodes[:2] == [path.stat().st_ino, tmp_path.stat().st_ino]

@@ -24,6 +24,7 @@ from reorder.deploy.local_servers import COORDINATOR_NAMES, LocalServers
 from reorder.deploy.resources import check_count, divide_resources
 from reorder.driver.frontend.session import notify_shutdown
 from reorder.errors import ClusterError
+from reorder.node.stopping import INCOMPLETE_MARKER_NAME
 from reorder.notebook.markup import format_bytes, render_card, render_fields
 from reorder.protocol.coordination import ClusterStatus
 
@@ -271,6 +272,8 @@ class LocalCluster:
         """Return True unless status, or else the markers of a shutdown request, confirm every copy."""
         if status is not None:
             return status.repairing_shard_count > 0
+        if any(os.path.exists(directory / INCOMPLETE_MARKER_NAME) for directory in self.node_directories):
+            return True  # The record does not show the repair of a member that has lost its disk.
         contents = set()
         for directory in self.coordinator_directories:
             with suppress(OSError):

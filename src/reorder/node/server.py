@@ -19,6 +19,7 @@ from reorder.node.machine import NodeMachine
 from reorder.node.pool import ExecutorPool
 from reorder.node.scheduling.actions import ExecutorExited, SchedulingMessage, TaskFinished
 from reorder.node.stopping import (
+    INCOMPLETE_MARKER_NAME,
     SAVED_MARKER_NAME,
     SAVING_MARKER_NAME,
     NodeStopError,
@@ -84,7 +85,7 @@ class NodeServer:
 
     async def serve(self) -> None:
         config = self._config
-        for name in (SAVED_MARKER_NAME, SAVING_MARKER_NAME):
+        for name in (SAVED_MARKER_NAME, SAVING_MARKER_NAME, INCOMPLETE_MARKER_NAME):
             (config.data_directory / name).unlink(missing_ok=True)
         for slot in range(config.executor_count):
             self._pool.start_executor(slot)
@@ -143,6 +144,8 @@ class NodeServer:
             if self._machine.view is not None:  # Otherwise the disk is as this process found it.
                 with suppress(OSError):
                     (config.data_directory / SAVING_MARKER_NAME).touch(0o600)
+                    if self._machine.get_metrics()["blocks_to_repair"]:
+                        (config.data_directory / INCOMPLETE_MARKER_NAME).touch(0o600)
                 self._disk_identity.rewrite_file(self._store)
                 is_drained = isinstance(notice, Shutdown) and notice.is_drained
                 with suppress(NodeStopError) if is_drained else nullcontext():
