@@ -15,7 +15,7 @@ MAX_COORDINATOR_COUNT = 3
 SHUTDOWN_MARKER_NAME = "shutdown-requested"
 """Exists in a coordinator's directory from its exit on a shutdown request until the next start."""
 REPLICATED_MARKER_CONTENT = b"replicated\n"
-"""The content of that file if no shard lacked a copy. It is empty otherwise."""
+"""The content of the leader's file if no shard lacked a copy. A follower's record can be stale."""
 
 
 class ClusterSettings(Struct, frozen=True, kw_only=True):

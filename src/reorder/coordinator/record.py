@@ -130,7 +130,7 @@ class Record(Struct):
     def has_missing_copies(self) -> bool:
         """Return whether a shard lacks a holder, or its holders have yet to confirm a repair or a drain."""
         drained_ids = self.drained_incarnations.keys() - self.members.keys()
-        return not self.shards or any(  # A replica has no shards until it has heard from a leader.
+        return any(
             len(shard.holders) < self.replica_count or not drained_ids.issuperset(shard.former_holders)
             for shard in self.shards
         )

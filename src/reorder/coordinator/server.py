@@ -79,5 +79,5 @@ async def _serve(config: CoordinatorConfig) -> None:
     if coordinator.is_shutdown_requested:
         with suppress(OSError):
             marker_path.touch(0o600)
-            if not coordinator.record.has_missing_copies():
+            if coordinator.leader is not None and not coordinator.record.has_missing_copies():
                 marker_path.write_bytes(REPLICATED_MARKER_CONTENT)

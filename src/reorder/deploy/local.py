@@ -259,14 +259,15 @@ class LocalCluster:
 
     def _fetch_final_status(self) -> ClusterStatus | None:
         """Wait briefly for the nodes to confirm their copies, which each epoch requires again."""
-        status, deadline = None, time.monotonic() + _CLOSE_CONFIRMATION_TIMEOUT
+        deadline = time.monotonic() + _CLOSE_CONFIRMATION_TIMEOUT
         with suppress(ClusterError, OSError, RuntimeError):  # No thread can start at interpreter exit.
-            while self._servers.has_quorum() and time.monotonic() < deadline:
+            while self._servers.has_quorum():
                 status = self.get_status(_CLOSE_STATUS_TIMEOUT)
-                if not status.repairing_shard_count or len(status.members) < status.replica_count:
-                    break
+                is_repairing = status.repairing_shard_count and len(status.members) >= status.replica_count
+                if not is_repairing or time.monotonic() >= deadline:
+                    return status
                 time.sleep(0.02)
-        return status
+        return None
 
     def _has_missing_copies(self, status: ClusterStatus | None) -> bool:
         """Return True unless status, or else the markers of a shutdown request, confirm every copy."""
@@ -278,7 +279,7 @@ class LocalCluster:
         for directory in self.coordinator_directories:
             with suppress(OSError):
                 contents.add((directory / SHUTDOWN_MARKER_NAME).read_bytes())
-        return contents != {REPLICATED_MARKER_CONTENT}
+        return REPLICATED_MARKER_CONTENT not in contents
 
     def _get_node_name(self, index: int) -> str:
         return _select_name(list(self._servers.node_hosts), index, "node")
