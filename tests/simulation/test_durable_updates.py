@@ -714,6 +714,23 @@ def test_exit_keeps_a_last_update_from_a_scalar_in_the_client(is_constant, lengt
         assert actual == [VALUES.tolist(), create_array(np, VALUES.max()).tolist()]
 
 
+@pytest.mark.parametrize("idle_seconds", [0, 2])
+def test_exit_needs_no_disk_for_a_local_that_was_only_created_after_a_read(idle_seconds):
+    run = DurableRun(0)
+    with run.connect() as session:
+        array = run.save_array()
+        array.compute()
+        run.fill_disks()
+        unrelated = ro.arange(50).persist()
+        del array, unrelated
+        session.backend.sleep(idle_seconds)
+        session.postpone_drops()
+        session.close()
+    with run.connect() as session:
+        run.restart_nodes()
+        assert read_available_values(session.recover_arrays().values()) == [VALUES.tolist()]
+
+
 def test_exit_frees_a_result_that_was_released_before_the_saved_local():
     run = DurableRun(0)
     with run.connect() as session:

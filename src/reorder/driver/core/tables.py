@@ -252,7 +252,9 @@ class RenameTables:
         """Return the arrays that the next cut must have on disk: updated durable ones, and successors."""
         durability = self.durability
         keys = {*self._get_dropped_durable_keys(), *self._get_released_keys()}
-        updated_keys = self._find_updated_keys(keys)
+        # An array that the exit has released stays on disk, so a possibly unrelated successor need not fit.
+        kept_keys = {key for key in self._get_released_keys() if self.retired[key].release_index < 0}
+        updated_keys = self._find_updated_keys(keys) | kept_keys
         successors = self._find_successors([*(keys - updated_keys), *self.withheld])
         successors |= durability.lineage.find_successors(updated_keys, self.retired, requires_upload=True)
         return {key: value for key, value in successors.items() if self._can_save(key)} | {
