@@ -133,3 +133,58 @@ def test_each_store_has_its_own_globals(tmp_path, monkeypatch, length):
         )
     del sys.modules["member_store"]
     assert [arrays[index][:4].max().item() for index in (1, 0, 1)] == [2, 1, 2]
+
+
+CACHE_SOURCES = {
+    "globals": """
+CURRENT_PATH = CURRENT_FILE = None
+
+def get_descriptor(path):
+    global CURRENT_PATH, CURRENT_FILE
+    if path != CURRENT_PATH:
+        CURRENT_PATH, CURRENT_FILE = path, open(path, "rb")
+    return CURRENT_FILE.fileno()
+""",
+    "table": """
+DESCRIPTORS = {}
+
+def get_descriptor(path):
+    if path not in DESCRIPTORS:
+        DESCRIPTORS[path] = os.open(path, os.O_RDONLY)
+    return DESCRIPTORS[path]
+""",
+    "attribute": """
+class FileCache:
+    descriptors = []
+
+def get_descriptor(path):
+    if not FileCache.descriptors:
+        FileCache.descriptors.append(os.open(path, os.O_RDONLY))
+    return FileCache.descriptors[0]
+""",
+}
+
+
+@pytest.mark.parametrize("cache_name", CACHE_SOURCES)
+def test_each_process_fills_the_cache_of_a_reader(tmp_path, monkeypatch, cache_name):
+    (path := tmp_path / "station").write_text("5")
+    source = ENGINE_SOURCE.replace("(SCALE)", f"(os.pread(get_descriptor('{path}'), 1, 0)) * SCALE")
+    (tmp_path / "caching_engine.py").write_text(f"import os{source}{CACHE_SOURCES[cache_name]}")
+    monkeypatch.syspath_prepend(tmp_path)
+    module = importlib.import_module("caching_engine")
+    assert module.StationArray.get_scale() == 5
+    array = open_array(vars(module), 2)
+    del sys.modules["caching_engine"]
+    assert array.max().item() == 10
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a global that a read assigns counts as a cache"
+)
+def test_reader_gets_an_assigned_global_that_it_also_initializes(tmp_path, monkeypatch):
+    source = ENGINE_SOURCE.replace("return float(SCALE)", "global SCALE; return float(SCALE := SCALE or 1)")
+    (tmp_path / "default_engine.py").write_text(source)
+    monkeypatch.syspath_prepend(tmp_path)
+    array = open_array(vars(importlib.import_module("default_engine")), 2)
+    del sys.modules["default_engine"]
+    assert array.max().item() == 2

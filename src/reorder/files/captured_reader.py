@@ -14,7 +14,8 @@ import numpy as np
 from cloudpickle.cloudpickle import _DYNAMIC_CLASS_TRACKER_BY_ID
 from numpy.typing import NDArray
 
-from reorder.user_code.module_state import keeps_unsent_items
+from reorder.files.reader_caches import find_cache_names
+from reorder.user_code.module_state import reader_cache_names
 from reorder.user_code.package_state import PackageState
 from reorder.user_code.task_scope import isolate_modules
 from reorder.user_code.user_modules import ModuleSource
@@ -38,7 +39,7 @@ def _load_isolated(
     """Return the object in data, and the modules that were created from sources."""
     with _isolate_classes(), isolate_modules(sources):
         # A reader keeps its open files and loaded libraries in globals, which each process fills itself.
-        (context := copy_context()).run(keeps_unsent_items.set, True)
+        (context := copy_context()).run(reader_cache_names.set, find_cache_names(sources.values()))
         value = context.run(load_pickle, data)
         return value, {name: sys.modules[name] for name in sources if name in sys.modules}
 

@@ -64,8 +64,10 @@ _ABSENT = object()
 _RESERVED_ATTRIBUTE = re.compile(r"__\w+__|_[^_]\w*_|_abc_impl|_is_protocol|_is_runtime_protocol")
 """The attributes that the interpreter, enum, abc and typing give a class."""
 
-keeps_unsent_items = ContextVar("reorder_keeps_unsent_items", default=False)
-"""Whether an item whose ItemState has no data keeps the value from the source, instead of raising."""
+reader_cache_names: ContextVar[Collection[str] | None] = ContextVar(
+    "reorder_reader_cache_names", default=None
+)
+"""Set while a reader is loaded. These items, and those without data, keep the value from the source."""
 
 
 class ItemState(NamedTuple):
@@ -176,7 +178,7 @@ def locate_module_objects(names: Iterable[str]) -> Locations:
 
 def _add_locations(locations: Locations, module_name: str, path: tuple[str, ...]) -> None:
     if len(path) == 1:
-        for index, item in enumerate(_list_elements(vars(sys.modules[module_name])[path[0]])):
+        for index, item in enumerate(_list_elements(vars(sys.modules[module_name]).get(path[0]))):
             if _is_compared_by_identity(type(item)):
                 locations.setdefault(id(item), (f"{module_name}:{path[0]}:{index}",))
 
@@ -218,14 +220,14 @@ def restore_modules(states: dict[str, ModuleState]) -> None:
 def _restore_item(
     module: ModuleType, path: tuple[str, ...], expected: ItemState, dump: Callable[[object], bytes]
 ) -> None:
-    if (owner := _find_owner(module, path)) is None:
+    if (owner := _find_owner(module, path)) is None or path[-1] in (reader_cache_names.get() or ()):
         return
     value = _get_member(owner, path[-1])
     # An item with a random generator pickles differently here, so it is always replaced.
     if value is not _ABSENT and _capture_item(value, dump).fingerprint == expected.fingerprint:
         return
     if expected.data is None:
-        if keeps_unsent_items.get():
+        if reader_cache_names.get() is not None:
             return
         raise RuntimeError(
             f"{module.__name__}.{'.'.join(path)} differs from the value that its source file gives "
