@@ -5,8 +5,8 @@
   (`node_killed_during_final_save_is_not_reported`).
 - **Cause:** Only a node's own exit codes for a failed save or handover counted. The exit of the interpreter reported nothing at all.
 - **Fix:** A node that dies during the stop, or after it has marked the start of its save, counts as a failed save. So does each node
-  that had not saved when the launcher was killed during the stop. An exit without `close()` prints any failed save and has status 1
+  that had not saved when the launcher was killed during the stop. The exit calls `close()`, and has status 1 if that raises
   (`failed_save_at_exit_is_silent`).
-- **Failed attempts:** None.
+- **Failed attempts:** At first the exit failed even if other nodes had saved every block (`exit_fails_although_other_copies_were_saved`).
 - **Cost:** Each epoch resets the confirmation of the copies, so `close()` with a data directory waits up to 3 s for it.
 - **Test:** `tests/integration/test_stop_failures.py`.

@@ -49,16 +49,17 @@ def test_close_reports_a_launcher_that_is_killed_during_the_stop(tmp_path):
 
 
 @pytest.mark.long
-def test_exit_without_close_reports_a_failed_save(tmp_path):
-    script = """if True:
+@pytest.mark.parametrize(("node_count", "exit_status"), [(1, 1), (2, 0)])
+def test_exit_without_close_reports_a_failed_save(tmp_path, node_count, exit_status):
+    script = f"""if True:
         import os, reorder as ro
-        cluster = ro.LocalCluster(1, "128MiB", executors_per_node=1, data_directory=".")
+        cluster = ro.LocalCluster({node_count}, "128MiB", executors_per_node=1, data_directory=".")
         with ro.connect(cluster) as client:
             client.publish("result", ro.arange(1000).persist())
         os.rename("node-0/blocks", "unavailable")
     """
     result = subprocess.run([sys.executable, "-c", script], cwd=tmp_path, capture_output=True, text=True)
-    assert (result.returncode, "did not save" in result.stderr) == (1, True)
+    assert (result.returncode, "did not save" in result.stderr) == (exit_status, True)
 
 
 @pytest.mark.parametrize("is_shutdown_requested", [False, True])

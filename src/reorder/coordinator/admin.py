@@ -155,12 +155,12 @@ def _send_request(
     """Repeat request to every replica until describe_unmet_condition returns None for a leader's reply."""
     # A separate thread, because the caller's may already run an event loop, as in a notebook.
     is_cancelled = threading.Event()
+    coroutine = _poll_replicas(connection, request, timeout, describe_unmet_condition, is_cancelled)
+    if not threading.main_thread().is_alive():  # An executor accepts no work at interpreter exit.
+        return asyncio.run(coroutine)
     with ThreadPoolExecutor(1) as executor:
         try:
-            return executor.submit(
-                asyncio.run,
-                _poll_replicas(connection, request, timeout, describe_unmet_condition, is_cancelled),
-            ).result()
+            return executor.submit(asyncio.run, coroutine).result()
         finally:
             is_cancelled.set()  # An interrupted request must not be repeated after a later one.
 

@@ -1,5 +1,6 @@
 """A whole cluster on this host, with fault injection."""
 
+import atexit
 import logging
 import os
 import socket
@@ -22,6 +23,7 @@ from reorder.deploy.directories import CONNECTION_FILE_NAME
 from reorder.deploy.launcher import Launcher
 from reorder.deploy.local_servers import COORDINATOR_NAMES, LocalServers
 from reorder.deploy.resources import check_count, divide_resources
+from reorder.driver.frontend.process_exit import close_at_exit
 from reorder.driver.frontend.session import notify_shutdown
 from reorder.errors import ClusterError
 from reorder.node.stopping import INCOMPLETE_MARKER_NAME
@@ -114,6 +116,7 @@ class LocalCluster:
         except BaseException:
             self.launcher.close()
             raise
+        atexit.register(self._close_at_exit, os.getpid())
 
     # Inspection
 
@@ -221,6 +224,7 @@ class LocalCluster:
         notify_shutdown(self.connection.coordinators)
         status = None if self.launcher.is_temporary else self._fetch_final_status()
         self.launcher.close()
+        atexit.unregister(self._close_at_exit)
         description, failure_count = self.launcher.describe_stop_failures(), len(self.launcher.failed_nodes)
         self.launcher.failed_nodes = {}
         if description and (failure_count >= self._replica_count or self._has_missing_copies(status)):
@@ -256,6 +260,10 @@ class LocalCluster:
         return render_card(
             "reorder.LocalCluster", render_fields(size), render_fields(per_node), render_fields(address)
         )
+
+    def _close_at_exit(self, owner_pid: int) -> None:
+        if os.getpid() == owner_pid:
+            close_at_exit(lambda *_: self.close())
 
     def _fetch_final_status(self) -> ClusterStatus | None:
         """Wait briefly for the nodes to confirm their copies, which each epoch requires again."""
