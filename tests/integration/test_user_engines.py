@@ -188,3 +188,33 @@ def test_reader_gets_an_assigned_global_that_it_also_initializes(tmp_path, monke
     array = open_array(vars(importlib.import_module("default_engine")), 2)
     del sys.modules["default_engine"]
     assert array.max().item() == 2
+
+
+FILE_SYSTEM_SOURCE = """
+import fsspec
+from fsspec.implementations.local import LocalFileSystem
+
+
+class ArchiveFileSystem(fsspec.AbstractFileSystem):
+    protocol, root_marker = "archive", "/"
+
+    def cat_file(self, path, start=None, end=None):
+        return LocalFileSystem().cat_file(path, start, end)
+
+    def ls(self, path, detail=True, **options):
+        return LocalFileSystem().ls(path, detail)
+
+
+fsspec.register_implementation("archive", ArchiveFileSystem)
+"""
+
+
+@pytest.mark.filterwarnings("ignore::UserWarning")
+def test_module_that_registers_a_protocol_is_loaded_for_each_variable(tmp_path, monkeypatch):
+    (tmp_path / "archive_file_system.py").write_text(FILE_SYSTEM_SOURCE)
+    monkeypatch.syspath_prepend(tmp_path)
+    importlib.import_module("archive_file_system")
+    xr.Dataset({name: ("x", np.ones(4)) for name in "uv"}).to_zarr(tmp_path / "a.zarr")
+    dataset = xr.open_zarr(f"archive://{tmp_path}/a.zarr")
+    assert (dataset.u + dataset.v).sum().item() == 8
+    del sys.modules["archive_file_system"]

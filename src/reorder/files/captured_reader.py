@@ -2,7 +2,7 @@
 
 import pickle
 import sys
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterator
 from contextlib import contextmanager
 from contextvars import copy_context
 from dataclasses import dataclass
@@ -33,10 +33,18 @@ def _isolate_classes() -> Iterator[None]:
         _DYNAMIC_CLASS_TRACKER_BY_ID.update(classes)
 
 
+def _unregister_protocols(module_names: Collection[str]) -> None:
+    """fsspec.register_implementation would refuse the new class when one of the modules runs again."""
+    registry = getattr(sys.modules.get("fsspec.registry"), "_registry", {})
+    for protocol in [name for name, item in registry.items() if item.__module__ in module_names]:
+        del registry[protocol]
+
+
 def _load_isolated(
     data: bytes, sources: dict[str, ModuleSource], load_pickle: Callable[[bytes], Any]
 ) -> tuple[Any, dict[str, ModuleType]]:
     """Return the object in data, and the modules that were created from sources."""
+    _unregister_protocols(sources)
     with _isolate_classes(), isolate_modules(sources):
         # A reader keeps its open files and loaded libraries in globals, which each process fills itself.
         (context := copy_context()).run(reader_cache_names.set, find_cache_names(sources.values()))
