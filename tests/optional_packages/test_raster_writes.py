@@ -243,6 +243,7 @@ def test_band_scales_are_stored_only_with_packed_values(tmp_path):
     counts.rio.to_raster(tmp_path / "counts.tif")
     with rioxarray.open_rasterio(tmp_path / "counts.tif", mask_and_scale=True) as unpacked:
         unpacked.rio.to_raster(tmp_path / "unpacked.tif")
+        unpacked.copy(data=unpacked.values.astype("int16")).rio.to_raster(tmp_path / "rounded.tif")
     dataset = xr.Dataset({"a": make_raster(298, "int16"), "b": make_raster(50, "int16")})
     for variable in dataset.values():
         variable.encoding["scale_factor"] = 2.0

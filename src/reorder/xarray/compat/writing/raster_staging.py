@@ -68,7 +68,8 @@ def write_raster(original: Original, self: Any, raster_path: Any, **options: Any
 def _has_unpacked_bands(data: Any) -> bool:
     """For a Dataset, and with mask_and_scale, rioxarray records band scales beside unpacked values."""
     is_dataset = any(map(_DATASET_DIMENSION_PATTERN.fullmatch, map(str, data.dims)))
-    return is_dataset or ("rasterio_dtype" in data.encoding and data.dtype.kind not in "iu")
+    # Without mask_and_scale, opening leaves the packing in attrs.
+    return is_dataset or ("rasterio_dtype" in data.encoding and "scale_factor" not in data.attrs)
 
 
 def _find_local_path(raster_path: Any) -> Path | None:
