@@ -51,6 +51,7 @@ def test_inferred_result_does_not_inherit_the_packing_of_the_input():
     ("input_encoding", "assigned", "expected"),
     [
         ({"least_significant_digit": 2}, {}, {}),
+        ({"zlib": True}, {"zlib": True, "complevel": 9}, {"zlib": True, "complevel": 9}),
         ({"least_significant_digit": 2}, {"dtype": "float32"}, {"dtype": "float32"}),
         (PACKING | {"add_offset": 300.0}, {"dtype": "float32", "zlib": True}, {"zlib": True}),
         (PACKING | {"add_offset": 300.0}, {"scale_factor": 1e-9}, {}),

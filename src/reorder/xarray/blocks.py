@@ -28,6 +28,7 @@ from reorder.xarray.objects import VALUES_NAME, Labelled, convert_to_dataset, ge
 MAX_TEMPLATE_BYTES = 1 << 20
 _LINK_KEYS = ("grid_mapping", "bounds", "cell_measures")
 """The keys of an encoding that name other variables, and suit any values."""
+_COMPRESSION_KEYS = ("zlib", "complevel", "shuffle")
 _SCALING_DEFAULTS = {"scale_factor": 1, "add_offset": 0, "units": None}
 _STORAGE_KEYS = {*_SCALING_DEFAULTS, "dtype", "_FillValue", "missing_value", "_Unsigned"}
 """They are valid only together."""
@@ -224,7 +225,7 @@ def _select_assigned_encoding(encoding: dict[Any, Any], inputs: Sequence[xr.Vari
     inherited_keys = {
         key
         for variable in inputs
-        for key in variable.encoding.keys() & encoding.keys() - set(_LINK_KEYS)
+        for key in variable.encoding.keys() & encoding.keys() - {*_LINK_KEYS, *_COMPRESSION_KEYS}
         if repr(variable.encoding[key]) == repr(encoding[key])
     }
     if any(
