@@ -172,7 +172,7 @@ def _hides_change(node: Expression, child: Expression, region: Region, effects: 
         return False
     region = intersect_regions(region, effect.changed_region)
     return not is_empty_region(region) and all(
-        item is not child for item, _ in node.get_child_regions(region)
+        item is not child for item, _ in node.get_continued_regions(region)
     )
 
 

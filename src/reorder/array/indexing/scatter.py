@@ -22,6 +22,8 @@ from reorder.array.core.views import (
 from reorder.array.core.writing import (
     Patch,
     begin_write,
+    hide_assigned_chunks,
+    hide_scattered_chunks,
     load_value,
     prepare_patch,
     write_deferred,
@@ -95,7 +97,9 @@ def scatter_points(
             # Only the bounding box of the points is stored.
             target = target.make_view(make_region_view(region))
             checked = {axis: index - region[axis][0] for axis, index in checked.items()}
-            base, region = target.get_expression(), make_full_region(target.shape)
+            host_indices = {axis: np.asarray(index) for axis, index in checked.items()}
+            base = hide_scattered_chunks(target.get_expression(), host_indices)
+            region = make_full_region(target.shape)
         (axis, index), *others = checked.items()
         is_bulk = value.size == prod(shape) and target.shape[axis] <= max(4 * index.size, 1 << 16)
         if (
@@ -185,12 +189,17 @@ def _blend_outer(
     )
     source = reshape_expression(transpose_expression(source, order), shape)
     source = prepare_patch(launch, source, fit_tiles(shape, get_tile_elements(target.tiles)))
+    if all((np.diff(index.ravel()) == 1).all() for index in indices.values()):
+        starts = tuple(int(indices[axis].min()) if axis in indices else 0 for axis in range(target.ndim))
+        write_patches(launch, target, [Patch(source, starts, (1,) * target.ndim)])
+        return
     mask: Expression = make_literal(np.True_)
+    axis_masks = {}
     for axis, index in indices.items():
         length = target.shape[axis]
         positions = np.full(length, -1)
         positions[index.ravel()] = np.arange(index.size)
-        is_selected = positions >= 0
+        axis_masks[axis] = is_selected = positions >= 0
         # Any position serves an element that is not selected. That of a neighbor needs no further read.
         nearest = np.maximum.accumulate(np.where(is_selected, np.arange(length), index.min()))
         source = take_expression(source, axis, positions[nearest])
@@ -198,7 +207,7 @@ def _blend_outer(
         mask = make_map(
             broadcast_shapes(mask.shape, flags.shape), "|b1", (mask, flags), pack_cached(np.logical_and)
         )
-    operands = (mask, source, target.get_expression())
+    operands = (mask, source, hide_assigned_chunks(target.get_expression(), axis_masks))
     write_deferred(
         launch, target, make_map(target.shape, encode_dtype(target.dtype), operands, pack_cached(np.where))
     )

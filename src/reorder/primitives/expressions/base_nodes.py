@@ -8,6 +8,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from reorder.primitives.coverage import Cut
 from reorder.protocol.grid import Region
 from reorder.protocol.version import Version, decode_dtype
 
@@ -37,6 +38,10 @@ class Node(Struct, tag=True, array_like=True, eq=False, gc=False):
     def get_continued_regions(self, region: Region) -> list[tuple[Child, Region]]:
         """Like get_child_regions, for a task that has just evaluated the region before this one."""
         return self.get_child_regions(region)
+
+    def find_chunk_cuts(self, region: Region) -> list[Cut]:
+        """Return the known bounds between file chunks that lie strictly inside region. They may repeat."""
+        return []
 
     def evaluate(self, region: Region, reader: Reader) -> NDArray[Any]:
         """Return the values of region. They may alias a block and must not be written."""

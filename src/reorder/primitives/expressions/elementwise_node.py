@@ -7,6 +7,7 @@ from typing import Any, TypeGuard
 import numpy as np
 from numpy.typing import NDArray
 
+from reorder.primitives.coverage import Cut
 from reorder.primitives.expressions.base_nodes import Child, Reader, VariadicNode
 from reorder.primitives.expressions.instructions import (
     ErrorState,
@@ -43,6 +44,13 @@ class Elementwise(VariadicNode, tag="Formula"):
 
     def get_payloads(self) -> list[bytes]:
         return [instruction.function.data for instruction in self.instructions]
+
+    def find_chunk_cuts(self, region: Region) -> list[Cut]:
+        return [
+            (axis + len(region) - len(part), index)
+            for child, part in self.get_child_regions(region)
+            for axis, index in child.find_chunk_cuts(part)
+        ]
 
     def get_child_regions(self, region: Region) -> list[tuple[Child, Region]]:
         return [(child, get_broadcast_region(child.shape, self.shape, region)) for child in self.operands]

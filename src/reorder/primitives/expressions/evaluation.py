@@ -10,6 +10,7 @@ import numpy as np
 from msgspec import msgpack
 from numpy.typing import NDArray
 
+from reorder.errors import CorruptSourceError, SourceChangedError
 from reorder.primitives.expressions.base_nodes import Reader
 from reorder.primitives.expressions.file_reads import (
     MAX_PIECE_ELEMENTS,
@@ -100,7 +101,14 @@ class _SharingReader:
         shared = self._shared.get((source.source.data, region))
         if shared is None or (shared.values is None and shared.use_count <= 1):
             return None
-        values = source.read_region(shared.region) if shared.values is None else shared.values
+        try:
+            values = source.read_region(shared.region) if shared.values is None else shared.values
+        except (CorruptSourceError, SourceChangedError):
+            if count_decoded_elements(source, region) == count_decoded_elements(source, shared.region):
+                raise
+            # The bounding box may contain a chunk that no read needs, so each read runs by itself.
+            shared.use_count = 0
+            return None
         values.flags.writeable = False
         shared.use_count -= 1
         shared.values = values if shared.use_count else None

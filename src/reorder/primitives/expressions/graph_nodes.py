@@ -5,6 +5,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from reorder.primitives.coverage import Cut, find_grid_cuts
 from reorder.primitives.expressions import base_nodes
 from reorder.primitives.expressions.base_nodes import Child, Reader, TypedNode, VariadicNode
 from reorder.primitives.expressions.graph_evaluation import evaluate_steps, plan_demands
@@ -47,6 +48,9 @@ class Graph(VariadicNode):
         for node in nodes:
             nodes += node.get_children()
         return [data for node in nodes for data in node.get_payloads()]
+
+    def find_chunk_cuts(self, region: Region) -> list[Cut]:
+        return find_grid_cuts(self.cells, region)
 
     def get_child_regions(self, region: Region) -> list[tuple[Child, Region]]:
         demands = plan_demands(self.steps, region)

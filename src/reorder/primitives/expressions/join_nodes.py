@@ -6,7 +6,9 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from reorder.primitives.coverage import Cut, find_uncovered_regions
 from reorder.primitives.expressions.base_nodes import Child, Reader, VariadicNode
+from reorder.primitives.expressions.leaf_nodes import Source
 from reorder.primitives.regions import (
     get_strided_overlap,
     slice_array,
@@ -16,6 +18,7 @@ from reorder.protocol.grid import (
     Region,
     get_bounds,
     get_region_shape,
+    get_relative_slices,
     is_empty_region,
     replace_range,
 )
@@ -39,6 +42,15 @@ class Concatenate(VariadicNode):
                 regions.append((self.operands[index], part))
         return regions
 
+    def find_chunk_cuts(self, region: Region) -> list[Cut]:
+        cuts, start = [], region[self.axis][0]
+        for child, part in self.get_child_regions(region):
+            offset = start - part[self.axis][0]
+            for axis, index in child.find_chunk_cuts(part):
+                cuts.append((axis, index + offset if axis == self.axis else index))
+            cuts.append((self.axis, start := offset + part[self.axis][1]))
+        return cuts[:-1]
+
     def evaluate(self, region: Region, reader: Reader) -> NDArray[Any]:
         (child, part), *others = self.get_child_regions(region)
         if not others:
@@ -57,10 +69,15 @@ class Concatenate(VariadicNode):
                 target[...] = child.evaluate(part, reader)
 
 
+def _has_file(node: Child) -> bool:
+    return type(node) is Source or any(map(_has_file, node.get_children()))
+
+
 class Overlay(VariadicNode):
     """operands[0] with the other operands, its patches, assigned in order.
 
     Element i of a patch replaces the element at starts + i * steps. Steps are positive.
+    A file chunk of operands[0] is not read if the patches replace all that a region needs of it.
     """
 
     starts: tuple[int, ...]
@@ -79,8 +96,30 @@ class Overlay(VariadicNode):
                     return parts[::-1]
         return [(self.operands[0], region, ()), *parts[::-1]]
 
+    def _find_needed_parts(self, region: Region) -> list[tuple[Child, Region, tuple[slice, ...]]]:
+        """Return _find_parts without the file chunks of operands[0] that the patches cover."""
+        (base, _, base_slices), *patches = parts = self._find_parts(region)
+        if base_slices or not patches or not _has_file(base):
+            return parts
+        ranges = [
+            [range(*span)[item] for span, item in zip(region, slices, strict=True)] for *_, slices in patches
+        ]
+        regions = find_uncovered_regions(region, base.find_chunk_cuts(region), ranges)
+        return [*[(base, part, get_relative_slices(part, region)) for part in regions], *patches]
+
+    def skips_base(self, region: Region) -> bool:
+        """Return whether evaluating region omits some of that region of operands[0]."""
+        return self.get_continued_regions(region)[0] != (self.operands[0], region)
+
+    def find_chunk_cuts(self, region: Region) -> list[Cut]:
+        return self.operands[0].find_chunk_cuts(region)  # type: ignore[no-any-return]
+
     def get_child_regions(self, region: Region) -> list[tuple[Child, Region]]:
+        """This includes covered chunks: a piece of region may have fewer cuts, and so skip less."""
         return [part[:2] for part in self._find_parts(region)]
+
+    def get_continued_regions(self, region: Region) -> list[tuple[Child, Region]]:
+        return [part[:2] for part in self._find_needed_parts(region)]
 
     def evaluate(self, region: Region, reader: Reader) -> NDArray[Any]:
         (child, part, _), *patches = self._find_parts(region)
@@ -90,5 +129,5 @@ class Overlay(VariadicNode):
         return out
 
     def evaluate_into(self, region: Region, reader: Reader, out: NDArray[Any]) -> None:
-        for child, part, slices in self._find_parts(region):
+        for child, part, slices in self._find_needed_parts(region):
             child.evaluate_into(part, reader, slice_array(out, slices))

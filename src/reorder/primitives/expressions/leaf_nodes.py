@@ -6,6 +6,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from reorder.primitives.coverage import Cut, find_grid_cuts
 from reorder.primitives.decoded_cache import decoded_cache
 from reorder.primitives.expressions.base_nodes import Node, Reader, TypedNode
 from reorder.primitives.payload import Payload
@@ -69,6 +70,9 @@ class Source(TypedNode):
 
     def get_payloads(self) -> list[bytes]:
         return [self.source.data]
+
+    def find_chunk_cuts(self, region: Region) -> list[Cut]:
+        return find_grid_cuts(self.chunks, region) if self.chunks else []
 
     def read_region(self, region: Region) -> NDArray[Any]:
         """The values must not be written."""

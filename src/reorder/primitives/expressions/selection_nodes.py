@@ -6,6 +6,7 @@ import numpy as np
 from numpy.lib.stride_tricks import as_strided
 from numpy.typing import NDArray
 
+from reorder.primitives.coverage import Cut, make_axis_bounds
 from reorder.primitives.expressions.base_nodes import Child, Reader, UnaryNode
 from reorder.primitives.expressions.leaf_nodes import Stored
 from reorder.primitives.regions import (
@@ -17,6 +18,7 @@ from reorder.primitives.regions import (
     group_indices,
     group_indices_by_cell,
     group_points,
+    pair_reshape_axes,
     slice_array,
     split_region_by_index,
     split_reshape_region,
@@ -49,6 +51,18 @@ class Strided(UnaryNode):
         axes = find_sparse_axes(self.steps, self.base.shape) if type(self.base) is Stored else []
         return split_region_by_index(region, axes)
 
+    def find_chunk_cuts(self, region: Region) -> list[Cut]:
+        source_region, origin = get_view_source(self.offsets, self.steps, region)
+        cuts = []
+        for base_axis, index in self.base.find_chunk_cuts(source_region):
+            distance = index - source_region[base_axis][0] - origin[base_axis]
+            for axis, (row, (start, stop)) in enumerate(zip(self.steps, region, strict=True)):
+                if step := row[base_axis]:
+                    count = -(-distance // step) if step > 0 else distance // step + 1
+                    if 0 < count < stop - start:
+                        cuts.append((axis, start + count))
+        return cuts
+
     def get_child_regions(self, region: Region) -> list[tuple[Child, Region]]:
         pieces = self._split_gaps(region)
         if any(sum(map(bool, row)) > 1 for row in self.steps):  # The bounding box of a diagonal is quadratic.
@@ -73,6 +87,17 @@ class Strided(UnaryNode):
 
 class Reshape(UnaryNode):
     """The elements of base, in C order, with another shape."""
+
+    def find_chunk_cuts(self, region: Region) -> list[Cut]:
+        """Of the axes that are merged or split, only the first has cuts."""
+        source_region = get_reshape_source(self.base.shape, self.shape, region).region
+        base_cuts, cuts = self.base.find_chunk_cuts(source_region), []
+        for base_axes, axes in pair_reshape_axes(self.base.shape, self.shape) if base_cuts else ():
+            for base_axis, index in base_cuts if base_axes and axes else ():
+                if base_axis == base_axes[0]:
+                    row, remainder = divmod(index * self.shape[axes[0]], self.base.shape[base_axis])
+                    cuts += [(axes[0], row), (axes[0], row + bool(remainder))]
+        return [(axis, index) for axis, index in cuts if region[axis][0] < index < region[axis][1]]
 
     def get_child_regions(self, region: Region) -> list[tuple[Child, Region]]:
         pieces = split_reshape_region(self.base.shape, self.shape, region)
@@ -129,6 +154,16 @@ class Take(UnaryNode):
             ):
                 return runs
         return group_indices(indices)
+
+    def find_chunk_cuts(self, region: Region) -> list[Cut]:
+        start, stop = region[self.axis]
+        indices = np.frombuffer(self.indices, np.int64)[start:stop]
+        hull = replace_range(region, self.axis, int(indices.min()), int(indices.max()) + 1)
+        if not (cuts := self.base.find_chunk_cuts(hull)):
+            return []
+        cell_indices = np.searchsorted(make_axis_bounds(hull, cuts)[self.axis], indices, "right")
+        changes = (np.flatnonzero(np.diff(cell_indices)) + start + 1).tolist()
+        return [cut for cut in cuts if cut[0] != self.axis] + [(self.axis, index) for index in changes]
 
     def get_child_regions(self, region: Region) -> list[tuple[Child, Region]]:
         return [
