@@ -6,6 +6,7 @@ import xarray as xr
 import zarr
 
 import reorder as ro
+from reorder.primitives.items import decode_result, encode_result
 from tests.integration.test_object_graph import define_program as define_program
 from tests.integration.test_user_modules import write_module as write_module
 
@@ -55,3 +56,15 @@ def test_a_store_leaves_its_class_unchanged(client, script, tmp_path):
 def test_a_returned_function_of_the_script_is_the_original(script):
     assert ro.map(lambda function: function, [script.add_year]) == [script.add_year]
     assert [function(1) for function in ro.map(lambda function: function, script.MODELS)] == [2, 3]
+
+
+def test_returned_functions_share_one_copy_of_a_global(define_program):
+    source = """
+        TABLE = bytes(1 << 20)
+        def read_first(index): return TABLE[0] + (read_last(index - 1) if index else 0)
+        def read_last(index, scale=1): return scale * TABLE[-1] + read_first(index)
+    """
+    script = define_program(source, "script")
+    data = encode_result(functions := [script.read_first, script.read_last])
+    assert len(data) < 1.5 * len(script.TABLE)
+    assert decode_result(data) == functions

@@ -154,3 +154,10 @@ def test_an_iterator_may_fill_a_cache_of_a_huge_object(client):
     with suppress(pickle.PicklingError):
         results = ro.map(lambda index: mesh.points[index], items)
     assert results == [0, 0]
+
+
+def test_a_function_in_an_object_array_has_the_globals_of_the_launch(client, define_program):
+    script = define_program("YEAR = 2000\ndef get_year(): return YEAR", "script")
+    functions = ro.asarray(np.array([script.get_year]))
+    script.YEAR = 2050
+    assert functions.map_blocks(lambda tile: np.array([tile[0]()]), dtype=int).item() == 2050

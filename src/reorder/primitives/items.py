@@ -18,6 +18,7 @@ from reorder.primitives.exceptions import load_in_client
 from reorder.primitives.execution import send_result
 from reorder.primitives.payload import Payload, pack_object, pack_watched_object
 from reorder.user_code.cache_entries import list_plain_data
+from reorder.user_code.code_facts import read_annotations
 from reorder.user_code.installed_code import record_named_files
 from reorder.user_code.item_pickling import (
     PickledItem,
@@ -130,18 +131,36 @@ def _describe_function(function: FunctionType) -> object:
     return function.__code__, compute_value_digest(state) if list_plain_data(state) else id(function)
 
 
-def _load_script_function(data: bytes) -> Any:
-    """Return the script's own function, unless it differs from the copy in data."""
-    copy = load_in_client(data)
+def _copy_function(function: FunctionType) -> FunctionType:
+    copy = FunctionType(function.__code__, function.__globals__, function.__name__, function.__defaults__)
+    for name in ("__qualname__", "__module__", "__doc__", "__kwdefaults__", "__dict__"):
+        setattr(copy, name, getattr(function, name))
+    copy.__annotations__ = read_annotations(function)
+    return copy
+
+
+def _select_script_function(copy: FunctionType) -> Any:
+    """Return the script's own function, unless it differs from copy."""
     original = getattr(sys.modules["__main__"], copy.__qualname__, None)
     is_equal = type(original) is FunctionType and _describe_function(original) == _describe_function(copy)
     return original if is_equal else copy
 
 
 class _ResultPickler(cloudpickle.Pickler):  # type: ignore[misc]
+    def __init__(self, *arguments: Any, **options: Any) -> None:
+        super().__init__(*arguments, **options)
+        self._copies: dict[FunctionType, FunctionType] = {}
+
     def reducer_override(self, value: Any) -> Any:
-        if type(value) is FunctionType and _is_script_definition(value):
-            return _load_script_function, (cloudpickle.dumps(value),)
+        if (
+            type(value) is FunctionType
+            and _is_script_definition(value)
+            and self._copies.get(value) is not value
+        ):
+            # pickle would replace the result of a reduction that contains value itself.
+            copy = self._copies.setdefault(value, _copy_function(value))
+            self._copies[copy] = copy
+            return _select_script_function, (copy,)
         is_class = issubclass(type(value), type)
         reduction = reduce_returned_struct(value) if is_class else reduce_extended_instance(value)
         return super().reducer_override(value) if reduction is NotImplemented else reduction
