@@ -50,13 +50,15 @@ def test_covered_chunk_is_not_read(tas, name):
     check_analyses(tas, expected)
 
 
-def test_covered_file_is_not_read(tmp_path):
+@pytest.mark.parametrize("name", ["slice", "halves"])
+def test_covered_file_is_not_read(tmp_path, name):
     paths = [tmp_path / f"{index}.nc" for index in range(4)]
     for index, path in enumerate(paths):
         DATASET.isel(time=slice(30 * index, 30 * index + 30)).to_netcdf(path)
     actual, expected = xr.open_mfdataset(paths, combine="nested", concat_dim="time").tas, DATASET.tas.copy()
     paths[1].unlink()
-    actual[30:60] = expected[30:60] = 2.0
+    for key in KEYS[name]:
+        actual[key] = expected[key] = 2.0
     check_analyses(actual, expected)
 
 
