@@ -53,7 +53,8 @@ def test_close_reports_a_launcher_that_is_killed_during_the_stop(tmp_path):
 def test_exit_without_close_reports_a_failed_save(tmp_path, node_count, exit_status):
     script = f"""if True:
         import os, reorder as ro
-        cluster = ro.LocalCluster({node_count}, "128MiB", executors_per_node=1, data_directory=".")
+        cluster = ro.LocalCluster({node_count}, "128MiB", executors_per_node=1, data_directory=".",
+                                  advertised_host="localhost")
         with ro.connect(cluster) as client:
             client.publish("result", ro.arange(1000).persist())
         os.rename("node-0/blocks", "unavailable")

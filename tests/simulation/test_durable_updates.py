@@ -731,6 +731,38 @@ def test_exit_needs_no_disk_for_a_local_that_was_only_created_after_a_read(idle_
         assert read_available_values(session.recover_arrays().values()) == [VALUES.tolist()]
 
 
+@pytest.mark.parametrize("idle_seconds", [0, 2])
+@pytest.mark.parametrize("kind", ["created", "uploaded", "derived"])
+def test_exit_saves_an_update_although_a_later_local_does_not_fit_on_disk(kind, idle_seconds):
+    run = DurableRun(0)
+    with run.connect() as session:
+        array = run.save_array()
+        array.compute()
+        if kind == "derived":
+            large = (array[..., None] * np.arange(8)).persist()
+        else:
+            large = (ro.arange(200) if kind == "created" else ro.asarray(np.arange(200))).persist()
+        version_ids = {version.id for version in large.register.get_value().versions}
+        for node in run.cluster.nodes.values():
+
+            def persist(keys, callback, node=node, original=node.store.persist):
+                if any(key[0] in version_ids for key in keys):
+                    node._post_callback(callback, "the disk is full")
+                else:
+                    original(keys, callback)
+
+            node.store.persist = persist
+        array = array + 1
+        array.compute()
+        del array, large
+        session.backend.sleep(idle_seconds)
+        session.postpone_drops()
+        session.close()
+    with run.connect() as session:
+        run.restart_nodes()
+        assert (VALUES + 1).tolist() in read_available_values(session.recover_arrays().values())
+
+
 def test_exit_frees_a_result_that_was_released_before_the_saved_local():
     run = DurableRun(0)
     with run.connect() as session:

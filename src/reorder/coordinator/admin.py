@@ -2,11 +2,13 @@
 
 import asyncio
 import secrets
+import socket
 import threading
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
+from typing import Any
 
 from reorder.errors import ClusterError
 from reorder.protocol.cluster import Member
@@ -146,6 +148,11 @@ def _wait_for_status(
     return reply
 
 
+class _ThreadlessEventLoop(asyncio.SelectorEventLoop):
+    async def getaddrinfo(self, *arguments: Any, **options: Any) -> Any:
+        return socket.getaddrinfo(*arguments, **options)
+
+
 def _send_request(
     connection: ConnectionInfo,
     request: AdminRequest,
@@ -157,7 +164,8 @@ def _send_request(
     is_cancelled = threading.Event()
     coroutine = _poll_replicas(connection, request, timeout, describe_unmet_condition, is_cancelled)
     if not threading.main_thread().is_alive():  # An executor accepts no work at interpreter exit.
-        return asyncio.run(coroutine)
+        with asyncio.Runner(loop_factory=_ThreadlessEventLoop) as runner:
+            return runner.run(coroutine)
     with ThreadPoolExecutor(1) as executor:
         try:
             return executor.submit(asyncio.run, coroutine).result()

@@ -84,6 +84,8 @@ class RenameTables:
         self.durability = DurabilityTable(catalog, self.committed)
         self.saved_keys = set(self.durability.keys)
         """The committed arrays that outlast their client."""
+        self.optional_keys: set[str] = set()
+        """The possible last updates that the exit keeps beside a saved array. They need not fit on disk."""
         self._committed_withheld_keys: set[str] = set()
         self._restored_keys: set[str] = set()
         """Since the last cut began."""
@@ -252,11 +254,10 @@ class RenameTables:
         """Return the arrays that the next cut must have on disk: updated durable ones, and successors."""
         durability = self.durability
         keys = {*self._get_dropped_durable_keys(), *self._get_released_keys()}
-        # An array that the exit has released stays on disk, so a possibly unrelated successor need not fit.
-        kept_keys = {key for key in self._get_released_keys() if self.retired[key].release_index < 0}
-        updated_keys = self._find_updated_keys(keys) | kept_keys
+        updated_keys = self._find_updated_keys(keys)
         successors = self._find_successors([*(keys - updated_keys), *self.withheld])
         successors |= durability.lineage.find_successors(updated_keys, self.retired, requires_upload=True)
+        successors = {key: value for key, value in successors.items() if key not in self.optional_keys}
         return {key: value for key, value in successors.items() if self._can_save(key)} | {
             key: value
             for key in self._changed_keys
@@ -306,7 +307,9 @@ class RenameTables:
     def select_successors(self, keys: Iterable[str], candidate_keys: Iterable[str]) -> Collection[str]:
         return self.durability.lineage.find_successors(keys, self._get_unpublished_values(candidate_keys))
 
-    def find_exit_keys(self, held_keys: Collection[str], released_keys: Collection[str]) -> set[str]:
+    def find_exit_keys(
+        self, held_keys: Collection[str], released_keys: Collection[str], includes_updates: bool = True
+    ) -> set[str]:
         """Return those of released_keys whose drop would leave nothing of a saved array.
 
         The program holds held_keys. The exit of the interpreter may be why it has released the others.
@@ -329,7 +332,7 @@ class RenameTables:
             )
             reshaped_keys |= dropped_keys - lineage.find_predecessors(dropped_keys, released_groups[shape])
         # After a final `x = f(x)` of a local, the new value is released later than the one that stays.
-        later_keys = dropwhile(lambda key: key not in exit_keys, released)
+        later_keys = dropwhile(lambda key: key not in exit_keys, released if includes_updates else ())
         updates = {key: released[key] for key in later_keys if key not in self.saved_keys}
         return exit_keys.union(
             lineage.find_successors(reshaped_keys, released),

@@ -389,7 +389,9 @@ class Session(FrontEnd):
         def find_exit_values(core: DriverCore) -> dict[str, Value | None]:
             """Return the arrays that stay, each with its value if it has successors to save."""
             tables = core.tables
-            keys = tables.find_exit_keys(live_keys - unheld_keys, released_keys)
+            find_keys = partial(tables.find_exit_keys, live_keys - unheld_keys, released_keys)
+            keys = find_keys()
+            tables.optional_keys = keys - find_keys(includes_updates=False)
             predecessors = tables.find_keys_with_unsaved_successors(keys, live_keys | keys)
             return {key: tables.retired[key] if key in predecessors else None for key in keys}
 
