@@ -28,6 +28,8 @@ class _Attempt:
         """Why the first plan has failed."""
         self.plans: list[DurablePart] = []
         """The plan being tried, then the ones that save less, in case a disk is full."""
+        self.is_saving_required = False
+        """The versions of the last plan go first, so that the optional ones cannot take their disk space."""
         self.volatile_versions: list[Version] = []
         """Not in the plan, and not yet copied."""
         self.sequence = 0
@@ -108,7 +110,11 @@ class Committer:
         attempt.live_keys = set(tables.retired) if durability_request is not None else set()
         attempt.plans = self._plan_durable_parts(cut, durability_request is not None)
         tables.durability.begin_part(attempt.plans[0])
-        self._replicate(attempt, dispatcher)
+        if len(attempt.plans) > 1 and (versions := attempt.plans[-1].versions):
+            attempt.is_saving_required = True
+            attempt.sequence = dispatcher.replicate_versions(versions, True, urgency == CutUrgency.BACKGROUND)
+        else:
+            self._replicate(attempt, dispatcher)
 
     def _plan_durable_parts(self, cut: PendingCut, is_requested: bool) -> list[DurablePart]:
         """Return plans for all live arrays, for those that cut writes, and for the required ones alone."""
@@ -179,8 +185,12 @@ class Committer:
         attempt, replicas = self._attempt, dispatcher.tree.replicas
         if attempt is None or attempt.is_proposed or replicas.value < attempt.sequence:
             return None
+        was_saving_required, attempt.is_saving_required = attempt.is_saving_required, False
         if replicas.fault is not None and replicas.fault.key[0] == attempt.sequence:
             return self._handle_fault(attempt, dispatcher, replicas.fault, now)
+        if was_saving_required:
+            self._replicate(attempt, dispatcher)
+            return None
         if attempt.volatile_versions:
             self._copy_volatile_versions(attempt, dispatcher)
             return None
