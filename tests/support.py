@@ -22,7 +22,7 @@ def wait_until(predicate, timeout=60.0):
 def connect_to_empty_cluster(cluster, **settings):
     """Drop the arrays that outlast the client of an earlier test, because they count in bytes_stored."""
     client = ro.connect(cluster.address, **settings)
-    if not client.get_stats()["bytes_stored"]:
+    if not client.get_stats()["bytes_stored"] and not client.get_published_names():
         return client
     with client:
         warnings.warn(f"an earlier test left {client.list_arrays()}", stacklevel=1)

@@ -36,6 +36,7 @@ def test_an_object_in_attrs_leaves_its_class_unchanged(client, script, operation
     if operation == "get_published":
         client.publish("state", data)
         data = client.get_published("state")
+        client.unpublish("state")
     else:
         data = data.map_blocks(lambda tile: tile)
     script.YEAR = 2050
