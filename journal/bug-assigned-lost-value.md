@@ -5,7 +5,8 @@
 - **Cause:** Only an awaited commit rolls the assignment back, and reads await none.
 - **Fix:** A read or a task that finds a block lost requests that commit if a durable array has been written.
 - **Failed attempts:** The first fix covered only reads, so `x.mean()` raised at every retry (`reduction_reports_durable_array_as_lost`,
-  found by the fourth history test).
-- **Cost:** None.
+  found by the fourth history test). Covering tasks then also undid the assignment of a saved value during a temporary outage
+  (`temporary_outage_rolls_back_assignment`), so only unsaved blocks count.
+- **Cost:** The assignment of unsaved blocks is rolled back, with that error, even if their holders were only paused.
 - **Test:** `test_failed_read_restores_a_durable_array_that_was_assigned_a_lost_value`,
-  `test_failed_task_restores_a_durable_array_that_was_assigned_a_lost_value`.
+  `test_failed_task_restores_a_durable_array_that_was_assigned_a_lost_value`, `test_outage_keeps_the_assignment_of_a_saved_value`.

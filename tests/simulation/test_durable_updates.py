@@ -21,8 +21,8 @@ VALUES = np.arange(24).reshape(6, 4)
 
 
 class DurableRun:
-    def __init__(self, seed):
-        self.cluster = SimulatedCluster(seed, node_count=3, memory_bytes=1 << 20)
+    def __init__(self, seed, node_count=3):
+        self.cluster = SimulatedCluster(seed, node_count=node_count, memory_bytes=1 << 20)
         self.cluster.on_task = lambda state: None
         self.random = self.cluster.scheduler.random
 
@@ -565,6 +565,22 @@ def test_failed_read_restores_a_durable_array_that_was_assigned_a_lost_value():
         array[...] = (array + 1).persist()
         run.restart_nodes()
         assert VALUES.tolist() in read_available_values([array] * 3)
+
+
+def test_outage_keeps_the_assignment_of_a_saved_value():
+    run = DurableRun(0, node_count=4)
+    with run.connect(commit_interval=1000) as session:
+        initial = run.save_array()
+        array = initial + 1
+        session.sync(durable=True)
+        node_ids = list(run.cluster.nodes)[::3]
+        for node_id in node_ids:
+            run.cluster.nodes[node_id].process.kill()
+        array[...] = initial
+        with pytest.raises(ro.DataLostError):
+            array.sum().item()
+        run.restart_nodes(node_ids)
+        assert array.sum().item() == VALUES.sum()
 
 
 def test_failed_task_restores_a_durable_array_that_was_assigned_a_lost_value():

@@ -266,7 +266,9 @@ class RenameTables:
 
     @property
     def has_durable_writes(self) -> bool:
-        return any(key in self.durability.keys and key in self.retired for key in self._changed_keys)
+        """Whether a durable array has been assigned blocks that are not on disk."""
+        keys = self.durability.keys & self._changed_keys.keys() & self.retired.keys()
+        return not all(self.durability.versions.issuperset(self.retired[key].versions) for key in keys)
 
     def find_oversized_successors(self, cut: PendingCut) -> list[str]:
         """Return those that are so much larger than the dropped arrays that keeping these costs little."""
