@@ -6,6 +6,8 @@
 - **Cause:** The commit first tries to save all live arrays, and a node writes the newest first. A larger one filled the disk, and its
   segments stayed, so the fallback to the required arrays failed too.
 - **Fix:** The required versions are saved by a command of their own, before the others.
-- **Failed attempts:** None.
+- **Open:** The segments of the partly saved array stay until it is dropped, so a later update that needs more disk space than the last
+  raises `ClusterMemoryError`. The test has an expected failure for it.
+- **Failed attempts:** None was made for the open case.
 - **Cost:** One more round trip in a durable commit that has both kinds.
 - **Test:** `test_unrelated_array_does_not_take_the_disk_space_of_a_durable_update`.

@@ -5,17 +5,25 @@ import pytest
 
 import reorder as ro
 
+pytestmark = pytest.mark.long
 
-@pytest.mark.long
-def test_unrelated_array_does_not_take_the_disk_space_of_a_durable_update():
+
+_PARTIAL_SAVE = pytest.mark.xfail(strict=True, raises=ro.ClusterMemoryError, reason="its segments stay")
+
+
+@pytest.mark.parametrize("is_enlarged_later", [False, pytest.param(True, marks=_PARTIAL_SAVE)])
+def test_unrelated_array_does_not_take_the_disk_space_of_a_durable_update(is_enlarged_later):
     with (
-        ro.LocalCluster(2, "256MiB", executors_per_node=1, disk_limit="20MiB") as cluster,
+        ro.LocalCluster(2, "256MiB", executors_per_node=1, disk_limit="40MiB") as cluster,
         ro.connect(cluster, commit_interval=1000) as client,
     ):
-        state = ro.arange(1 << 19, chunks=1 << 16).persist()
+        state = ro.asarray(np.arange(1 << 20), chunks=1 << 16)
         client.sync(durable=True)
         state += 1
-        _unrelated = ro.asarray(np.arange(1 << 22), chunks=1 << 16)
+        _unrelated = ro.map_blocks(np.sin, ro.arange(8 << 20, dtype=float, chunks=1 << 18), dtype=float)
         client.sync()
+        if is_enlarged_later:
+            state = np.concatenate([state, state]) + 0
+            client.sync()
         cluster.restart()
         assert state.min().item() == 1

@@ -742,6 +742,7 @@ def test_exit_needs_no_disk_for_a_local_that_was_only_created_after_a_read(idle_
         session.backend.sleep(idle_seconds)
         session.postpone_drops()
         session.close()
+    assert run.count_bindings() == 1
     with run.connect() as session:
         run.restart_nodes()
         assert read_available_values(session.recover_arrays().values()) == [VALUES.tolist()]

@@ -166,6 +166,11 @@ class Lineage:
             return _NO_KEYS
         return _NO_KEYS if has_source(value.expression) else roots
 
+    def is_traced(self, key: str, value: Value) -> bool:
+        """Return whether key was computed from a root, or from data that was uploaded after a read of one."""
+        roots = self._key_roots.get(key, _NO_KEYS) - {key}  # An attempt to save key has made it a root.
+        return bool(roots) or not self._uploaded_versions.isdisjoint(value.versions)
+
     def find_ancestors(self, keys: Iterable[str], live: Mapping[str, Value]) -> set[str]:
         """Return those of keys from which one of live has been computed."""
         return set(keys) & _NO_KEYS.union(*{self._key_roots.get(key, _NO_KEYS) for key in live})

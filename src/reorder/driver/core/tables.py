@@ -341,6 +341,11 @@ class RenameTables:
             lineage.find_successors(ancestor_keys, updates),
         )
 
+    def find_unsaved_unrelated_keys(self) -> set[str]:
+        """Return those of optional_keys that are not on disk, and succeed an array only because of a read."""
+        values = self._get_unpublished_values(self.optional_keys - self.durability.keys)
+        return {key for key, value in values.items() if not self.durability.lineage.is_traced(key, value)}
+
     def _update_withheld_drops(self) -> None:
         """Withhold each drop with a successor that cannot be saved, until all live successors are on disk."""
         for key, value in list(self.withheld.items()):

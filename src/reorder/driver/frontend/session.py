@@ -374,6 +374,12 @@ class Session(FrontEnd):
         self.waiter.wait_for_level(
             SyncLevel.COMMITTED if keep_arrays or has_saved_arrays else SyncLevel.LAUNCHES_COMMITTED
         )
+        if has_saved_arrays and (
+            keys := self.inspect_core(lambda core: core.tables.find_unsaved_unrelated_keys())
+        ):
+            self.queue.exit_keys = self.queue.exit_keys - keys  # They would fail the next durable sync.
+            self.queue.flush_batch()
+            self.waiter.wait_for_level(SyncLevel.COMMITTED)
 
     def _allow_drops_with_successors(self) -> None:
         """After a final `x = f(x)`, only the drop or release of the saved array makes the new one saved."""
