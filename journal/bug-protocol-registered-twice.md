@@ -2,7 +2,7 @@
 
 - **Found by:** the test of the file fixes (`registered_file_system_cannot_be_read`).
 - **Symptom:** The second variable raised "already in the registry".
-- **Cause:** Since [bug-state-of-user-engines.md](bug-state-of-user-engines.md), an executor runs the module for each variable, and so registers another class.
+- **Cause:** Since [bug-state-of-user-engines.md](bug-state-of-user-engines.md), an executor ran the module for each variable (now for each version), and so registered another class.
 - **Fix:** The earlier classes of those modules are first removed from fsspec's registry.
 - **Failed attempts:** None.
 - **Cost:** None.

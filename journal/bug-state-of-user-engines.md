@@ -1,11 +1,12 @@
 # The reader of a program's own engine had other globals in tasks
 
 - **Found by:** the loop test (`engine_ignores_assigned_module_global`, `engine_readers_share_script_class`).
-- **Symptom:** Tasks ignored an assignment to a global of the engine's module, and a reload. Readers of an engine in the script all had the globals of the one that was unpickled last.
+- **Symptom:** Tasks ignored an assignment to a global of the engine's module, and a reload. Readers of an engine in the script all had the globals of the one that was unpickled last. So did a Zarr store of the program.
 - **Cause:** cloudpickle captured the reader. It sends a module by name, and rebuilds one class per process for all pickles of that class.
-- **Fix:** A reader with user code is captured as a function whose modules travel as source, and is loaded with classes and modules of its own. So is a Zarr store or a file system of the
-  program, which had the same bug.
-- **Failed attempts:** Capturing the modules by value, with a function's refusal of unpicklable globals, broke engines that had worked: one that registers a codec at import, and one
-  that loads a library with ctypes. An unpicklable global therefore keeps the value from the source, as it did before. A `ctypes.CDLL` now counts as one before its first call too.
-- **Cost:** Each executor runs the source once per variable, instead of once.
+- **Fix:** Such a reader gets classes of its own. Its modules travel as source, with the present values of their literal constants, and run once per executor and set of values.
+- **Still open:** An assignment to any other global is ignored, since it cannot be told from the state of a process. A Zarr codec still travels by name
+  (`codec_ignores_assigned_module_global`); no fix was tried for that. Both are expected failures.
+- **Failed attempts:** Capturing the modules by value broke engines that register a codec or load a library. Sending all globals with the source gave tasks the client's
+  [caches](bug-caches-of-user-engines.md) and temporary paths (`engine_shares_scratch_path_of_client`), and repeated large tables for each file (`engine_table_is_repeated_per_file`).
+- **Cost:** The source travels with each variable.
 - **Test:** `tests/integration/test_user_engines.py`

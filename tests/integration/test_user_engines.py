@@ -218,3 +218,45 @@ def test_module_that_registers_a_protocol_is_loaded_for_each_variable(tmp_path, 
     dataset = xr.open_zarr(f"archive://{tmp_path}/a.zarr")
     assert (dataset.u + dataset.v).sum().item() == 8
     del sys.modules["archive_file_system"]
+
+
+def test_top_level_runs_once_and_keeps_the_values_of_its_process(tmp_path, monkeypatch):
+    source = ENGINE_SOURCE.replace("float(SCALE)", "float(len(sys.engine_runs) * (PID == os.getpid()))")
+    source += "import os, sys\nPID = os.getpid()\nvars(sys).setdefault('engine_runs', []).append(PID)\n"
+    (tmp_path / "process_engine.py").write_text(source)
+    monkeypatch.syspath_prepend(tmp_path)
+    arrays = [open_array(vars(importlib.import_module("process_engine")), 1) for _ in range(8)]
+    del sys.modules["process_engine"]
+    assert [array.max().item() for array in arrays] == [1] * 8
+
+
+CODEC_SOURCE = """
+import numcodecs
+import numpy as np
+
+SCALE = 1
+
+
+class ScalingCodec(numcodecs.abc.Codec):
+    codec_id = "test_scaling"
+
+    def encode(self, buffer):
+        return np.frombuffer(buffer) / SCALE
+
+    def decode(self, buffer, out=None):
+        return np.frombuffer(buffer) * SCALE
+
+
+numcodecs.register_codec(ScalingCodec)
+"""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a codec travels by name")
+def test_codec_gets_an_assigned_constant(tmp_path, monkeypatch):
+    (tmp_path / "scaling_codec.py").write_text(CODEC_SOURCE)
+    monkeypatch.syspath_prepend(tmp_path)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=":")
+    (module := importlib.import_module("scaling_codec")).SCALE = 2
+    zarr.create_array(tmp_path / "a", data=np.ones(4), zarr_format=2, filters=[module.ScalingCodec()])
+    with ro.LocalCluster(1, executors_per_node=1) as cluster, ro.connect(cluster.address):
+        assert ro.from_zarr(tmp_path / "a").sum().item() == 4

@@ -1,21 +1,20 @@
-"""A Zarr store or the reader of an xarray engine that has user code, captured as a function is."""
+"""A Zarr store or the reader of an xarray engine that has user code, with that code as at its opening."""
 
 import pickle
 import sys
 from collections.abc import Callable, Collection, Iterator
 from contextlib import contextmanager
-from contextvars import copy_context
 from dataclasses import dataclass
-from functools import cached_property
+from functools import cached_property, lru_cache
+from importlib import import_module
 from types import ModuleType
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from cloudpickle.cloudpickle import _DYNAMIC_CLASS_TRACKER_BY_ID
 from numpy.typing import NDArray
 
-from reorder.files.reader_caches import find_cache_names
-from reorder.user_code.module_state import reader_cache_names
+from reorder.primitives.exceptions import load_in_client
 from reorder.user_code.package_state import PackageState
 from reorder.user_code.task_scope import isolate_modules
 from reorder.user_code.user_modules import ModuleSource
@@ -40,50 +39,64 @@ def _unregister_protocols(module_names: Collection[str]) -> None:
         del registry[protocol]
 
 
-def _load_isolated(
-    data: bytes, sources: dict[str, ModuleSource], load_pickle: Callable[[bytes], Any]
-) -> tuple[Any, dict[str, ModuleType]]:
-    """Return the object in data, and the modules that were created from sources."""
-    _unregister_protocols(sources)
-    with _isolate_classes(), isolate_modules(sources):
-        # A reader keeps its open files and loaded libraries in globals, which each process fills itself.
-        (context := copy_context()).run(reader_cache_names.set, find_cache_names(sources.values()))
-        value = context.run(load_pickle, data)
-        return value, {name: sys.modules[name] for name in sources if name in sys.modules}
+class ReaderModules(NamedTuple):
+    sources: tuple[tuple[str, ModuleSource], ...]
+    constants: bytes
+    """The pickled result of list_constants."""
+
+    @contextmanager
+    def install_modules(self) -> Iterator[None]:
+        """Each module runs once for all equal instances."""
+        modules, sources = _get_module_cache(self), dict(self.sources)
+        with isolate_modules(sources) as scope:
+            for module in modules.values():
+                scope.install_module(module)
+            if not modules:
+                _unregister_protocols(sources)
+                for module_name, name, value in pickle.loads(self.constants):
+                    setattr(import_module(module_name), name, value)
+            try:
+                yield
+            finally:
+                modules.update({name: sys.modules[name] for name in sources if name in sys.modules})
 
 
-def load_captured_store(
-    data: bytes, sources: dict[str, ModuleSource], load_pickle: Callable[[bytes], Any]
-) -> Any:
-    """The arguments are as in CapturedReader."""
-    # The client loads each source before a write, while its other threads may use sys.modules.
-    is_executor = PackageState.instance is not None
-    return _load_isolated(data, sources, load_pickle)[0] if is_executor else load_pickle(data)
+@lru_cache(maxsize=64)
+def _get_module_cache(_key: ReaderModules) -> dict[str, ModuleType]:
+    return {}
 
 
-@dataclass(frozen=True)
-class CapturedReader:
-    """Shares no class or module with another reader, or with the function of the task that reads it."""
-
+class CapturedObject(NamedTuple):
     data: bytes
-    """The pickle of the reader and its file manager, which may be None."""
-    sources: dict[str, ModuleSource]
-    """Each executor runs them once, because their top level may register codecs or protocols."""
+    modules: ReaderModules
     is_remote: bool
     """Whether data holds a store or a file system."""
     load_pickle: Callable[[bytes], Any] = pickle.loads
     """Its name is outside the allow-list of public_pickles, so that no coordinator stores data."""
 
+    def load_isolated(self) -> Any:
+        """The result shares no class or module with the function of the task that reads it."""
+        with _isolate_classes(), self.modules.install_modules():
+            return self.load_pickle(self.data)
+
+
+def load_captured_store(store: CapturedObject) -> Any:
+    """The client loads each source before a write, while its other threads may use sys.modules."""
+    return load_in_client(store.data) if PackageState.instance is None else store.load_isolated()
+
+
+@dataclass(frozen=True)
+class CapturedReader:
+    captured: CapturedObject
+    """The reader and its file manager, which may be None."""
+
     @cached_property
-    def _objects(self) -> tuple[Any, Any, dict[str, ModuleType]]:
-        (reader, manager), modules = _load_isolated(self.data, self.sources, self.load_pickle)
-        return reader, manager, modules
+    def _objects(self) -> Any:
+        return self.captured.load_isolated()
 
     def __getitem__(self, slices: tuple[slice, ...]) -> NDArray[Any]:
-        reader, manager, modules = self._objects
-        with isolate_modules(self.sources) as scope:
-            for module in modules.values():
-                scope.install_module(module)
+        reader, manager = self._objects
+        with self.captured.modules.install_modules():
             try:
                 return np.asarray(reader[slices])
             finally:

@@ -64,11 +64,6 @@ _ABSENT = object()
 _RESERVED_ATTRIBUTE = re.compile(r"__\w+__|_[^_]\w*_|_abc_impl|_is_protocol|_is_runtime_protocol")
 """The attributes that the interpreter, enum, abc and typing give a class."""
 
-reader_cache_names: ContextVar[Collection[str] | None] = ContextVar(
-    "reorder_reader_cache_names", default=None
-)
-"""Set while a reader is loaded. These items, and those without data, keep the value from the source."""
-
 
 class ItemState(NamedTuple):
     fingerprint: int | str
@@ -178,7 +173,7 @@ def locate_module_objects(names: Iterable[str]) -> Locations:
 
 def _add_locations(locations: Locations, module_name: str, path: tuple[str, ...]) -> None:
     if len(path) == 1:
-        for index, item in enumerate(_list_elements(vars(sys.modules[module_name]).get(path[0]))):
+        for index, item in enumerate(_list_elements(vars(sys.modules[module_name])[path[0]])):
             if _is_compared_by_identity(type(item)):
                 locations.setdefault(id(item), (f"{module_name}:{path[0]}:{index}",))
 
@@ -220,15 +215,13 @@ def restore_modules(states: dict[str, ModuleState]) -> None:
 def _restore_item(
     module: ModuleType, path: tuple[str, ...], expected: ItemState, dump: Callable[[object], bytes]
 ) -> None:
-    if (owner := _find_owner(module, path)) is None or path[-1] in (reader_cache_names.get() or ()):
+    if (owner := _find_owner(module, path)) is None:
         return
     value = _get_member(owner, path[-1])
     # An item with a random generator pickles differently here, so it is always replaced.
     if value is not _ABSENT and _capture_item(value, dump).fingerprint == expected.fingerprint:
         return
     if expected.data is None:
-        if reader_cache_names.get() is not None:
-            return
         raise RuntimeError(
             f"{module.__name__}.{'.'.join(path)} differs from the value that its source file gives "
             f"it, and cannot be pickled in MAX_MODULE_STATE_BYTES={MAX_MODULE_STATE_BYTES}. Pass it "

@@ -2,18 +2,19 @@
 
 import io
 import pickle
+from types import ModuleType
 from typing import Any, NoReturn
 
 import cloudpickle
 from zarr.abc.store import Store
 
-from reorder.files.captured_reader import CapturedReader, load_captured_store
+from reorder.files.captured_reader import CapturedObject, ReaderModules, load_captured_store
 from reorder.files.object_store.fsspec_clients import make_s3_task_options
+from reorder.files.reader_constants import list_constants
 from reorder.primitives.payload import Payload
 from reorder.primitives.public_pickles import MISSING_SOURCE_PICKLE, make_public_pickle, raise_missing_source
 from reorder.primitives.remote import PrivatePayload, RemotePayload, RemoteSourcePickle
-from reorder.user_code.code_pickling import CodePickler
-from reorder.user_code.user_modules import is_user_code
+from reorder.user_code.user_modules import collect_sources, is_user_code, is_user_module
 
 
 def is_store_or_file_system(value: object) -> bool:
@@ -22,36 +23,39 @@ def is_store_or_file_system(value: object) -> bool:
     )
 
 
-def _reduce_s3_file_system(value: Any) -> tuple[Any, ...] | None:
-    if type(value).__module__ != "s3fs.core" or not is_store_or_file_system(value):
-        return None
-    function, (*arguments, options) = value.__reduce__()
-    return function, (*arguments, make_s3_task_options(options))
-
-
-class ReaderPickler(CodePickler):
-    """The user's modules travel as source."""
-
-    is_remote = False
-
-    def __init__(self) -> None:
-        super().__init__(captures_modules=False)
-
-    def reducer_override(self, value: Any) -> Any:
-        self.is_remote |= is_store_or_file_system(value)
-        return _reduce_s3_file_system(value) or super().reducer_override(value)
-
-
 class _SourcePickler(cloudpickle.Pickler):  # type: ignore[misc]
-    is_remote = False
+    def __init__(self, file: io.BytesIO, captures_stores: bool = True) -> None:
+        super().__init__(file)
+        self._captures_stores = captures_stores
+        self.is_remote = False
+        self.user_module_names: set[str] = set()
 
     def reducer_override(self, value: Any) -> Any:
         is_store = is_store_or_file_system(value)
-        self.is_remote |= is_store or (type(value) is CapturedReader and value.is_remote)
-        if is_store and is_user_code(type(value)):
-            data, manifest = ReaderPickler().pickle_value(value)
-            return load_captured_store, (data, manifest.sources, pickle.loads)
-        return _reduce_s3_file_system(value) or super().reducer_override(value)
+        self.is_remote |= is_store or (type(value) is CapturedObject and value.is_remote)
+        if is_user_code(value):
+            self.user_module_names.add(value.__name__ if isinstance(value, ModuleType) else value.__module__)
+        if (
+            is_store
+            and self._captures_stores
+            and is_user_code(type(value))
+            and (store := capture_user_object(value))
+        ):
+            return load_captured_store, (store,)
+        if type(value).__module__ == "s3fs.core" and is_store:
+            function, (*arguments, options) = value.__reduce__()
+            return function, (*arguments, make_s3_task_options(options))
+        return super().reducer_override(value)
+
+
+def capture_user_object(value: object) -> CapturedObject | None:
+    """Return None if the pickle of value names no code of the script or of the user's modules."""
+    (pickler := _SourcePickler(buffer := io.BytesIO(), captures_stores=False)).dump(value)
+    if not pickler.user_module_names:
+        return None
+    sources = collect_sources(sorted(filter(is_user_module, pickler.user_module_names)))
+    modules = ReaderModules(tuple(sources.items()), pickle.dumps(list_constants(sources)))
+    return CapturedObject(buffer.getvalue(), modules, pickler.is_remote)
 
 
 def _create_file_system(file_system_type: Any, options: dict[str, Any]) -> Any:

@@ -29,7 +29,7 @@ from reorder.files.gdal_options import capture_gdal_options
 from reorder.files.hdf5_chunks import has_known_filters
 from reorder.files.hdf5_sources import add_source_files
 from reorder.files.netcdf_source import NetcdfSource, check_file_read, get_netcdf_chunks
-from reorder.files.object_store.credentials import ReaderPickler, pack_source
+from reorder.files.object_store.credentials import capture_user_object, pack_source
 from reorder.files.object_store.store_client import ObjectInfo, make_object_info
 from reorder.files.opened_arrays import get_opened_source
 from reorder.files.posix.fingerprints import FileFingerprint, make_change_error, take_fingerprint
@@ -336,10 +336,9 @@ def _make_backend_source(reader: Any, backend: Any, manager: Any, path: Any) -> 
         identity = identity._replace(fingerprints=(fingerprint, *identity.fingerprints))
     manager = manager if isinstance(path, str | os.PathLike) else None
     backend = backend.backend if isinstance(backend, IdentifiedArray) else backend
-    if (state := capture_reader_state(backend)) is not None:
-        data, manifest = (pickler := ReaderPickler()).pickle_value((reader, manager))
-        if manifest.has_user_code:
-            reader, manager = CapturedReader(data, manifest.sources, pickler.is_remote), None
+    state = capture_reader_state(backend)
+    if state is not None and (captured := capture_user_object((reader, manager))):
+        reader, manager = CapturedReader(captured), None
     return BackendSource(reader, identity, manager, state, capture_gdal_options(backend))
 
 
