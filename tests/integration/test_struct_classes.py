@@ -123,3 +123,22 @@ def test_a_task_decodes_a_struct_that_is_generic_or_has_string_annotations(
     """
     function = define_program(source, location).decode_latitude
     assert ro.map(function, ['{"position": {"latitude": 1}, "neighbors": []}'] * 12) == [1] * 12
+
+
+@pytest.mark.parametrize("location", ["script", "module"])
+@pytest.mark.parametrize("annotation", ["ClassVar[int]", "'ClassVar[int]'", "'typing.ClassVar[Undefined]'"])
+def test_a_class_variable_of_a_struct_does_not_become_a_field(client, define_program, location, annotation):
+    source = f"""
+        import msgspec, typing
+        from typing import ClassVar
+        class Station(msgspec.Struct):
+            height: int = 0
+            RATE: {annotation} = 2
+        class Summit(Station):
+            name: str = ""
+            RATE: {annotation} = 3
+        def describe_station(height):
+            return Summit(height), Station.RATE, Summit.RATE, list(Station.__annotations__)
+    """
+    function = define_program(source, location).describe_station
+    assert ro.map(function, range(12)) == list(map(function, range(12)))

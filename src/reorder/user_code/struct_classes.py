@@ -36,7 +36,8 @@ def describe_struct(
     options = {name: getattr(config, name) for name in dir(config) if not name.startswith("_")}
     options["kw_only"] = not fields.keys() <= set(class_object.__match_args__)
     options["tag"] = False if config.tag is None else config.tag
-    namespace = arguments[3] | fields | {"__annotations__": annotations}
+    # Without the globals of the class, msgspec would take the string "ClassVar[...]" for a field's type.
+    namespace = arguments[3] | fields | {"__annotations__": {name: annotations[name] for name in fields}}
     namespace.pop("__slots__", None)
     if hasattr(class_object, "__post_init__"):
         namespace["__post_init__"] = PickledCall(methodcaller, "__post_init__")
@@ -44,6 +45,7 @@ def describe_struct(
     attributes = {
         name: item for name, item in attributes.items() if not name.startswith(("__struct_", "__msgspec_"))
     }
+    attributes["__annotations__"] = annotations
     with suppress(Exception):  # msgspec would evaluate the strings in the globals of the task's module.
         hints = get_type_hints(class_object, include_extras=True)
         attributes["__annotations__"] = {name: hints[name] for name in annotations}
