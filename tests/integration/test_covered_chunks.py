@@ -3,9 +3,11 @@
 import numpy as np
 import pytest
 import xarray as xr
+import zarr
 
 import reorder as ro
 from reorder.array.core.materialization import MaterializationPolicy
+from reorder.primitives import coverage
 from reorder.primitives.expressions import Graph, is_kernel, iterate_nodes
 
 pytestmark = [pytest.mark.usefixtures("client"), pytest.mark.filterwarnings("ignore::UserWarning")]
@@ -22,6 +24,9 @@ KEYS = {
     "mask": [(TIMES // 30 == 1) | (TIMES == 7)],
     "points": [np.nonzero(np.broadcast_to(TIMES[:, None, None] // 30 == 1, VALUES.shape))],
 }
+NO_PATCH = pytest.mark.xfail(
+    strict=True, raises=ro.CorruptSourceError, reason="the assignment is not a patch"
+)
 
 
 @pytest.fixture
@@ -42,7 +47,10 @@ def check_analyses(actual, expected):
         xr.testing.assert_allclose(run_analysis(actual).compute(), run_analysis(expected))
 
 
-@pytest.mark.parametrize("name", KEYS)
+@pytest.mark.parametrize(
+    "name",
+    [pytest.param(name, marks=NO_PATCH if name in ("unsorted", "mask", "points") else ()) for name in KEYS],
+)
 def test_covered_chunk_is_not_read(tas, name):
     expected = DATASET.tas.copy()
     for key in KEYS[name]:
@@ -62,10 +70,8 @@ def test_covered_file_is_not_read(tmp_path, name):
     check_analyses(actual, expected)
 
 
-INLINED_OVERLAY = pytest.mark.xfail(strict=True, raises=ro.CorruptSourceError, reason="the Overlay is a step")
-
-
-@pytest.mark.parametrize("has_update", [False, pytest.param(True, marks=INLINED_OVERLAY)])
+@pytest.mark.xfail(strict=True, raises=ro.CorruptSourceError, reason="the Overlay is a step")
+@pytest.mark.parametrize("has_update", [False, True])
 def test_graph_does_not_read_covered_chunk(tas, has_update, monkeypatch):
     monkeypatch.setattr(MaterializationPolicy, "can_keep", lambda *_: False)
     actual, expected = tas.data, VALUES.copy()
@@ -86,6 +92,7 @@ def test_partly_covered_chunk_still_raises(tas, key):
         tas.median("time").compute()
 
 
+@pytest.mark.xfail(strict=True, raises=ro.CorruptSourceError, reason="the base is buffered separately")
 def test_buffer_beside_unstored_patch_omits_covered_chunk(tmp_path, monkeypatch):
     expected = np.random.default_rng(0).random((120, 90, 180))
     xr.Dataset({"tas": (DATASET.tas.dims, expected)}).chunk(time=30).to_zarr(path := tmp_path / "a.zarr")
@@ -105,7 +112,7 @@ def test_chunk_covered_by_distributed_index_is_not_read(tas, key):
     tas.median("time").compute()
 
 
-@pytest.mark.parametrize("name", ["halves", "rows", "mask"])
+@pytest.mark.parametrize("name", ["halves", "rows", pytest.param("mask", marks=NO_PATCH)])
 def test_covered_chunk_is_written_back(tas, name, tmp_path):
     expected, region = DATASET.tas.copy(), {"time": slice(30, 60)}
     for key in KEYS[name]:
@@ -115,10 +122,37 @@ def test_covered_chunk_is_written_back(tas, name, tmp_path):
     check_analyses(tas, expected)
 
 
-@pytest.mark.xfail(strict=True, raises=ro.CorruptSourceError, reason="above MAX_PLACEHOLDER_PATCHES")
+@NO_PATCH
 def test_chunk_covered_by_fragmented_mask_is_not_read(tmp_path):
     xr.Dataset({"tas": ("time", np.ones(130))}).chunk(time=1).to_zarr(path := tmp_path / "a.zarr")
     (path / "tas/c/1").write_bytes(b"corrupt")
     actual = xr.open_zarr(path).tas.data
     actual[np.arange(130) % 2 == 1] = 2.0
     actual.compute()
+
+
+@pytest.fixture
+def large_source(tmp_path):
+    zarr.create_array(tmp_path, shape=(87600, 720, 1440), chunks=(744, 30, 30), dtype="f4", fill_value=4)
+    return ro.from_zarr(tmp_path)
+
+
+def test_masked_copies_of_large_file_stay_expressions(large_source):
+    y, x = np.ogrid[:720, :1440]
+    elevation, copies = np.sin(y / 50 + x / 300) + np.sin(x / 90), [large_source.copy() for _ in range(58)]
+    for index, copy in enumerate(copies):
+        copy[:, elevation > 0.3 + index / 1000] = np.nan
+    assert float(np.stack(copies)[:, 0, 0, 0].sum()) == float(sum(copies)[0, 0, 0]) == 4 * 58
+
+
+def test_lazy_arithmetic_does_not_test_coverage(large_source, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr(
+            coverage, "make_axis_bounds", lambda *_: pytest.fail("the driver enumerated the chunks")
+        )
+        root = corrected = large_source.copy()
+        for start in range(0, 720, 40):
+            corrected[:, start : start + 40] = large_source[:, start : start + 40] + start / 720
+        for _ in range(20):
+            root = (root + corrected / root) / 2
+    assert float(root[0, 0, 0]) == 2

@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from reorder.errors import CorruptSourceError
+from reorder.primitives import coverage
 from reorder.primitives.expressions import (
     Concatenate,
     Literal,
@@ -89,6 +90,13 @@ def test_overlay_reads_exactly_the_needed_chunks(seed, has_equal_chunks, monkeyp
             np.testing.assert_array_equal(overlay.evaluate(region, None), expected[key])
             assert set(read_counts) == set(chunk_indices[key].flat) - {-1}
             assert not has_equal_chunks or set(read_counts.values()) <= {1}
+
+
+def test_coverage_of_large_region_does_not_test_each_cell(monkeypatch):
+    monkeypatch.setattr(coverage, "_is_cell_covered", lambda *_: pytest.fail("a cell was tested separately"))
+    cuts = [(0, index) for index in range(10, 10_000, 10)]
+    patches = [[range(0, 10_000, 2)], [range(0, 10_000, 2)], [range(20)]]
+    assert coverage.find_uncovered_regions(((0, 10_000),), cuts, patches) == [((20, 10_000),)]
 
 
 def test_merged_read_does_not_fail_on_unneeded_chunk(monkeypatch):

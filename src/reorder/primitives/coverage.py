@@ -1,7 +1,7 @@
 """Finds the file chunks that assignments cover. A cell is the part of a chunk that lies in a region."""
 
 from bisect import bisect_left, bisect_right
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Sequence
 from functools import reduce
 from itertools import pairwise
 from math import prod
@@ -19,6 +19,9 @@ AxisBounds = Sequence[Sequence[int]]
 
 Ranges = Sequence[range]
 """The indices that one assignment selects along each axis. They are increasing and not empty."""
+
+MAX_CANDIDATE_CELLS = 256
+"""Per region, of the cells that several patches may cover together. Each needs a separate test."""
 
 
 def find_grid_cuts(grid: Grid, region: Region) -> list[Cut]:
@@ -51,6 +54,7 @@ def find_uncovered_regions(region: Region, cuts: Iterable[Cut], patches: Sequenc
         boxes.append(box)
     # Patches may overlap, so their counts do not prove that they cover a cell together.
     is_candidate = (counts >= sizes) & ~is_covered
+    is_candidate &= np.count_nonzero(is_candidate) <= MAX_CANDIDATE_CELLS
     candidates: dict[tuple[int, ...], list[Ranges]] = {}
     for patch, box in zip(patches, boxes, strict=True) if is_candidate.any() else ():
         for indices in (np.argwhere(is_candidate[box]) + [span.start for span in box]).tolist():
@@ -59,21 +63,6 @@ def find_uncovered_regions(region: Region, cuts: Iterable[Cut], patches: Sequenc
         cell = tuple([(row[index], row[index + 1]) for row, index in zip(bounds, key, strict=True)])
         is_covered[key] = _is_cell_covered(cell, members)
     return merge_cells(~is_covered, bounds) if is_covered.any() else [region]
-
-
-def find_filled_cells(indices: Mapping[int, NDArray[np.int64]], bounds: AxisBounds) -> NDArray[np.bool_]:
-    """Return which cells are covered by points. indices is keyed by increasing axis; other axes are whole."""
-    shape = [bounds[axis][-1] for axis in indices]
-    offsets = np.sort(np.ravel_multi_index(tuple(indices.values()), shape), axis=None)
-    points = np.unravel_index(offsets[np.diff(offsets, prepend=-1) > 0], shape)
-    sizes = _multiply_outer([np.diff(bounds[axis]).tolist() for axis in indices])
-    cells = [
-        np.searchsorted(bounds[axis], row, "right") - 1 for axis, row in zip(indices, points, strict=True)
-    ]
-    counts = np.bincount(np.ravel_multi_index(cells, sizes.shape), minlength=sizes.size)
-    other_axes = [axis for axis in range(len(bounds)) if axis not in indices]
-    is_filled = np.expand_dims(counts.reshape(sizes.shape) == sizes, other_axes)
-    return np.broadcast_to(is_filled, [len(row) - 1 for row in bounds])
 
 
 def _multiply_outer(factors: Iterable[Sequence[int]]) -> NDArray[np.int64]:

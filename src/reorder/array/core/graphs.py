@@ -26,18 +26,13 @@ from reorder.primitives.expressions import (
     get_read_grid,
     get_structure_key,
     is_formula,
-    iterate_nodes,
     measure_expression,
 )
 from reorder.primitives.recomputation import is_recomputed
-from reorder.protocol.grid import make_full_region
 from reorder.protocol.version import encode_dtype
 
 MAX_TREE_INSTRUCTIONS = 48
 MAX_TREE_DEPTH = 12
-
-MAX_OPERAND_PATCH_TERMS = 256
-"""Of an Overlay that stays an operand, where its terms count toward the limit of the expression."""
 
 MAX_INNER_JOIN_OPERANDS = 4
 """A wider concatenation, such as that of the files of an archive, becomes one operand."""
@@ -50,21 +45,6 @@ def belongs_to_step(node: Expression) -> bool:
     if type(node) is Concatenate:
         return len(node.operands) <= MAX_INNER_JOIN_OPERANDS
     return type(node) in _STEP_TYPES or is_formula(node)
-
-
-def _is_inlined(node: Expression) -> bool:
-    """An Overlay that skips file chunks stays an operand, because a step reads the whole box of its base.
-
-    One that contains a Graph, or whose patches read earlier assignments, is an iteration of a loop.
-    """
-    return belongs_to_step(node) and not (
-        type(node) is Overlay
-        and not any(type(item) is Graph for item in iterate_nodes(node))
-        and not any(type(item) is Overlay for patch in node.operands[1:] for item in iterate_nodes(patch))
-        and sum([measure_expression(item).term_count for item in node.operands[1:]])
-        <= MAX_OPERAND_PATCH_TERMS
-        and node.skips_base(make_full_region(node.shape))
-    )
 
 
 def should_fold(expression: Expression, can_store: bool) -> bool:
@@ -100,7 +80,7 @@ def fold_expression(expression: Expression, folding: KernelFolding = KernelFoldi
     while stack:
         if type(node := stack.pop()) is Graph:
             graphs += [node] if joins_kernels or not node.has_kernels else []
-        elif _is_inlined(node) or (joins_kernels and type(node) in (Blockwise, Scan)):
+        elif belongs_to_step(node) or (joins_kernels and type(node) in (Blockwise, Scan)):
             stack += node.get_children()
     inner_graphs = {item for graph in set(graphs) for item in graph.operands if type(item) is Graph}
     graphs = [graph for graph in graphs if graph not in inner_graphs]
@@ -143,7 +123,7 @@ class _GraphBuilder:
         """Return node with a Reference for each graph and for each operand."""
         if type(node) is Literal:
             return node
-        if _is_inlined(node):
+        if belongs_to_step(node):
             return node.replace_children(
                 tuple([self.convert_node(child, is_below_kernel) for child in node.get_children()])
             )

@@ -1,6 +1,6 @@
 """Replaces the value of an array, and thereby part of the register that it is a view of."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
 from itertools import chain
 from math import prod
 from typing import Any, NamedTuple
@@ -17,7 +17,6 @@ from reorder.array.core.lowering import (
     find_session,
     keep_unstored,
     load_input,
-    make_literal,
     pack_cached,
     store_expression,
 )
@@ -33,7 +32,6 @@ from reorder.array.core.views import (
     reshape_expression,
 )
 from reorder.driver.launch import Launch
-from reorder.primitives.coverage import find_filled_cells, make_axis_bounds, merge_cells
 from reorder.primitives.expressions import (
     Expression,
     Overlay,
@@ -41,12 +39,8 @@ from reorder.primitives.expressions import (
     has_source,
     make_map,
 )
-from reorder.primitives.shared_reads import has_kernel
-from reorder.protocol.grid import Grid, Region, get_region_shape, make_full_region
+from reorder.protocol.grid import Grid, Region
 from reorder.protocol.version import encode_dtype
-
-MAX_PLACEHOLDER_PATCHES = 64
-"""Per assignment. Each adds terms to the expression."""
 
 
 class Patch(NamedTuple):
@@ -154,46 +148,6 @@ def prepare_patch(launch: Launch, patch: Expression, tiles: Grid) -> Expression:
     return patch if type(patch) is Stored else store_expression(launch, patch, tiles)
 
 
-def hide_assigned_chunks(base: Expression, masks: Mapping[int, NDArray[np.bool_]]) -> Expression:
-    """Return base with zeros for the file chunks that an assignment covers, so that they are not read.
-
-    The assignment selects the elements at which all of masks are true. A key is the first axis of its mask.
-    """
-    if not has_source(base):
-        return base
-    ndim, region = len(base.shape), make_full_region(base.shape)
-    bounds = make_axis_bounds(region, base.find_chunk_cuts(region))
-    is_covered = np.ones([len(indices) - 1 for indices in bounds], bool)
-    for first_axis, mask in masks.items():
-        for axis in range(mask.ndim):
-            mask = np.logical_and.reduceat(mask, bounds[first_axis + axis][:-1], axis)
-        is_covered &= mask.reshape(*mask.shape, *[1] * (ndim - first_axis - mask.ndim))
-    return _hide_regions(base, merge_cells(is_covered, bounds))
-
-
-def hide_scattered_chunks(base: Expression, indices: Mapping[int, NDArray[np.int64]]) -> Expression:
-    """Like hide_assigned_chunks, for non-negative indices by increasing axis, which broadcast to points."""
-    region = make_full_region(base.shape)
-    bounds = make_axis_bounds(region, base.find_chunk_cuts(region))
-    return _hide_regions(base, merge_cells(find_filled_cells(indices, bounds), bounds))
-
-
-def _hide_regions(base: Expression, regions: Sequence[Region]) -> Expression:
-    if not 0 < len(regions) <= MAX_PLACEHOLDER_PATCHES:
-        return base
-    patches = [
-        Patch(
-            _make_zeros(get_region_shape(box), base.dtype), tuple(start for start, _ in box), (1,) * len(box)
-        )
-        for box in regions
-    ]
-    return _add_patches(base, patches)
-
-
-def _make_zeros(shape: Shape, dtype: np.dtype[Any]) -> Expression:
-    return broadcast_expression(make_literal(np.zeros((), dtype)), shape)
-
-
 def _add_patches(base: Expression, patches: Sequence[Patch]) -> Overlay:
     """Return base with patches assigned. A patch replaces an earlier one of the same elements."""
     if type(base) is Overlay:
@@ -204,15 +158,6 @@ def _add_patches(base: Expression, patches: Sequence[Patch]) -> Overlay:
             for value, span in zip(values, spans, strict=True)
         ]
         base, patches = original, [*earlier, *patches]
-    if (
-        len(patches) <= MAX_PLACEHOLDER_PATCHES
-        and has_source(base)
-        and any(has_kernel(patch.value) for patch in patches)
-    ):
-        # Beside a kernel, base is buffered by itself, so it must skip the covered chunks by itself.
-        base = _add_patches(
-            base, [patch._replace(value=_make_zeros(patch.value.shape, base.dtype)) for patch in patches]
-        )
     last_writes = {(patch.value.shape, patch.starts, patch.steps): patch for patch in patches}
     operands, starts, steps = zip(
         *[patch for patch in patches if last_writes[patch.value.shape, patch.starts, patch.steps] is patch],

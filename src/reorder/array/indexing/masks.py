@@ -10,11 +10,11 @@ from reorder.array.core.array import Array
 from reorder.array.core.lazy_results import add_or_defer_stage
 from reorder.array.core.lowering import Input, create_array, find_session, load_input, pack_cached
 from reorder.array.core.views import Shape, reshape_expression, transpose_expression
-from reorder.array.core.writing import begin_write, hide_assigned_chunks, load_value, write_expression
+from reorder.array.core.writing import begin_write, load_value, write_expression
 from reorder.array.indexing.lazy_assignment import defer_assignment
 from reorder.driver.launch import Launch, OutputSpec
 from reorder.primitives.execution import TaskContext
-from reorder.primitives.expressions import Expression, has_source, make_map
+from reorder.primitives.expressions import has_source, make_map
 from reorder.primitives.regions import Key
 from reorder.primitives.stage import Axes, AxisMap, Operand, make_identity_axes
 from reorder.primitives.tiling import merge_runs, reshape_tiles
@@ -54,9 +54,11 @@ def count_selected(array: Array, axis: int, mask: Input) -> _Selection:
     )
 
 
-def _load_flattened(launch: Launch, base: Expression, axis: int, mask: Input, tiles: Grid) -> list[Operand]:
+def _load_flattened(launch: Launch, array: Array, axis: int, mask: Input, tiles: Grid) -> list[Operand]:
     return [
-        Operand(reshape_expression(base, get_grid_shape(tiles)), make_identity_axes(len(tiles))),
+        Operand(
+            reshape_expression(array.get_expression(), get_grid_shape(tiles)), make_identity_axes(len(tiles))
+        ),
         Operand(reshape_expression(load_input(launch, mask).expression, (mask.size,)), (AxisMap(axis),)),
     ]
 
@@ -65,7 +67,7 @@ def select_masked(array: Array, axis: int, mask: Input) -> Array:
     """Return array[:, ..., mask] for a non-empty mask that starts at axis."""
     tiles, counts, shape, axes = count_selected(array, axis, mask)
     with array.session.begin_launch("getitem") as launch:
-        operands = _load_flattened(launch, array.get_expression(), axis, mask, tiles)
+        operands = _load_flattened(launch, array, axis, mask, tiles)
         output = OutputSpec(shape, array.dtype, axes)
         kernel = pack_cached(_compress_block, axis)
         (result,) = add_or_defer_stage(launch, kernel, tiles, operands, [output], takes_context=False)
@@ -84,12 +86,6 @@ def is_uniform_value(target: Array, axis: int, mask: Input, value: Input) -> boo
     return value.ndim <= trailing_ndim or value.shape[-trailing_ndim - 1] == 1
 
 
-def _get_base(target: Array, axis: int, mask: Input) -> Expression:
-    """Return an expression that equals target where mask is false."""
-    base = target.get_expression()
-    return hide_assigned_chunks(base, {axis: mask}) if isinstance(mask, np.ndarray) else base
-
-
 def assign_masked(target: Array, axis: int, mask: Input, value: Input) -> None:
     """Perform target[:, ..., mask] = value for a non-empty mask that starts at axis."""
     before, after = target.shape[:axis], target.shape[axis + mask.ndim :]
@@ -100,7 +96,7 @@ def assign_masked(target: Array, axis: int, mask: Input, value: Input) -> None:
             choices = (
                 transpose_expression(condition, (*range(mask.ndim), *[-1] * len(after))),
                 reshape_expression(source, (*before, *[1] * mask.ndim, *after)),
-                _get_base(target, axis, mask),
+                target.get_expression(),
             )
             write_expression(
                 launch,
@@ -112,8 +108,7 @@ def assign_masked(target: Array, axis: int, mask: Input, value: Input) -> None:
     with begin_write(target, value, mask) as launch:
         source = load_value(launch, value, shape, target.dtype)
         if prod(shape):
-            base = _get_base(target, axis, mask)
-            operands = [*_load_flattened(launch, base, axis, mask, tiles), Operand(source, axes)]
+            operands = [*_load_flattened(launch, target, axis, mask, tiles), Operand(source, axes)]
             output = OutputSpec(get_grid_shape(tiles), target.dtype, operands[0].axes)
             kernel = pack_cached(_expand_block, axis)
             if has_source(operands[0].expression) and defer_assignment(

@@ -22,8 +22,6 @@ from reorder.array.core.views import (
 from reorder.array.core.writing import (
     Patch,
     begin_write,
-    hide_assigned_chunks,
-    hide_scattered_chunks,
     load_value,
     prepare_patch,
     write_deferred,
@@ -97,9 +95,7 @@ def scatter_points(
             # Only the bounding box of the points is stored.
             target = target.make_view(make_region_view(region))
             checked = {axis: index - region[axis][0] for axis, index in checked.items()}
-            host_indices = {axis: np.asarray(index) for axis, index in checked.items()}
-            base = hide_scattered_chunks(target.get_expression(), host_indices)
-            region = make_full_region(target.shape)
+            base, region = target.get_expression(), make_full_region(target.shape)
         (axis, index), *others = checked.items()
         is_bulk = value.size == prod(shape) and target.shape[axis] <= max(4 * index.size, 1 << 16)
         if (
@@ -194,12 +190,11 @@ def _blend_outer(
         write_patches(launch, target, [Patch(source, starts, (1,) * target.ndim)])
         return
     mask: Expression = make_literal(np.True_)
-    axis_masks = {}
     for axis, index in indices.items():
         length = target.shape[axis]
         positions = np.full(length, -1)
         positions[index.ravel()] = np.arange(index.size)
-        axis_masks[axis] = is_selected = positions >= 0
+        is_selected = positions >= 0
         # Any position serves an element that is not selected. That of a neighbor needs no further read.
         nearest = np.maximum.accumulate(np.where(is_selected, np.arange(length), index.min()))
         source = take_expression(source, axis, positions[nearest])
@@ -207,7 +202,7 @@ def _blend_outer(
         mask = make_map(
             broadcast_shapes(mask.shape, flags.shape), "|b1", (mask, flags), pack_cached(np.logical_and)
         )
-    operands = (mask, source, hide_assigned_chunks(target.get_expression(), axis_masks))
+    operands = (mask, source, target.get_expression())
     write_deferred(
         launch, target, make_map(target.shape, encode_dtype(target.dtype), operands, pack_cached(np.where))
     )

@@ -107,10 +107,6 @@ class Overlay(VariadicNode):
         regions = find_uncovered_regions(region, base.find_chunk_cuts(region), ranges)
         return [*[(base, part, get_relative_slices(part, region)) for part in regions], *patches]
 
-    def skips_base(self, region: Region) -> bool:
-        """Return whether evaluating region omits some of that region of operands[0]."""
-        return self.get_continued_regions(region)[0] != (self.operands[0], region)
-
     def find_chunk_cuts(self, region: Region) -> list[Cut]:
         return self.operands[0].find_chunk_cuts(region)  # type: ignore[no-any-return]
 
