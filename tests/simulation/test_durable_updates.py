@@ -750,7 +750,8 @@ def test_exit_needs_no_disk_for_a_local_that_was_only_created_after_a_read(idle_
 
 @pytest.mark.parametrize("idle_seconds", [0, 2])
 @pytest.mark.parametrize("kind", ["created", "uploaded", "derived"])
-def test_exit_saves_an_update_although_a_later_local_does_not_fit_on_disk(kind, idle_seconds):
+@pytest.mark.parametrize("is_read", [False, True])
+def test_exit_saves_an_update_although_a_later_local_does_not_fit_on_disk(kind, idle_seconds, is_read):
     run = DurableRun(0)
     with run.connect() as session:
         array = run.save_array()
@@ -770,7 +771,8 @@ def test_exit_saves_an_update_although_a_later_local_does_not_fit_on_disk(kind, 
 
             node.store.persist = persist
         array = array + 1
-        array.compute()
+        if is_read:
+            array.compute()
         del array, large
         session.backend.sleep(idle_seconds)
         session.postpone_drops()

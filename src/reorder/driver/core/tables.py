@@ -18,6 +18,7 @@ from reorder.protocol.cluster import Binding, Catalog, Cut
 from reorder.protocol.version import Version
 
 OVERSIZE_FACTOR = 16
+MAX_REQUIRED_UPDATE_FACTOR = 2
 SHARED_BLOCKS_KEY = PAYLOAD_KEY_PREFIX + "shared-blocks"
 """Of the binding that tells a later client which blocks count once. Its prefix marks it as no array."""
 
@@ -340,6 +341,17 @@ class RenameTables:
             lineage.find_successors(reshaped_keys, released),
             lineage.find_successors(ancestor_keys, updates),
         )
+
+    def select_optional_keys(self, update_keys: set[str]) -> set[str]:
+        """Return the possible last updates that are untraced, or much larger than every saved array."""
+        saved_keys = self.saved_keys & self.committed.keys()
+        saved_bytes = max((get_nbytes(self.committed[key].expression) for key in saved_keys), default=0)
+        return {
+            key
+            for key, value in self._get_unpublished_values(update_keys).items()
+            if not self.durability.lineage.is_traced(key, value)
+            or get_nbytes(value.expression) > MAX_REQUIRED_UPDATE_FACTOR * saved_bytes
+        }
 
     def find_unsaved_unrelated_keys(self) -> set[str]:
         """Return those of optional_keys that are not on disk, and succeed an array only because of a read."""

@@ -397,7 +397,7 @@ class Session(FrontEnd):
             tables = core.tables
             find_keys = partial(tables.find_exit_keys, live_keys - unheld_keys, released_keys)
             keys = find_keys()
-            tables.optional_keys = keys - find_keys(includes_updates=False)
+            tables.optional_keys = tables.select_optional_keys(keys - find_keys(includes_updates=False))
             predecessors = tables.find_keys_with_unsaved_successors(keys, live_keys | keys)
             return {key: tables.retired[key] if key in predecessors else None for key in keys}
 
