@@ -8,7 +8,7 @@ import pytest
 import reorder as ro
 from reorder.protocol.dispatch_level import DispatchLevel
 from tests.simulation.link_clients import LinkCluster
-from tests.simulation.test_durable_updates import DurableRun
+from tests.simulation.test_durable_updates import DurableRun, read_available_values
 from tests.simulation.test_node_loss_errors import launch_printing_tiles
 from tests.simulation.test_stale_effects import EffectRun
 
@@ -70,3 +70,22 @@ def test_rolled_back_launch_prints_nothing(capsys):
             _result = launch_printing_tiles()
             session.sync()
     assert not capsys.readouterr().out
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the update looks like an unrelated local")
+@pytest.mark.parametrize("is_from_scalar", [False, True])
+def test_exit_saves_a_last_update_or_raises_if_the_disks_are_full(is_from_scalar):
+    run = DurableRun(0)
+    with run.connect() as session:
+        array = run.save_array()
+        run.fill_disks()
+        array = ro.linspace(0, array.max().item()) if is_from_scalar else array[..., None] * [1, 2, 3]
+        del array
+        session.postpone_drops()
+        try:
+            session.close()
+        except ro.ClusterMemoryError:
+            return
+    with run.connect() as session:
+        run.restart_nodes()
+        assert len(read_available_values(session.recover_arrays().values())) == 2
