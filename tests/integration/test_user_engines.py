@@ -1,4 +1,4 @@
-"""The reader of the program's own xarray engine has the code and the globals of its chunking."""
+"""An engine of the script has the globals of its chunking. Each executor imports one of a module."""
 
 import importlib
 import sys
@@ -10,7 +10,20 @@ import zarr
 
 import reorder as ro
 
-pytestmark = [pytest.mark.long, pytest.mark.usefixtures("client")]
+pytestmark = pytest.mark.long
+
+IGNORED_ASSIGNMENT = pytest.mark.xfail(
+    strict=True, raises=(AssertionError, ro.SourceChangedError), reason="a module travels by name"
+)
+
+
+@pytest.fixture(autouse=True)
+def client(tmp_path, monkeypatch):
+    """The nodes can import the modules in tmp_path."""
+    monkeypatch.syspath_prepend(tmp_path)
+    with ro.LocalCluster(1, executors_per_node=1) as cluster, ro.connect(cluster.address) as client:
+        yield client
+
 
 ENGINE_SOURCE = """
 import numpy as np
@@ -43,23 +56,15 @@ class StationEngine(xr.backends.BackendEntrypoint):
     def open_dataset(self, path, *, drop_variables=None):
         return xr.Dataset({"rain": xr.Variable("x", indexing.LazilyIndexedArray(StationArray(path)))})
 """
-SCALE_EXPRESSIONS = {
-    "script": "SCALE",
-    "module": "SCALE",
-    "source": 'globals()["SCA" + "le".upper()]',
-    "import": '__import__("station_engine").SCALE',
-}
 
 
-@pytest.fixture(params=SCALE_EXPRESSIONS)
-def namespace(request, tmp_path, monkeypatch):
-    source = ENGINE_SOURCE.replace("float(SCALE)", f"float({SCALE_EXPRESSIONS[request.param]})")
+@pytest.fixture(params=["script", pytest.param("module", marks=IGNORED_ASSIGNMENT)])
+def namespace(request, tmp_path):
     if request.param == "script":
-        exec(source, namespace := {"__name__": "__main__"})
+        exec(ENGINE_SOURCE, namespace := {"__name__": "__main__"})
         yield namespace
         return
-    (tmp_path / "station_engine.py").write_text(source)
-    monkeypatch.syspath_prepend(tmp_path)
+    (tmp_path / "station_engine.py").write_text(ENGINE_SOURCE)
     yield vars(importlib.import_module("station_engine"))
     del sys.modules["station_engine"]
 
@@ -93,16 +98,15 @@ def test_inputs_of_a_fault_have_the_globals_of_the_reader(namespace):
     np.testing.assert_array_equal(ro.get_fault().inputs[0], [2, 2])
 
 
-def test_top_level_runs_and_open_files_stay_in_their_process(tmp_path, monkeypatch):
+def test_top_level_runs_and_open_files_stay_in_their_process(tmp_path):
     source = ENGINE_SOURCE.replace("float(SCALE)", 'float(len(mimetypes.types_map[".station"]) * SCALE)')
     source += '\nimport mimetypes\nmimetypes.add_type("a/b", ".station")\nOPEN_FILES = []\n'
     source += "import ctypes\nLIBRARY = ctypes.CDLL(None)\n"
     (tmp_path / "registering_engine.py").write_text(source)
-    monkeypatch.syspath_prepend(tmp_path)
     module = importlib.import_module("registering_engine")
     with open(tmp_path / "station", "wb") as file:
         module.OPEN_FILES.append(file)
-        assert open_array(vars(module), 2).max().item() == 6
+        assert open_array(vars(module), 1).max().item() == 3
     del sys.modules["registering_engine"]
 
 
@@ -120,10 +124,10 @@ class MemberStore(zarr.storage.WrapperStore):
 """
 
 
+@IGNORED_ASSIGNMENT
 @pytest.mark.parametrize("length", [4, 4000])
-def test_each_store_has_its_own_globals(tmp_path, monkeypatch, length):
+def test_each_store_has_its_own_globals(tmp_path, length):
     (tmp_path / "member_store.py").write_text(STORE_SOURCE)
-    monkeypatch.syspath_prepend(tmp_path)
     module, arrays = importlib.import_module("member_store"), []
     for member in (1, 2):
         zarr.create_array(tmp_path / f"data/{member}", shape=(length,), chunks=(2,), dtype=int)[:4] = member
@@ -166,25 +170,21 @@ def get_descriptor(path):
 
 
 @pytest.mark.parametrize("cache_name", CACHE_SOURCES)
-def test_each_process_fills_the_cache_of_a_reader(tmp_path, monkeypatch, cache_name):
+def test_each_process_fills_the_cache_of_a_reader(tmp_path, cache_name):
     (path := tmp_path / "station").write_text("5")
     source = ENGINE_SOURCE.replace("(SCALE)", f"(os.pread(get_descriptor('{path}'), 1, 0)) * SCALE")
     (tmp_path / "caching_engine.py").write_text(f"import os{source}{CACHE_SOURCES[cache_name]}")
-    monkeypatch.syspath_prepend(tmp_path)
     module = importlib.import_module("caching_engine")
     assert module.StationArray.get_scale() == 5
-    array = open_array(vars(module), 2)
+    array = open_array(vars(module), 1)
     del sys.modules["caching_engine"]
-    assert array.max().item() == 10
+    assert array.max().item() == 5
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a global that a read assigns counts as a cache"
-)
-def test_reader_gets_an_assigned_global_that_it_also_initializes(tmp_path, monkeypatch):
+@IGNORED_ASSIGNMENT
+def test_reader_gets_an_assigned_global_that_it_also_initializes(tmp_path):
     source = ENGINE_SOURCE.replace("return float(SCALE)", "global SCALE; return float(SCALE := SCALE or 1)")
     (tmp_path / "default_engine.py").write_text(source)
-    monkeypatch.syspath_prepend(tmp_path)
     array = open_array(vars(importlib.import_module("default_engine")), 2)
     del sys.modules["default_engine"]
     assert array.max().item() == 2
@@ -210,9 +210,8 @@ fsspec.register_implementation("archive", ArchiveFileSystem)
 
 
 @pytest.mark.filterwarnings("ignore::UserWarning")
-def test_module_that_registers_a_protocol_is_loaded_for_each_variable(tmp_path, monkeypatch):
+def test_module_that_registers_a_protocol_is_loaded_for_each_variable(tmp_path):
     (tmp_path / "archive_file_system.py").write_text(FILE_SYSTEM_SOURCE)
-    monkeypatch.syspath_prepend(tmp_path)
     importlib.import_module("archive_file_system")
     xr.Dataset({name: ("x", np.ones(4)) for name in "uv"}).to_zarr(tmp_path / "a.zarr")
     dataset = xr.open_zarr(f"archive://{tmp_path}/a.zarr")
@@ -220,11 +219,10 @@ def test_module_that_registers_a_protocol_is_loaded_for_each_variable(tmp_path, 
     del sys.modules["archive_file_system"]
 
 
-def test_top_level_runs_once_and_keeps_the_values_of_its_process(tmp_path, monkeypatch):
+def test_top_level_runs_once_and_keeps_the_values_of_its_process(tmp_path):
     source = ENGINE_SOURCE.replace("float(SCALE)", "float(len(sys.engine_runs) * (PID == os.getpid()))")
     source += "import os, sys\nPID = os.getpid()\nvars(sys).setdefault('engine_runs', []).append(PID)\n"
     (tmp_path / "process_engine.py").write_text(source)
-    monkeypatch.syspath_prepend(tmp_path)
     arrays = [open_array(vars(importlib.import_module("process_engine")), 1) for _ in range(8)]
     del sys.modules["process_engine"]
     assert [array.max().item() for array in arrays] == [1] * 8
@@ -251,12 +249,9 @@ numcodecs.register_codec(ScalingCodec)
 """
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a codec travels by name")
-def test_codec_gets_an_assigned_constant(tmp_path, monkeypatch):
+@IGNORED_ASSIGNMENT
+def test_codec_gets_an_assigned_constant(tmp_path):
     (tmp_path / "scaling_codec.py").write_text(CODEC_SOURCE)
-    monkeypatch.syspath_prepend(tmp_path)
-    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=":")
     (module := importlib.import_module("scaling_codec")).SCALE = 2
     zarr.create_array(tmp_path / "a", data=np.ones(4), zarr_format=2, filters=[module.ScalingCodec()])
-    with ro.LocalCluster(1, executors_per_node=1) as cluster, ro.connect(cluster.address):
-        assert ro.from_zarr(tmp_path / "a").sum().item() == 4
+    assert ro.from_zarr(tmp_path / "a").sum().item() == 4

@@ -2,19 +2,17 @@
 
 import io
 import pickle
-from types import ModuleType
 from typing import Any, NoReturn
 
 import cloudpickle
 from zarr.abc.store import Store
 
-from reorder.files.captured_reader import CapturedObject, ReaderModules, load_captured_store
+from reorder.files.captured_reader import CapturedObject, load_captured_store
 from reorder.files.object_store.fsspec_clients import make_s3_task_options
-from reorder.files.reader_constants import list_constants
 from reorder.primitives.payload import Payload
 from reorder.primitives.public_pickles import MISSING_SOURCE_PICKLE, make_public_pickle, raise_missing_source
 from reorder.primitives.remote import PrivatePayload, RemotePayload, RemoteSourcePickle
-from reorder.user_code.user_modules import collect_sources, is_user_code, is_user_module
+from reorder.user_code.user_modules import is_user_code
 
 
 def is_store_or_file_system(value: object) -> bool:
@@ -28,13 +26,12 @@ class _SourcePickler(cloudpickle.Pickler):  # type: ignore[misc]
         super().__init__(file)
         self._captures_stores = captures_stores
         self.is_remote = False
-        self.user_module_names: set[str] = set()
+        self.has_script_class = False
 
     def reducer_override(self, value: Any) -> Any:
         is_store = is_store_or_file_system(value)
         self.is_remote |= is_store or (type(value) is CapturedObject and value.is_remote)
-        if is_user_code(value):
-            self.user_module_names.add(value.__name__ if isinstance(value, ModuleType) else value.__module__)
+        self.has_script_class |= isinstance(value, type) and value.__module__ == "__main__"
         if (
             is_store
             and self._captures_stores
@@ -49,13 +46,9 @@ class _SourcePickler(cloudpickle.Pickler):  # type: ignore[misc]
 
 
 def capture_user_object(value: object) -> CapturedObject | None:
-    """Return None if the pickle of value names no code of the script or of the user's modules."""
+    """Return None if the pickle of value has no class of the script. A module travels by name."""
     (pickler := _SourcePickler(buffer := io.BytesIO(), captures_stores=False)).dump(value)
-    if not pickler.user_module_names:
-        return None
-    sources = collect_sources(sorted(filter(is_user_module, pickler.user_module_names)))
-    modules = ReaderModules(tuple(sources.items()), pickle.dumps(list_constants(sources)))
-    return CapturedObject(buffer.getvalue(), modules, pickler.is_remote)
+    return CapturedObject(buffer.getvalue(), pickler.is_remote) if pickler.has_script_class else None
 
 
 def _create_file_system(file_system_type: Any, options: dict[str, Any]) -> Any:
