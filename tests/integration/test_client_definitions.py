@@ -69,3 +69,27 @@ def test_returned_functions_share_one_copy_of_a_global(define_program):
     data = encode_result(functions := [script.read_first, script.read_last])
     assert len(data) < 1.5 * len(script.TABLE)
     assert decode_result(data) == functions
+
+
+@pytest.mark.parametrize(
+    "decorator", ["functools.cached_property", "functools.cache", "np.errstate(all='ignore')"]
+)
+def test_a_task_returns_and_raises_instances_with_decorated_methods(client, define_program, decorator):
+    source = f"""
+        import functools, threading, numpy as np
+        class Model:
+            @{decorator}
+            def compute_slope(self): return 2
+        class ModelError(Model, Exception): pass
+        def fit_models(tile): return np.array([Model() for _ in tile])
+        def reject_model(_): raise ModelError(Model())
+        def return_lock(_): return Model(), threading.Lock()
+    """
+    script = define_program(source, "script")
+    models = ro.map_blocks(script.fit_models, ro.ones(2, chunks=1), dtype=object).compute()
+    assert {type(model) for model in (*models, *ro.map(script.fit_models, [[0]])[0])} == {script.Model}
+    with pytest.raises(script.ModelError) as raised:
+        ro.map(script.reject_model, [0])
+    assert type(raised.value.args[0]) is script.Model
+    with pytest.raises(TypeError, match=r"_thread\.lock"):
+        ro.map(script.return_lock, [0])

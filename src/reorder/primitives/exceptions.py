@@ -24,6 +24,7 @@ from msgspec import Struct, msgpack
 
 from reorder.errors import RemoteTaskError
 from reorder.user_code.builtin_subclasses import check_struct
+from reorder.user_code.class_loading import ClassReferenceMixin
 from reorder.user_code.user_modules import PACKAGE_DIRECTORY
 
 MAX_ENCODED_BYTES = 1 << 20
@@ -273,9 +274,11 @@ class _Encoder:
         return _EncodedValue(data, _format_text(str if isinstance(value, str) else repr, value, max_length))
 
     def _pickle_value(self, value: object) -> bytes | None:
-        try:
-            _CheckingPickler(buffer := io.BytesIO()).dump(value)
-        except BaseException:
+        for pickler_type in (_CheckingPickler, _ClassReferencePickler):
+            with suppress(BaseException):
+                pickler_type(buffer := io.BytesIO()).dump(value)
+                break
+        else:
             return None
         if len(data := buffer.getvalue()) > self._remaining_bytes:
             return None
@@ -287,6 +290,10 @@ class _CheckingPickler(cloudpickle.Pickler):  # type: ignore[misc]
     def reducer_override(self, value: Any) -> Any:
         check_struct(value)
         return super().reducer_override(value)
+
+
+class _ClassReferencePickler(ClassReferenceMixin, _CheckingPickler):
+    pass
 
 
 def _find_or_create_class(make_skeleton: Callable[..., type], *arguments: Any) -> type:

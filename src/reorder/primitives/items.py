@@ -5,6 +5,7 @@ import pickle
 import struct
 import sys
 from collections.abc import Callable, Iterable, Sequence, Sized
+from contextlib import suppress
 from functools import partial
 from itertools import combinations, permutations, product
 from types import FunctionType, SimpleNamespace
@@ -18,6 +19,7 @@ from reorder.primitives.exceptions import load_in_client
 from reorder.primitives.execution import send_result
 from reorder.primitives.payload import Payload, pack_object, pack_watched_object
 from reorder.user_code.cache_entries import list_plain_data
+from reorder.user_code.class_loading import ClassReferenceMixin
 from reorder.user_code.code_facts import read_annotations
 from reorder.user_code.installed_code import record_named_files
 from reorder.user_code.item_pickling import (
@@ -166,8 +168,19 @@ class _ResultPickler(cloudpickle.Pickler):  # type: ignore[misc]
         return super().reducer_override(value) if reduction is NotImplemented else reduction
 
 
+class _ClassReferencePickler(ClassReferenceMixin, _ResultPickler):
+    pass
+
+
 def encode_result(result: object) -> bytes:
     """Return the pickle and then each large buffer. Each is preceded by its length and by padding."""
+    # Classes travel by value if cloudpickle accepts them, because the client may have freed its originals.
+    with suppress(pickle.PicklingError, TypeError, AttributeError):
+        return _encode_with_pickler(_ResultPickler, result)
+    return _encode_with_pickler(_ClassReferencePickler, result)
+
+
+def _encode_with_pickler(pickler_type: type[_ResultPickler], result: object) -> bytes:
     buffers: list[memoryview] = []
 
     def is_in_band(buffer: pickle.PickleBuffer) -> bool:
@@ -175,7 +188,7 @@ def encode_result(result: object) -> bytes:
             buffers.append(view)
         return view.nbytes < MIN_SEPARATE_BUFFER_BYTES
 
-    _ResultPickler(file := io.BytesIO(), protocol=5, buffer_callback=is_in_band).dump(result)
+    pickler_type(file := io.BytesIO(), protocol=5, buffer_callback=is_in_band).dump(result)
     data: Any = file.getvalue()
     parts, offset = [_LENGTH.pack(len(data)), data], _LENGTH.size + len(data)
     for view in buffers:

@@ -16,6 +16,7 @@ from typing import Any
 from weakref import WeakKeyDictionary, WeakSet
 
 from cloudpickle.cloudpickle import (
+    _DYNAMIC_CLASS_TRACKER_BY_CLASS,
     _DYNAMIC_CLASS_TRACKER_BY_ID,
     _class_setstate,
     _make_skeleton_class,
@@ -108,6 +109,23 @@ def forget_earlier_class(tracking_id: str) -> None:
     class_object, scope = _DYNAMIC_CLASS_TRACKER_BY_ID.get(tracking_id), get_task_scope()
     if scope is not None and class_object in _initial_class_attributes and class_object not in scope.classes:
         del _DYNAMIC_CLASS_TRACKER_BY_ID[tracking_id]
+
+
+class ClassReferenceMixin:
+    """Makes a pickler replace each rebuilt class by a reference to the client's original."""
+
+    def reducer_override(self, value: Any) -> Any:
+        if issubclass(type(value), type) and any(item is value for item in _initial_class_attributes):
+            return get_original_class, (_DYNAMIC_CLASS_TRACKER_BY_CLASS[value], value.__qualname__)
+        return super().reducer_override(value)  # type: ignore[misc]
+
+
+def get_original_class(tracking_id: str, qualified_name: str) -> Any:
+    if (class_object := _DYNAMIC_CLASS_TRACKER_BY_ID.get(tracking_id)) is None:
+        raise pickle.UnpicklingError(
+            f"a task could not pickle the class {qualified_name} by value, and the client no longer has it"
+        )
+    return class_object
 
 
 def _get_installed_metaclass(class_object: type) -> Any:
