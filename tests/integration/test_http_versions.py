@@ -3,6 +3,7 @@
 import os
 import subprocess
 import sys
+import time
 
 import numpy as np
 import pytest
@@ -37,6 +38,9 @@ def handle_request(request):
     response = send_file(path, request.environ, etag=hashlib.sha256(path.read_bytes()).hexdigest())
     if path.stem == "unversioned":
         del response.headers["ETag"], response.headers["Last-Modified"]
+    if path.stem == "generated":
+        del response.headers["ETag"]
+        response.headers["Last-Modified"] = response.headers["Date"]
     return response
 
 
@@ -139,3 +143,13 @@ def test_replaced_file_without_a_version_is_detected(tmp_path, server_url, engin
         write_file(2)
         with pytest.raises(ro.SourceChangedError):
             opened.max().item()
+
+
+@pytest.mark.parametrize("chunks", [None, {}])
+def test_time_of_a_generated_response_is_no_version(tmp_path, server_url, chunks):
+    pytest.importorskip("rioxarray")
+    data = xr.DataArray(np.ones((4, 4), "u1"), {"y": np.arange(4), "x": np.arange(4)})
+    data.rio.to_raster(tmp_path / "generated.tif")
+    with xr.open_dataarray(f"{server_url}/generated.tif", engine="rasterio", chunks=chunks) as opened:
+        time.sleep(1.1)  # The header has whole seconds.
+        assert opened.max().item() == 1

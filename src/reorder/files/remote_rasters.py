@@ -3,6 +3,7 @@
 import ctypes
 import posixpath
 import re
+import time
 from collections.abc import Collection, Iterable, Iterator, Mapping
 from contextlib import contextmanager
 from importlib import import_module
@@ -38,19 +39,33 @@ def clear_cache(paths: Iterable[str]) -> None:
         load_gdal().VSICurlPartialClearCache(prefix.encode())
 
 
-def _read_version(path: str) -> str:
-    """Return an empty string if the request fails, or the response has neither an ETag nor a time."""
+def _read_headers(path: str) -> dict[str, str]:
+    """Return no headers if the request fails."""
     gdal = load_gdal()
     if not (lines := gdal.VSIGetFileMetadata(path.encode(), b"HEADERS", None)):
-        return ""
+        return {}
     fields = (line.decode("latin-1").partition("=") for line in takewhile(bool, (lines[i] for i in count())))
     headers: dict[str, str] = {name.lower(): value for name, _, value in fields}
     gdal.CSLDestroy(ctypes.cast(lines, ctypes.c_void_p))
+    return headers
+
+
+def _read_version(path: str, is_opening: bool = False) -> str:
+    """Return an empty string if the request fails, or the response has neither an ETag nor a time."""
+    headers = _read_headers(path)
+    if is_opening and _has_current_time(headers):
+        time.sleep(1)  # A new file then has an earlier time, unlike a generated response.
+        if _has_current_time(_read_headers(path)):
+            return ""
     return headers.get("etag") or headers.get("last-modified", "")
 
 
+def _has_current_time(headers: Mapping[str, str]) -> bool:
+    return "etag" not in headers and headers.get("last-modified", "") == headers.get("date")
+
+
 def _read_versions(
-    url: str, paths: Collection[str], options: Mapping[str, Any] | None = None
+    url: str, paths: Collection[str], options: Mapping[str, Any] | None = None, is_opening: bool = False
 ) -> dict[str, str]:
     """Use options, or, if a request fails with them, the credentials with which rasterio opens url."""
     module = import_module("rasterio.env")
@@ -60,7 +75,7 @@ def _read_versions(
             if all((versions := {path: _read_version(path) for path in paths}).values()):
                 return versions
     add_credentials = module.ensure_env_with_credentials
-    return dict(add_credentials(lambda _: {path: _read_version(path) for path in paths})(url))
+    return dict(add_credentials(lambda _: {path: _read_version(path, is_opening) for path in paths})(url))
 
 
 class RemoteRaster(NamedTuple):
@@ -111,5 +126,5 @@ def identify_remote_raster(url: str, names: Iterable[str]) -> RemoteRaster | Non
     if not (paths := tuple(dict.fromkeys(filter(None, map(find_remote_file, names))))):
         return None
     is_complete = len(paths) <= MAX_FULLY_VERSIONED_FILES
-    versions = _read_versions(url, paths if is_complete else paths[:MAX_VERSIONED_FILES])
+    versions = _read_versions(url, paths if is_complete else paths[:MAX_VERSIONED_FILES], is_opening=True)
     return RemoteRaster(url, paths, {path: version for path, version in versions.items() if version})
