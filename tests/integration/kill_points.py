@@ -14,6 +14,7 @@ def count_system_call(frame, event, function):
     if event == "c_return" and frame.f_code.co_name in function_names.split(","):
         remaining_count -= function.__module__ == "posix"
         if not remaining_count and server_name in Path("/proc/self/comm").read_text():
+            os.write(2, f"reached KILL_POINT={os.environ['KILL_POINT']}\n".encode())
             os.kill(os.getpid(), signal.SIGKILL)
 
 

@@ -134,6 +134,20 @@ def test_an_unchanged_named_file_is_accepted_although_the_clocks_of_the_nodes_ar
     assert read_deferred(client, lambda: float(path.read_text()), lambda: None) == 1
 
 
+@pytest.mark.parametrize("is_computed", [False, True])
+def test_a_later_change_is_not_read_if_the_nodes_report_the_lead_of_the_clock(
+    client, monkeypatch, is_computed
+):
+    def read_computed_path(index=0):
+        return int(Path(f"scale_{index}").read_text())
+
+    (path := Path("scale_0")).write_text("1")
+    monkeypatch.setattr(time, "time", lambda: time.time_ns() / 1e9 + 600)
+    read_value = read_computed_path if is_computed else lambda: int(path.read_text())
+    assert read_deferred(client, read_value, lambda: path.write_text("2")) == 1
+    assert read_deferred(client, read_value, lambda: None) == 2
+
+
 def retarget_link():
     Path("latest").unlink()
     Path("latest").symlink_to("new")

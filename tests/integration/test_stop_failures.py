@@ -50,11 +50,12 @@ def test_close_reports_a_launcher_that_is_killed_during_the_stop(tmp_path):
 
 @pytest.mark.long
 @pytest.mark.parametrize(("node_count", "exit_status"), [(1, 1), (2, 0)])
-def test_exit_without_close_reports_a_failed_save(tmp_path, node_count, exit_status):
+@pytest.mark.parametrize("options", [{}, {"advertised_host": "localhost"}])
+def test_exit_without_close_reports_a_failed_save(tmp_path, node_count, exit_status, options):
     script = f"""if True:
         import os, reorder as ro
         cluster = ro.LocalCluster({node_count}, "128MiB", executors_per_node=1, data_directory=".",
-                                  advertised_host="localhost")
+                                  **{options})
         with ro.connect(cluster) as client:
             client.publish("result", ro.arange(1000).persist())
         os.rename("node-0/blocks", "unavailable")

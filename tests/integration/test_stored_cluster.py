@@ -2,6 +2,7 @@
 
 import base64
 import json
+import re
 import shutil
 import signal
 import tarfile
@@ -110,12 +111,12 @@ def test_cluster_opens_whole_and_keeps_working(directory, commit, tmp_path_facto
     killed_directory = shutil.copytree(directory, tmp_path_factory.mktemp("killed") / "data")
     for kill_point in KILL_POINTS:
         monkeypatch.setenv("KILL_POINT", kill_point)
-        run_until_killed(killed_directory)
+        run_until_killed(killed_directory, kill_point)
     for data_directory in (killed_directory, directory):
         check_stored_cluster(data_directory, commit)
 
 
-def run_until_killed(directory):
+def run_until_killed(directory, kill_point):
     """A node writes its identity after it has joined, so its kill can follow the return of LocalCluster."""
     try:
         cluster = ro.LocalCluster(
@@ -130,7 +131,10 @@ def run_until_killed(directory):
             try:
                 cluster.close()
             except ro.ClusterError as error:  # The kill of another node can occur during the stop.
-                assert "did not save" in str(error)
+                summary, separator, _ = str(error).partition("did not save")
+                assert separator and (names := re.findall(r"node-\d+", summary))
+                for name in names:
+                    assert f"KILL_POINT={kill_point}\n" in (directory / name / "process.log").read_text()
 
 
 def check_stored_cluster(directory, commit):

@@ -149,6 +149,7 @@ def test_replaced_archive_is_detected(cluster, options, tmp_path, template):
     ("source_count", "index"),
     [
         (9, 8),
+        (64, 63),
         (65, 7),
         pytest.param(
             65,
