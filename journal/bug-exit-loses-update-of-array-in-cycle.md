@@ -15,3 +15,4 @@
   saved array in a cycle.
 - **Test:** `test_exit_keeps_the_last_update_of_a_saved_array_in_a_cycle`, whose cases with `is_collected_early` are expected
   failures.
+  So is `test_exit_keeps_the_last_update_although_a_later_local_holds_the_old_value`.

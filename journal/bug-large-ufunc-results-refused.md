@@ -10,3 +10,4 @@
 - **Failed attempts:** None was made for the open cases.
 - **Cost:** None.
 - **Test:** `tests/integration/test_large_ufuncs.py`, with an expected failure.
+  `test_padded_array_that_does_not_fit_can_be_read` is another. A mean of that padded array succeeds.

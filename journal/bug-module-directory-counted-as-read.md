@@ -12,4 +12,4 @@
 
 **Cost.** A walk of the stack per recorded path.
 
-**Test.** `test_the_directory_of_a_source_module_does_not_count_as_read`.
+**Test.** `test_the_directory_of_a_module_and_a_database_in_memory_do_not_count_as_read`.

@@ -9,6 +9,8 @@
   array only once (`array_restored_from_output_ends_durability`). It is now released again if a variable has held it at a `sync()`, or if
   its saved successors are gone. Clearing the traceback's frames would break `%debug`, and does not cover `Out`.
 - **Open:** As for a [reference cycle](bug-delayed-drop-of-saved-array.md), a background commit does not do this.
+  Nor does `sync()` after `rejected = x; x = _; x = f(x)`, unless another `sync()` precedes the update. A restart then loses `x`.
 - **Cost:** The old value outlasts `close()` beside the new one. An attribute of your own object does not count as a variable, so the
   results of a displayed array that only it holds are saved too.
 - **Test:** `test_successor_of_an_array_in_the_history_is_saved`, `test_successor_of_an_array_that_returned_from_the_history_is_saved`.
+  `test_successor_of_a_displayed_array_is_saved` has an expected failure for each open case.

@@ -9,3 +9,4 @@
 - **Failed attempts:** A separate pickle per function repeated their shared globals (`map_result_repeats_global_per_helper`).
 - **Cost:** None.
 - **Test:** `test_a_returned_function_of_the_script_is_the_original`.
+  `test_a_returned_lambda_has_the_globals_of_the_client` is an expected failure.

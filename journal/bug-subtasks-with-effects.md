@@ -9,3 +9,4 @@
 - **Cost:** Such a function loads a large payload once per subtask, and fills its own caches again. With a setup of 1.5 s, 40 tiles
   take 30 s instead of 1.7 s (`effects_repeat_slow_setup_per_tile`). A cache in a module with `__reorder_installed__ = True` avoids that.
 - **Test:** The same test, whose case `slow-setup` fails every time without the fix.
+  `test_a_function_with_effects_keeps_its_cache_between_tiles` shows the cost, as an expected failure.

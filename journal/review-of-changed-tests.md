@@ -54,3 +54,26 @@ were added and then changed within that range. `test_stored_cluster.py` did not 
 | `test_resumed_cluster_changes_replicas_with_its_node_count_or_on_request` | A stored count of 1 resumes as 2 | Follows [a fix](bug-resumed-cluster-changes-settings.md) |
 | `test_saved_result_has_the_encoding_of_the_template` | Expects exact values and no packing | Follows [a fix](bug-packing-of-template.md) |
 | The remaining changed lines | Imports, skips without rasterio, names of patches, and an expected failure that passes now | As strict |
+
+## The last commits
+
+A third review, by another model that wrote none of the changes, read `c82d536..105bbbb`, including the tests that were added and then
+changed within that range. Nothing changed in `tests/faults`, the checkers or the benchmarks.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `test_stored_cluster.py`: `run_until_killed` | Accepts "did not save" from `close()`, which now reports a kill during the stop | **Weaker than needed:** it accepted any failed save, also after a coordinator's kill point. Each named node must now have logged that it reached this kill point |
+| `test_function_files.py`: `hide_clock_lead` | Three tests hide the reported skew. The originals time out, because they hold a launch that now [waits](bug-clock-of-deferred-client.md) | Same assertions, but **lost a case:** a client whose own clock is ahead, without that patch. Added `test_a_later_change_is_not_read_if_the_nodes_report_the_lead_of_the_clock` |
+| `read_deferred` | Also releases a launch that waits for a skew | As strict. The other 11 cases of that file pass with the former helper |
+| `test_exit_without_close_reports_a_failed_save` | A host name replaced the default host | **Lost a case.** It runs with both |
+| `test_replaced_source_of_a_vrt_is_detected` | The former cases have 65 sources, and the last of 9 passes | Stricter. Added the last of 64, the documented limit |
+| The restore of a backup of release 0.3 over another history | The expected failure became a test of a refusal, and a narrower expected failure | Follows [a fix](bug-restore-of-newer-backup.md). It also checks that no segment is deleted, and the values in empty directories |
+| `test_close_without_a_leader_raises_if_the_only_copy_is_not_saved` | Moved, passes, and has one more case | Stricter |
+| `test_shuffle_keeps_all_rows` | Expects `TypeError` and an unchanged array | Follows a refusal |
+| The other expected failures that pass now | Clock skew (2 nodes instead of 1), Structs, a reader's package, repeated publication, stores with nonces, rasters without chunks | As strict or stricter |
+| `test_durable_order.py` | A larger `disk_limit` and workload, because the first version passed without its fix | As strict. The first version passes too |
+| `test_covered_chunks.py` | Six passing cases became strict expected failures | **Weaker**, after [a partial undo](bug-covered-chunk-is-read.md). The assertions are unchanged |
+| `test_user_engines.py` | Assignments to a module are strict expected failures, two of their variants are gone, and two tests assign the default value | **Weaker**, after [an undo](bug-state-of-user-engines.md) |
+| `support.py`, `DurableRun`, the remaining changed lines | Cleanup of published names, parameters and more cases | As strict or stricter |
+
+No bug was planted in this review.

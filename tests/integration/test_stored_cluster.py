@@ -132,7 +132,8 @@ def run_until_killed(directory, kill_point):
                 cluster.close()
             except ro.ClusterError as error:  # The kill of another node can occur during the stop.
                 summary, separator, _ = str(error).partition("did not save")
-                assert separator and (names := re.findall(r"node-\d+", summary))
+                names = re.findall(r"node-\d+", summary)
+                assert separator and names
                 for name in names:
                     assert f"KILL_POINT={kill_point}\n" in (directory / name / "process.log").read_text()
 

@@ -1,0 +1,36 @@
+"""Functions that are copied with their state, where a sequential program has only one."""
+
+import numpy as np
+import pytest
+
+import reorder as ro
+from tests.integration.test_object_graph import define_program as define_program
+from tests.integration.test_user_modules import write_module as write_module
+
+pytestmark = pytest.mark.long
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a returned lambda has its own globals")
+def test_a_returned_lambda_has_the_globals_of_the_client(client, define_program):
+    script = define_program("YEAR = 2000\ndef create_model(offset): return lambda: YEAR + offset", "script")
+    (model,) = ro.map(script.create_model, [1])
+    script.YEAR = 2050
+    assert model() == 2051
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each subtask has an empty cache")
+def test_a_function_with_effects_keeps_its_cache_between_tiles(define_program, tmp_path):
+    source = """
+        import functools, time, numpy
+        WEIGHTS = numpy.ones(300_000)
+        @functools.cache
+        def load_model(log_path):
+            with open(log_path, "a") as file: file.write("x")
+            time.sleep(1.5)
+            return 2
+        def scale_tile(tile, log_path): return tile * load_model(log_path) * WEIGHTS[0]
+    """
+    function, log_path = define_program(source, "script").scale_tile, tmp_path / "setups"
+    with ro.LocalCluster(2, "128MiB", executors_per_node=1) as cluster, ro.connect(cluster):
+        ro.asarray(np.ones(12), chunks=1).map_blocks(function, str(log_path), dtype=float, side_effects=True)
+    assert len(log_path.read_text()) <= 6
