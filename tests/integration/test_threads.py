@@ -191,6 +191,25 @@ def test_error_of_another_thread_does_not_prevent_dtype_correction(client, monke
 
 
 @pytest.mark.long
+def test_threads_of_forks_are_not_started_by_the_main_thread(client, monkeypatch):
+    """A KeyboardInterrupt inside the Condition.wait of Thread.start can become a RuntimeError."""
+    starting_ids = []
+
+    def record_and_start(thread, start=threading.Thread.start):
+        if thread.name == "reorder-runahead":
+            starting_ids.append(threading.get_ident())
+        start(thread)
+
+    def fork_and_count_starts():
+        ro.zeros(4, chunks=1).map_blocks(lambda tile: tile + 1, dtype=float).compute()
+        return len(starting_ids)
+
+    monkeypatch.setattr(threading.Thread, "start", record_and_start)
+    force_runahead(client)
+    wait_until(fork_and_count_starts)
+    assert threading.get_ident() not in starting_ids
+
+
 def test_threads_of_forks_are_not_finalized_on_the_main_thread(client, monkeypatch):
     """Their weak-reference callbacks would discard a KeyboardInterrupt."""
     finalizing_ids, serve_fork, has_started = [], Predictor._serve_fork, threading.Semaphore(0)

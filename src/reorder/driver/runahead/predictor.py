@@ -7,6 +7,7 @@ import signal
 import struct
 import threading
 import time
+from _thread import start_new_thread
 from collections.abc import Callable
 from functools import partial
 from pathlib import Path
@@ -125,12 +126,21 @@ class Predictor:
         self._running_lock = threading.Lock()
 
     def start_thread(self) -> None:
-        """Only the thread keeps its Thread object, whose finalizer would discard a KeyboardInterrupt."""
+        """The caller's thread never has the Thread object, whose finalizer would discard a KeyboardInterrupt.
+
+        Thread.start would turn one into a RuntimeError while it waits for its Event.
+        """
         (start_lock := threading.Lock()).acquire()
-        threading.Thread(
-            target=self._run_thread, args=[start_lock], name="reorder-runahead", daemon=True
-        ).start()
+        start_new_thread(self._create_thread, (start_lock,))
         start_lock.acquire()
+
+    def _create_thread(self, start_lock: threading.Lock) -> None:
+        try:
+            threading.Thread(
+                target=self._run_thread, args=[start_lock], name="reorder-runahead", daemon=True
+            ).start()
+        except RuntimeError:  # The limit of threads is reached, or the interpreter exits.
+            self._run_thread(start_lock)
 
     def _run_thread(self, start_lock: threading.Lock) -> None:
         with self._running_lock:
