@@ -38,9 +38,11 @@ def handle_request(request):
     response = send_file(path, request.environ, etag=hashlib.sha256(path.read_bytes()).hexdigest())
     if path.stem == "unversioned":
         del response.headers["ETag"], response.headers["Last-Modified"]
-    if path.stem == "generated":
+    if path.stem in ("generated", "delayed"):
         del response.headers["ETag"]
         response.headers["Last-Modified"] = response.headers["Date"]
+    if path.stem == "delayed":
+        response.last_modified = response.date.timestamp() - 1
     return response
 
 
@@ -146,10 +148,11 @@ def test_replaced_file_without_a_version_is_detected(tmp_path, server_url, engin
 
 
 @pytest.mark.parametrize("chunks", [None, {}])
-def test_time_of_a_generated_response_is_no_version(tmp_path, server_url, chunks):
+@pytest.mark.parametrize("name", ["generated.tif", "delayed.tif"])
+def test_time_of_a_generated_response_is_no_version(tmp_path, server_url, chunks, name):
     pytest.importorskip("rioxarray")
     data = xr.DataArray(np.ones((4, 4), "u1"), {"y": np.arange(4), "x": np.arange(4)})
-    data.rio.to_raster(tmp_path / "generated.tif")
-    with xr.open_dataarray(f"{server_url}/generated.tif", engine="rasterio", chunks=chunks) as opened:
+    data.rio.to_raster(tmp_path / name)
+    with xr.open_dataarray(f"{server_url}/{name}", engine="rasterio", chunks=chunks) as opened:
         time.sleep(1.1)  # The header has whole seconds.
         assert opened.max().item() == 1

@@ -6,6 +6,7 @@ import re
 import time
 from collections.abc import Collection, Iterable, Iterator, Mapping
 from contextlib import contextmanager
+from email.utils import mktime_tz, parsedate_tz
 from importlib import import_module
 from itertools import count, takewhile
 from typing import Any, NamedTuple
@@ -14,6 +15,8 @@ from reorder.errors import SourceChangedError
 from reorder.files.gdal_options import load_gdal
 from reorder.primitives.public_pickles import remove_credentials
 
+MAX_GENERATION_SECONDS = 5
+"""By how much the Last-Modified header of a generated response may precede its Date."""
 MAX_FULLY_VERSIONED_FILES = 64
 """Each takes one request per read, and a VRT may have thousands of sources."""
 MAX_VERSIONED_FILES = 8
@@ -54,14 +57,20 @@ def _read_version(path: str, is_opening: bool = False) -> str:
     """Return an empty string if the request fails, or the response has neither an ETag nor a time."""
     headers = _read_headers(path)
     if is_opening and _has_current_time(headers):
-        time.sleep(1)  # A new file then has an earlier time, unlike a generated response.
-        if _has_current_time(_read_headers(path)):
+        time.sleep(1)  # A new file then keeps its time, unlike a generated response.
+        if (
+            _has_current_time(later := _read_headers(path))
+            and later["last-modified"] != headers["last-modified"]
+        ):
             return ""
     return headers.get("etag") or headers.get("last-modified", "")
 
 
 def _has_current_time(headers: Mapping[str, str]) -> bool:
-    return "etag" not in headers and headers.get("last-modified", "") == headers.get("date")
+    modified, sent = (parsedate_tz(headers.get(name, "")) for name in ("last-modified", "date"))
+    if "etag" in headers or modified is None or sent is None:
+        return False
+    return abs(mktime_tz(sent) - mktime_tz(modified)) <= MAX_GENERATION_SECONDS
 
 
 def _read_versions(
