@@ -1,0 +1,34 @@
+"""The last commit of a program that ends without close()."""
+
+import subprocess
+import sys
+
+import pytest
+
+import reorder as ro
+
+PROGRAM = """
+import sys
+import numpy as np
+import reorder as ro
+
+def main():
+    client = ro.connect(sys.argv[1])
+    state = ro.asarray(np.linspace(-1, 1, 1 << 20), chunks=1 << 16)
+    client.sync(durable=True)
+    state.max().item()
+    forcings = [ro.asarray(np.linspace(0, 10 + month, 1 << 19)) for month in range(12)]
+    state += 1
+
+main()
+"""
+
+
+@pytest.mark.long
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each uploaded local may be the last update")
+def test_exit_commits_an_update_beside_locals_that_exceed_the_disks():
+    with ro.LocalCluster(2, "256MiB", executors_per_node=1, disk_limit="40MiB") as cluster:
+        subprocess.run([sys.executable, "-c", PROGRAM, cluster.address], check=False)
+        with ro.connect(cluster.address) as client:
+            arrays = client.recover_arrays().values()
+            assert [array.max().item() for array in arrays if array.size == 1 << 20] == [2]
