@@ -6,7 +6,9 @@
 - **Fix:** A read or a task that finds a block lost requests that commit if a durable array has been written.
 - **Failed attempts:** The first fix covered only reads, so `x.mean()` raised at every retry (`reduction_reports_durable_array_as_lost`,
   found by the fourth history test). Covering tasks then also undid the assignment of a saved value during a temporary outage
-  (`temporary_outage_rolls_back_assignment`), so only unsaved blocks count.
-- **Cost:** The assignment of unsaved blocks is rolled back, with that error, even if their holders were only paused.
+  (`temporary_outage_rolls_back_assignment`), so only unsaved blocks count. Another array's update still caused that rollback
+  (`outage_rolls_back_assignment_beside_update`, found by the test of the last fixes), so it also needs as many members as the client has ever seen.
+- **Cost:** On a cluster that has shrunk, only `sync()` restores the array. That is open:
+  `test_smaller_cluster_restores_a_durable_array_that_was_assigned_a_lost_value`.
 - **Test:** `test_failed_read_restores_a_durable_array_that_was_assigned_a_lost_value`,
   `test_failed_task_restores_a_durable_array_that_was_assigned_a_lost_value`, `test_outage_keeps_the_assignment_of_a_saved_value`.

@@ -567,20 +567,49 @@ def test_failed_read_restores_a_durable_array_that_was_assigned_a_lost_value():
         assert VALUES.tolist() in read_available_values([array] * 3)
 
 
-def test_outage_keeps_the_assignment_of_a_saved_value():
+@pytest.mark.parametrize("has_other_update", [False, True])
+def test_outage_keeps_the_assignment_of_a_saved_value(has_other_update):
     run = DurableRun(0, node_count=4)
     with run.connect(commit_interval=1000) as session:
         initial = run.save_array()
-        array = initial + 1
+        array, other = initial + 1, initial + 2
         session.sync(durable=True)
         node_ids = list(run.cluster.nodes)[::3]
         for node_id in node_ids:
             run.cluster.nodes[node_id].process.kill()
+        if has_other_update:
+            other[...] = ro.asarray(VALUES + 3)
         array[...] = initial
         with pytest.raises(ro.DataLostError):
             array.sum().item()
         run.restart_nodes(node_ids)
         assert array.sum().item() == VALUES.sum()
+
+
+@pytest.mark.parametrize(
+    "syncs",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="the absent member may return"
+            ),
+        ),
+    ],
+)
+def test_smaller_cluster_restores_a_durable_array_that_was_assigned_a_lost_value(syncs):
+    run = DurableRun(0, node_count=4)
+    with run.connect(commit_interval=1000) as session:
+        array = run.save_array()
+        array[...] = (array + 1).persist()
+        run.restart_nodes()
+        next(iter(run.cluster.nodes.values())).process.kill()
+        session.backend.sleep(10)
+        if syncs:
+            with pytest.raises(ro.DataLostError):
+                session.sync()
+        assert VALUES.tolist() in read_available_values([array] * 3)
 
 
 def test_failed_task_restores_a_durable_array_that_was_assigned_a_lost_value():

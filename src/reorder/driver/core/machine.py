@@ -94,6 +94,7 @@ class DriverCore:
         self._last_position = self._last_launch_position = LaunchPosition(0)
         self._capacity_loss_position = LaunchPosition(0)
         """The entries up to this one were planned for more storage than the members have."""
+        self._max_member_count = 0
         self._checked_movable_bytes = 0
         """When the overloaded shards were last determined."""
         self._now = 0.0
@@ -211,7 +212,7 @@ class DriverCore:
         is_consecutive = self.view is not None and view.epoch == self.view.epoch + 1
         has_same_members = self.view is not None and set(self.view.members) == set(view.members)
         is_failure = not is_growth and (is_consecutive or not has_same_members)
-        self.view = view
+        self.view, self._max_member_count = view, max(self._max_member_count, len(view.members))
         if self.is_attached:
             has_progress = self.window.has_new_results
             if has_progress:
@@ -495,9 +496,13 @@ class DriverCore:
         return self.observations.can_observe(entry.position) and not self._needs_restoring_cut()
 
     def _needs_restoring_cut(self) -> bool:
-        """If a lost value was assigned to a durable array, the next cut fails and restores the old one."""
+        """If a lost value was assigned to a durable array, the next cut fails and restores the old one.
+
+        While a member is absent, the value may return with it.
+        """
         return (
             self.recovery.has_data_loss_timed_out
+            and len(self.window.dispatcher.view.members) == self._max_member_count
             and (self.tables.has_durable_writes or self.committer.has_required_cut)
             and self.window.dispatcher.can_replicate
         )
