@@ -57,7 +57,7 @@ were added and then changed within that range. `test_stored_cluster.py` did not 
 
 ## The last commits
 
-A third review, by another model that wrote none of the changes, read `c82d536..105bbbb`, including the tests that were added and then
+A third review, by another model that wrote none of the changes, read `c82d536..16cb712`, including the tests that were added and then
 changed within that range. Nothing changed in `tests/faults`, the checkers or the benchmarks.
 
 | Test | Change | Verdict |
