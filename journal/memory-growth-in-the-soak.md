@@ -56,10 +56,21 @@ because they are on the path of every task and no measurement showed that smalle
 
 The soak now also samples the server, its largest child and the number of children. The limit on their sum is unchanged.
 
+## Two soaks side by side
+
+Both ran at b995a4a on 3 nodes, and passed. The second cleared the driver's bounded `lru_cache`s every 10 cycles, so that only other growth
+remains. The figures are the driver's, from cycle 200 on.
+
+| Soak | Minutes | Cycles | Node failures | Anonymous MB: first, greatest, last | Python allocations per cycle |
+| --- | --- | --- | --- | --- | --- |
+| Unchanged | 100 | 745 | 924 | 148.7, 164.2, 155.0 | 97 |
+| Caches cleared | 75 | 538 | 681 | 148.4, 154.3, 150.4 | 18 |
+
+The bounded caches thus explain four fifths of the remaining growth. The rest was not attributed.
+
 ## Not shown
 
-A soak of 60 minutes (7ec5032; 386 cycles, 522 node failures, 3 nodes) passed. The driver took 140.4 MB after 12 minutes and
-143.3 MB at the end, which is about 10 KB per cycle. It had not clearly levelled off.
+An earlier soak of 60 minutes (7ec5032; 386 cycles, 522 node failures, 3 nodes) went from 140.4 MB after 12 minutes to 143.3 MB.
 
 The caches of grids and function records, and the driver's loaded payloads, take thousands of cycles to fill. Their bounds
 come from the code. No soak was long enough to reach them, so one of 75 minutes will still rise by a few KB per cycle and process.
