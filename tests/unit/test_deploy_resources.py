@@ -7,7 +7,7 @@ from unittest.mock import Mock
 import pytest
 
 import reorder as ro
-from reorder.deploy import resources
+from reorder.deploy import addresses, resources
 from reorder.deploy.addresses import find_advertised_host, get_bind_host, reserve_port
 from reorder.deploy.directories import load_node_id
 from reorder.deploy.launcher import Launcher
@@ -76,6 +76,20 @@ def test_reserved_port_admits_one_listener():
         pytest.raises(ro.ClusterError, match="Address already in use"),
     ):
         reserve_port(*reservation.getsockname())
+
+
+def test_released_port_is_not_selected_again_within_four_minutes(monkeypatch):
+    """It can belong to a cluster that is restarting."""
+    clock = Mock(time=Mock(return_value=1000.01))
+    clock.sleep = lambda seconds: setattr(clock.time, "return_value", clock.time() + seconds)
+    monkeypatch.setattr(addresses, "time", clock)
+    ports = []
+    while clock.time() < 1240:
+        # Concurrent tests listen on 127.0.0.1, and need their ports.
+        with reserve_port("127.0.0.77", 0) as first, reserve_port("127.0.0.77", 0) as second:
+            ports += [first.getsockname()[1], second.getsockname()[1]]
+        clock.sleep(0.1)
+    assert len(set(ports)) == len(ports) > 1000
 
 
 def test_loopback_coordinators_keep_nodes_on_loopback():

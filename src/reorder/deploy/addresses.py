@@ -1,8 +1,9 @@
 """The addresses on which the servers of this host listen."""
 
 import errno
-import random
 import socket
+import time
+from collections.abc import Iterator
 from ipaddress import ip_address
 
 import psutil
@@ -13,12 +14,14 @@ from reorder.transport.address import is_loopback, parse_address
 _RESERVABLE_PORTS = range(20000, 32768)
 """Below Linux's ephemeral range, so that no outgoing connection takes the port while a cluster is stopped."""
 
+_SECONDS_PER_PORT = 0.02
+
 
 def reserve_port(host: str, port: int) -> socket.socket:
     """Bind port, or an unused one if it is 0, in such a way that a server can still listen on it."""
     reservation = socket.socket(socket.AF_INET6 if ":" in host else socket.AF_INET)
     reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, port != 0)
-    for candidate in [port] if port else random.sample(_RESERVABLE_PORTS, 100):
+    for candidate in [port] if port else _generate_candidate_ports():
         try:
             reservation.bind((host, candidate))
         except OSError as error:
@@ -30,6 +33,14 @@ def reserve_port(host: str, port: int) -> socket.socket:
             return reservation
     reservation.close()
     raise ClusterError(f"cannot listen on host={host}, port={candidate}: {reason}")
+
+
+def _generate_candidate_ports() -> Iterator[int]:
+    """The clock selects each port once in 255 s, so a new cluster avoids those of one that is restarting."""
+    for _ in range(1000):
+        # The prime stride leaves a block of occupied ports after one attempt.
+        yield _RESERVABLE_PORTS[int(time.time() / _SECONDS_PER_PORT) * 7919 % len(_RESERVABLE_PORTS)]
+        time.sleep(_SECONDS_PER_PORT)
 
 
 def get_bind_host(advertised_host: str) -> str:
