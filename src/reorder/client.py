@@ -51,12 +51,13 @@ _VIEW_TYPES: dict[int, Any] = {len(kind._fields): kind for kind in (StridedView,
 
 @list_passed_arrays.register(Array)
 def _describe_array(array: Array) -> list[PassedArray]:
-    if array.register.value is None:
+    """Array.get_expression would set Register.is_accessed, and a search for arrays is not an access."""
+    if (value := array.register.value) is None:
         return []
     steps = (step for view in array.views if type(view) is StridedView for row in view.steps for step in row)
-    passed = PassedArray(array.shape, array.get_expression(), array.register.key)
+    passed = PassedArray(array.shape, reduce(apply_view, array.views, value.expression), array.register.key)
     if any(step < 0 for step in steps):
-        dtype_code = encode_dtype(array.register.get_value().expression.dtype)
+        dtype_code = encode_dtype(value.expression.dtype)
         base: Expression = Source(array.register_shape, dtype_code, Payload(b""))
         passed = passed._replace(reversed_view=reduce(apply_view, array.views, base))
     return [passed]

@@ -310,3 +310,25 @@ def test_successor_of_an_array_that_returned_from_the_history_is_saved(connect_k
     kernel.run_valid_cell("client.close()")
     with ro.connect(shared_cluster.address) as client:
         assert [10, 11, 12, 13] in [array.compute().tolist() for array in client.recover_arrays().values()]
+
+
+@pytest.mark.parametrize(
+    "cell",
+    [
+        "saved = _; saved = saved + 10",
+        "saved = _; saved = ro.map_blocks(lambda tile: tile + 10, saved, dtype=int)",
+        "saved = _; saved = ro.asarray(saved.compute() + 10)",
+        "saved = _ + 10",
+    ],
+    ids=["ufunc", "function", "upload", "without_variable"],
+)
+def test_array_in_the_history_is_released_again_only_after_a_use(connect_kernel, shared_cluster, cell):
+    kernel = connect_kernel()
+    kernel.run_valid_cell("saved = ro.arange(4).persist(); client.sync(durable=True); saved")
+    kernel.run_valid_cell("saved = saved + 1; client.sync(); rejected = saved; print(rejected.compute())")
+    kernel.run_valid_cell(f"{cell}; client.sync()")
+    kernel.run_valid_cell("result = saved + 100; client.list_arrays(); client.sync(); client.close()")
+    with ro.connect(shared_cluster.address) as client:
+        values = [array.compute().tolist() for array in client.recover_arrays().values()]
+    assert [10, 11, 12, 13] in values
+    assert [110, 111, 112, 113] not in values

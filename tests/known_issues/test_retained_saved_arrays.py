@@ -33,11 +33,13 @@ def test_exit_keeps_the_last_update_although_a_later_local_holds_the_old_value()
         assert (VALUES + 1).tolist() in read_available_values(session.recover_arrays().values())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Out keeps the old value alive")
+_DELAYED_DROP = pytest.mark.xfail(strict=True, raises=AssertionError, reason="Out keeps the old value alive")
+
+
 @pytest.mark.parametrize(
     "cell",
     [
-        "saved = saved + 10; saved.compute(); time.sleep(3)",
+        pytest.param("saved = saved + 10; saved.compute(); time.sleep(3)", marks=_DELAYED_DROP),
         "saved = saved + 1; client.sync(); rejected = saved; saved = _; saved = saved + 10; client.sync()",
     ],
     ids=["background_commit", "undo"],

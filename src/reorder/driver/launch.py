@@ -93,6 +93,7 @@ class Register:
         "fallback",
         "has_copies",
         "has_untracked_array",
+        "is_accessed",
         "key",
         "release_index",
         "session",
@@ -111,6 +112,8 @@ class Register:
         """It is the fallback of another register, so no lazy copy may write it."""
         self.has_untracked_array = False
         """The array that created it may be alive, and is not in view_references."""
+        self.is_accessed = False
+        """An operation has used the value since Session last committed a release of this register."""
         self.view_references: dict[int, Any] | None = None
         self.release_index = 0
         """The number of launches before the latest death of an array in view_references."""

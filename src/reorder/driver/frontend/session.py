@@ -108,6 +108,9 @@ class Session(FrontEnd):
             self.waiter.wait_for_level(SyncLevel.DURABLE if durable else SyncLevel.COMMITTED)
             if not durable and self._collect_cycles():
                 self.waiter.wait_for_level(SyncLevel.COMMITTED)
+                for register in self.get_registers():
+                    if register.key in self._released_history_keys:
+                        register.is_accessed = False
 
     def _collect_cycles(self) -> bool:
         """A reference cycle delays the drop that saves a successor, and so does the history of a notebook.
@@ -127,6 +130,8 @@ class Session(FrontEnd):
 
         if self._released_history_keys:  # A variable may hold one of them again, as after `x = _`.
             self._released_history_keys &= find_shell_history_keys()
+            # After `x = _; x = f(x)`, only the access shows that the array has a new successor.
+            self._released_history_keys -= {item.key for item in self.get_registers() if item.is_accessed}
         if not self.channel.saved_keys:
             return False
         predecessor_keys, replaced_keys = self.inspect_core(find_predecessors)
