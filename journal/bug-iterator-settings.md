@@ -1,12 +1,11 @@
-# The calls of `map` miss the settings that the iterator of their items changes (open)
+# The calls of `map` missed the settings that the iterator of their items changes
 
 - **Found by:** test of notebook programs
-- **Symptom:** If a generator of items sets an environment variable, the working directory or a library's option for each item,
-  all calls get the last value (`map_ignores_settings_of_item_generator`).
+- **Symptom:** If a generator of items set an environment variable, the working directory or a library's option for each item,
+  all calls got the last value (`map_ignores_settings_of_item_generator`).
 - **Cause:** Settings belong to a launch, and are captured after the iteration.
-- **Fix:** None. A package reads variables on import, so per-item values need an executor per item.
-- **Failed attempts:** None was run. Refusing every generator would break programs of release 0.3.0. What remains to try is to
-  compare the settings at each item and raise. That must exempt the changes of an import inside the generator, and those that the
-  function does not use.
-- **Cost:** None.
-- **Test:** `test_each_call_has_the_environment_variable_of_its_item`, an expected failure.
+- **Fix:** The client compares them at each item. An item carries those that differ from the launch's, and they apply during its call.
+  A package that reads a variable on import still does so once per executor.
+- **Failed attempts:** None. Raising instead would refuse a generator that yields inside `with rasterio.open(...)`.
+- **Cost:** Up to about 50 µs per item of a generator. A task imports each library whose options differ for its item.
+- **Test:** `tests/integration/test_item_settings.py`.

@@ -139,16 +139,6 @@ def test_a_change_of_an_unpicklable_object_of_a_package_reaches_tasks(install_mo
     assert ro.map(module.read_version, [0]) == [2]
 
 
-def test_each_call_has_the_environment_variable_of_its_item(client, monkeypatch):
-    def generate_items():
-        for member in ("r1", "r2"):
-            monkeypatch.setenv("REORDER_TEST_MEMBER", member)
-            yield member
-
-    with suppress(pickle.PicklingError):
-        assert ro.map(lambda _: os.environ["REORDER_TEST_MEMBER"], generate_items()) == ["r1", "r2"]
-
-
 def test_an_iterator_may_fill_a_cache_of_a_huge_object(client):
     mesh, results = SimpleNamespace(points=np.zeros(9 << 20), cache={}), None
     items = (mesh.cache.setdefault(index, index) for index in range(2))

@@ -1,7 +1,6 @@
 """What a launch captures from its caller: the source line, error state, warning filters and directory."""
 
 import importlib
-import os
 import re
 import sys
 import warnings
@@ -232,10 +231,3 @@ def raises_on_floating_point() -> bool:
 
 def is_warning_ignored(category: type[Warning], text: str) -> bool:
     return _capture_user_state().warning_state.get_action(category, text) == "ignore"
-
-
-def get_working_directory() -> bytes:
-    try:
-        return os.getcwdb()
-    except FileNotFoundError:
-        return b""

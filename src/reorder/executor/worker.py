@@ -67,9 +67,8 @@ from reorder.protocol.version import BlockKey, decode_dtype
 from reorder.storage.interface import ArenaUnavailableError, CorruptSegmentError
 from reorder.storage.mapper import LocationMapper
 from reorder.user_code.classification import CodeManifest
+from reorder.user_code.process_state import enter_directory
 
-_FALLBACK_DIRECTORY = "/proc"
-"""Replaces a working directory that this host lacks. A relative path can name no file of the user in it."""
 _STATE_CONFLICT_MESSAGE = (
     "the results of several functions do not fit in the cluster, so one task runs all of them again. One of "
     f"them leaves state in its process that could change the result of another, so {UNREPEATABLE_ADVICE}"
@@ -202,10 +201,7 @@ class TaskRunner:
         reader: Reader,
         outputs: list[NDArray[Any]],
     ) -> TaskResult:
-        try:
-            os.chdir(request.environment.working_directory)
-        except OSError:
-            os.chdir(_FALLBACK_DIRECTORY)
+        enter_directory(request.environment.working_directory)
         failures: list[tuple[int, bytes]] = []
         on_failure = partial(self._collect_failure, failures) if request.collects_faults else None
         self._has_unwritten_tiles = False

@@ -30,6 +30,7 @@ from reorder.user_code.item_pickling import (
     load_item,
     pickle_item,
 )
+from reorder.user_code.item_settings import SettingsRecorder, override_settings
 from reorder.user_code.library_caches import is_callback_registry
 from reorder.user_code.reductions import reduce_extended_instance
 from reorder.user_code.struct_classes import reduce_returned_struct
@@ -61,15 +62,19 @@ def pack_items(function: Callable[[Any], Any], items: Iterable[Any]) -> tuple[Pa
     """Return the kernel and the items. Both are pickled again if they turn out to have data in common."""
     shared, values, pickled_items = SharedObjects(), [], []
     recorder, can_run_code = VariableRecorder(function), _can_run_code(items)
+    settings_recorder = SettingsRecorder()
     for item in items:  # An iterator may change an item after it has yielded it.
         values.append(item)
         shared_count = len(shared.values)
         pickled_items.append(pickle_item(item, shared))
         if can_run_code:
             recorder.record_item(shared.values[shared_count:])
+            settings_recorder.record_item()
     apply = partial(apply_to_item, function)
     if histories := recorder.finish_recording():
         apply = partial(apply_with_variables, recorder.root, histories)
+    if has_settings := any(settings := settings_recorder.finish_recording()):
+        apply = partial(apply_with_settings, apply)
     common_ids = find_common_generators(pickled_items)
     # Pickling the kernel advances the generators that it reaches.
     states = [
@@ -80,17 +85,26 @@ def pack_items(function: Callable[[Any], Any], items: Iterable[Any]) -> tuple[Pa
     kernel = pack_watched_object(partial(apply, tuple(shared.values)), watched_ids)
     if histories and (manifest := kernel.get_manifest()):
         check_source_owners(histories, manifest.sources)
-    if not (forced_ids := {key for key, is_shared in watched_ids.items() if is_shared}):
-        return kernel, pickled_items
-    indices = [
-        index for index, item in enumerate(pickled_items) if not forced_ids.isdisjoint(item.mutable_objects)
-    ]
-    if can_run_code and not isinstance(items, Sequence):
-        indices = [index for index in indices if _is_unchanged(values[index], pickled_items[index], shared)]
-    shared.forced_ids = forced_ids
-    for index in indices:
-        pickled_items[index] = pickle_item(values[index], shared, states[index])
-    return pack_object(partial(apply, tuple(shared.values))), pickled_items
+    if forced_ids := {key for key, is_shared in watched_ids.items() if is_shared}:
+        indices = [
+            index
+            for index, item in enumerate(pickled_items)
+            if not forced_ids.isdisjoint(item.mutable_objects)
+        ]
+        if can_run_code and not isinstance(items, Sequence):
+            indices = [
+                index for index in indices if _is_unchanged(values[index], pickled_items[index], shared)
+            ]
+        shared.forced_ids = forced_ids
+        for index in indices:
+            pickled_items[index] = pickle_item(values[index], shared, states[index])
+        kernel = pack_object(partial(apply, tuple(shared.values)))
+    if has_settings:
+        pickled_items = [
+            item._replace(data=item.data + data + _LENGTH.pack(len(data)))
+            for item, data in zip(pickled_items, settings, strict=True)
+        ]
+    return kernel, pickled_items
 
 
 def _can_run_code(items: Any) -> bool:
@@ -241,3 +255,13 @@ def apply_with_variables(
     """Like apply_to_item, with the root and the histories of a VariableRecorder."""
     with assign_variables(histories, int.from_bytes(encoded_item.data[:INDEX_BYTES])):
         return apply_to_item(root.function, shared_values, encoded_item)
+
+
+def apply_with_settings(
+    apply: Callable[..., NDArray[np.bool_]], shared_values: Sequence[Any], encoded_item: NDArray[np.uint8]
+) -> NDArray[np.bool_]:
+    """Call apply for an item that ends with its settings and their length, which load_item ignores."""
+    stop = len(encoded_item) - _LENGTH.size
+    start = stop - _LENGTH.unpack(encoded_item[stop:].tobytes())[0]
+    with override_settings(encoded_item[start:stop].tobytes()):
+        return apply(shared_values, encoded_item[:start])

@@ -151,15 +151,20 @@ def _is_program_variable(name: bytes) -> bool:
     return not (_EXECUTOR_VARIABLES.fullmatch(name) or _HOST_VARIABLES.fullmatch(name))
 
 
+def pickle_option_changes(name: str, old: Options, new: Options) -> bytes:
+    """Return the pickle of the Changes that tasks receive for a library, or nothing if there are none."""
+    differences = find_changes(old, new)
+    changes = {path: value for path, value in differences.items() if LIBRARIES[name].is_sent(path[0])}
+    try:
+        return pickle_with_modules(changes)[0] if changes else b""
+    except Exception as error:
+        error.add_note(f"Tasks receive the options {list(map('.'.join, changes))} of {name}.")
+        raise
+
+
 def _pickle_changes(name: str, options: Options) -> bytes:
     if name not in _pickled_options or not is_equal(_pickled_options[name][0], options):
-        differences = find_changes(_read_defaults(name), options)
-        changes = {path: value for path, value in differences.items() if LIBRARIES[name].is_sent(path[0])}
-        try:
-            data = pickle_with_modules(changes)[0] if changes else b""
-        except Exception as error:
-            error.add_note(f"Tasks receive the options {list(map('.'.join, changes))} of {name}.")
-            raise
+        data = pickle_option_changes(name, _read_defaults(name), options)
         _pickled_options[name] = (copy_nested(options), data)
     return _pickled_options[name][1]
 

@@ -10,6 +10,7 @@ from contextlib import contextmanager
 from contextvars import Context
 from enum import Enum
 from functools import reduce
+from importlib import import_module
 from typing import Any, NamedTuple
 
 from reorder.user_code.code_loading import load_separately
@@ -221,6 +222,24 @@ def _apply_changes(name: str, changes: Changes) -> None:
     _write_changes(options := library.read_options(module), changes)
     if library.write_options is not None:
         library.write_options(module, options)
+
+
+@contextmanager
+def override_options(name: str, pickled_changes: bytes) -> Iterator[None]:
+    """Import the library, since the body may do so. One that this host lacks needs no options."""
+    try:
+        module = import_module(name)
+    except ImportError:
+        module = None
+    if module is None:
+        yield
+        return
+    original = copy_nested(LIBRARIES[name].read_options(module))
+    try:
+        _apply_changes(name, load_separately(pickled_changes))
+        yield
+    finally:
+        _apply_changes(name, find_changes(LIBRARIES[name].read_options(module), original))
 
 
 class LibrarySettings:

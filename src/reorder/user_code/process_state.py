@@ -18,6 +18,8 @@ from reorder.user_code.package_scope import is_platform_module
 from reorder.user_code.user_modules import is_installed_module
 
 _ABSENT = object()
+_FALLBACK_DIRECTORY = "/proc"
+"""Replaces a working directory that this host lacks. A relative path can name no file of the user in it."""
 
 
 class _CheckedEnvironment(type(os.environ)):  # type: ignore[misc]
@@ -65,6 +67,20 @@ def override_variables(variables: dict[bytes, bytes | None]) -> Iterator[None]:
         yield
     finally:
         _assign_variables(original_variables)
+
+
+def get_working_directory() -> bytes:
+    try:
+        return os.getcwdb()
+    except FileNotFoundError:
+        return b""
+
+
+def enter_directory(path: bytes) -> None:
+    try:
+        os.chdir(path)
+    except OSError:
+        os.chdir(_FALLBACK_DIRECTORY)
 
 
 class ProcessState:

@@ -10,7 +10,7 @@ from typing import Any, cast
 from reorder.array.core.lazy_results import make_blockwise
 from reorder.array.core.lowering import pack_kernel
 from reorder.array.core.redistribution import get_policy
-from reorder.driver.call_site import capture_caller_state, get_working_directory
+from reorder.driver.call_site import capture_caller_state
 from reorder.driver.frontend.session import Session
 from reorder.driver.launch import Launch, OutputSpec
 from reorder.primitives.expressions import Blockwise, has_source
@@ -26,6 +26,7 @@ from reorder.primitives.recomputation import (
 from reorder.primitives.stage import Operand, Output
 from reorder.primitives.tiling import count_tiles, make_single_tile
 from reorder.protocol.grid import Grid
+from reorder.user_code.process_state import get_working_directory
 
 MAX_STORED_FRACTION = 0.9
 """Of the free storage, for a function of a file. The rest is for later results and the buffers of passes."""

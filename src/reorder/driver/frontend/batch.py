@@ -7,7 +7,7 @@ from typing import Any
 from msgspec import Struct
 from numpy.typing import NDArray
 
-from reorder.driver.call_site import CallerState, get_working_directory
+from reorder.driver.call_site import CallerState
 from reorder.driver.entry import Entry, Load, StageRecord
 from reorder.driver.frontend.fusion import fuse_stages
 from reorder.driver.launch import Launch, LaunchProperties, Origin, Value
@@ -16,6 +16,7 @@ from reorder.primitives.payload import MAX_INLINE_BYTES
 from reorder.primitives.recomputation import is_recomputed
 from reorder.primitives.stage import Stage, count_peak_bytes
 from reorder.protocol.version import Version
+from reorder.user_code.process_state import get_working_directory
 
 MAX_CHAIN_LAUNCHES = 8
 

@@ -1,0 +1,90 @@
+"""Replays in tasks the settings that the iterator of reorder.map's items changes between them.
+
+The launch has the settings after the iteration. Each item carries those that differed when it was yielded.
+"""
+
+import pickle
+import posix
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
+from typing import Any
+
+import numpy as np
+
+from reorder.user_code.client_settings import _is_sent, pickle_option_changes
+from reorder.user_code.library_settings import (
+    LIBRARIES,
+    Changes,
+    Options,
+    _write_changes,
+    copy_nested,
+    find_changes,
+    is_equal,
+    override_options,
+    read_library_options,
+)
+from reorder.user_code.process_state import enter_directory, get_working_directory, override_variables
+
+_VARIABLES, _DIRECTORY, _ERROR_STATE = "os.environ", "os.chdir", "numpy.errstate"
+
+
+class SettingsRecorder:
+    def __init__(self) -> None:
+        self._settings: dict[str, Options] = {}
+        self._undoing_changes: list[dict[str, Changes]] = []
+        """For each item, the changes that restore the settings of the previous one."""
+
+    def record_item(self) -> None:
+        settings: dict[str, Any] = read_library_options()
+        settings[_VARIABLES], settings[_ERROR_STATE] = posix.environ, np.geterr()
+        settings[_DIRECTORY] = {"path": get_working_directory()}
+        self._undoing_changes.append(undoing_changes := dict[str, Changes]())
+        for name, options in settings.items():
+            if name not in self._settings:
+                self._settings[name] = copy_nested(options)
+            elif not is_equal(options, self._settings[name]):
+                undoing_changes[name] = find_changes(options, self._settings[name])
+                self._settings[name] = copy_nested(options)
+
+    def finish_recording(self) -> list[bytes]:
+        """Return each item's argument of override_settings, which is empty if it has the final settings."""
+        if not self._undoing_changes:
+            return []
+        self.record_item()
+        settings, overrides, data, results = copy_nested(self._settings), {}, b"", []
+        for undoing_changes in reversed(self._undoing_changes[1:]):
+            for name, changes in undoing_changes.items():
+                _write_changes(settings[name], changes)
+                overrides[name] = _describe_override(name, self._settings[name], settings[name])
+            if undoing_changes:
+                overrides = {name: value for name, value in sorted(overrides.items()) if value}
+                data = pickle.dumps(overrides) if overrides else b""
+            results.append(data)
+        return results[::-1]
+
+
+def _describe_override(name: str, final: dict[Any, Any], options: dict[Any, Any]) -> object:
+    if name in LIBRARIES:
+        return pickle_option_changes(name, final, options)
+    values: dict[Any, Any] = {key: options.get(key) for (key,) in find_changes(final, options)}
+    if name == _VARIABLES:
+        return {key: value for key, value in values.items() if _is_sent(key, value or b"")}
+    if name == _ERROR_STATE:  # An executor has no handler.
+        return {key: "warn" if mode in ("call", "log") else mode for key, mode in values.items()}
+    return values
+
+
+@contextmanager
+def override_settings(data: bytes) -> Iterator[None]:
+    with ExitStack() as stack:
+        for name, value in (pickle.loads(data) if data else {}).items():
+            if name == _DIRECTORY:
+                stack.callback(enter_directory, get_working_directory())
+                enter_directory(value["path"])
+            elif name == _VARIABLES:
+                stack.enter_context(override_variables(value))
+            elif name == _ERROR_STATE:
+                stack.enter_context(np.errstate(**value))
+            else:
+                stack.enter_context(override_options(name, value))
+        yield
