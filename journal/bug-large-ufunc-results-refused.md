@@ -1,13 +1,13 @@
-# Some ufuncs were refused on a file larger than the cluster (partly open)
+# Some ufuncs were refused on a file larger than the cluster
 
 - **Found by:** notebook test.
 - **Symptom:** `ClusterMemoryError` on an empty cluster (`ufunc_with_where_on_large_file_is_refused`,
   `scipy_ufunc_on_large_file_is_refused`).
-- **Cause:** A call with `where=` or several outputs, or of another library's ufunc, always stored its result.
-- **Fix:** A NumPy ufunc with `where=` and one output is an ordinary elementwise function.
-- **Open:** The others, and `np.pad` with a statistic or `linear_ramp`. They raise before anything changes. An expression has one
-  output and holds no code of other libraries. `map_blocks` computes such a ufunc without storage.
-- **Failed attempts:** None was made for the open cases.
-- **Cost:** None.
-- **Test:** `tests/integration/test_large_ufuncs.py`, with an expected failure.
-  `test_padded_array_that_does_not_fit_can_be_read` is another. A mean of that padded array succeeds.
+- **Cause:** A call with `where=` or several outputs, or of another library's ufunc, always stored its result. A formula has one
+  output and holds no code of other libraries.
+- **Fix:** A NumPy ufunc with `where=` and one output is an ordinary elementwise function. If the result of another call does not fit,
+  it is a blockwise kernel: an expression if it cannot fail, and otherwise run at its line and kept as digests, like `map_blocks`.
+  One further launch assigns all arrays of `out=`.
+- **Failed attempts:** None.
+- **Cost:** None for results that fit. A consumer of one of several outputs computes all of them.
+- **Test:** `tests/integration/test_large_ufuncs.py`.

@@ -28,8 +28,50 @@ def test_ufunc_with_where_needs_no_storage(cluster, tmp_path, error_mode):
         np.testing.assert_array_equal(update_values(open_archive(tmp_path)), update_values(VALUES.copy()))
 
 
-@pytest.mark.xfail(strict=True, raises=ro.ClusterMemoryError, reason="these results are always stored")
 @pytest.mark.parametrize("function", [special.erf, lambda values: np.modf(values)[0]], ids=["erf", "modf"])
 def test_other_ufuncs_need_no_storage(cluster, tmp_path, function):
     with connect_with_capacity(cluster, 0.4):
         np.testing.assert_array_equal(function(open_archive(tmp_path)), function(VALUES))
+
+
+def update_with_erf(values):
+    return special.erf(values, out=values)
+
+
+def update_view_with_erf(values):
+    special.erf(values[1:], out=values[1:])
+    return values
+
+
+def update_with_divmod(values):
+    quotients, _ = np.divmod(values, VALUES[0] + 0.5, out=(None, values))
+    return np.maximum(values, quotients)
+
+
+@pytest.mark.parametrize("is_stored", [False, True])
+@pytest.mark.parametrize("function", [update_with_erf, update_view_with_erf, update_with_divmod])
+def test_out_of_other_ufuncs_needs_no_storage(cluster, tmp_path, function, is_stored):
+    with connect_with_capacity(cluster, is_stored + 0.4):
+        array = ro.asarray(VALUES, chunks=(2, 20, 24)) if is_stored else open_archive(tmp_path)
+        np.testing.assert_array_equal(function(array), function(VALUES.copy()))
+
+
+def test_error_of_an_unstored_result_is_raised_at_its_line(cluster, tmp_path):
+    with connect_with_capacity(cluster, 0.4):
+        first = open_archive(tmp_path)
+        second, divisors = first + 1, np.arange(23, -1, -1.0)[:, None, None]
+        with np.errstate(all="raise"), pytest.raises(FloatingPointError):
+            np.divmod(first, divisors, out=(first, second))
+        with special.errstate(all="raise"), pytest.raises(special.SpecialFunctionError):
+            special.psi(first * divisors, out=first)
+        np.testing.assert_array_equal(first, VALUES)
+        np.testing.assert_array_equal(second, VALUES + 1)
+
+
+@pytest.mark.parametrize("archive_multiple", [0.4, 20])
+def test_scipy_ufunc_with_where_writes_the_selected_elements(cluster, tmp_path, archive_multiple):
+    mask = np.arange(VALUES.shape[-1]) % 3 > 0
+    with connect_with_capacity(cluster, archive_multiple):
+        array = open_archive(tmp_path)
+        special.erf(array, out=array, where=mask)
+        np.testing.assert_array_equal(array, np.where(mask, special.erf(VALUES), VALUES))

@@ -6,13 +6,14 @@ from collections.abc import Callable, Sequence
 from datetime import datetime, timedelta
 from functools import lru_cache, partial
 from importlib import import_module
+from math import prod
 from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from reorder.array.core.array import Array
-from reorder.array.core.blockwise import add_blockwise
+from reorder.array.core.blockwise import add_blockwise, apply_blockwise
 from reorder.array.core.dispatch import implements
 from reorder.array.core.lowering import (
     Tiled,
@@ -22,9 +23,10 @@ from reorder.array.core.lowering import (
     find_session,
     pack_kernel,
 )
+from reorder.array.core.materialization import MaterializationPolicy
 from reorder.array.core.safety import are_numeric, is_safe_ufunc
 from reorder.array.core.views import broadcast_expression, broadcast_shapes
-from reorder.array.core.writing import check_writeable, write_expression
+from reorder.array.core.writing import check_writeable, write_deferred, write_expression
 from reorder.array.elementwise.aligned import try_aligned_launch
 from reorder.array.elementwise.functions import (
     WEAK_SCALAR_TYPES,
@@ -37,6 +39,7 @@ from reorder.array.elementwise.functions import (
     make_probe,
     store_output,
 )
+from reorder.driver.call_site import raises_on_floating_point
 from reorder.primitives.payload import Payload, pack_object
 
 _COMPARISONS: dict[np.ufunc, Callable[[Any, Any], Any]] = {np.equal: operator.eq, np.not_equal: operator.ne}
@@ -51,6 +54,10 @@ class UfuncPlan(NamedTuple):
     is_safe: bool
     checks_scalars: bool
     """Python scalars can overflow the loop's dtype."""
+
+
+def _is_numpy_ufunc(ufunc: np.ufunc) -> bool:
+    return getattr(np, ufunc.__name__, None) is ufunc
 
 
 def _make_probe(dtype: Any) -> Any:
@@ -86,7 +93,7 @@ def plan_ufunc(
         loop_dtypes = (dtypes[0],) * 3
     is_safe = is_safe_ufunc(ufunc, loop_dtypes) and are_numeric(operand_dtypes[ufunc.nin :])
     is_safe = is_safe and (not options or are_numeric(operand_dtypes))
-    if getattr(np, ufunc.__name__, None) is ufunc:
+    if _is_numpy_ufunc(ufunc):
         function = pack_kernel(ufunc, **keywords)
     else:
         function = _pack_ufunc_call(lambda *values: ufunc(*values, **keywords), special_errors)
@@ -106,7 +113,7 @@ def _convert_pandas_time(value: Any, operands: Sequence[Any]) -> Any:
 
 def _capture_special_errors(ufunc: np.ufunc) -> SpecialErrors:
     """Return the items of scipy.special.geterr() that differ from the default, unless ufunc is NumPy's."""
-    if getattr(np, ufunc.__name__, None) is ufunc or "scipy.special" not in sys.modules:
+    if _is_numpy_ufunc(ufunc) or "scipy.special" not in sys.modules:
         return ()
     items = sys.modules["scipy.special"].geterr().items()
     return tuple((name, mode) for name, mode in items if mode != "ignore" and name != "memory")
@@ -162,7 +169,7 @@ def apply_ufunc(
         is_safe = are_numeric(
             map(np.dtype, (*types, *plan.dtypes, *(item.dtype for item in out if item is not None)))
         )
-    if where is True and ufunc.nout == 1:
+    if where is True and ufunc.nout == 1 and (is_safe or not _needs_recomputation(ufunc, values, out, plan)):
         target = out[0] if out else None
         if is_safe:
             result = try_aligned_launch(ufunc.__name__, plan.function, values, plan.dtypes[0], target)
@@ -175,6 +182,25 @@ def apply_ufunc(
         ufunc, values, out or (None,) * ufunc.nout, where, options, plan.dtypes, is_safe
     )
     return results if ufunc.nout > 1 else results[0]
+
+
+def _needs_recomputation(
+    ufunc: np.ufunc, values: Sequence[Any], out: tuple[Any, ...], plan: UfuncPlan
+) -> bool:
+    """Return whether the result neither fits nor can be a formula, which holds only NumPy's ufuncs."""
+    if _is_numpy_ufunc(ufunc):
+        return False
+    arrays = [
+        value for value in (*values, *out) if value is not None and type(value) not in WEAK_SCALAR_TYPES
+    ]
+    return _exceeds_capacity(arrays, [target.dtype for target in out if target is not None] or plan.dtypes)
+
+
+def _exceeds_capacity(operands: Sequence[Any], dtypes: Sequence[np.dtype[Any]]) -> bool:
+    """Return whether a launch that stores one result of the broadcast shape per dtype would be refused."""
+    size = prod(broadcast_shapes(*(value.shape for value in operands)))
+    policy = MaterializationPolicy(find_session(operands))
+    return not policy.can_store(size * sum(dtype.itemsize for dtype in dtypes))
 
 
 @implements("ufunc.outer")
@@ -209,9 +235,15 @@ def _apply_general_ufunc(
     if any(value.dtype.hasobject for value in operands):
         arrays = call_on_driver(_call_masked_ufunc, *arguments, *operands)
         return tuple(map(store_output, arrays if ufunc.nout > 1 else [arrays], out))
-    if ufunc.nout == 1 and getattr(np, ufunc.__name__, None) is ufunc:
+    if ufunc.nout == 1 and _is_numpy_ufunc(ufunc):
         kernel, dtype = pack_kernel(_call_masked_ufunc, *arguments), initial[0].dtype
         return (apply_elementwise(ufunc.__name__, kernel, operands, dtype, fallible=not is_safe, out=out[0]),)
+    kernel = _pack_ufunc_call(
+        lambda *blocks: _call_masked_ufunc(*arguments, *blocks), _capture_special_errors(ufunc)
+    )
+    if _exceeds_capacity(operands, dtypes := [value.dtype for value in initial]):
+        kernel = pack_kernel(_call_masked_ufunc, *arguments) if _is_numpy_ufunc(ufunc) else kernel
+        return _apply_unstored_ufunc(ufunc.__name__, kernel, operands, out, dtypes, is_safe)
     with find_session(operands).begin_launch(ufunc.__name__, fallible=not is_safe) as launch:
         tiles = choose_tiles(operands, shape)
         labels = range(len(shape))
@@ -219,9 +251,6 @@ def _apply_general_ufunc(
             (Tiled(broadcast_expression(load_operand(launch, value, shape, tiles), shape), tiles), labels)
             for value in operands
         ]
-        kernel = _pack_ufunc_call(
-            lambda *blocks: _call_masked_ufunc(*arguments, *blocks), _capture_special_errors(ufunc)
-        )
         results = add_blockwise(
             launch, kernel, inputs, [(labels, value.dtype) for value in initial], tiles=tiles
         )
@@ -234,6 +263,32 @@ def _apply_general_ufunc(
         )
 
 
+def _apply_unstored_ufunc(
+    operation: str,
+    kernel: Payload,
+    operands: Sequence[Any],
+    out: tuple[Any, ...],
+    dtypes: Sequence[np.dtype[Any]],
+    is_safe: bool,
+) -> tuple[Array, ...]:
+    """Return results that each consumer computes again. One further launch assigns all arrays of out."""
+    shape = broadcast_shapes(*(value.shape for value in operands))
+    results = apply_blockwise(
+        operation,
+        kernel,
+        [(value, range(-value.ndim, 0)) for value in operands],
+        [(range(-len(shape), 0), dtype) for dtype in dtypes],
+        fallible=not is_safe or raises_on_floating_point(),
+        tiles=choose_tiles(operands, shape),
+    )
+    pairs = list(zip(out, results, strict=True))
+    if assignments := [(target, result) for target, result in pairs if target is not None]:
+        with find_session(operands).begin_launch(operation) as launch:
+            for target, result in assignments:
+                write_deferred(launch, target, result.get_expression())
+    return tuple(result if target is None else target for target, result in pairs)
+
+
 def _call_masked_ufunc(
     ufunc: np.ufunc, scalars: dict[int, Any], options: dict[str, Any], *blocks: NDArray[Any]
 ) -> Any:
@@ -241,4 +296,14 @@ def _call_masked_ufunc(
     outputs = tuple(map(np.array, arrays[: ufunc.nout]))
     remaining = iter(arrays[ufunc.nout :])
     inputs = [scalars[index] if index in scalars else next(remaining) for index in range(ufunc.nin)]
-    return ufunc(*inputs, out=outputs, where=mask, **options)
+    if _is_numpy_ufunc(ufunc):
+        return ufunc(*inputs, out=outputs, where=mask, **options)
+    if mask.all():
+        return ufunc(*inputs, out=outputs, **options)
+    # With where=, loops of SciPy 1.17 such as erf write to wrong elements and beyond the end of out.
+    selected_inputs = [value if index in scalars else value[mask] for index, value in enumerate(inputs)]
+    selected_outputs = tuple([output[mask] for output in outputs])
+    ufunc(*selected_inputs, out=selected_outputs, **options)
+    for output, values in zip(outputs, selected_outputs, strict=True):
+        output[mask] = values
+    return outputs if ufunc.nout > 1 else outputs[0]
