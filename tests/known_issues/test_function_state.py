@@ -1,6 +1,5 @@
 """State that a function sees in the client, but not in its tasks."""
 
-import gc
 import os
 import pickle
 import subprocess
@@ -145,22 +144,3 @@ def test_an_iterator_may_fill_a_cache_of_a_huge_object(client):
     with suppress(pickle.PicklingError):
         results = ro.map(lambda index: mesh.points[index], items)
     assert results == [0, 0]
-
-
-def test_a_function_in_an_object_array_has_the_globals_of_the_launch(client, define_program):
-    script = define_program("YEAR = 2000\ndef get_year(): return YEAR", "script")
-    functions = ro.asarray(np.array([script.get_year]))
-    script.YEAR = 2050
-    assert functions.map_blocks(lambda tile: np.array([tile[0]()]), dtype=int).item() == 2050
-
-
-def test_autoreload_updates_the_instances_in_an_object_array(client, write_module):
-    autoreload = pytest.importorskip("IPython.extensions.autoreload")
-    source = "class Model:\n    def predict_value(self): return {}"
-    module = write_module("own_reloaded_models", source.format(1))
-    models = ro.asarray(np.array([module.Model()]))
-    for version in (20, 300):
-        write_module("own_reloaded_models", source.format(version), is_imported=False)
-        autoreload.superreload(module)
-        gc.collect()
-    assert models.map_blocks(lambda tile: np.array([tile[0].predict_value()]), dtype=int).item() == 300

@@ -20,7 +20,7 @@ from reorder.primitives.execution import send_result
 from reorder.primitives.payload import Payload, pack_object, pack_watched_object
 from reorder.user_code.cache_entries import list_plain_data
 from reorder.user_code.class_loading import ClassReferenceMixin
-from reorder.user_code.code_facts import read_annotations
+from reorder.user_code.code_loading import select_last
 from reorder.user_code.installed_code import record_named_files
 from reorder.user_code.item_pickling import (
     PickledItem,
@@ -33,6 +33,7 @@ from reorder.user_code.item_pickling import (
 from reorder.user_code.item_settings import SettingsRecorder, override_settings
 from reorder.user_code.library_caches import is_callback_registry
 from reorder.user_code.reductions import reduce_extended_instance
+from reorder.user_code.returned_closures import bind_client_globals, copy_with_globals, is_user_closure
 from reorder.user_code.struct_classes import reduce_returned_struct
 from reorder.user_code.value_identity import compute_value_digest
 from reorder.user_code.variable_history import (
@@ -147,14 +148,6 @@ def _describe_function(function: FunctionType) -> object:
     return function.__code__, compute_value_digest(state) if list_plain_data(state) else id(function)
 
 
-def _copy_function(function: FunctionType) -> FunctionType:
-    copy = FunctionType(function.__code__, function.__globals__, function.__name__, function.__defaults__)
-    for name in ("__qualname__", "__module__", "__doc__", "__kwdefaults__", "__dict__"):
-        setattr(copy, name, getattr(function, name))
-    copy.__annotations__ = read_annotations(function)
-    return copy
-
-
 def _select_script_function(copy: FunctionType) -> Any:
     """Return the script's own function, unless it differs from copy."""
     original = getattr(sys.modules["__main__"], copy.__qualname__, None)
@@ -174,9 +167,15 @@ class _ResultPickler(cloudpickle.Pickler):  # type: ignore[misc]
             and self._copies.get(value) is not value
         ):
             # pickle would replace the result of a reduction that contains value itself.
-            copy = self._copies.setdefault(value, _copy_function(value))
+            copy = self._copies.setdefault(value, copy_with_globals(value, value.__globals__))
             self._copies[copy] = copy
             return _select_script_function, (copy,)
+        if type(value) is FunctionType and self._copies.get(value) is not value and is_user_closure(value):
+            if value in self._copies:  # It refers to itself, so its copy is still incomplete here.
+                return select_last, (self._copies[value],)
+            copy = self._copies[value] = copy_with_globals(value, value.__globals__)
+            self._copies[copy] = copy
+            return bind_client_globals, (copy,)
         is_class = issubclass(type(value), type)
         reduction = reduce_returned_struct(value) if is_class else reduce_extended_instance(value)
         return super().reducer_override(value) if reduction is NotImplemented else reduction

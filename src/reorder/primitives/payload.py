@@ -3,6 +3,7 @@
 import pickle
 import struct
 from collections.abc import Hashable
+from contextlib import suppress
 from functools import lru_cache, reduce
 from hashlib import blake2b
 from typing import Any
@@ -16,6 +17,7 @@ from reorder.user_code.classification import CodeManifest, merge_manifests
 from reorder.user_code.code_pickling import pickle_with_modules
 from reorder.user_code.function_keys import make_function_key
 from reorder.user_code.number_arguments import bind_numbers, split_numbers
+from reorder.user_code.object_copies import copy_data
 from reorder.user_code.platform_patches import get_platform_watch
 from reorder.user_code.task_scope import get_task_scope
 
@@ -62,6 +64,19 @@ class Payload:
         return _load_small(self.data) if len(self.data) <= MAX_INLINE_BYTES else _load_large(self.data)
 
 
+class _ObjectArrayPayload(Payload):
+    """In the client, it owns its elements, whose functions and classes are those of the program."""
+
+    __slots__ = ("_values",)
+
+    def __init__(self, data: bytes, values: object) -> None:
+        super().__init__(data)
+        self._values = values
+
+    def load(self) -> Any:
+        return self._values
+
+
 register_stored_names()
 _packed_functions: dict[Hashable, Payload] = {}
 _load_small = lru_cache(maxsize=4096)(load_with_protection)
@@ -85,6 +100,15 @@ def pack_object(value: object) -> Payload:
     """Capture any object, including a lambda or a function of a notebook or of the user's own modules."""
     key = make_function_key(value)
     return _check_patches(_pickle_object(value) if key is None else _pack_cached(key, value))
+
+
+def pack_object_array(values: object) -> Payload:
+    """Like pack_object, but functions among the loaded values see later assignments to their globals."""
+    payload = pack_object(values)
+    if (manifest := payload.get_manifest()) and manifest.has_user_code:
+        with suppress(Exception):  # An unpicklable global of a module travels only with the module's source.
+            return _ObjectArrayPayload(payload.data, copy_data(values))
+    return payload
 
 
 def pack_watched_object(value: object, watched_ids: dict[int, bool]) -> Payload:

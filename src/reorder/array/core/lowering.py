@@ -30,7 +30,7 @@ from reorder.primitives.expressions import (
     has_source,
 )
 from reorder.primitives.masks import convert_unmasked
-from reorder.primitives.payload import Payload, pack_importable, pack_object
+from reorder.primitives.payload import Payload, pack_importable, pack_object_array
 from reorder.primitives.recomputation import discard_values
 from reorder.primitives.stage import Operand, make_identity_axes
 from reorder.primitives.tiling import count_tiles, fit_tiles, make_single_tile
@@ -104,7 +104,7 @@ pack_cached = lru_cache(maxsize=1024, typed=True)(pack_kernel)
 
 def make_literal(values: NDArray[Any] | np.generic) -> Literal:
     """Capture values by value, whatever their size."""
-    pack = pack_object if values.dtype.hasobject else pack_importable
+    pack = pack_object_array if values.dtype.hasobject else pack_importable
     return Literal(values.shape, encode_dtype(values.dtype), pack(np.asarray(values, order="C")))
 
 

@@ -1,0 +1,71 @@
+"""Gives a lambda or closure that a task returns the globals of its module in the client."""
+
+import io
+import sys
+from contextlib import suppress
+from types import FunctionType, ModuleType
+from typing import Any
+
+import cloudpickle
+from cloudpickle.cloudpickle import _should_pickle_by_reference
+
+from reorder.user_code.code_facts import analyze_code, get_function_state, read_annotations
+from reorder.user_code.task_scope import get_task_scope
+
+
+def copy_with_globals(function: FunctionType, namespace: dict[str, Any]) -> FunctionType:
+    copy = FunctionType(
+        function.__code__, namespace, function.__name__, function.__defaults__, function.__closure__
+    )
+    for name in ("__qualname__", "__module__", "__doc__", "__kwdefaults__", "__dict__"):
+        setattr(copy, name, getattr(function, name))
+    copy.__annotations__ = read_annotations(function)
+    return copy
+
+
+def is_user_closure(function: FunctionType) -> bool:
+    """Return whether function is a lambda or local function of a module that the running task received."""
+    if (scope := get_task_scope()) is None or "<" not in function.__code__.co_qualname:
+        return False
+    name = function.__globals__.get("__name__", "")
+    module = sys.modules.get(name) if name in scope.replaced_modules else scope.main_module
+    is_received = getattr(module, "__dict__", None) is function.__globals__
+    return is_received and not _should_pickle_by_reference(function)
+
+
+def bind_client_globals(function: FunctionType) -> FunctionType:
+    """Return function itself if a global that it names differs from the client's: its task has changed it."""
+    code = function.__code__
+    with suppress(Exception):  # A global is absent, cyclic or unpicklable.
+        namespace = vars(sys.modules[function.__globals__["__name__"]])
+        if all(
+            _ComparablePickler.dump_value(function.__globals__[name])
+            == _ComparablePickler.dump_value(namespace[name])
+            for name in analyze_code(code, code.co_filename).global_names
+            if name in function.__globals__
+        ):
+            return copy_with_globals(function, namespace)
+    return function
+
+
+class _ComparablePickler(cloudpickle.Pickler):  # type: ignore[misc]
+    """Gives a value and its copy from a task equal bytes."""
+
+    @classmethod
+    def dump_value(cls, value: object) -> bytes:
+        cls(file := io.BytesIO(), protocol=4).dump(value)  # Protocol 5 marks read-only arrays.
+        return file.getvalue()
+
+    def persistent_id(self, value: Any) -> object:
+        """Strings bypass the memo, since interning differs between the two."""
+        if type(value) is str:
+            return int.from_bytes(b"s" + value.encode(errors="surrogatepass"))
+        if isinstance(value, set | frozenset):
+            return sorted(map(self.dump_value, value))
+        return -id(value) if issubclass(type(value), type | ModuleType) else None
+
+    def reducer_override(self, value: Any) -> Any:
+        if type(value) is FunctionType and not _should_pickle_by_reference(value):
+            facts = analyze_code(value.__code__, value.__code__.co_filename)
+            return tuple, (bytearray(facts.data),), get_function_state(value, facts)
+        return super().reducer_override(value)

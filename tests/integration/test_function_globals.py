@@ -1,0 +1,98 @@
+"""A function in an object array or in a result of a task sees later assignments to its globals."""
+
+import gc
+
+import numpy as np
+import pytest
+
+import reorder as ro
+from tests.integration.test_object_graph import LOCATIONS
+from tests.integration.test_object_graph import define_program as define_program
+from tests.integration.test_user_modules import write_module as write_module
+
+PROGRAM = """
+    import functools, pandas, types
+    YEAR = 2000
+    class Scenario:
+        def __init__(self): self.name, self.scale = "scale", 1
+    SCENARIO, WEIGHTS, TABLE, CACHE = Scenario(), np.ones(3), {"a": [1, "a"], "b": np.ones(1)}, {}
+    SERIES, NAMES = pandas.Series([1.0], ["a"]), set("abcdefgh")
+    def get_year(): return YEAR
+    read_year = lambda: YEAR
+    def function(_): return YEAR
+"""
+
+
+def call_element(tile):
+    return np.array([tile[0]()])
+
+
+@pytest.mark.parametrize("location", LOCATIONS)
+@pytest.mark.parametrize("element", ["get_year", "lambda: YEAR", "functools.partial(lambda: function(0))"])
+def test_a_function_in_an_object_array_has_the_globals_of_the_launch(
+    client, define_program, element, location
+):
+    program = define_program(f"{PROGRAM}    ELEMENT = {element}\n", location)
+    functions, results = ro.asarray(np.array([program.ELEMENT])), []
+    for program.YEAR in (2050, 2100):
+        results.append(functions.map_blocks(call_element, dtype=int))
+    assert [result.item() for result in results] == [2050, 2100]
+    assert functions.compute()[0]() == 2100
+
+
+def test_an_object_array_keeps_the_attributes_of_its_creation(client, define_program):
+    scenario = define_program(PROGRAM, "script").SCENARIO
+    scenarios = ro.asarray(np.array([scenario]))
+    scenario.scale = 2
+    assert scenarios.map_blocks(lambda tile: np.array([tile[0].scale]), dtype=int).item() == 1
+
+
+def test_autoreload_updates_the_instances_in_an_object_array(client, write_module):
+    autoreload = pytest.importorskip("IPython.extensions.autoreload")
+    source = "class Model:\n    def predict_value(self): return {}"
+    module = write_module("own_reloaded_models", source.format(1))
+    models = ro.asarray(np.array([module.Model(), "x" * 5000]))[:1]
+    for length in range(10):  # These would evict the instances from the cache of Payload.load.
+        ro.asarray(np.array(["x" * (5000 + length)], object)).compute()
+    for version in (20, 300):
+        write_module("own_reloaded_models", source.format(version), is_imported=False)
+        autoreload.superreload(module)
+        gc.collect()
+    assert models.map_blocks(lambda tile: np.array([tile[0].predict_value()]), dtype=int).item() == 300
+
+
+@pytest.mark.parametrize("location", LOCATIONS)
+@pytest.mark.parametrize(
+    "expression",
+    [
+        "YEAR",
+        "read_year()",
+        "YEAR * SCENARIO.scale * np.max(WEIGHTS) * TABLE['a'][0]",
+        "min(YEAR, get_year())",
+        "YEAR * SERIES['a']",
+        "YEAR * ('a' in NAMES)",
+    ],
+)
+def test_a_returned_lambda_has_the_globals_of_the_client(client, define_program, expression, location):
+    source = f"{PROGRAM}    def function(offset): return lambda: {expression} + offset\n"
+    program = define_program(source, location)
+    models = ro.map(program.function, [1, 2])
+    program.YEAR = 2050
+    assert [model() for model in models] == [2051, 2052]
+
+
+@pytest.mark.parametrize("location", LOCATIONS)
+@pytest.mark.parametrize(
+    "body",
+    [
+        "global YEAR; YEAR = offset; return lambda: YEAR",
+        "global NEW; NEW = offset; return lambda: NEW",
+        "CACHE[offset] = offset; return lambda: CACHE[offset]",
+        "SCENARIO.scale = offset; return lambda: SCENARIO.scale",
+        "global YEAR; YEAR = offset; return lambda: read_year()",
+        "return (count := lambda rest=offset: rest and 1 + count(rest - 1))",
+    ],
+)
+def test_a_returned_lambda_keeps_the_state_of_its_task(client, define_program, body, location):
+    program = define_program(f"{PROGRAM}    def function(offset): {body}\n", location)
+    assert [model() for model in ro.map(program.function, [2, 3])] == [2, 3]
