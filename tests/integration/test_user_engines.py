@@ -1,7 +1,9 @@
 """An engine of the script has the globals of its chunking. Each executor imports one of a module."""
 
 import importlib
+import pickle
 import sys
+from contextlib import suppress
 
 import numpy as np
 import pytest
@@ -249,9 +251,64 @@ numcodecs.register_codec(ScalingCodec)
 """
 
 
-@IGNORED_ASSIGNMENT
-def test_codec_gets_an_assigned_constant(tmp_path):
-    (tmp_path / "scaling_codec.py").write_text(CODEC_SOURCE)
-    (module := importlib.import_module("scaling_codec")).SCALE = 2
-    zarr.create_array(tmp_path / "a", data=np.ones(4), zarr_format=2, filters=[module.ScalingCodec()])
-    assert ro.from_zarr(tmp_path / "a").sum().item() == 4
+@pytest.fixture
+def import_codec(tmp_path):
+    def import_source(source):
+        (tmp_path / "scaling_codec.py").write_text(source)
+        return importlib.import_module("scaling_codec")
+
+    yield import_source
+    del sys.modules["scaling_codec"]
+
+
+def open_ones(path, codec):
+    zarr.create_array(path, data=np.array([1, 1, 1, np.nan]), zarr_format=2, filters=[codec])
+    return ro.from_zarr(path)[:3]
+
+
+@pytest.mark.parametrize(
+    ("expression", "assignment"),
+    [
+        ("SCALE", "SCALE = 2"),
+        ("OPTIONS['scale']", "OPTIONS['scale'] = 2"),
+        ("Defaults.scale", "Defaults.scale = 2"),
+        pytest.param("TABLE[0]", "TABLE[0] = 2", marks=IGNORED_ASSIGNMENT),
+    ],
+)
+def test_codec_gets_an_assigned_constant_or_raises(tmp_path, import_codec, expression, assignment):
+    source = CODEC_SOURCE.replace(" SCALE", f" {expression}")
+    module = import_codec(source + "OPTIONS = {'scale': 1}\nTABLE = np.ones(1)\nclass Defaults: scale = 1\n")
+    assert open_ones(tmp_path / "a", module.ScalingCodec()).sum().item() == 3
+    exec(assignment, vars(module))
+    with suppress(pickle.PicklingError):
+        assert open_ones(tmp_path / "b", module.ScalingCodec()).sum().item() == 3
+
+
+def test_error_of_a_codec_names_its_constant(tmp_path, import_codec):
+    (module := import_codec(CODEC_SOURCE)).SCALE = 2
+    with pytest.raises(pickle.PicklingError, match=r"scaling_codec\.SCALE"):
+        open_ones(tmp_path / "b", module.ScalingCodec()).sum().item()
+
+
+@pytest.mark.parametrize("statement", ["pass", "RESOURCE.flush()"])
+def test_codec_may_have_a_flag_that_changes_no_value(tmp_path, import_codec, statement):
+    source = CODEC_SOURCE.replace("out=None):", f"out=None):\n        if IS_READY: {statement}")
+    module = import_codec(source + "IS_READY = False\nRESOURCE = None\n")
+    module.IS_READY, module.RESOURCE = True, sys.stdout
+    assert open_ones(tmp_path / "a", module.ScalingCodec()).sum().item() == 3
+
+
+def test_codec_encodes_with_an_assigned_constant(tmp_path, import_codec):
+    (module := import_codec(CODEC_SOURCE)).SCALE = 2
+    dataset = xr.Dataset({"rain": ("x", ro.ones(4, chunks=2))})
+    dataset.to_zarr(tmp_path / "a", zarr_format=2, encoding={"rain": {"filters": [module.ScalingCodec()]}})
+    assert zarr.open_array(tmp_path / "a/rain")[:].tolist() == [1] * 4
+
+
+def test_each_codec_of_the_script_has_the_globals_of_its_opening(tmp_path):
+    exec(CODEC_SOURCE, namespace := {"__name__": "__main__"})
+    arrays = []
+    for namespace["SCALE"] in (1, 2):
+        arrays.append(open_ones(tmp_path / str(len(arrays)), namespace["ScalingCodec"]()))
+        assert arrays[-1][:1].sum().item() == 1
+    assert [array[1:].sum().item() for array in arrays] == [2, 2]

@@ -1,5 +1,6 @@
 """Reads selections of a Zarr array from its chunk files, synchronously, inside a task."""
 
+import pickle
 import re
 from collections.abc import Iterator
 from dataclasses import dataclass, replace
@@ -141,7 +142,7 @@ class ZarrSource:
             )
             if not (is_raw and file.read_into(out.reshape(-1).view(np.uint8).data)):
                 layout.codec.decode_into(file.read_all(), shape, cell.inner_selection, out)
-        except MemoryError:
+        except (MemoryError, pickle.PicklingError):
             raise
         except Exception as error:
             if isinstance(error, OSError) and error.errno is not None:

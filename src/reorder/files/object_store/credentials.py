@@ -5,6 +5,8 @@ import pickle
 from typing import Any, NoReturn
 
 import cloudpickle
+from numcodecs.abc import Codec
+from zarr.abc.codec import BaseCodec
 from zarr.abc.store import Store
 
 from reorder.files.captured_reader import CapturedObject, load_captured_store
@@ -33,7 +35,7 @@ class _SourcePickler(cloudpickle.Pickler):  # type: ignore[misc]
         self.is_remote |= is_store or (type(value) is CapturedObject and value.is_remote)
         self.has_script_class |= isinstance(value, type) and value.__module__ == "__main__"
         if (
-            is_store
+            (is_store or isinstance(value, Codec | BaseCodec))
             and self._captures_stores
             and is_user_code(type(value))
             and (store := capture_user_object(value))
