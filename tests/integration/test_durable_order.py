@@ -8,10 +8,7 @@ import reorder as ro
 pytestmark = pytest.mark.long
 
 
-_PARTIAL_SAVE = pytest.mark.xfail(strict=True, raises=ro.ClusterMemoryError, reason="its segments stay")
-
-
-@pytest.mark.parametrize("is_enlarged_later", [False, pytest.param(True, marks=_PARTIAL_SAVE)])
+@pytest.mark.parametrize("is_enlarged_later", [False, True])
 def test_unrelated_array_does_not_take_the_disk_space_of_a_durable_update(is_enlarged_later):
     with (
         ro.LocalCluster(2, "256MiB", executors_per_node=1, disk_limit="40MiB") as cluster,

@@ -276,6 +276,9 @@ class SimulatedStore:
     def persist(self, keys, callback):
         self._post_callback(self._write_durably, list(keys), callback)
 
+    def persist_revocably(self, keys, callback):
+        self.persist(keys, callback)
+
     def _write_durably(self, keys, callback):
         for key in keys:
             block = self.blocks.get(key)

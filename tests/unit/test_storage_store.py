@@ -182,6 +182,41 @@ def test_persist_reports_the_disk_limit(tmp_path):
         assert "disk_bytes=65536" in node.persist([(1, 0)])
 
 
+@pytest.mark.parametrize("confirmation", ["before", "after", "alias"])
+def test_failed_request_releases_only_the_segments_that_no_other_request_needs(tmp_path, confirmation):
+    with StoreHarness(tmp_path, 16 * MIB, 4 * BLOCK_BYTES + 64 * KIB) as node:
+        keys, later_keys = ([(version, index) for index in range(6)] for version in (1, 2))
+        for key in keys + later_keys:
+            node.put(key, BLOCK_BYTES)
+        saved_key = (3, 0) if confirmation == "alias" else keys[-1]
+        node.store.alias(saved_key, keys[-1])
+        if confirmation == "before":
+            assert node.call(node.store.persist_revocably, [saved_key]) is None
+        assert "disk_bytes" in node.call(node.store.persist_revocably, keys)
+        if confirmation != "before":
+            assert node.call(node.store.persist_revocably, [saved_key]) is None
+        assert "disk_bytes" in node.call(node.store.persist_revocably, keys)
+        assert node.persist(later_keys[:3]) is None
+        assert "disk_bytes" in node.persist(later_keys)
+        assert all(node.read(key) == make_bytes(key, BLOCK_BYTES) for key in keys)
+        node.restart()
+        assert node.read(saved_key) == make_bytes(keys[-1], BLOCK_BYTES)
+        assert all(node.read(key) == make_bytes(key, BLOCK_BYTES) for key in later_keys[:3])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an evicted block does not return to memory")
+def test_failed_request_releases_the_segments_of_evicted_blocks(tmp_path):
+    with StoreHarness(tmp_path, 8 * BLOCK_BYTES, 4 * BLOCK_BYTES + 64 * KIB) as node:
+        for index in range(6):
+            node.put((1, index), BLOCK_BYTES)
+        node.call(node.store.persist_revocably, node.store.get_keys())
+        for index in range(6):
+            node.put((2, index), BLOCK_BYTES)
+        node.store.discard_version(2)
+        node.put((3, 0), BLOCK_BYTES)
+        assert node.persist([(3, 0)]) is None
+
+
 def test_persist_converts_overflow_blocks_without_double_space(tmp_path):
     with StoreHarness(tmp_path, 0, 10 * BLOCK_BYTES) as node:
         for index in range(8):

@@ -126,6 +126,9 @@ class Store(Protocol):
     def persist(self, keys: Iterable[BlockKey], callback: Callable[[str | None], None]) -> None:
         """Make keys durable, then pass None or an error text to callback. Discarded keys count as done."""
 
+    def persist_revocably(self, keys: Iterable[BlockKey], callback: Callable[[str | None], None]) -> None:
+        """Like persist, but after an error, later writes can reclaim the disk space that it has taken."""
+
     def handle_tick(self, now: float) -> None:
         """Start write-behind and return idle memory to the system. now is monotonic, in seconds."""
 

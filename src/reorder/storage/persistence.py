@@ -2,7 +2,7 @@
 
 from collections import OrderedDict, deque
 from collections.abc import Callable, Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
 
@@ -37,7 +37,11 @@ class _Request:
     callback: Callable[[str | None], None]
     is_final: bool
     """The node is about to exit, so the blocks in memory may exceed the disk limit."""
+    is_revocable: bool
+    """If it fails, claimed_blocks become redundant."""
     error: str | None = None
+    claimed_blocks: dict[Block, None] = field(default_factory=dict)
+    """The blocks whose segments no earlier request needs."""
 
 
 class Persistence:
@@ -83,9 +87,13 @@ class Persistence:
         self._other_blocks.pop(block, None)
 
     def persist(
-        self, keys: Iterable[BlockKey], callback: Callable[[str | None], None], is_final: bool = False
+        self,
+        keys: Iterable[BlockKey],
+        callback: Callable[[str | None], None],
+        is_final: bool = False,
+        is_revocable: bool = False,
     ) -> None:
-        self._requests.append(_Request(dict.fromkeys(keys), callback, is_final))
+        self._requests.append(_Request(dict.fromkeys(keys), callback, is_final, is_revocable))
         self.start_batch()
 
     def handle_tick(self, uptime: float) -> None:
@@ -159,10 +167,24 @@ class Persistence:
                 function = partial(write_durable_batch, self._directory, list(self._batch.values()))
                 self._submit_batch(function, request)
             else:
+                if request.error is not None and request.is_revocable:
+                    self._revoke_claims(request)
                 self._writer.schedule(partial(self._requests.popleft().callback, request.error))
         if not self._batch and self._uptime >= self._retry_time:
             self._select_optional()
             self._submit_optional_batch()
+
+    def _claim_block(self, request: _Request, block: Block) -> None:
+        """Keep reclaim_disk from deleting the segment of block."""
+        if block.segment is None or block in self._table.redundant_blocks:
+            self._table.redundant_blocks.pop(block, None)
+            request.claimed_blocks[block] = None
+
+    def _revoke_claims(self, request: _Request) -> None:
+        """Requests run one at a time, so no other has relied on these segments since request claimed them."""
+        for block in request.claimed_blocks:
+            if block.segment is not None and block.arena is self._table.memory:
+                self._table.redundant_blocks[block] = None
 
     def _get_pending_bytes(self) -> int:
         return sum(
@@ -196,8 +218,10 @@ class Persistence:
             and len(self._batch) < BATCH_JOB_COUNT
         ):
             key, _ = request.keys.popitem()
-            block = table.get_block(key)
-            if block is None or (block.segment is not None and key in block.segment.durable_keys):
+            if (block := table.get_block(key)) is None:
+                continue
+            self._claim_block(request, block)
+            if block.segment is not None and key in block.segment.durable_keys:
                 continue
             if block.segment is None and block.job is None:
                 disk_bytes = get_segment_disk_bytes(block.nbytes)
@@ -214,7 +238,6 @@ class Persistence:
                 overflow_bytes += disk_bytes if block.arena is table.overflow else 0
             if block.job is None:
                 self._add_job(block, needs_verification=True)
-                table.redundant_blocks.pop(block, None)
             selected_keys.append(key)
         request.keys.update(dict.fromkeys(selected_keys))
 

@@ -224,6 +224,9 @@ class BlockStore:
     def persist(self, keys: Iterable[BlockKey], callback: Callable[[str | None], None]) -> None:
         self._persistence.persist(keys, callback)
 
+    def persist_revocably(self, keys: Iterable[BlockKey], callback: Callable[[str | None], None]) -> None:
+        self._persistence.persist(keys, callback, is_revocable=True)
+
     def persist_before_exit(self, keys: list[BlockKey], callback: Callable[[str | None], None]) -> None:
         """Like persist, but wait for pending deletions, exceed disk_bytes, and continue after an error."""
         for block in filter(None, map(self._table.get_block, keys)):

@@ -36,7 +36,7 @@ class BlockTable:
         """Includes the segments that are being written."""
         self.evicted_bytes = 0
         self.redundant_blocks: dict[Block, None] = {}
-        """Blocks in an arena whose segment, finished or not, exists only because of write-behind."""
+        """Blocks in an arena whose segment, finished or not, is from write-behind or a failed request."""
         self._cleaner = cleaner
         self._obsolete_paths: list[str] = []
 

@@ -116,7 +116,7 @@ class Replicator:
 
     def _finish_copies(self, state: _OpenCommand) -> None:
         if state.command.durable and state.keys and not state.has_failed:
-            self._store.persist(sorted(state.keys), partial(self._finish_command, state))
+            self._store.persist_revocably(sorted(state.keys), partial(self._finish_command, state))
         else:
             self._finish_command(state, None)
 
