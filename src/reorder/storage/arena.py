@@ -3,6 +3,8 @@
 import os
 import secrets
 import tempfile
+import threading
+from collections import Counter
 from functools import partial
 from pathlib import Path
 
@@ -101,7 +103,10 @@ class MemoryArena(Arena):
 
 
 class OverflowArena(Arena):
-    """A sparse file that occupies disk blocks only under live buffers."""
+    """A sparse file that occupies disk blocks only in the chunks of HUGE_PAGE_BYTES that buffers overlap.
+
+    A write fault needs disk blocks for its whole folio, which can be as large as a chunk.
+    """
 
     alignment = PAGE_BYTES
 
@@ -113,14 +118,22 @@ class OverflowArena(Arena):
         super().__init__(descriptor, capacity, is_file_backed=True)
         self.used_bytes = 0
         self._workers = workers
+        self._start = self.allocator.frontier
+        self._buffer_counts: Counter[int] = Counter()
+        """By chunk: the buffers whose first or last byte it holds."""
+        self._lock = threading.Lock()
+        """Keeps allocate from counting a buffer in a chunk that a worker is punching."""
 
     def allocate(self, size: int) -> int | None:
         """Reserve disk blocks, so that a full file system raises OSError here and not SIGBUS later."""
         offset = self.allocator.allocate(size)
         if offset is not None:
             self.used_bytes += size
+            chunks = get_chunks(offset, size)
+            with self._lock:
+                self._buffer_counts.update({chunks[0], chunks[-1]})
             try:
-                os.posix_fallocate(self.descriptor, offset, size)
+                os.posix_fallocate(self.descriptor, *self._get_file_range(chunks))
             except OSError:
                 self.free(offset, size)
                 raise
@@ -129,5 +142,22 @@ class OverflowArena(Arena):
     def free(self, offset: int, size: int) -> None:
         self.used_bytes -= size
         self._workers.submit(
-            partial(punch_hole, self.descriptor, offset, size), lambda _: self.allocator.free(offset, size)
+            partial(self._release_chunks, get_chunks(offset, size)),
+            lambda _: self.allocator.free(offset, size),
         )
+
+    def _release_chunks(self, chunks: range) -> None:
+        """Punch the chunks of a freed buffer, except those that another buffer overlaps."""
+        first, last, counts = chunks[0], chunks[-1], self._buffer_counts
+        with self._lock:
+            for chunk in {first, last}:
+                counts[chunk] -= 1
+                if not counts[chunk]:
+                    del counts[chunk]
+            if unused_chunks := range(first + (first in counts), last + (last not in counts)):
+                punch_hole(self.descriptor, *self._get_file_range(unused_chunks))
+
+    def _get_file_range(self, chunks: range) -> tuple[int, int]:
+        """Return the offset and the size of chunks, without the header."""
+        start = max(self._start, chunks.start * HUGE_PAGE_BYTES)
+        return start, min(self.allocator.limit, chunks.stop * HUGE_PAGE_BYTES) - start
