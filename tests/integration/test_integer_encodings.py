@@ -97,3 +97,47 @@ def test_integer_packing_that_xarray_decodes_as_floats_is_accepted(tmp_path, val
     for dataset in (make_vector(values), make_vector(values).chunk()):
         write_file(dataset, tmp_path / name, mode="w", encoding={"v": encoding})
         np.testing.assert_array_equal(xr.load_dataset(tmp_path / name).v, values)
+
+
+@pytest.mark.parametrize("name", ["a.nc", "a.zarr"])
+@pytest.mark.parametrize(
+    ("values", "encoding", "invalid_value"),
+    [
+        (np.array([0, 200], "u1"), {"_FillValue": -1}, 255),
+        (np.array([0, 255], "u2"), {}, 256),
+        (np.array([np.nan, 100]), {"scale_factor": 0.5, "_FillValue": -1}, -3),
+    ],
+)
+def test_unsigned_attribute_decides_the_range_of_bytes(tmp_path, name, values, encoding, invalid_value):
+    dataset = make_vector(values, _Unsigned="true")
+    dataset.v.encoding = {"dtype": "int8", **encoding}
+    for item in (dataset, dataset.chunk()):
+        write_file(item, tmp_path / name, mode="w")
+        np.testing.assert_array_equal(xr.load_dataset(tmp_path / name).v, values)
+    invalid = dataset.copy(data={"v": np.full_like(values, invalid_value)})
+    assert_refused(invalid, tmp_path / name, "cannot be stored", mode="w")
+
+
+@pytest.mark.parametrize("chunks", [None, 1])
+def test_undecoded_unsigned_bytes_keep_their_sign(tmp_path, chunks):
+    make_vector(np.array([1, -56], "i1"), _Unsigned="true", scale_factor=0.5).to_netcdf(tmp_path / "a.nc")
+    with xr.open_dataset(tmp_path / "a.nc", mask_and_scale=False, chunks=chunks) as dataset:
+        dataset.astype("i4").to_netcdf(tmp_path / "b.nc", encoding={"v": {"dtype": "int8"}})
+    assert xr.load_dataset(tmp_path / "b.nc").v.values.tolist() == [0.5, 100]
+
+
+@pytest.mark.parametrize("name", ["copy.nc", "copy.zarr"])
+@pytest.mark.parametrize("chunks", [None, 1])
+@pytest.mark.parametrize(("dtype", "unsigned"), [("i1", "true"), ("u1", "false")])
+def test_unsigned_bytes_without_a_fill_value_are_saved(tmp_path, name, chunks, dtype, unsigned):
+    make_vector(np.array([1, 200]).astype(dtype), _Unsigned=unsigned).to_netcdf(tmp_path / "a.nc")
+    with xr.open_dataset(tmp_path / "a.nc", chunks=chunks) as dataset:
+        for mode in "wa":
+            write_file(dataset, tmp_path / name, mode=mode)
+            xr.testing.assert_identical(xr.load_dataset(tmp_path / name), dataset.compute())
+
+
+@pytest.mark.parametrize("name", ["a.nc", "a.zarr"])
+def test_negative_update_of_unsigned_bytes_is_refused(tmp_path, name):
+    write_file(make_vector(np.array([1, 2], "i1"), _Unsigned="true"), tmp_path / name)
+    assert_refused(make_vector([1, -3]), tmp_path / name, "cannot be stored", mode="a")

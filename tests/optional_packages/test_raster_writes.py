@@ -251,3 +251,39 @@ def test_band_scales_are_stored_only_with_packed_values(tmp_path):
     for path in tmp_path.glob("*.tif"):
         with rioxarray.open_rasterio(path, mask_and_scale=True) as stored:
             assert stored.values[:, 0, 0].tolist() == [298, 50], path
+
+
+@pytest.mark.parametrize("name", ["a.kml", "a.kmz"])
+def test_kml_overlay_is_written_and_replaced(tmp_path, name):
+    for value in (10, 20):
+        raster = make_raster(value).rio.write_crs(4326).chunk()
+        raster.rio.to_raster(tmp_path / name, driver="KMLSUPEROVERLAY", format="PNG")
+        assert read_value_and_origin(tmp_path / name) == (value, 0)
+    assert not list(tmp_path.rglob(".*"))
+
+
+@pytest.mark.parametrize("other_name", ["0/notes", "0/0/notes", "0", "0/0/0.png/notes"])
+def test_tiles_of_a_kml_overlay_keep_unrelated_files(tmp_path, other_name):
+    (other_path := tmp_path / other_name).parent.mkdir(parents=True, exist_ok=True)
+    other_path.write_text("unrelated")
+    write_raster, old_files = make_raster(10).rio.write_crs(4326).rio.to_raster, read_files(tmp_path)
+    if other_name in ("0", "0/0/0.png/notes"):
+        with pytest.raises(FileExistsError, match="the raster needs a"):
+            write_raster(tmp_path / "a.kml", driver="KMLSUPEROVERLAY", format="PNG")
+        assert read_files(tmp_path) == old_files
+    else:
+        write_raster(tmp_path / "a.kml", driver="KMLSUPEROVERLAY", format="PNG")
+        assert read_value_and_origin(tmp_path / "a.kml") == (10, 0)
+    assert other_path.read_text() == "unrelated"
+
+
+@pytest.mark.parametrize("dtype", [None, "uint8", "int16", "float32"])
+@pytest.mark.parametrize("attributes", [{}, {"_FillValue": np.int8(-1), "scale_factor": 0.5}])
+def test_unsigned_bytes_keep_their_values(tmp_path, dtype, attributes):
+    stored = make_raster(-56, "int8").assign_attrs(_Unsigned="true", **attributes)
+    stored[0, 0] = -1
+    raster = xr.decode_cf(stored.to_dataset(name="v")).v
+    raster.chunk().rio.to_raster(path := tmp_path / "a.tif", dtype=dtype)
+    np.testing.assert_array_equal(xr.load_dataarray(path, engine="rasterio")[0], raster)
+    raster.rio.to_raster(path, dtype=dtype)
+    assert raster.encoding["_Unsigned"] == "true"

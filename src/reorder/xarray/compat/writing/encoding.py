@@ -25,6 +25,8 @@ from reorder.xarray.storing import map_elements
 
 _SCALING_KEYS = ("scale_factor", "add_offset")
 _PACKING_KEYS = (*_SCALING_KEYS, "_Unsigned")
+_DECODED_KINDS = {("i", "true"): "u", ("u", "false"): "i"}
+"""By the kind of the stored dtype and the value of _Unsigned."""
 _FILL_KEYS = ("_FillValue", "missing_value")
 _TIME_KEYS = ("units", "calendar")
 _NAT_INTEGER = np.iinfo(np.int64).min
@@ -68,8 +70,30 @@ def _is_inherited(variable: xr.Variable) -> bool:
 def request_dtype(encoding: Mapping[Any, Any], dtype: np.dtype[Any] | None) -> dict[Any, Any]:
     """Return encoding for a write that rounds to dtype, or to the encoded dtype if that is None."""
     requested = {key: value for key, value in encoding.items() if key not in _ORIGIN_KEYS}
-    is_packed = "_Unsigned" in encoding or _get_packing(encoding) != (1, 0)
+    is_packed = _get_packing(encoding) != (1, 0)
     return requested if dtype is None or dtype.kind in "iu" or is_packed else {**requested, "dtype": dtype}
+
+
+def _has_decoded_unsigned_attribute(variable: xr.Variable) -> bool:
+    """Other values with _Unsigned in attrs may be undecoded, and are then negative above the signed range."""
+    is_decoded = variable.dtype.kind == "u" or any(key in variable.encoding for key in _SCALING_KEYS)
+    return is_decoded and str(variable.attrs.get("_Unsigned")) == "true"
+
+
+def resolve_unsigned_encoding(variable: xr.Variable) -> None:
+    """Replace _Unsigned by the dtype and the fill values that it stands for. Rasters have no such flag."""
+    encoding = variable.encoding
+    unsigned = (variable.attrs if _has_decoded_unsigned_attribute(variable) else encoding).pop(
+        "_Unsigned", None
+    )
+    if (unsigned := encoding.pop("_Unsigned", unsigned)) is None:
+        return
+    dtype = np.dtype(encoding.get("dtype", variable.dtype))
+    if kind := _DECODED_KINDS.get((dtype.kind, str(unsigned))):
+        encoding["dtype"] = encoding["rasterio_dtype"] = np.dtype(f"{kind}{dtype.itemsize}").name
+        for key in _FILL_KEYS:
+            if np.all(pd.notnull(encoding.get(key))):
+                encoding[key] = np.asarray(encoding[key]).astype(np.int64).astype(encoding["dtype"])[()]
 
 
 def _can_lose_values(variable: xr.Variable) -> bool:
@@ -120,6 +144,11 @@ def _has_integer_nat(variable: xr.Variable) -> bool:
 
 def _encode_loaded(variable: xr.Variable, name: Hashable, coders: Any) -> xr.Variable:
     encoded = _pack_variable(variable, name, coders)
+    # Without a fill value xarray omits _Unsigned. A dtype that the program names is taken as it is.
+    dtype, unsigned = variable.encoding.get("dtype"), str(variable.encoding.get("_Unsigned"))
+    if isinstance(dtype, np.dtype) and (dtype.kind, unsigned) in _DECODED_KINDS:
+        encoded = encoded.copy(deep=False)
+        encoded.attrs.setdefault("_Unsigned", encoded.encoding.pop("_Unsigned", unsigned))
     if "scale_factor" in variable.encoding:
         _check_integer_packing(name, variable.values, encoded)
     return encoded
@@ -272,6 +301,8 @@ def _make_encoder(variable: xr.Variable, name: Hashable, coders: Any) -> tuple[B
 def _get_encoding_attributes(variable: xr.Variable, encoded: xr.Variable) -> dict[str, Any]:
     """Return the attributes that say how the stored values stand for those of variable."""
     keys = [key for key in (*_PACKING_KEYS, *_TIME_KEYS, "dtype") if key not in variable.attrs]
+    if _has_decoded_unsigned_attribute(variable):
+        keys.append("_Unsigned")
     return {key: encoded.attrs[key] for key in (*keys, *_FILL_KEYS) if key in encoded.attrs}
 
 

@@ -6,6 +6,7 @@ import shutil
 import sys
 import tempfile
 import warnings
+from collections.abc import Iterator
 from contextlib import ExitStack, suppress
 from contextvars import ContextVar
 from functools import partial
@@ -19,6 +20,7 @@ from reorder.files.locations import is_remote_url, resolve_path
 from reorder.files.posix.staging import begin_attempt, publish_files
 from reorder.files.sessions import WriteBarrier
 from reorder.xarray.compat.patching import Original, Patch
+from reorder.xarray.compat.writing.encoding import resolve_unsigned_encoding
 from reorder.xarray.compat.writing.raster_checks import RasterCheck
 from reorder.xarray.compat.writing.raster_uploads import remove_file, upload_file
 from reorder.xarray.foreign_operands import is_foreign_array
@@ -38,6 +40,7 @@ def write_raster(original: Original, self: Any, raster_path: Any, **options: Any
         vars(self), _obj=data
     )  # The accessor holds settings, such as the spatial dimensions.
     self = data.rio
+    resolve_unsigned_encoding(data.variable)
     for band_key, key in (("scales", "scale_factor"), ("offsets", "add_offset")):
         if key not in data.encoding and _has_unpacked_bands(data):
             data.encoding.pop(band_key, None)
@@ -118,6 +121,11 @@ def _stage_raster(write: Original, path: Path, check: RasterCheck) -> None:
         attempts = {target: (attempt := stack.enter_context(begin_attempt(str(target))))}
         # The name selects the driver, and the names of the sidecar files.
         new_path = Path(attempt.temporary_directory, path.name)
+        if ".kmz" in target.name.lower():
+            # GDAL would take the staging directory, whose name contains that of target, for the archive.
+            link = Path(stack.enter_context(tempfile.TemporaryDirectory()), "staging")
+            link.symlink_to(attempt.temporary_directory)
+            new_path = link / path.name
         if "append_subdataset" in map(str.lower, check.options):
             for suffix in ("", *_SIDECAR_SUFFIXES):
                 with suppress(FileNotFoundError):
@@ -131,7 +139,7 @@ def _stage_raster(write: Original, path: Path, check: RasterCheck) -> None:
             if destination not in attempts:
                 attempts[destination] = stack.enter_context(begin_attempt(str(destination)))
                 if source is not None:
-                    sync_path(shutil.copyfile(source, attempts[destination].staged_path))
+                    _copy_sidecar(source, Path(attempts[destination].staged_path))
         barrier.protect_readers(list(map(str, attempts)))
         barrier.commit_launches()
         publish_files(attempts.values())
@@ -167,8 +175,31 @@ def _plan_sidecars(new_path: Path, paths: set[Path]) -> dict[Path, Path | None]:
         for path in paths:
             has_full_name = source.name.startswith(new_path.name + ".")
             old, new = (new_path.name, path.name) if has_full_name else (new_path.stem, path.stem)
-            sources[path.with_name(source.name.replace(old, new, 1))] = source
+            sources.update(_iterate_destinations(source, path.with_name(source.name.replace(old, new, 1))))
     return sources
+
+
+def _iterate_destinations(source: Path, destination: Path) -> Iterator[tuple[Path, Path]]:
+    """Yield (destination, source) pairs. An existing directory, as of KML tiles, keeps its other entries."""
+    if destination.exists() and destination.is_dir() != source.is_dir():
+        kind = "directory" if source.is_dir() else "file"
+        raise FileExistsError(f"the raster needs a {kind} at {destination}, which exists and is not one")
+    if destination.is_dir():
+        for child in source.iterdir():
+            yield from _iterate_destinations(child, destination.resolve() / child.name)
+    else:
+        yield destination, source
+
+
+def _copy_sidecar(source: Path, destination: Path) -> None:
+    """Copy a file or a directory durably."""
+    if source.is_dir():
+        destination.mkdir()
+        for child in source.iterdir():
+            _copy_sidecar(child, destination / child.name)
+    else:
+        shutil.copyfile(source, destination)
+    sync_path(destination)
 
 
 def encode_window(original: Original, variable: Any, /, *args: Any, **options: Any) -> Any:
