@@ -8,8 +8,9 @@
 
 **Fix.** Modules whose names begin with one of the function's strings travel too.
 
-**Failed attempts.** A name without a constant prefix is known only in the task. Sending all modules would refuse a launch
-for unrelated ones, and refusing the import would break programs whose modules are unchanged.
+**Failed attempts.** A name without a constant prefix is known only in the task. Sending all modules passed the test, and was
+undone: a function that imports only `subprocess` by name then raised, because its task executed an unrelated module that opens a log file.
+Refusing the import would break programs whose modules are unchanged.
 
 **Cost.** None.
 

@@ -10,7 +10,7 @@
 changed weak dictionary raises unless the package writes it. Other cached objects stay unsent: a copy would not be the object
 that the package compares it with.
 
-**Failed attempts.** None.
+**Failed attempts.** See [unsent cache entries](bug-unsent-cache-entries.md).
 
 **Cost.** A scan of the package after each miss of a small cache in the client.
 

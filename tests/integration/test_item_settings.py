@@ -3,6 +3,7 @@
 import contextlib
 import decimal
 import os
+import warnings
 from pathlib import Path
 from unittest import mock
 
@@ -85,3 +86,23 @@ def test_a_call_may_ignore_a_working_directory_that_was_removed(client, tmp_path
         tmp_path.rmdir()
 
     assert ro.map(abs, generate_numbers()) == [1]
+
+
+@pytest.mark.parametrize("outer_action", ["error", "ignore"])
+def test_each_call_has_the_warning_filters_of_its_item(client, outer_action):
+    class MemberWarning(Warning):
+        pass
+
+    def is_warning_raised(_):
+        try:
+            warnings.warn("member", MemberWarning, stacklevel=1)
+        except MemberWarning:
+            return True
+        return False
+
+    items = generate_items(
+        lambda action: warnings.catch_warnings(action=action, category=MemberWarning), ["error", "ignore"]
+    )
+    with warnings.catch_warnings(action=outer_action, category=MemberWarning):
+        results = ro.map(is_warning_raised, items)
+    assert results == [outer_action == "error", True, True, False, False, outer_action == "error"]

@@ -144,3 +144,8 @@ def test_an_iterator_may_fill_a_cache_of_a_huge_object(client):
     with suppress(pickle.PicklingError):
         results = ro.map(lambda index: mesh.points[index], items)
     assert results == [0, 0]
+
+
+def test_each_call_has_the_package_state_of_its_item(install_module):
+    module = install_module("item_scales", "SCALE = 1\ndef get_scale(_): return SCALE")
+    assert ro.map(module.get_scale, (0 for module.SCALE in (2, 3))) == [2, 3]

@@ -3,7 +3,6 @@
 import ctypes
 import io
 import os
-import pickle
 import sys
 import warnings
 from collections.abc import Iterator
@@ -16,6 +15,7 @@ import numpy as np
 from reorder.executor.output_files import MAX_CHARACTERS, OutputFiles, read_file_end, read_range
 from reorder.primitives.execution import CURRENT_TILE, LOGGED_TILE
 from reorder.primitives.stage import Environment
+from reorder.user_code.warning_filters import load_filters
 
 MAX_RECORDS = 256
 """Of warnings, whose text can be empty. MAX_CHARACTERS bounds the other records."""
@@ -29,25 +29,13 @@ _UNBUFFERED_MODE = 2
 _ERROR_CONDITIONS = ("divide", "over", "under", "invalid")
 
 
-class _UnavailableWarning(Warning):
-    """Replaces a filter's category that this process cannot import, and which no task can therefore issue."""
-
-
-class _FilterUnpickler(pickle.Unpickler):
-    def find_class(self, module_name: str, name: str) -> Any:
-        try:
-            return super().find_class(module_name, name)
-        except (ImportError, AttributeError):
-            return _UnavailableWarning
-
-
 @lru_cache(maxsize=64)
 def _load_environment(environment: Environment) -> tuple[dict[str, Any], list[Any]]:
     """Return the arguments of np.seterr and the warning filters."""
     # The driver's np.seterrcall handler does not exist here.
     modes = ["warn" if mode in ("call", "log") else mode for mode in environment.error_state]
     data = environment.warning_filters
-    filters = list(_FilterUnpickler(io.BytesIO(data)).load()) if data else []
+    filters = load_filters(data) if data else []
     return dict(zip(_ERROR_CONDITIONS, modes, strict=True)), filters
 
 

@@ -5,6 +5,7 @@ The launch has the settings after the iteration. Each item carries those that di
 
 import pickle
 import posix
+import warnings
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from typing import Any
@@ -12,6 +13,7 @@ from typing import Any
 import numpy as np
 
 from reorder.user_code.client_settings import _is_sent, pickle_option_changes
+from reorder.user_code.code_pickling import pickle_with_modules
 from reorder.user_code.library_settings import (
     LIBRARIES,
     Changes,
@@ -24,8 +26,9 @@ from reorder.user_code.library_settings import (
     read_library_options,
 )
 from reorder.user_code.process_state import enter_directory, get_working_directory, override_variables
+from reorder.user_code.warning_filters import load_filters
 
-_VARIABLES, _DIRECTORY, _ERROR_STATE = "os.environ", "os.chdir", "numpy.errstate"
+_VARIABLES, _DIRECTORY, _ERROR_STATE, _FILTERS = "os.environ", "os.chdir", "numpy.errstate", "warnings"
 
 
 class SettingsRecorder:
@@ -38,6 +41,8 @@ class SettingsRecorder:
         settings: dict[str, Any] = read_library_options()
         settings[_VARIABLES], settings[_ERROR_STATE] = posix.environ, np.geterr()
         settings[_DIRECTORY] = {"path": get_working_directory()}
+        can_raise = any(item[0] == "error" for item in warnings.filters)
+        settings[_FILTERS] = {"filters": tuple(warnings.filters) if can_raise else ()}
         self._undoing_changes.append(undoing_changes := dict[str, Changes]())
         for name, options in settings.items():
             if name not in self._settings:
@@ -71,6 +76,8 @@ def _describe_override(name: str, final: dict[Any, Any], options: dict[Any, Any]
         return {key: value for key, value in values.items() if _is_sent(key, value or b"")}
     if name == _ERROR_STATE:  # An executor has no handler.
         return {key: "warn" if mode in ("call", "log") else mode for key, mode in values.items()}
+    if name == _FILTERS and values:
+        return pickle_with_modules(values["filters"])[0]
     return values
 
 
@@ -85,6 +92,9 @@ def override_settings(data: bytes) -> Iterator[None]:
                 stack.enter_context(override_variables(value))
             elif name == _ERROR_STATE:
                 stack.enter_context(np.errstate(**value))
+            elif name == _FILTERS:
+                stack.enter_context(warnings.catch_warnings())
+                warnings.filters[:] = load_filters(value)  # type: ignore[index]
             else:
                 stack.enter_context(override_options(name, value))
         yield
