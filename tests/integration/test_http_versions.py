@@ -4,6 +4,8 @@ import os
 import subprocess
 import sys
 import time
+from email.utils import formatdate
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -11,6 +13,9 @@ import xarray as xr
 import zarr
 
 import reorder as ro
+from reorder.files import generated_responses, remote_rasters
+from reorder.primitives.expressions import iterate_leaves
+from reorder.xarray.compat import readers
 
 pytest.importorskip("werkzeug")
 
@@ -35,6 +40,10 @@ def handle_request(request):
         return redirect(f"/{path.resolve().relative_to(Path.cwd())}")
     if not path.is_file():
         return Response(status=404)
+    if path.stem == "private" and str(request.authorization) != "Basic dXNlcjpwYXNzd29yZA==":
+        return Response(status=401, headers={"WWW-Authenticate": "Basic"})
+    if Path("outage").exists():
+        return Response(status=503)
     response = send_file(path, request.environ, etag=hashlib.sha256(path.read_bytes()).hexdigest())
     if path.stem == "unversioned":
         del response.headers["ETag"], response.headers["Last-Modified"]
@@ -156,3 +165,73 @@ def test_time_of_a_generated_response_is_no_version(tmp_path, server_url, chunks
     with xr.open_dataarray(f"{server_url}/{name}", engine="rasterio", chunks=chunks) as opened:
         time.sleep(1.1)  # The header has whole seconds.
         assert opened.max().item() == 1
+
+
+def write_constant_file(path, value):
+    """Return the engine that reads the file."""
+    data = xr.DataArray(np.full((4, 4), value, "u1"), {"y": np.arange(4), "x": np.arange(4)}, name="t")
+    if path.suffix == ".nc":
+        data.to_netcdf(path)
+        return "netcdf4"
+    pytest.importorskip("rioxarray")
+    data.rio.to_raster(path)
+    return "rasterio"
+
+
+def test_time_of_a_generated_netcdf_file_is_no_version(tmp_path, server_url):
+    engine = write_constant_file(tmp_path / "generated.nc", 1)
+    with xr.open_dataarray(f"{server_url}/generated.nc#mode=bytes", engine=engine, chunks={}) as opened:
+        time.sleep(1.1)  # The header has whole seconds.
+        assert opened.max().item() == 1
+
+
+def test_time_of_a_slowly_generated_raster_is_no_version(monkeypatch):
+    def read_headers(_):
+        durations.append(60)
+        return {"last-modified": formatdate(sum(durations) - 60), "date": formatdate(sum(durations))}
+
+    durations = [10**9]
+    clock = SimpleNamespace(monotonic=lambda: sum(durations), sleep=durations.append)
+    monkeypatch.setattr(generated_responses, "time", clock)
+    monkeypatch.setattr(remote_rasters, "_read_headers", read_headers)
+    assert not remote_rasters._read_opened_version("/vsicurl/a.tif")
+
+
+@pytest.mark.parametrize(
+    ("name", "module", "function_name"),
+    [("a.tif", remote_rasters, "_read_headers"), ("a.nc#mode=bytes", readers, "_read_object_info")],
+)
+def test_outage_at_the_opening_does_not_disable_the_version(
+    tmp_path, server_url, name, module, function_name
+):
+    def request_during_outage(*args):
+        (tmp_path / "outage").touch()
+        try:
+            return request_version(*args)
+        finally:
+            (tmp_path / "outage").unlink()
+
+    request_version = getattr(module, function_name)
+    engine = write_constant_file(path := tmp_path / name.partition("#")[0], 1)
+    with pytest.raises(OSError, match="version of"):
+        with pytest.MonkeyPatch.context() as patch:
+            patch.setattr(module, function_name, request_during_outage)
+            opened = xr.open_dataarray(f"{server_url}/{name}", engine=engine, chunks={})
+        with opened:
+            write_constant_file(path, 2)
+            opened.max().item()
+    write_constant_file(path, 3)
+    with xr.open_dataarray(f"{server_url}/{name}", engine=engine, chunks={}) as opened:
+        assert opened.max().item() == 3
+
+
+def test_credentials_of_a_raster_reach_tasks_and_are_not_stored(tmp_path, server_url):
+    engine = write_constant_file(tmp_path / "private.tif", 1)
+    with (
+        sys.modules["rasterio"].Env(GDAL_HTTP_USERPWD="user:password"),
+        xr.open_dataarray(f"{server_url}/private.tif", engine=engine, chunks={}) as opened,
+    ):
+        [leaf] = iterate_leaves(opened.data.get_expression())
+        assert opened.max().item() == 1
+    assert b"password" not in leaf.source.public_payload.data
+    assert not leaf.source.public_payload.load().gdal_credentials.options

@@ -356,3 +356,17 @@ def test_changed_chunk_of_a_large_archive_is_detected_after_an_opening_without_c
         stored[0] = value
         with contextlib.suppress(SourceChangedError):
             assert opened.t[:2].chunk().sum().item() == 1 - value
+
+
+def test_removed_file_of_fsspec_does_not_fail_another_write(tmp_path):
+    pytest.importorskip("h5netcdf")
+    write_version(path := tmp_path / "download.nc", "netcdf4", 1)
+    with (
+        pytest.importorskip("fsspec").open(str(path)) as file,
+        xr.open_dataset(file, engine="h5netcdf", chunks={}) as opened,
+    ):
+        path.unlink()
+        expected = write_version(tmp_path / "result.nc", "netcdf4", 2)
+        xr.testing.assert_equal(xr.load_dataset(tmp_path / "result.nc"), expected)
+        with pytest.raises(OSError, match=r"download\.nc"):
+            opened.t.sum().item()

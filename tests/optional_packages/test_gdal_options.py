@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 import reorder as ro
+from reorder.primitives.expressions import iterate_leaves
 
 rasterio = pytest.importorskip("rasterio")
 DatasetReader = pytest.importorskip("rasterio._io").DatasetReaderBase
@@ -23,3 +24,20 @@ def test_readers_and_functions_have_the_gdal_options_of_their_line(client, tmp_p
         assert rioxarray.open_rasterio(path).chunk(y=1).values[0, 0, 0] == value
         assert set(ro.map(read_value, range(12))) == {value}
     assert set(ro.map(read_value, range(12))) == {float(np.float32(value))}
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("is_variable", [True, False])
+def test_reader_has_the_options_outside_an_environment(client, tmp_path, monkeypatch, is_variable):
+    path, value = tmp_path / "elevation.asc", 16777217.25
+    path.write_text(f"ncols 1\nnrows 2\nxllcorner 0\nyllcorner 0\ncellsize 1\n{value}\n1.5\n")
+    monkeypatch.setenv("GDAL_CACHEMAX", "512")
+    monkeypatch.setenv("UNRELATED_PIN", "1234")
+    (monkeypatch.setenv if is_variable else rasterio.env.set_gdal_config)("AAIGRID_DATATYPE", "Float64")
+    try:
+        raster = rioxarray.open_rasterio(path, chunks={"y": 1})
+    finally:
+        rasterio._env.del_gdal_config("AAIGRID_DATATYPE")
+    [leaf] = iterate_leaves(raster.data.get_expression())
+    assert b"UNRELATED_PIN" not in leaf.source.data
+    assert raster.max().item() == value

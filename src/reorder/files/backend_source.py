@@ -20,7 +20,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from reorder.errors import SourceChangedError
-from reorder.files.gdal_options import GdalOptions, apply_gdal_options
+from reorder.files.gdal_options import GdalCredentials, GdalOptions, apply_gdal_options
 from reorder.files.posix.fingerprints import (
     ChangeThresholds,
     FileFingerprint,
@@ -209,6 +209,7 @@ class BackendSource:
     assignments: tuple[bytes, ...] | None = None
     """The result of capture_reader_state."""
     gdal_options: GdalOptions = ()
+    gdal_credentials: GdalCredentials | None = None
 
     @property
     def paths(self) -> tuple[str, ...]:
@@ -219,7 +220,8 @@ class BackendSource:
         packages, replacement = PackageState.instance, contextlib.ExitStack()
         if packages is not None and self.assignments is not None:
             replacement.enter_context(packages.replace_assignments(self.assignments))
-        with replacement, apply_gdal_options(self.gdal_options), self.identity.check_read():
+        options = self.gdal_options + (self.gdal_credentials.options if self.gdal_credentials else ())
+        with replacement, apply_gdal_options(options), self.identity.check_read():
             try:
                 values = np.asarray(self.reader[slices])
             finally:

@@ -124,7 +124,7 @@ class _Rewriter:
     def _find_effect(self, leaf: Source) -> _Effect | None:
         try:
             source = leaf.source.load()
-        except PermissionError:
+        except (PermissionError, FileNotFoundError):  # A file of fsspec is opened when it is unpickled.
             return None
         if any(map(self._is_replaced, getattr(source, "paths", ()))):
             return _Effect(leaf.source, make_full_region(leaf.shape), is_readable=False)

@@ -1,29 +1,73 @@
 """The GDAL configuration under which a raster is read, and access to the library."""
 
 import ctypes
+import os
 import re
 import sys
 from contextlib import AbstractContextManager, nullcontext
+from dataclasses import dataclass
 from functools import cache
 from importlib import import_module
+from itertools import count, takewhile
 from typing import Any
 
 GdalOptions = tuple[tuple[str, Any], ...]
 
-_CREDENTIAL_NAME = re.compile("AUTH|COOKIE|HEADER|KEY|PASS|PWD|SAS|SECRET|TOKEN|USER")
+_CREDENTIAL_NAME = re.compile("AUTH|BEARER|COOKIE|HEADER|KEY|PASS|PWD|SAS|SECRET|TOKEN|USER")
 _SHORT_VALUE = re.compile(r"[A-Za-z_]{1,24}\d{0,2}|[-+.\de]{1,16}")
+_OPTION_PREFIXES = ("CPL", "GDAL", "OSR")
+"""The options of a driver begin with its name."""
+_RESOURCE_OPTIONS = {"GDAL_CACHEMAX", "GDAL_NUM_THREADS"}
+"""Outside a rasterio.Env, these describe the host of the client."""
+
+
+@dataclass(frozen=True, repr=False)
+class GdalCredentials:
+    """Stored descriptions name this class, and public_pickles removes its argument."""
+
+    options: GdalOptions = ()
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return type(self), (self.options,)
+
+
+def _read_active_options(backend: object) -> list[tuple[str, Any]]:
+    """Return the options of environment variables, set_gdal_config and the active rasterio.Env."""
+    module = sys.modules.get("rasterio.env")
+    if not (type(backend).__module__.startswith("rioxarray.") and module):
+        return []
+    gdal = load_gdal()
+    lists = (gdal.CPLGetConfigOptions(), gdal.CPLGetThreadLocalConfigOptions())
+    names = {name for lines in lists for name in consume_string_list(lines)}
+    for name in filter(str.isascii, os.environ):
+        prefix, separator, _ = name.partition("_")
+        if separator and (prefix in _OPTION_PREFIXES or gdal.GDALGetDriverByName(prefix.encode())):
+            names.add(name)
+    options = {
+        name: value.decode(errors="replace")
+        for name in names - _RESOURCE_OPTIONS
+        if (value := gdal.CPLGetConfigOption(name.encode(), None)) is not None
+    }
+    return sorted((options | (module.getenv() if module.hasenv() else {})).items())
 
 
 def capture_gdal_options(backend: object) -> GdalOptions:
-    """Return the switches and numbers of the active rasterio.Env. A coordinator may store them."""
-    module = sys.modules.get("rasterio.env")
-    if not (type(backend).__module__.startswith("rioxarray.") and module and module.hasenv()):
-        return ()
+    """Return the active options that are switches or numbers. A coordinator may store them."""
     return tuple(
         (name, value)
-        for name, value in sorted(module.getenv().items())
+        for name, value in _read_active_options(backend)
         if _SHORT_VALUE.fullmatch(str(value)) and not _CREDENTIAL_NAME.search(name.upper())
     )
+
+
+def capture_gdal_credentials(backend: object) -> GdalCredentials | None:
+    """Return the active options with which GDAL authenticates to an HTTP server."""
+    options = tuple(
+        (name, value)
+        for name, value in _read_active_options(backend)
+        if name.upper().startswith("GDAL_HTTP_") and _CREDENTIAL_NAME.search(name.upper())
+    )
+    return GdalCredentials(options) if options else None
 
 
 def apply_gdal_options(options: GdalOptions) -> AbstractContextManager[Any]:
@@ -35,6 +79,15 @@ def resolve_virtual_path(url: str) -> str:
     return str(import_module("rasterio._path")._parse_path(url).as_vsi())
 
 
+def consume_string_list(lines: Any) -> dict[str, str]:
+    """Parse and free a list of NAME=VALUE strings that GDAL has returned. It may be a null pointer."""
+    if not lines:
+        return {}
+    fields = [line.decode("latin-1").partition("=") for line in takewhile(bool, (lines[i] for i in count()))]
+    load_gdal().CSLDestroy(ctypes.cast(lines, ctypes.c_void_p))
+    return {name: value for name, _, value in fields}
+
+
 @cache
 def load_gdal() -> ctypes.CDLL:
     """The symbols of an extension module include those of the GDAL that it links."""
@@ -44,5 +97,8 @@ def load_gdal() -> ctypes.CDLL:
     gdal.VSIFWriteL.restype = ctypes.c_size_t
     gdal.VSIFCloseL.argtypes = [ctypes.c_void_p]
     gdal.CPLGetLastErrorMsg.restype = ctypes.c_char_p
-    gdal.VSIGetFileMetadata.restype = ctypes.POINTER(ctypes.c_char_p)
+    gdal.CPLGetConfigOption.restype = ctypes.c_char_p
+    gdal.GDALGetDriverByName.restype = ctypes.c_void_p
+    for function in (gdal.VSIGetFileMetadata, gdal.CPLGetConfigOptions, gdal.CPLGetThreadLocalConfigOptions):
+        function.restype = ctypes.POINTER(ctypes.c_char_p)
     return gdal

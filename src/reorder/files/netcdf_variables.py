@@ -4,9 +4,11 @@ Stored array descriptions name these classes and their attributes.
 """
 
 import gzip
+import sys
 from dataclasses import dataclass
 from functools import cached_property
 from importlib import import_module
+from importlib.util import find_spec
 from typing import Any
 
 import numpy as np
@@ -51,6 +53,16 @@ class H5netcdfVariable:
     """Of h5netcdf.File."""
 
     def __getitem__(self, slices: tuple[slice, ...]) -> NDArray[Any]:
+        try:
+            return self._read_values(slices)
+        except OSError:
+            # The import registers filters with HDF5.
+            if "hdf5plugin" in sys.modules or not find_spec("hdf5plugin"):
+                raise
+        import_module("hdf5plugin")
+        return self._read_values(slices)
+
+    def _read_values(self, slices: tuple[slice, ...]) -> NDArray[Any]:
         if not isinstance(self.file, str):
             return np.asarray(self._remote_dataset[self.variable_path][slices])
         # An open HDF5 file holds a lock that would make the user's next write to it fail.

@@ -1,22 +1,17 @@
 """The versions of rasters that GDAL reads from a server. GDAL caches their blocks without validating them."""
 
-import ctypes
 import posixpath
 import re
-import time
 from collections.abc import Collection, Iterable, Iterator, Mapping
 from contextlib import contextmanager
-from email.utils import mktime_tz, parsedate_tz
 from importlib import import_module
-from itertools import count, takewhile
 from typing import Any, NamedTuple
 
 from reorder.errors import SourceChangedError
-from reorder.files.gdal_options import load_gdal
+from reorder.files.gdal_options import consume_string_list, load_gdal
+from reorder.files.generated_responses import probe_response
 from reorder.primitives.public_pickles import remove_credentials
 
-MAX_GENERATION_SECONDS = 5
-"""By how much the Last-Modified header of a generated response may precede its Date."""
 MAX_FULLY_VERSIONED_FILES = 64
 """Each takes one request per read, and a VRT may have thousands of sources."""
 MAX_VERSIONED_FILES = 8
@@ -44,47 +39,34 @@ def clear_cache(paths: Iterable[str]) -> None:
 
 def _read_headers(path: str) -> dict[str, str]:
     """Return no headers if the request fails."""
-    gdal = load_gdal()
-    if not (lines := gdal.VSIGetFileMetadata(path.encode(), b"HEADERS", None)):
-        return {}
-    fields = (line.decode("latin-1").partition("=") for line in takewhile(bool, (lines[i] for i in count())))
-    headers: dict[str, str] = {name.lower(): value for name, _, value in fields}
-    gdal.CSLDestroy(ctypes.cast(lines, ctypes.c_void_p))
-    return headers
+    lines = load_gdal().VSIGetFileMetadata(path.encode(), b"HEADERS", None)
+    return {name.lower(): value for name, value in consume_string_list(lines).items()}
 
 
-def _read_version(path: str, is_opening: bool = False) -> str:
-    """Return an empty string if the request fails, or the response has neither an ETag nor a time."""
-    headers = _read_headers(path)
-    if is_opening and _has_current_time(headers):
-        time.sleep(1)  # A new file then keeps its time, unlike a generated response.
-        if (
-            _has_current_time(later := _read_headers(path))
-            and later["last-modified"] != headers["last-modified"]
-        ):
-            return ""
+def _get_version(headers: Mapping[str, str]) -> str:
+    """Return an empty string if the request failed, or the response has neither an ETag nor a time."""
     return headers.get("etag") or headers.get("last-modified", "")
 
 
-def _has_current_time(headers: Mapping[str, str]) -> bool:
-    modified, sent = (parsedate_tz(headers.get(name, "")) for name in ("last-modified", "date"))
-    if "etag" in headers or modified is None or sent is None:
-        return False
-    return abs(mktime_tz(sent) - mktime_tz(modified)) <= MAX_GENERATION_SECONDS
+def _read_opened_version(path: str) -> str | None:
+    """Return None if the file has no version, and an empty string if two requests fail."""
+    headers, is_generated = probe_response(lambda: _read_headers(path) or _read_headers(path))
+    return None if is_generated or (headers and not _get_version(headers)) else _get_version(headers)
 
 
-def _read_versions(
-    url: str, paths: Collection[str], options: Mapping[str, Any] | None = None, is_opening: bool = False
-) -> dict[str, str]:
+def _read_versions(url: str, paths: Collection[str], options: Mapping[str, Any] | None) -> dict[str, str]:
     """Use options, or, if a request fails with them, the credentials with which rasterio opens url."""
+
+    def request_versions(_: str) -> dict[str, str]:
+        return {path: _get_version(_read_headers(path)) for path in paths}
+
     module = import_module("rasterio.env")
     if options is not None:
         with module.Env(module.DummySession()):
             module.setenv(**options)  # The constructor refuses credentials as options.
-            if all((versions := {path: _read_version(path) for path in paths}).values()):
+            if all((versions := request_versions(url)).values()):
                 return versions
-    add_credentials = module.ensure_env_with_credentials
-    return dict(add_credentials(lambda _: {path: _read_version(path, is_opening) for path in paths})(url))
+    return dict(module.ensure_env_with_credentials(request_versions)(url))
 
 
 class RemoteRaster(NamedTuple):
@@ -93,6 +75,7 @@ class RemoteRaster(NamedTuple):
     paths: tuple[str, ...]
     """GDAL's names of the remote files: the raster, its sidecar files and the sources of a VRT."""
     versions: dict[str, str]
+    """An empty one means that its request failed. A read raises if a later request succeeds."""
 
     @contextmanager
     def check_read(self, token: bytes) -> Iterator[None]:
@@ -124,6 +107,8 @@ class RemoteRaster(NamedTuple):
                 continue
             clear_cache([path])
             name = remove_credentials(path)
+            if not self.versions[path]:
+                raise SourceChangedError(f"the version of {name} was unavailable at opening; open it again")
             if version:
                 raise SourceChangedError(f"{name} was modified after it was opened; open it again")
             if not allows_missing:
@@ -135,5 +120,7 @@ def identify_remote_raster(url: str, names: Iterable[str]) -> RemoteRaster | Non
     if not (paths := tuple(dict.fromkeys(filter(None, map(find_remote_file, names))))):
         return None
     is_complete = len(paths) <= MAX_FULLY_VERSIONED_FILES
-    versions = _read_versions(url, paths if is_complete else paths[:MAX_VERSIONED_FILES], is_opening=True)
-    return RemoteRaster(url, paths, {path: version for path, version in versions.items() if version})
+    versioned_paths = paths if is_complete else paths[:MAX_VERSIONED_FILES]
+    add_credentials = import_module("rasterio.env").ensure_env_with_credentials
+    versions = add_credentials(lambda _: {path: _read_opened_version(path) for path in versioned_paths})(url)
+    return RemoteRaster(url, paths, {path: item for path, item in versions.items() if item is not None})

@@ -69,7 +69,7 @@ def _get_public_arguments(call: Call) -> tuple[Any, ...]:
     if call.name in ("fsspec.spec:reopen", "fsspec.spec:_reopen"):
         # An open file has a copy of the request headers of its file system.
         return (*call.args[:-1], {})
-    return call.args
+    return () if call.name == "reorder.files.gdal_options:GdalCredentials" else call.args
 
 
 def _get_public_options(options: Mapping[str, Any]) -> dict[str, Any]:

@@ -13,6 +13,7 @@ from collections.abc import Iterator, Mapping
 from contextlib import contextmanager, suppress
 from contextvars import ContextVar
 from dataclasses import dataclass
+from email.utils import formatdate
 from importlib import import_module
 from typing import Any
 
@@ -25,7 +26,8 @@ from reorder.errors import SourceChangedError
 from reorder.files.backend_source import BackendSource, ReaderIdentity, capture_reader_state, identify_reader
 from reorder.files.captured_reader import CapturedReader
 from reorder.files.decoding import DecodedSource
-from reorder.files.gdal_options import capture_gdal_options
+from reorder.files.gdal_options import capture_gdal_credentials, capture_gdal_options
+from reorder.files.generated_responses import probe_response
 from reorder.files.hdf5_chunks import has_known_filters
 from reorder.files.hdf5_sources import add_source_files
 from reorder.files.netcdf_source import NetcdfSource, check_file_read, get_netcdf_chunks
@@ -53,6 +55,7 @@ _IDENTITY_ATTRIBUTE = "_reorder_identity"
 _INFO_ATTRIBUTE = "_reorder_object_info"
 """Of the file manager of a remote NetCDF file, and of its arrays, because a copy of the manager lacks it."""
 _BYTE_RANGE_URL_PATTERN = re.compile(r"(https?://[^#]*)#.*\bbytes\b.*")
+_TRANSIENT_STATUSES = (408, 429, 500, 502, 503, 504)
 
 PRIVATE_ATTRIBUTES = [
     "xarray.backends:CachingFileManager._args",
@@ -243,7 +246,7 @@ def record_identity(reader: Any) -> None:
                 vars(backend)[_IDENTITY_ATTRIBUTE] = identify_reader(backend)
     elif isinstance(backend, BackendArray):
         manager, opened = _find_file(backend)
-        with suppress(Exception):
+        try:
             if location := _locate_object(opened):
                 if _INFO_ATTRIBUTE not in vars(manager):
                     vars(manager)[_INFO_ATTRIBUTE] = (
@@ -251,6 +254,11 @@ def record_identity(reader: Any) -> None:
                     )
                     vars(manager)[_INFO_ATTRIBUTE] = _read_object_info(opened, *location)
                 vars(backend).setdefault(_INFO_ATTRIBUTE, vars(manager)[_INFO_ATTRIBUTE])
+        except Exception as error:
+            # fsspec raises FileNotFoundError from the error of the request.
+            if (status := getattr(error.__cause__, "status", None)) in _TRANSIENT_STATUSES:
+                url = remove_credentials(getattr(opened, "path", opened))
+                raise OSError(f"cannot read the version of {url}: HTTP status {status}") from None
 
 
 def get_recorded_identity(backend: Any) -> ReaderIdentity | None:
@@ -267,8 +275,18 @@ def _locate_object(opened: Any) -> tuple[Any, str] | None:
 
 def _read_object_info(opened: Any, file_system: Any, path: str) -> ObjectInfo:
     info = make_object_info(getattr(opened, "details", None) or {})
+    if info.version:
+        return info
+
+    def read_headers() -> dict[str, Any]:
+        """fsspec omits Date, so the clock of the client stands for that of the server."""
+        fields = file_system.info(path)
+        return {**fields, "last-modified": make_object_info(fields).version, "date": formatdate()}
+
     # The details of an HTTP file hold only its size.
-    return info if info.version else make_object_info(file_system.info(path))
+    fields, is_generated = probe_response(read_headers)
+    info = make_object_info(fields)
+    return info._replace(version="") if is_generated else info
 
 
 def _find_file(backend: Any) -> tuple[Any, Any]:
@@ -339,7 +357,8 @@ def _make_backend_source(reader: Any, backend: Any, manager: Any, path: Any) -> 
     state = capture_reader_state(backend)
     if state is not None and (captured := capture_user_object((reader, manager))):
         reader, manager = CapturedReader(captured), None
-    return BackendSource(reader, identity, manager, state, capture_gdal_options(backend))
+    credentials = capture_gdal_credentials(backend) if identity.remote_raster else None
+    return BackendSource(reader, identity, manager, state, capture_gdal_options(backend), credentials)
 
 
 def _take_opened_fingerprint(manager: Any, path: str) -> FileFingerprint:
