@@ -37,14 +37,3 @@ def test_many_chunks_that_two_assignments_cover_are_not_read(client, tmp_path, c
     array = ro.from_zarr(tmp_path, chunks=-1)
     array[0], array[1] = 2, 3
     assert np.median(array, 0).compute().tolist() == [2.5] * chunk_count
-
-
-@pytest.mark.xfail(
-    strict=True, raises=ro.ClusterMemoryError, reason="the padded block exceeds a node's memory"
-)
-@pytest.mark.parametrize("mode", ["mean", "linear_ramp"])
-def test_padded_array_that_does_not_fit_can_be_read(tmp_path, mode):
-    values = np.random.default_rng(0).random((400, 80, 100))
-    zarr.create_array(tmp_path, data=values, chunks=(10, 40, 50))
-    with ro.LocalCluster(2, "32MiB", executors_per_node=1, disk_limit="8MiB") as cluster, ro.connect(cluster):
-        np.testing.assert_allclose(np.pad(ro.from_zarr(tmp_path), 1, mode).compute(), np.pad(values, 1, mode))

@@ -8,6 +8,7 @@ from typing import Any
 
 import numpy as np
 from numpy.lib.array_utils import normalize_axis_index, normalize_axis_tuple
+from numpy.typing import NDArray
 
 from reorder.array.core.array import Array
 from reorder.array.core.blockwise import apply_blockwise
@@ -205,10 +206,35 @@ def pad(array: Array, pad_width: Any, mode: Any = "constant", **options: Any) ->
 
 def _pad_whole_axes(array: Array, widths: list[list[int]], mode: str, options: dict[str, Any]) -> Array:
     sizes = {axis: array.shape[axis] + sum(pair) for axis, pair in enumerate(widths) if any(pair)}
+    if array.size and prod(sizes.values()) * array.itemsize > array.session.cluster_shape.executor_bytes // 2:
+        for axis in sizes:
+            array = _concatenate_padding(array, axis, widths[axis], mode, options)
+        return array
     kernel, labels = pack_kernel(np.pad, pad_width=widths, mode=mode, **options), range(array.ndim)
     return apply_blockwise(
         "pad", kernel, [(array, labels)], [(labels, array.dtype)], whole=sizes, sizes=sizes
     )[0]
+
+
+def _concatenate_padding(
+    array: Array, axis: int, widths: list[int], mode: str, options: dict[str, Any]
+) -> Array:
+    """Pad one axis. Tasks return only the new elements, so no block spans the padded axes."""
+    kernel, labels = pack_kernel(_compute_padding, axis, widths, mode, options), range(array.ndim)
+    (padding,) = apply_blockwise(
+        "pad", kernel, [(array, labels)], [(labels, array.dtype)], whole=[axis], sizes={axis: sum(widths)}
+    )
+    prefix = (slice(None),) * axis
+    before, after = padding[(*prefix, slice(widths[0]))], padding[(*prefix, slice(widths[0], None))]
+    return concatenate([part for part in (before, array, after) if part.size], axis, dtype=array.dtype)
+
+
+def _compute_padding(
+    axis: int, widths: list[int], mode: Any, options: dict[str, Any], block: NDArray[Any]
+) -> NDArray[Any]:
+    pad_width: Any = [widths if index == axis else [0, 0] for index in range(block.ndim)]
+    padded = np.pad(block, pad_width, mode, **options)
+    return np.delete(padded, slice(widths[0], widths[0] + block.shape[axis]), axis)
 
 
 @implements(np.roll)
