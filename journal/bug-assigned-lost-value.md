@@ -7,8 +7,10 @@
 - **Failed attempts:** The first fix covered only reads, so `x.mean()` raised at every retry (`reduction_reports_durable_array_as_lost`,
   found by the fourth history test). Covering tasks then also undid the assignment of a saved value during a temporary outage
   (`temporary_outage_rolls_back_assignment`), so only unsaved blocks count. Another array's update still caused that rollback
-  (`outage_rolls_back_assignment_beside_update`, found by the test of the last fixes), so it also needs as many members as the client has ever seen.
-- **Cost:** On a cluster that has shrunk, only `sync()` restores the array. That is open:
+  (`outage_rolls_back_assignment_beside_update`, found by the test of the last fixes). Requiring as many members as the client had
+  ever seen missed a new client and spare nodes (`outage_rolls_back_assignment_of_new_client`, found by the last history test). The
+  coordinators now report in each view whether a former holder of an unrepaired shard is absent.
+- **Cost:** One more field in `View`. If such a node never returns, only `sync()` restores the array. That is open:
   `test_smaller_cluster_restores_a_durable_array_that_was_assigned_a_lost_value`.
 - **Test:** `test_failed_read_restores_a_durable_array_that_was_assigned_a_lost_value`,
   `test_failed_task_restores_a_durable_array_that_was_assigned_a_lost_value`, `test_outage_keeps_the_assignment_of_a_saved_value`.

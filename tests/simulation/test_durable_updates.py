@@ -568,7 +568,8 @@ def test_failed_read_restores_a_durable_array_that_was_assigned_a_lost_value():
 
 
 @pytest.mark.parametrize("has_other_update", [False, True])
-def test_outage_keeps_the_assignment_of_a_saved_value(has_other_update):
+@pytest.mark.parametrize("spare_node_count", [0, 2])
+def test_outage_keeps_the_assignment_of_a_saved_value(has_other_update, spare_node_count):
     run = DurableRun(0, node_count=4)
     with run.connect(commit_interval=1000) as session:
         initial = run.save_array()
@@ -577,6 +578,10 @@ def test_outage_keeps_the_assignment_of_a_saved_value(has_other_update):
         node_ids = list(run.cluster.nodes)[::3]
         for node_id in node_ids:
             run.cluster.nodes[node_id].process.kill()
+        for _ in range(spare_node_count):
+            session.backend.sleep(10)
+            run.cluster.add_node()
+            session.backend.sleep(10)
         if has_other_update:
             other[...] = ro.asarray(VALUES + 3)
         array[...] = initial

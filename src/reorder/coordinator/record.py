@@ -243,6 +243,7 @@ class Record(Struct):
             self.shards_per_executor,
             self.dispatch_level,
             self.history_token,
+            any(node_id not in indices for shard in self.shards for node_id in shard.former_holders),
         )
 
     def _find_full_members(self) -> set[str]:

@@ -141,6 +141,8 @@ class View(Struct, tag=True, array_like=True):
     """One that every member can run. It rises only when a new driver attaches to an empty catalog."""
     history_token: int = 0
     """See HistoryPosition."""
+    has_absent_holders: bool = False
+    """A node that is not a member may have committed blocks which the holders have not yet copied."""
 
     @property
     def has_detached_silent_driver(self) -> bool:

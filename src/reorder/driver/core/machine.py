@@ -94,7 +94,6 @@ class DriverCore:
         self._last_position = self._last_launch_position = LaunchPosition(0)
         self._capacity_loss_position = LaunchPosition(0)
         """The entries up to this one were planned for more storage than the members have."""
-        self._max_member_count = 0
         self._checked_movable_bytes = 0
         """When the overloaded shards were last determined."""
         self._now = 0.0
@@ -212,7 +211,7 @@ class DriverCore:
         is_consecutive = self.view is not None and view.epoch == self.view.epoch + 1
         has_same_members = self.view is not None and set(self.view.members) == set(view.members)
         is_failure = not is_growth and (is_consecutive or not has_same_members)
-        self.view, self._max_member_count = view, max(self._max_member_count, len(view.members))
+        self.view = view
         if self.is_attached:
             has_progress = self.window.has_new_results
             if has_progress:
@@ -498,11 +497,11 @@ class DriverCore:
     def _needs_restoring_cut(self) -> bool:
         """If a lost value was assigned to a durable array, the next cut fails and restores the old one.
 
-        While a member is absent, the value may return with it.
+        While a former holder is absent, the value may return with it.
         """
         return (
             self.recovery.has_data_loss_timed_out
-            and len(self.window.dispatcher.view.members) == self._max_member_count
+            and not self.window.dispatcher.view.has_absent_holders
             and (self.tables.has_durable_writes or self.committer.has_required_cut)
             and self.window.dispatcher.can_replicate
         )
