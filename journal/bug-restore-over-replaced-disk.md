@@ -1,11 +1,12 @@
-# A backup of killed nodes is refused over a replaced disk (open)
+# A backup of killed nodes was refused over a replaced disk
 
 - **Found by:** test of the last cluster fixes.
-- **Symptom:** A node whose disk was replaced after the backup refuses to start, although the cluster has had one history
+- **Symptom:** A node whose disk was replaced after the backup refused to start, although the cluster has had one history
   (`restore_after_disk_replacement_is_refused`). Nothing is deleted, and a restore into empty directories works.
-- **Cause:** The history file of a new disk starts with the present token, so it does not continue the backup's.
-- **Fix:** None.
-- **Failed attempts:** None. The files look the same if the new disk ran on from an older backup, and accepting that case gives
-  wrong values. A fix needs the earlier tokens from the coordinators.
-- **Cost:** None.
-- **Test:** `test_backup_of_killed_nodes_is_restored_over_a_replaced_disk` is an expected failure.
+- **Cause:** The history file of a new disk started with the present token, so it did not continue the backup's.
+- **Fix:** Each view has the last 64 earlier tokens, and a new history file starts with them. One file continues another if it
+  has the other's last token.
+- **Failed attempts:** None. Without those tokens, the files look the same as if the new disk had run on from an older backup, and
+  accepting that case gives wrong values.
+- **Cost:** Up to 579 bytes per view. A disk that was replaced more than 64 elections after the backup is still refused.
+- **Test:** `test_backup_of_killed_nodes_is_restored_over_a_replaced_disk`.

@@ -365,6 +365,33 @@ def test_backup_without_manifests_is_restored_only_over_its_own_continuation(tmp
         check_range(cluster, backup_start)
 
 
+@pytest.mark.parametrize("has_diverged", [False, True])
+def test_backup_of_killed_nodes_is_restored_over_a_replaced_disk(tmp_path, has_diverged):
+    def copy_directory(source, target):
+        ignore = shutil.ignore_patterns("manifest")
+        shutil.copytree(tmp_path / source, tmp_path / target, ignore=ignore, dirs_exist_ok=True)
+
+    for start in (0, 10):
+        with start_cluster(tmp_path / "data") as cluster:
+            publish_range(cluster, start)
+        copy_directory("data", f"backup-{start}")
+    if has_diverged:
+        shutil.rmtree(tmp_path / "data")
+        copy_directory("backup-0", "data")
+        for path in list(tmp_path.glob("data/*/blocks")):
+            shutil.rmtree(path)
+    with start_cluster(tmp_path / "data") as cluster:
+        if not has_diverged:
+            cluster.restart_node(0, wipe=True)
+        publish_range(cluster, 20)
+    copy_directory("backup-10", "data")
+    with (
+        pytest.raises(ro.ClusterError, match="two histories") if has_diverged else nullcontext(),
+        start_cluster(tmp_path / "data") as cluster,
+    ):
+        check_range(cluster, 10)
+
+
 def restore_without_history_files(directory):
     """Restore backup-10 over another history. Release 0.3 wrote neither manifests nor history files."""
 

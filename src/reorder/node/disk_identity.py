@@ -43,6 +43,8 @@ class DiskIdentity:
         self._position: HistoryPosition | None = None
         self._has_failed = False
         self._written_token: int | None = None
+        self.earlier_tokens: tuple[int, ...] = ()
+        """Those of the latest View. A new history file starts with them."""
         self.orphan_paths: set[Path] = set()
         """Segments of another history, as after a restore over the directory. The store must ignore them.
         They are renamed only once the coordinators have accepted the file's position."""
@@ -122,7 +124,9 @@ class DiskIdentity:
             is_new_epoch = previous is None or position.epoch != previous.epoch
             self._position, self._has_failed = position, False
             data = json.encode(_Content(self._node_id, position)).ljust(_FILE_BYTES)
-            store.submit_write(partial(self._write_file, data, position.token, is_new_epoch))
+            store.submit_write(
+                partial(self._write_file, data, position.token, self.earlier_tokens, is_new_epoch)
+            )
 
     def rewrite_file(self, store: BlockStore) -> None:
         """The file may have been deleted, together with the segments that a final save writes again."""
@@ -140,7 +144,7 @@ class DiskIdentity:
             except OSError as error:
                 logger.warning("Cannot write %s: %s", self._manifest_path, error)
 
-    def _write_file(self, data: bytes, token: int, is_durable: bool) -> None:
+    def _write_file(self, data: bytes, token: int, earlier_tokens: tuple[int, ...], is_durable: bool) -> None:
         flags = os.O_WRONLY | os.O_CREAT | (os.O_SYNC if is_durable else 0)
         try:
             for path in list(self.orphan_paths):
@@ -148,7 +152,7 @@ class DiskIdentity:
                     path.rename(path.with_suffix(".orphan"))
                 self.orphan_paths.remove(path)
             if is_durable:
-                record_token(self._path.parent, self._written_token, token)
+                record_token(self._path.parent, self._written_token, token, earlier_tokens)
                 self._written_token = token
             for path in (self._path, self._copy_path):
                 with open(os.open(path, flags, 0o600), "wb") as file:

@@ -182,6 +182,7 @@ class NodeServer:
         view = self._machine.view
         self._machine.handle_message(peer, message, time.monotonic())
         if type(message) in (LeaderContact, EncodedView) and self._machine.view is not None:
+            self._disk_identity.earlier_tokens = self._machine.view.earlier_history_tokens
             self._disk_identity.record_position(self._machine.link.position, self._store)
             self._pool.set_lease(self._machine.view.epoch, self._machine.link.lease_deadline)
         if view is not None and self._machine.view is not None and self._machine.view is not view:
