@@ -96,6 +96,28 @@ def test_reductions_of_a_file_equal_numpy(shared_cluster, tmp_path, chunks):
             assert_close(reduce(opened), reduce(local), name)
 
 
+@pytest.mark.long
+@pytest.mark.parametrize("step_count", [1, 4])
+def test_reductions_of_a_file_with_constant_series_equal_numpy(shared_cluster, tmp_path, step_count):
+    """All tasks have the same number of pieces, so their states agree even if each is wrong."""
+    local = make_dataset().isel(time=slice(288))
+    local.t[:, 4] = -1.75
+    local.n[:, 4] = 3
+    encoding = {name: {"chunks": (step_count, 5, 6)} for name in local}
+    local.to_zarr(tmp_path / "store", encoding=encoding, consolidated=False)
+    weights = xr.DataArray(28.0 + np.arange(288) % 4, dims="time")
+    reductions = {
+        "average": lambda ds: xr.DataArray(np.average(ds.t.data, 0, weights.values)),
+        "weighted": lambda ds: ds.weighted(weights).mean("time"),
+        "weighted_by_file": lambda ds: ds.t.weighted(ds.n + 0.5).mean("time"),
+        **{name: STREAMED[name] for name in ("mean", "std", "month", "years", "regions")},
+    }
+    with ro.connect(shared_cluster.address, max_block_elements=30 * step_count):
+        opened = xr.open_zarr(tmp_path / "store", consolidated=False).assign_coords(local.coords)[list(local)]
+        for name, reduce in reductions.items():
+            assert_close(reduce(opened), reduce(local), name)
+
+
 @pytest.mark.usefixtures("client")
 @pytest.mark.parametrize("name", ["all", "count", "max", "mean", "min", "std", "sum"])
 def test_labels_with_two_dimensions(name):

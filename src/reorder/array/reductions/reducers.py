@@ -409,7 +409,8 @@ def fold_state(reducer: Reducer, axis: int, totals: Sequence[NDArray[Any]], stat
     if isinstance(reducer, MeanReducer):
         reducer.add_state(totals, state)
         return
-    if isinstance(reducer, UfuncReducer | WeightedMeanReducer):
+    has_only_sums = isinstance(reducer, WeightedMeanReducer) and not reducer.tracks_constants
+    if isinstance(reducer, UfuncReducer) or has_only_sums:
         ufunc = reducer.ufunc if isinstance(reducer, UfuncReducer) else np.add
         for total, part in zip(totals, state, strict=True):
             ufunc(total, part, out=total)
