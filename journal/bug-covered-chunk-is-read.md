@@ -20,5 +20,5 @@
 
 - The key is a Boolean mask, a distributed array, or indices that are too many for a patch each and are not consecutive (`xfail`).
 - The array does not fit, and a long chain of operations is folded into a `Graph`, whose steps read bounding boxes (`xfail`).
-- The assigned value (`xfail`) or the base contains an unstored kernel, so that the files are buffered separately.
+- The assigned value or the base contains an unstored kernel, so that the files are buffered separately (`xfail`).
 - No single patch covers the chunk, and one evaluated region has more than 256 such chunks (`xfail`).

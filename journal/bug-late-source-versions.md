@@ -12,6 +12,6 @@
 
 **Cost:** One more read of metadata per variable. Opening without `chunks=` lists up to 20,000 chunks. Beyond that it reads the server's time and waits one second, and each read of a chunk takes one more request, for its modification time.
 
-**Still open:** A chunk of such an archive that is removed before `.chunk()`, or changed on a store without times. A removed object has no time, so only a listing at opening could tell, and such archives are opened that way to avoid the listing.
+**Still open:** A chunk of such an archive that is removed before `.chunk()`, or changed on a store without times. A removed object has no time, so only a listing at opening could tell, and such archives are opened that way to avoid the listing. An ETag has no order, so it needs that listing too. Both are expected failures.
 
 **Test:** `tests/integration/test_opened_versions.py`

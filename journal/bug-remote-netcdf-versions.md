@@ -5,6 +5,8 @@
 - **Cause:** The version was requested only at `.chunk()`, and only for a file of fsspec.
 - **Fix:** It is recorded at opening, and a URL with `#mode=bytes` gets the same check through fsspec.
 - **Still open:** A URL for which only netCDF-C has the credentials, and OPeNDAP, whose responses are generated and name no version of the data. Without a version there is nothing to compare.
+  netCDF-C exposes neither its credentials nor the headers of a response, so only reading every value at opening could tell, which is what `persist()` does.
+  Both are expected failures in `tests/known_issues/test_netcdf_servers.py`.
 - **Failed attempts:** None.
 - **Cost:** One request per file at opening, and with `#mode=bytes` one per read.
 - **Test:** `test_replaced_netcdf_file_is_detected`

@@ -156,3 +156,19 @@ def test_lazy_arithmetic_does_not_test_coverage(large_source, monkeypatch):
         for _ in range(20):
             root = (root + corrected / root) / 2
     assert float(root[0, 0, 0]) == 2
+
+
+@pytest.mark.xfail(
+    strict=True, raises=ro.SourceChangedError, reason="the input of a kernel is buffered whole"
+)
+def test_patch_over_unstored_result_omits_covered_chunk(tmp_path, monkeypatch):
+    """The function reads every chunk at its line, so the chunk is damaged afterwards."""
+    values = np.random.default_rng(0).random((120, 90, 180))
+    zarr.create_array(tmp_path, data=values, chunks=(30, 90, 180))
+    with monkeypatch.context() as patch:
+        patch.setattr(MaterializationPolicy, "should_store_result", lambda *_: False)
+        actual, expected = np.sort(ro.from_zarr(tmp_path)), np.sort(values)
+        actual[30:60] = expected[30:60] = 2.0
+    assert any(map(is_kernel, iterate_nodes(actual.get_expression())))
+    (tmp_path / "c/1/0/0").write_bytes(b"corrupt")
+    np.testing.assert_allclose(np.median(actual, 0).compute(), np.median(expected, 0))

@@ -4,6 +4,7 @@ import os
 import subprocess
 import sys
 import time
+from contextlib import contextmanager, suppress
 from email.utils import formatdate
 from types import SimpleNamespace
 
@@ -42,7 +43,9 @@ def handle_request(request):
         return Response(status=404)
     if path.stem == "private" and str(request.authorization) != "Basic dXNlcjpwYXNzd29yZA==":
         return Response(status=401, headers={"WWW-Authenticate": "Basic"})
-    if Path("outage").exists():
+    if path.stem == "restricted" and "aiohttp" in request.user_agent.string:
+        return Response(status=403)
+    if Path("outage").exists() or (request.method == "GET" and Path(f"outage{path.suffix}").exists()):
         return Response(status=503)
     response = send_file(path, request.environ, etag=hashlib.sha256(path.read_bytes()).hexdigest())
     if path.stem == "unversioned":
@@ -61,16 +64,20 @@ server.serve_forever()
 """
 
 
-@pytest.fixture
-def server_url(tmp_path):
-    """Serves tmp_path. As on S3, an ETag depends only on the contents. A symbolic link is a redirect."""
-    with subprocess.Popen(
-        [sys.executable, "-c", SERVER_PROGRAM], stdout=subprocess.PIPE, cwd=tmp_path
-    ) as server:
+@contextmanager
+def start_server(program, directory):
+    with subprocess.Popen([sys.executable, "-c", program], stdout=subprocess.PIPE, cwd=directory) as server:
         try:
             yield f"http://127.0.0.1:{int(server.stdout.readline())}"
         finally:
             server.kill()
+
+
+@pytest.fixture
+def server_url(tmp_path):
+    """Serves tmp_path. As on S3, an ETag depends only on the contents. A symbolic link is a redirect."""
+    with start_server(SERVER_PROGRAM, tmp_path) as url:
+        yield url
 
 
 def create_dated_array(path, value, length, modification_time):
@@ -235,3 +242,22 @@ def test_credentials_of_a_raster_reach_tasks_and_are_not_stored(tmp_path, server
         assert opened.max().item() == 1
     assert b"password" not in leaf.source.public_payload.data
     assert not leaf.source.public_payload.load().gdal_credentials.options
+
+
+@pytest.mark.parametrize("lock", [None, False])
+@pytest.mark.parametrize("suffix", [".xml", ".msk"])
+def test_failed_request_for_a_sidecar_file_unmasks_no_value(tmp_path, server_url, suffix, lock):
+    write_constant_file(path := tmp_path / "a.tif", 1)
+    rasterio, rioxarray = sys.modules["rasterio"], sys.modules["rioxarray"]
+    if suffix == ".msk":
+        with rasterio.Env(GDAL_TIFF_INTERNAL_MASK=False), rasterio.open(path, "r+") as dataset:
+            dataset.write_mask(np.zeros((4, 4), bool))
+    else:
+        band = '<PAMRasterBand band="1"><NoDataValue>1</NoDataValue></PAMRasterBand>'
+        (tmp_path / "a.tif.aux.xml").write_text(f"<PAMDataset>{band}</PAMDataset>")
+    with rioxarray.open_rasterio(f"{server_url}/a.tif", masked=True, chunks={"y": 4}, lock=lock) as opened:
+        (tmp_path / f"outage{suffix}").touch()
+        with suppress(OSError):
+            assert opened.count().item() == 0
+        (tmp_path / f"outage{suffix}").unlink()
+        assert opened.isnull().all().item()

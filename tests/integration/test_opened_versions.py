@@ -370,3 +370,27 @@ def test_removed_file_of_fsspec_does_not_fail_another_write(tmp_path):
         xr.testing.assert_equal(xr.load_dataset(tmp_path / "result.nc"), expected)
         with pytest.raises(OSError, match=r"download\.nc"):
             opened.t.sum().item()
+
+
+@pytest.mark.long
+@pytest.mark.parametrize(
+    "has_times",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(
+                strict=True, raises=pytest.fail.Exception, reason="opening records only a time"
+            ),
+        ),
+    ],
+)
+def test_changed_chunk_of_an_unlisted_archive_is_detected(tmp_path, monkeypatch, has_times):
+    monkeypatch.setattr("reorder.files.opened_arrays.MAX_EXAMINED_CHUNKS", 1)
+    stored = zarr.create_array(tmp_path, name="t", data=np.ones(4), chunks=(2,), dimension_names=["x"])
+    zarr.consolidate_metadata(tmp_path)
+    with serve_directory(tmp_path, has_times) as url:
+        opened = xr.open_zarr(url, chunks=None)
+        stored[0] = 2
+        with pytest.raises(SourceChangedError):
+            opened.t.chunk().sum().item()

@@ -170,7 +170,7 @@ def identify_reader(reader: object) -> ReaderIdentity:
     if is_raster := type(reader).__module__.startswith("rioxarray."):
         raster_files = _list_raster_files(dataset := vars(reader)["manager"].acquire(), set())
         collector.names |= raster_files
-        remote_raster = identify_remote_raster(dataset.name, [*dataset.files, *sorted(raster_files)])
+        remote_raster = identify_remote_raster(dataset, [*dataset.files, *sorted(raster_files)])
     names = sorted({path for name in collector.names for path in _find_paths(name)})
     files = list(dict.fromkeys(os.path.abspath(name) for name in names if os.path.isfile(name)))
     directories = {os.path.abspath(name) for name in names if os.path.isdir(name)} - {os.sep}
@@ -224,6 +224,8 @@ class BackendSource:
         with replacement, apply_gdal_options(options), self.identity.check_read():
             try:
                 values = np.asarray(self.reader[slices])
+                if self.identity.remote_raster is not None and self.manager is not None:
+                    self.identity.remote_raster.check_mask(self.manager)
             finally:
                 if self.manager is not None:
                     self.manager.close()

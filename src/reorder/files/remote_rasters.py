@@ -69,6 +69,10 @@ def _read_versions(url: str, paths: Collection[str], options: Mapping[str, Any] 
     return dict(module.ensure_env_with_credentials(request_versions)(url))
 
 
+def _describe_mask(dataset: Any) -> str:
+    return repr((dataset.nodatavals, [sum(flags) for flags in dataset.mask_flag_enums]))
+
+
 class RemoteRaster(NamedTuple):
     url: str
     """As given to rasterio.open."""
@@ -76,6 +80,17 @@ class RemoteRaster(NamedTuple):
     """GDAL's names of the remote files: the raster, its sidecar files and the sources of a VRT."""
     versions: dict[str, str]
     """An empty one means that its request failed. A read raises if a later request succeeds."""
+    mask_description: str = ""
+    """Empty if no sidecar file can define the mask."""
+
+    def check_mask(self, manager: Any) -> None:
+        """GDAL ignores a sidecar file that it cannot fetch. manager holds the dataset that was read."""
+        if self.mask_description and _describe_mask(manager.acquire()) != self.mask_description:
+            clear_cache(self.paths)
+            raise OSError(
+                f"{remove_credentials(self.url)} has another nodata value or mask than at its opening; "
+                "the request for a sidecar file may have failed"
+            )
 
     @contextmanager
     def check_read(self, token: bytes) -> Iterator[None]:
@@ -115,12 +130,13 @@ class RemoteRaster(NamedTuple):
                 raise OSError(f"cannot read the version of {name}, which may have been removed")
 
 
-def identify_remote_raster(url: str, names: Iterable[str]) -> RemoteRaster | None:
-    """names are the files of the dataset at url, with its own first."""
+def identify_remote_raster(dataset: Any, names: Iterable[str]) -> RemoteRaster | None:
+    """names are the files of a dataset of rasterio, with its own first."""
     if not (paths := tuple(dict.fromkeys(filter(None, map(find_remote_file, names))))):
         return None
-    is_complete = len(paths) <= MAX_FULLY_VERSIONED_FILES
+    url, is_complete = dataset.name, len(paths) <= MAX_FULLY_VERSIONED_FILES
     versioned_paths = paths if is_complete else paths[:MAX_VERSIONED_FILES]
     add_credentials = import_module("rasterio.env").ensure_env_with_credentials
     versions = add_credentials(lambda _: {path: _read_opened_version(path) for path in versioned_paths})(url)
-    return RemoteRaster(url, paths, {path: item for path, item in versions.items() if item is not None})
+    versions = {path: version for path, version in versions.items() if version is not None}
+    return RemoteRaster(url, paths, versions, _describe_mask(dataset) if len(dataset.files) > 1 else "")

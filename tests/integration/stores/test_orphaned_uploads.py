@@ -1,8 +1,10 @@
 """A write aborts the multipart uploads whose ids no task has recorded."""
 
 import itertools
+from contextlib import suppress
 
 import numpy as np
+import psutil
 import pytest
 import s3fs
 import xarray as xr
@@ -60,4 +62,21 @@ def test_uploads_of_a_killed_node_are_aborted_if_the_write_fails(url, options, m
         run_before_publication(monkeypatch, lambda: 1 / 0)
         with pytest.raises(ZeroDivisionError):
             ro.to_zarr(ro.ones((3, 200_000), chunks=(1, -1)), url, storage_options=options)
+    assert not list_uploads(url, options)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the death of an executor changes no epoch")
+def test_uploads_of_a_killed_executor_are_aborted(url, options):
+    def kill_executors():
+        for process in psutil.Process(cluster.node_pids[0]).children():
+            with suppress(psutil.NoSuchProcess):
+                process.kill()
+
+    with (
+        ro.LocalCluster(1, executors_per_node=1, memory_limit="256MiB") as cluster,
+        ro.connect(cluster.address),
+    ):
+        ro.ones(2).sum().item()  # The write must begin after the first epoch.
+        request_hooks[UPLOAD_REQUEST] = kill_executors
+        ro.to_zarr(ro.ones((3, 200_000), chunks=(1, -1)), url, storage_options=options)
     assert not list_uploads(url, options)
