@@ -1,11 +1,13 @@
 """A source on an HTTP server is compared with the versions of its opening."""
 
 import os
+import shutil
 import subprocess
 import sys
 import time
 from contextlib import contextmanager, suppress
 from email.utils import formatdate
+from functools import partial
 from types import SimpleNamespace
 
 import numpy as np
@@ -261,3 +263,48 @@ def test_failed_request_for_a_sidecar_file_unmasks_no_value(tmp_path, server_url
             assert opened.count().item() == 0
         (tmp_path / f"outage{suffix}").unlink()
         assert opened.isnull().all().item()
+
+
+@pytest.mark.parametrize(("name", "is_read_first"), [("a", False), ("a", True), ("generated", False)])
+def test_replaced_zip_archive_is_detected(tmp_path, server_url, name, is_read_first):
+    def write_archive(value):
+        zarr.create_array(tmp_path / "store", data=np.full(4, value), compressors=None, overwrite=True)
+        shutil.make_archive(tmp_path / name, "zip", tmp_path / "store")
+
+    write_archive(1)
+    array = ro.from_zarr(f"zip::{server_url}/{name}.zip")
+    assert not is_read_first or array.min().item() == 1
+    write_archive(2)
+    with pytest.raises(OSError, match="c/0"):
+        array.max().item()
+    assert ro.from_zarr(f"zip::{server_url}/{name}.zip").sum().item() == 8
+
+
+@pytest.mark.parametrize(
+    "form",
+    [
+        "file_system",
+        "method",
+        "streaming",
+        pytest.param(
+            "function",
+            marks=pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="its URL is unknown"),
+        ),
+    ],
+)
+def test_replaced_raster_with_another_reader_is_detected(tmp_path, server_url, form):
+    write_constant_file(tmp_path / "a.tif", 1)
+    file_system = pytest.importorskip("fsspec").filesystem("http")
+    opener = {
+        "file_system": file_system,
+        "method": file_system.open,
+        "function": partial(file_system.open),
+    }.get(form)
+    url = f"{'' if opener else '/vsicurl_streaming/'}{server_url}/a.tif"
+    with sys.modules["rioxarray"].open_rasterio(url, opener=opener) as opened:
+        assert opened.chunk().min().item() == 1
+        write_constant_file(tmp_path / "a.tif", 2)
+        with pytest.raises(ro.SourceChangedError):
+            opened.chunk().max().item()
+    with sys.modules["rioxarray"].open_rasterio(url, opener=opener) as opened:
+        assert opened.chunk().max().item() == 2

@@ -17,6 +17,7 @@ MAX_FULLY_VERSIONED_FILES = 64
 MAX_VERSIONED_FILES = 8
 """Of a raster with more than MAX_FULLY_VERSIONED_FILES."""
 _REMOTE_PATH_PATTERN = re.compile(r"/vsi(adls|az|curl|gs|oss|s3|swift)[/?]")
+_STREAMING_PATTERN = re.compile(r"^(/vsi\w+)_streaming")
 _ARCHIVE_PATTERN = re.compile(
     r"/vsi(?:gzip|tar|zip)(?:/\{|/)?(/vsi.*?\.(?:gz|tar|tgz|zip))(?:[/}]|$)", re.IGNORECASE
 )
@@ -28,6 +29,7 @@ _cache_tokens: dict[str, bytes] = {}
 def find_remote_file(name: str) -> str | None:
     """Return the path of the object that GDAL's name denotes, or of the archive that holds it."""
     path = match[1] if (match := _ARCHIVE_PATTERN.match(name)) else name
+    path = _STREAMING_PATTERN.sub(r"\1", path)
     return path if _REMOTE_PATH_PATTERN.match(path) else None
 
 

@@ -1,5 +1,6 @@
 """The clients of stores on an fsspec file system."""
 
+import asyncio
 import errno
 import posixpath
 import secrets
@@ -114,6 +115,36 @@ class FsspecClient(StoreClient):
 
     async def create_object(self, key: str, data: bytes) -> None:
         await self.store.fs._pipe_file(self._get_path(key), data, mode="create")
+
+
+class ZipMemberClient(FsspecClient):
+    """The version of a member is its CRC, and over HTTP also the ETag of the archive.
+
+    A process keeps the directory of the archive, and reading a part of a member does not verify its CRC.
+    """
+
+    @property
+    def _file_system(self) -> Any:
+        return getattr(self.store.fs, "sync_fs", self.store.fs)
+
+    async def _read_archive_etag(self) -> str:
+        archive = self._file_system.of
+        if type(getattr(archive, "fs", None)).__name__ != "HTTPFileSystem":
+            return ""
+        return str((await asyncio.to_thread(archive.fs.info, archive.path)).get("ETag", ""))
+
+    def _make_version(self, key: str, etag: str) -> str:
+        return f"{self._file_system.info(self._get_path(key)).get('CRC')} {etag}"
+
+    async def read_version(self, key: str) -> str:
+        return self._make_version(key, await self._read_archive_etag())
+
+    async def list_objects(self, prefix: str) -> dict[str, ObjectInfo]:
+        objects, etag = await super().list_objects(prefix), await self._read_archive_etag()
+        return {
+            name: info._replace(version=self._make_version(join_key(prefix, name), etag))
+            for name, info in objects.items()
+        }
 
 
 class GcsClient(FsspecClient):

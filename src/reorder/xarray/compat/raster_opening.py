@@ -7,7 +7,7 @@ from typing import Any
 from reorder.files.gdal_options import resolve_virtual_path
 from reorder.files.remote_rasters import find_remote_file
 from reorder.xarray.compat.patching import Original, Patch
-from reorder.xarray.compat.readers import get_recorded_identity, record_identity
+from reorder.xarray.compat.readers import get_recorded_identity, record_identity, record_object_info
 
 _MAX_ENVIRONMENT_COUNT = 4096
 """xarray keeps 128 files open by default, and opens any other again in the active rasterio.Env."""
@@ -23,6 +23,8 @@ def create_raster_reader(original: Original, reader: Any, *args: Any, **options:
         dataset.driver == "VRT" and any(map(find_remote_file, dataset.files))
     ):
         record_identity(reader)
+    if dataset.name.startswith("/vsiriopener"):
+        record_object_info(reader)
     if (identity := get_recorded_identity(reader)) and identity.remote_raster:
         _environments[identity.token] = identity.remote_raster.capture_environment()
         if len(_environments) > _MAX_ENVIRONMENT_COUNT:

@@ -245,28 +245,34 @@ def record_identity(reader: Any) -> None:
             if _IDENTITY_ATTRIBUTE not in vars(backend):
                 vars(backend)[_IDENTITY_ATTRIBUTE] = identify_reader(backend)
     elif isinstance(backend, BackendArray):
-        manager, opened = _find_file(backend)
-        try:
-            if location := _locate_object(opened):
-                if _INFO_ATTRIBUTE not in vars(manager):
-                    vars(manager)[_INFO_ATTRIBUTE] = (
-                        None  # A failed request is not repeated for each variable.
-                    )
-                    vars(manager)[_INFO_ATTRIBUTE] = _read_object_info(opened, *location)
-                vars(backend).setdefault(_INFO_ATTRIBUTE, vars(manager)[_INFO_ATTRIBUTE])
-        except Exception as error:
-            # fsspec raises FileNotFoundError from the error of the request.
-            if (status := getattr(error.__cause__, "status", None)) in _TRANSIENT_STATUSES:
-                url = remove_credentials(getattr(opened, "path", opened))
-                raise OSError(f"cannot read the version of {url}: HTTP status {status}") from None
+        record_object_info(backend)
+
+
+def record_object_info(backend: Any) -> None:
+    """Record the version of the file of backend, if fsspec can request it."""
+    manager, opened = _find_file(backend)
+    try:
+        if location := _locate_object(manager, opened):
+            if _INFO_ATTRIBUTE not in vars(manager):
+                vars(manager)[_INFO_ATTRIBUTE] = None  # A failed request is not repeated for each variable.
+                vars(manager)[_INFO_ATTRIBUTE] = _read_object_info(opened, *location)
+            vars(backend).setdefault(_INFO_ATTRIBUTE, vars(manager)[_INFO_ATTRIBUTE])
+    except Exception as error:
+        # fsspec raises FileNotFoundError from the error of the request.
+        if (status := getattr(error.__cause__, "status", None)) in _TRANSIENT_STATUSES:
+            url = remove_credentials(getattr(opened, "path", opened))
+            raise OSError(f"cannot read the version of {url}: HTTP status {status}") from None
 
 
 def get_recorded_identity(backend: Any) -> ReaderIdentity | None:
     return getattr(backend, _IDENTITY_ATTRIBUTE, None)
 
 
-def _locate_object(opened: Any) -> tuple[Any, str] | None:
+def _locate_object(manager: Any, opened: Any) -> tuple[Any, str] | None:
     """Return the file system and path of a file of fsspec, or of a URL that netCDF-C reads by ranges."""
+    opener = (getattr(manager, "_kwargs", None) or {}).get("opener")  # Of rasterio.open.
+    if isinstance(opened, str) and getattr(owner := getattr(opener, "__self__", opener), "async_impl", False):
+        return owner, opened
     if isinstance(opened, str) and (match := _BYTE_RANGE_URL_PATTERN.fullmatch(opened)):
         with suppress(ImportError):
             return import_module("fsspec").filesystem("http"), match[1]
@@ -280,6 +286,7 @@ def _read_object_info(opened: Any, file_system: Any, path: str) -> ObjectInfo:
 
     def read_headers() -> dict[str, Any]:
         """fsspec omits Date, so the clock of the client stands for that of the server."""
+        file_system.invalidate_cache(path)
         fields = file_system.info(path)
         return {**fields, "last-modified": make_object_info(fields).version, "date": formatdate()}
 
@@ -305,7 +312,7 @@ def make_reader_source(reader: Any) -> tuple[object, Grid | None]:
         return _wrap_source(get_opened_source(stored), get_chunk_grid(stored), wrappers, backend)
     datastore = getattr(backend, "datastore", None)
     manager, path = _find_file(backend)
-    if location := _locate_object(path):
+    if location := _locate_object(manager, path):
         return _make_file_object_source(_convert_reader(reader), backend, *location), None
     if (
         not is_xarray_object(backend)
