@@ -45,6 +45,8 @@ def handle_request(request):
         return Response(status=404)
     if path.stem == "private" and str(request.authorization) != "Basic dXNlcjpwYXNzd29yZA==":
         return Response(status=401, headers={"WWW-Authenticate": "Basic"})
+    if Path(f"{path}.outage").exists():
+        return Response(status=503)
     if path.stem == "restricted" and "aiohttp" in request.user_agent.string:
         return Response(status=403)
     if Path("outage").exists() or (request.method == "GET" and Path(f"outage{path.suffix}").exists()):
@@ -308,3 +310,25 @@ def test_replaced_raster_with_another_reader_is_detected(tmp_path, server_url, f
             opened.chunk().max().item()
     with sys.modules["rioxarray"].open_rasterio(url, opener=opener) as opened:
         assert opened.chunk().max().item() == 2
+
+
+def test_chunk_that_is_unavailable_at_the_opening_is_not_absent(tmp_path, server_url):
+    stored = create_dated_array(tmp_path, 1, 4, 10**9)
+    (tmp_path / "c/3.outage").touch()
+    array = ro.from_zarr(server_url)
+    (tmp_path / "c/3.outage").unlink()
+    assert array.sum().item() == 1
+    stored[-1] = 2
+    os.utime(tmp_path / "c/3", (time.time() + 60,) * 2)
+    with pytest.raises(ro.SourceChangedError):
+        array.max().item()
+
+
+def test_failed_request_for_a_version_is_no_removal(tmp_path, server_url):
+    engine = write_constant_file(tmp_path / "a.nc", 1)
+    with xr.open_dataarray(f"{server_url}/a.nc#mode=bytes", engine=engine, chunks={}) as opened:
+        [leaf] = iterate_leaves(opened.data.get_expression())
+        source = leaf.source.load()
+        (tmp_path / "outage").touch()
+        with pytest.raises(OSError, match="HTTP status 503"):
+            source.reader._check_version()

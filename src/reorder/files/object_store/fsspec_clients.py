@@ -20,7 +20,13 @@ from reorder.files.backend_source import ReaderIdentity, identify_reader
 from reorder.files.locations import get_protocols, is_cache, join_key
 from reorder.files.object_store.event_loop import MAX_CONCURRENT_COPIES, run_concurrently, wait_for
 from reorder.files.object_store.server_clock import read_date_header
-from reorder.files.object_store.store_client import ObjectInfo, StoreClient, Upload, make_object_info
+from reorder.files.object_store.store_client import (
+    ObjectInfo,
+    StoreClient,
+    Upload,
+    make_object_info,
+    translate_transient_errors,
+)
 from reorder.primitives.public_pickles import remove_credentials
 from reorder.primitives.s3_variables import add_s3_variables
 
@@ -90,13 +96,16 @@ class FsspecClient(StoreClient):
             if path.startswith(root) and not path.endswith("/")
         }
 
-    async def read_version(self, key: str) -> str:
+    async def _read_fields(self, key: str) -> Any:
         self.invalidate_cache()
-        return make_object_info(await self.store.fs._info(self._get_path(key))).version
+        with translate_transient_errors(path := self._get_path(key)):
+            return await self.store.fs._info(path)
+
+    async def read_version(self, key: str) -> str:
+        return make_object_info(await self._read_fields(key)).version
 
     async def read_modification_time(self, key: str) -> float | None:
-        self.invalidate_cache()
-        fields = await self.store.fs._info(self._get_path(key))
+        fields = await self._read_fields(key)
         return _parse_date(
             fields.get("LastModified") or fields.get("Last-Modified") or fields.get("last_modified")
         )

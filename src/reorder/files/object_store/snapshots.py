@@ -21,9 +21,19 @@ from reorder.files.backend_source import ReaderIdentity, identify_reader
 from reorder.files.chunk_files import FileRead
 from reorder.files.locations import join_key
 from reorder.files.object_store.clients import IcechunkClient
-from reorder.files.object_store.event_loop import MAX_CONCURRENT_REQUESTS, BackgroundCall, wait_for
+from reorder.files.object_store.event_loop import (
+    MAX_CONCURRENT_REQUESTS,
+    BackgroundCall,
+    run_concurrently,
+    wait_for,
+)
 from reorder.files.object_store.publication import read_versions
-from reorder.files.object_store.store_client import DigestClient, ObjectInfo, StoreClient
+from reorder.files.object_store.store_client import (
+    DigestClient,
+    ObjectInfo,
+    ServiceUnavailableError,
+    StoreClient,
+)
 from reorder.files.posix.fingerprints import FileFingerprint, combine_clock_waits, take_fingerprint
 from reorder.files.zarr_layout import ZarrLayout
 from reorder.primitives.public_pickles import remove_credentials
@@ -272,8 +282,18 @@ def _read_opening_time(client: StoreClient, metadata_key: str) -> float:
 def _probe_objects(client: StoreClient, prefix: str, names: Iterable[str]) -> dict[str, ObjectInfo]:
     names_by_key = {join_key(prefix, name): name for name in names}
     limit = _MAX_CONCURRENT_PROBES if client.get_url().startswith("http://") else MAX_CONCURRENT_REQUESTS
-    versions = wait_for(read_versions(client, names_by_key, limit))
-    return {names_by_key[key]: ObjectInfo(None, version) for key, version in versions.items()}
+    objects = {}
+
+    async def probe_object(key: str) -> None:
+        try:
+            with suppress(FileNotFoundError):
+                objects[names_by_key[key]] = ObjectInfo(None, await client.read_version(key))
+        except ServiceUnavailableError:
+            # It counts as present. Its error belongs to the launch that reads it.
+            objects[names_by_key[key]] = ObjectInfo(None, "")
+
+    wait_for(run_concurrently(probe_object, names_by_key, limit))
+    return objects
 
 
 def _make_version_table(objects: Mapping[str, ObjectInfo]) -> NDArray[np.uint64]:
@@ -371,6 +391,7 @@ def take_object_snapshot(
         }
     if identity is not None and not all(map(os.path.isabs, fingerprints)):
         identity = identity._replace(directory=os.getcwd())
+    versioned_chunks = {name: info for name, info in probed_chunks.items() if info.version}
     snapshot = ObjectSnapshot(
         client,
         prefix,
@@ -384,7 +405,7 @@ def take_object_snapshot(
         fingerprints,
         metadata_version,
         frozenset(probed_chunks),
-        _make_version_table(probed_chunks) if probed_chunks else None,
+        _make_version_table(versioned_chunks) if versioned_chunks else None,
         metadata_time,
         is_fully_probed,
     )

@@ -5,9 +5,9 @@ The libraries below the store handle credentials and retries.
 
 import asyncio
 import re
-from collections.abc import Collection, Hashable, Mapping
+from collections.abc import Collection, Hashable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -25,6 +25,7 @@ from reorder.files.zarr_layout import ZarrLayout
 from reorder.primitives.public_pickles import remove_credentials
 
 _VERSION_FIELDS = ("ETag", "etag", "e_tag", "generation", "mtime", "last_modified", "Last-Modified")
+_TRANSIENT_STATUSES = (408, 429, 500, 502, 503, 504)
 _CREATE_RETRY_SECONDS = (0.1, 0.5, 2.0)
 
 
@@ -54,6 +55,22 @@ class NodeContents(NamedTuple):
     def has_entries(self) -> bool:
         """An empty listing alone does not prove that there is no node."""
         return not all(map(is_foreign_entry, self.names)) or any(self.documents.values())
+
+
+class ServiceUnavailableError(OSError):
+    """A server has answered with a status that says nothing about the object."""
+
+
+@contextmanager
+def translate_transient_errors(url: str) -> Iterator[None]:
+    """Over HTTP, fsspec raises FileNotFoundError from any error of a request for the version of url."""
+    try:
+        yield
+    except FileNotFoundError as error:
+        if (status := getattr(error.__cause__, "status", None)) not in _TRANSIENT_STATUSES:
+            raise
+        message = f"cannot read the version of {remove_credentials(url)}: HTTP status {status}"
+        raise ServiceUnavailableError(message) from None
 
 
 def make_object_info(fields: Any) -> ObjectInfo:

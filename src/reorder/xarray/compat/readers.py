@@ -32,7 +32,12 @@ from reorder.files.hdf5_chunks import has_known_filters
 from reorder.files.hdf5_sources import add_source_files
 from reorder.files.netcdf_source import NetcdfSource, check_file_read, get_netcdf_chunks
 from reorder.files.object_store.credentials import capture_user_object, pack_source
-from reorder.files.object_store.store_client import ObjectInfo, make_object_info
+from reorder.files.object_store.store_client import (
+    ObjectInfo,
+    ServiceUnavailableError,
+    make_object_info,
+    translate_transient_errors,
+)
 from reorder.files.opened_arrays import get_opened_source
 from reorder.files.posix.fingerprints import FileFingerprint, make_change_error, take_fingerprint
 from reorder.files.reader_conversion import (
@@ -55,7 +60,6 @@ _IDENTITY_ATTRIBUTE = "_reorder_identity"
 _INFO_ATTRIBUTE = "_reorder_object_info"
 """Of the file manager of a remote NetCDF file, and of its arrays, because a copy of the manager lacks it."""
 _BYTE_RANGE_URL_PATTERN = re.compile(r"(https?://[^#]*)#.*\bbytes\b.*")
-_TRANSIENT_STATUSES = (408, 429, 500, 502, 503, 504)
 
 PRIVATE_ATTRIBUTES = [
     "xarray.backends:CachingFileManager._args",
@@ -189,7 +193,8 @@ class FileObjectSource:
     def _check_version(self) -> None:
         self.file_system.invalidate_cache(self.file_path)
         try:
-            size, version = make_object_info(self.file_system.info(self.file_path))
+            with translate_transient_errors(self.file_path):
+                size, version = make_object_info(self.file_system.info(self.file_path))
         except FileNotFoundError:
             raise make_change_error(self.path, exists=False) from None
         if size != self.opened_info.size or self.opened_info.version not in ("", version):
@@ -258,10 +263,9 @@ def record_object_info(backend: Any) -> None:
                 vars(manager)[_INFO_ATTRIBUTE] = _read_object_info(opened, *location)
             vars(backend).setdefault(_INFO_ATTRIBUTE, vars(manager)[_INFO_ATTRIBUTE])
     except Exception as error:
-        # fsspec raises FileNotFoundError from the error of the request.
-        if (status := getattr(error.__cause__, "status", None)) in _TRANSIENT_STATUSES:
-            url = remove_credentials(getattr(opened, "path", opened))
-            raise OSError(f"cannot read the version of {url}: HTTP status {status}") from None
+        # Any other error may be permanent, as when only netCDF-C has the credentials.
+        if isinstance(error, ServiceUnavailableError):
+            raise
 
 
 def get_recorded_identity(backend: Any) -> ReaderIdentity | None:
@@ -287,7 +291,8 @@ def _read_object_info(opened: Any, file_system: Any, path: str) -> ObjectInfo:
     def read_headers() -> dict[str, Any]:
         """fsspec omits Date, so the clock of the client stands for that of the server."""
         file_system.invalidate_cache(path)
-        fields = file_system.info(path)
+        with translate_transient_errors(path):
+            fields = file_system.info(path)
         return {**fields, "last-modified": make_object_info(fields).version, "date": formatdate()}
 
     # The details of an HTTP file hold only its size.
