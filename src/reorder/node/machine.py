@@ -206,7 +206,7 @@ class NodeMachine:
         self._partial_copies.handle_tick(now)
         self._is_progress_due = True
         if self._epoch is not None:
-            self._epoch.transfers.repair.handle_tick(now)
+            self._epoch.transfers.handle_tick(now)
             if self._epoch.shortage_deadline != inf and not self._has_shortage(self._epoch):
                 self._epoch.shortage_deadline = inf
 
@@ -296,6 +296,7 @@ class NodeMachine:
             self.stop_notice = notice
         elif isinstance(notice, ShardsReleased) and self.view is not None and self._epoch is not None:
             self._discard_shards(self.view, set(notice.shards) - set(self._epoch.context.held_shards))
+            self._epoch.transfers.handle_released_shards(notice.shards)
 
     def _install_view(self, view: View) -> None:
         self._store.set_epoch(view.epoch)

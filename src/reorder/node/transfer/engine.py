@@ -73,6 +73,13 @@ class TransferEngine:
             case CancelReplication():
                 self._replicator.cancel_commands()
 
+    def handle_tick(self, now: float) -> None:
+        self.repair.handle_tick(now)
+        self._replicator.handle_tick(now)
+
+    def handle_released_shards(self, shards: list[int]) -> None:
+        self._replicator.handle_released_shards(shards)
+
     def advance(self) -> list[InputResolved | ShardsRepaired]:
         """Start the transfers that have become possible. Return the events that concern other layers."""
         actions: list[InputResolved | ShardsRepaired] = []

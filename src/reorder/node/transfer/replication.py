@@ -6,6 +6,7 @@ only background commands are open, so that their copies delay the inputs of task
 
 from collections import OrderedDict
 from functools import partial
+from math import inf
 
 from reorder.node.context import EpochContext
 from reorder.node.transfer.copying import BlockCopier, BlockCopy
@@ -18,6 +19,8 @@ from reorder.protocol.version import BlockKey, Version
 FOREGROUND_FRACTION = 0.25
 """Share of the arena that copies in flight may take while the program waits for them."""
 MAX_BACKGROUND_BYTES = 1 << 23
+RELEASE_TIMEOUT = 12.0
+"""A failed write to disk waits this long for the release of a former shard: two retries of a repair."""
 
 
 class _OpenCommand:
@@ -26,6 +29,10 @@ class _OpenCommand:
         self.keys = keys
         self.missing_keys = missing_keys
         self.has_failed = False
+        self.former_shard_count = 0
+        """When its latest write to disk began."""
+        self.awaits_release = False
+        """That write has failed, and is repeated once a former shard has freed its disk space."""
 
 
 class Replicator:
@@ -38,6 +45,26 @@ class Replicator:
         self._queue: OrderedDict[BlockKey, Version] = OrderedDict()
         self._active: dict[BlockKey, BlockCopy] = {}
         self._active_bytes = 0
+        self._former_shards = {
+            number
+            for number, shard in enumerate(context.view.shards)
+            if context.index in shard.former_holders
+        }
+        """Those whose release is still expected in this epoch."""
+        self._release_deadline = inf
+
+    def handle_released_shards(self, shards: list[int]) -> None:
+        self._former_shards.difference_update(shards)
+        self._release_deadline = inf
+
+    def handle_tick(self, now: float) -> None:
+        for state in [state for state in self._commands.values() if state.awaits_release]:
+            self._release_deadline = min(self._release_deadline, now + RELEASE_TIMEOUT)
+            if now >= self._release_deadline:
+                self._former_shards.clear()
+            if len(self._former_shards) < state.former_shard_count:
+                state.awaits_release = False
+                self._finish_copies(state)
 
     def add_command(self, command: Replicate) -> None:
         blocks = self._context.iterate_held_blocks(command.versions)
@@ -116,11 +143,15 @@ class Replicator:
 
     def _finish_copies(self, state: _OpenCommand) -> None:
         if state.command.durable and state.keys and not state.has_failed:
+            state.former_shard_count = len(self._former_shards)
             self._store.persist_revocably(sorted(state.keys), partial(self._finish_command, state))
         else:
             self._finish_command(state, None)
 
     def _finish_command(self, state: _OpenCommand, disk_error: str | None) -> None:
+        if disk_error is not None and state.former_shard_count:
+            state.awaits_release = True
+            return
         if self._commands.pop(state.command.sequence, None) is None:
             return
         if not state.has_failed and not all(key in self._store for key in state.keys):
