@@ -1,4 +1,4 @@
-"""A function in an object array or in a result of a task sees later assignments to its globals."""
+"""The state of the elements of an object array, and the globals of a function that a task returns."""
 
 import gc
 
@@ -27,8 +27,22 @@ def call_element(tile):
     return np.array([tile[0]()])
 
 
-@pytest.mark.parametrize("location", LOCATIONS)
-@pytest.mark.parametrize("element", ["get_year", "lambda: YEAR", "functools.partial(lambda: function(0))"])
+COPIED_GLOBALS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a copy has its own globals")
+
+
+@pytest.mark.parametrize(
+    ("element", "location"),
+    [
+        pytest.param("get_year", "source", marks=COPIED_GLOBALS),
+        pytest.param("lambda: YEAR", "source", marks=COPIED_GLOBALS),
+        ("functools.partial(lambda: function(0))", "source"),
+        *(
+            pytest.param(element, location, marks=COPIED_GLOBALS)
+            for element in ("get_year", "lambda: YEAR", "functools.partial(lambda: function(0))")
+            for location in ("script", "module")
+        ),
+    ],
+)
 def test_a_function_in_an_object_array_has_the_globals_of_the_launch(
     client, define_program, element, location
 ):
@@ -45,6 +59,26 @@ def test_an_object_array_keeps_the_attributes_of_its_creation(client, define_pro
     scenarios = ro.asarray(np.array([scenario]))
     scenario.scale = 2
     assert scenarios.map_blocks(lambda tile: np.array([tile[0].scale]), dtype=int).item() == 1
+
+
+@pytest.mark.parametrize("location", LOCATIONS)
+def test_a_closure_of_an_element_refers_to_that_element(client, define_program, location):
+    source = """
+        class Model:
+            def __init__(self): self.scale, self.get_scale = 1, lambda: self.scale
+        def function(tile):
+            tile[0].scale = 10
+            return np.array([tile[0].get_scale()])
+    """
+    program = define_program(source, location)
+    assert ro.asarray(np.array([program.Model()])).map_blocks(program.function, dtype=int).item() == 10
+
+
+def test_an_element_keeps_the_state_of_its_generator(client, define_program):
+    scenario = define_program(PROGRAM, "script").SCENARIO
+    scenario.generator = np.random.default_rng(1)
+    (element,) = ro.asarray(np.array([scenario])).compute()
+    assert element.generator.random() == np.random.default_rng(1).random()
 
 
 def test_autoreload_updates_the_instances_in_an_object_array(client, write_module):
@@ -96,3 +130,28 @@ def test_a_returned_lambda_has_the_globals_of_the_client(client, define_program,
 def test_a_returned_lambda_keeps_the_state_of_its_task(client, define_program, body, location):
     program = define_program(f"{PROGRAM}    def function(offset): {body}\n", location)
     assert [model() for model in ro.map(program.function, [2, 3])] == [2, 3]
+
+
+@pytest.mark.parametrize(
+    "location",
+    [
+        "script",
+        pytest.param(
+            "module",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="the helper travels by name"),
+        ),
+    ],
+)
+@pytest.mark.parametrize(
+    "result",
+    ["lambda: get_year()", "lambda: function(0)", "lambda: helper()", "lambda call=get_year: call()"],
+)
+def test_the_helper_of_a_returned_lambda_keeps_the_state_of_its_task(
+    client, define_program, result, location
+):
+    source = (
+        f"{PROGRAM}    def fit_model(year): global YEAR; YEAR, helper = year, get_year; return {result}\n"
+    )
+    program = define_program(source, location)
+    assert [model() for model in ro.map(program.fit_model, [2, 3])] == [2, 3]
+    assert program.get_year() == 2000

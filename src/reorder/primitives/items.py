@@ -33,7 +33,13 @@ from reorder.user_code.item_pickling import (
 from reorder.user_code.item_settings import SettingsRecorder, override_settings
 from reorder.user_code.library_caches import is_callback_registry
 from reorder.user_code.reductions import reduce_extended_instance
-from reorder.user_code.returned_closures import bind_client_globals, copy_with_globals, is_user_closure
+from reorder.user_code.returned_closures import (
+    bind_client_globals,
+    copy_with_globals,
+    has_client_globals,
+    is_user_closure,
+    list_helpers,
+)
 from reorder.user_code.struct_classes import reduce_returned_struct
 from reorder.user_code.value_identity import compute_value_digest
 from reorder.user_code.variable_history import (
@@ -155,10 +161,17 @@ def _select_script_function(copy: FunctionType) -> Any:
     return original if is_equal else copy
 
 
+def _select_helper(copy: FunctionType) -> Any:
+    """Like _select_script_function, but keep copy if its task has changed a global that it names."""
+    return _select_script_function(copy) if has_client_globals(copy) else copy
+
+
 class _ResultPickler(cloudpickle.Pickler):  # type: ignore[misc]
     def __init__(self, *arguments: Any, **options: Any) -> None:
         super().__init__(*arguments, **options)
         self._copies: dict[FunctionType, FunctionType] = {}
+        self._helpers: set[FunctionType] = set()
+        """The functions that a closure of the result may call, directly or through each other."""
 
     def reducer_override(self, value: Any) -> Any:
         if (
@@ -169,12 +182,16 @@ class _ResultPickler(cloudpickle.Pickler):  # type: ignore[misc]
             # pickle would replace the result of a reduction that contains value itself.
             copy = self._copies.setdefault(value, copy_with_globals(value, value.__globals__))
             self._copies[copy] = copy
-            return _select_script_function, (copy,)
+            if value not in self._helpers:
+                return _select_script_function, (copy,)
+            self._helpers.update(list_helpers(value))
+            return _select_helper, (copy,)
         if type(value) is FunctionType and self._copies.get(value) is not value and is_user_closure(value):
             if value in self._copies:  # It refers to itself, so its copy is still incomplete here.
                 return select_last, (self._copies[value],)
             copy = self._copies[value] = copy_with_globals(value, value.__globals__)
             self._copies[copy] = copy
+            self._helpers.update(list_helpers(value))
             return bind_client_globals, (copy,)
         is_class = issubclass(type(value), type)
         reduction = reduce_returned_struct(value) if is_class else reduce_extended_instance(value)

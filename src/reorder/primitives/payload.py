@@ -17,7 +17,6 @@ from reorder.user_code.classification import CodeManifest, merge_manifests
 from reorder.user_code.code_pickling import pickle_with_modules
 from reorder.user_code.function_keys import make_function_key
 from reorder.user_code.number_arguments import bind_numbers, split_numbers
-from reorder.user_code.object_copies import copy_data
 from reorder.user_code.platform_patches import get_platform_watch
 from reorder.user_code.task_scope import get_task_scope
 
@@ -65,7 +64,7 @@ class Payload:
 
 
 class _ObjectArrayPayload(Payload):
-    """In the client, it owns its elements, whose functions and classes are those of the program."""
+    """In the client, it keeps its loaded elements, which the cache of Payload.load would evict."""
 
     __slots__ = ("_values",)
 
@@ -103,11 +102,11 @@ def pack_object(value: object) -> Payload:
 
 
 def pack_object_array(values: object) -> Payload:
-    """Like pack_object, but functions among the loaded values see later assignments to their globals."""
+    """Like pack_object, but keep instances of the user's classes loaded, so that autoreload updates them."""
     payload = pack_object(values)
     if (manifest := payload.get_manifest()) and manifest.has_user_code:
-        with suppress(Exception):  # An unpicklable global of a module travels only with the module's source.
-            return _ObjectArrayPayload(payload.data, copy_data(values))
+        with suppress(Exception):  # The first use of the array raises the error of unpickling.
+            return _ObjectArrayPayload(payload.data, payload.load())
     return payload
 
 

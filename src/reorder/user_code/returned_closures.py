@@ -33,19 +33,41 @@ def is_user_closure(function: FunctionType) -> bool:
     return is_received and not _should_pickle_by_reference(function)
 
 
-def bind_client_globals(function: FunctionType) -> FunctionType:
-    """Return function itself if a global that it names differs from the client's: its task has changed it."""
+def list_helpers(function: FunctionType) -> list[FunctionType]:
+    """Return the functions among the globals that function names, its closure variables and its defaults."""
+    code, namespace = function.__code__, function.__globals__
+    values = [namespace.get(name) for name in analyze_code(code, code.co_filename).global_names]
+    values += *(function.__defaults__ or ()), *(function.__kwdefaults__ or {}).values()
+    for cell in function.__closure__ or ():
+        with suppress(ValueError):  # The cell is empty.
+            values.append(cell.cell_contents)
+    return [value for value in values if type(value) is FunctionType]
+
+
+def has_client_globals(function: FunctionType) -> bool:
+    """Return False if a global that function names differs from the client's: its task has changed it."""
     code = function.__code__
     with suppress(Exception):  # A global is absent, cyclic or unpicklable.
-        namespace = vars(sys.modules[function.__globals__["__name__"]])
-        if all(
-            _ComparablePickler.dump_value(function.__globals__[name])
+        namespace = _get_client_globals(function)
+        return all(
+            function.__globals__[name] is namespace[name]
+            or _ComparablePickler.dump_value(function.__globals__[name])
             == _ComparablePickler.dump_value(namespace[name])
             for name in analyze_code(code, code.co_filename).global_names
             if name in function.__globals__
-        ):
-            return copy_with_globals(function, namespace)
+        )
+    return False
+
+
+def bind_client_globals(function: FunctionType) -> FunctionType:
+    """Return function itself unless its globals equal the client's."""
+    if has_client_globals(function):
+        return copy_with_globals(function, _get_client_globals(function))
     return function
+
+
+def _get_client_globals(function: FunctionType) -> dict[str, Any]:
+    return vars(sys.modules[function.__globals__["__name__"]])
 
 
 class _ComparablePickler(cloudpickle.Pickler):  # type: ignore[misc]

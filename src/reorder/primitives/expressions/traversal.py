@@ -128,7 +128,7 @@ def get_structure_key(value: Any) -> Hashable:
     """Return a key that is equal for expressions, or instructions, that were built in the same way."""
     if type(value) is Graph:
         return value  # Its steps can be many, and lines share it without copying it.
-    if type(value) is Payload:
+    if isinstance(value, Payload):
         return value.data
     if isinstance(value, Struct) and type(value) is not Version:
         return (type(value), *map(get_structure_key, astuple(value)))
