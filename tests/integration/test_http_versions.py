@@ -57,6 +57,8 @@ def handle_request(request):
     if path.stem in ("generated", "delayed"):
         del response.headers["ETag"]
         response.headers["Last-Modified"] = response.headers["Date"]
+    if Path("no_times").exists():
+        del response.headers["Last-Modified"]
     if path.stem == "delayed":
         response.last_modified = response.date.timestamp() - 1
     return response
@@ -312,15 +314,19 @@ def test_replaced_raster_with_another_reader_is_detected(tmp_path, server_url, f
         assert opened.chunk().max().item() == 2
 
 
-def test_chunk_that_is_unavailable_at_the_opening_is_not_absent(tmp_path, server_url):
-    stored = create_dated_array(tmp_path, 1, 4, 10**9)
+@pytest.mark.parametrize("has_times", [True, False])
+def test_chunk_that_is_unavailable_at_the_opening_is_not_absent(tmp_path, server_url, has_times):
+    create_dated_array(tmp_path, 1, 4, 10**9)
+    if not has_times:
+        (tmp_path / "no_times").touch()
     (tmp_path / "c/3.outage").touch()
     array = ro.from_zarr(server_url)
     (tmp_path / "c/3.outage").unlink()
-    assert array.sum().item() == 1
-    stored[-1] = 2
-    os.utime(tmp_path / "c/3", (time.time() + 60,) * 2)
-    with pytest.raises(ro.SourceChangedError):
+    assert array[:3].sum().item() == 0
+    if has_times:
+        assert array.sum().item() == 1
+        (tmp_path / "c/3").unlink()
+    with pytest.raises(OSError, match="c/3 was unavailable at opening"):
         array.max().item()
 
 

@@ -46,6 +46,7 @@ MAX_PROBED_CHUNKS = 64
 """Of an array with more than MAX_FULLY_PROBED_CHUNKS."""
 MAX_DIGESTED_BYTES = 16 << 20
 """Without versions or times, opening reads an array up to this size, and keeps the digests of its chunks."""
+_UNAVAILABLE_VERSION = "unavailable"
 _MAX_CONCURRENT_PROBES = 4
 """A small HTTP server queues five connections, and each further one waits a second for its retry."""
 
@@ -244,7 +245,10 @@ class ObjectSnapshot:
                 return
         raise self._make_change_error(self.metadata_name, "removed")
 
-    def _make_change_error(self, name: str, change: str) -> SourceChangedError:
+    def _make_change_error(self, name: str, change: str) -> OSError:
+        version = self._find_version(name)
+        if version == _hash_text(_UNAVAILABLE_VERSION) or (version is None and name in self.present_names):
+            return OSError(f"the version of {self.path}/{name} was unavailable at opening; open it again")
         return SourceChangedError(f"{self.path}/{name} was {change} after it was opened; open it again")
 
     def allow_changes(self, names: Collection[str]) -> Self:
@@ -290,7 +294,7 @@ def _probe_objects(client: StoreClient, prefix: str, names: Iterable[str]) -> di
                 objects[names_by_key[key]] = ObjectInfo(None, await client.read_version(key))
         except ServiceUnavailableError:
             # It counts as present. Its error belongs to the launch that reads it.
-            objects[names_by_key[key]] = ObjectInfo(None, "")
+            objects[names_by_key[key]] = ObjectInfo(None, _UNAVAILABLE_VERSION)
 
     wait_for(run_concurrently(probe_object, names_by_key, limit))
     return objects
@@ -391,7 +395,9 @@ def take_object_snapshot(
         }
     if identity is not None and not all(map(os.path.isabs, fingerprints)):
         identity = identity._replace(directory=os.getcwd())
-    versioned_chunks = {name: info for name, info in probed_chunks.items() if info.version}
+    versioned_chunks = {
+        name: info for name, info in probed_chunks.items() if info.version != _UNAVAILABLE_VERSION
+    }
     snapshot = ObjectSnapshot(
         client,
         prefix,
