@@ -10,10 +10,11 @@ from reorder.primitives.expressions import Expression, Strided, get_read_grid
 from reorder.primitives.planning import ClusterShape, plan_loop
 from reorder.primitives.remote import reads_remote_source
 from reorder.primitives.stage import Loop, Operand, make_identity_axes
-from reorder.primitives.tiling import count_tiles
+from reorder.primitives.tiling import count_tiles, get_tile_elements
 from reorder.protocol.grid import (
     Grid,
     Region,
+    encode_chunks,
     get_bounds,
     get_chunk_counts,
     get_grid_shape,
@@ -55,7 +56,28 @@ def plan_buffer_loop(cluster: ClusterShape, expression: Expression, tiles: Grid,
     if not reads_remote_source(expression):
         cluster = cluster._replace(max_block_elements=min(cluster.max_block_elements, block_elements))
     operands = [Operand(expression, make_identity_axes(len(expression.shape)))]
-    return plan_loop(choose_read_tiles(expression, tiles), operands, False, cluster, seed)
+    tiles = _merge_short_edges(choose_read_tiles(expression, tiles), cluster)
+    return plan_loop(tiles, operands, False, cluster, seed)
+
+
+def _merge_short_edges(tiles: Grid, cluster: ClusterShape) -> Grid:
+    """Join a short first or last tile to its neighbor, along axes whose tiles each take whole nodes.
+
+    Blocks are placed by count in C order, so those nodes would stay almost empty and the others overfill.
+    """
+    max_elements = max(cluster.max_block_elements, 3 * get_tile_elements(tiles) // 2)
+    for axis in range(len(tiles)):
+        if count_tiles(tiles[: axis + 1]) > cluster.node_count:
+            break
+        for edge, neighbor in ((0, 1), (-1, -2)):
+            lengths = np.diff(get_bounds(tiles[axis])).tolist()
+            if len(lengths) > 1 and 2 * lengths[edge] <= lengths[neighbor]:
+                lengths[neighbor] += lengths[edge]
+                del lengths[edge]
+                merged = (*tiles[:axis], encode_chunks(lengths), *tiles[axis + 1 :])
+                if get_tile_elements(merged) <= max_elements:
+                    tiles = merged
+    return tiles
 
 
 def make_region_view(expression: Expression, region: Region) -> Expression:
