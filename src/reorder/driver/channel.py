@@ -12,7 +12,7 @@ from typing import TypeVar
 from reorder.driver.backend import Backend
 from reorder.driver.core.limits import Limits
 from reorder.driver.core.machine import DriverCore
-from reorder.driver.core.requests import SyncRequest
+from reorder.driver.core.requests import SyncLevel, SyncRequest
 from reorder.driver.entry import Entry, EntryState, Failure, Load, StageRecord
 from reorder.driver.launch import Value
 from reorder.errors import ClusterError
@@ -80,8 +80,22 @@ class Channel:
 
         Without a quorum no member confirms that or is evicted, but every lease expires.
         """
+        self._wait_while_connected(lambda: not self.has_stale_effects)
+
+    def wait_for_commit_or_failure(self, entry: Entry) -> None:
+        """Return once entry can no longer be replayed. An error stays pending for the next sync point."""
+        request = SyncRequest(SyncLevel.LAUNCHES_COMMITTED)
+        try:
+            self.add_request(request)
+            self._wait_while_connected(
+                lambda: entry.state == EntryState.COMMITTED or request.is_done or self.failure is not None
+            )
+        finally:
+            self.cancel_request(request)
+
+    def _wait_while_connected(self, predicate: Callable[[], bool]) -> None:
         timeout = self.settings.recovery_timeout
-        while not self._backend.wait_until(lambda: not self.has_stale_effects, WAIT_SLICE_SECONDS):
+        while not self._backend.wait_until(predicate, WAIT_SLICE_SECONDS):
             if self.fatal_error is not None or self.seconds_without_quorum > timeout:
                 return
 

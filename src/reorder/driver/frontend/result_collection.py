@@ -31,5 +31,10 @@ def collect_results(
             release.results = []
             run_launches(cast(Callable[..., Launch], begin_launch))
             return release.results
+        except KeyboardInterrupt:
+            # The writer is about to remove the staging directory, which a replay of its launch needs.
+            if (entry := session.queue.last_staging_entry) is not None and not session.queue.is_predicting:
+                session.channel.wait_for_commit_or_failure(entry)
+            raise
         finally:
-            release.result_origin, release.results = None, []
+            release.result_origin, release.results, session.queue.last_staging_entry = None, [], None

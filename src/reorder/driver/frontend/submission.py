@@ -78,6 +78,8 @@ class LaunchQueue:
         self.last_fallible_index = 0
         self.last_fused_entry: Entry | None = None
         """The latest fallible launch, if predicted successors have completed together with it."""
+        self.last_staging_entry: Entry | None = None
+        """The latest confirmed launch that stages files, until its call of collect_results ends."""
         self.ordinal = 0
         self.batch: list[LogRecord] = []
         self.submitted_load = Load()
@@ -302,6 +304,7 @@ class LaunchQueue:
     def confirm_launch(self, launch: Launch, entry: Entry, is_counted: bool = True) -> None:
         steps = self._plan_writes(launch.origin, launch.writes)
         steps += [] if is_counted else plan_assignments(self, launch_count=self.launch_count)
+        steps += plan_assignments(self, last_staging_entry=entry) if entry.stages_files else []
         steps += (setattr, entry, "is_confirmed", True), (setattr, self, "_withdrawal_steps", [])
         apply_steps(steps)
 
