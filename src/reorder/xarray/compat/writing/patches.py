@@ -1,6 +1,7 @@
 """Routes every function of xarray that writes a file through the staged writers."""
 
 import inspect
+from contextvars import ContextVar
 from functools import partial
 from typing import Any, NamedTuple
 
@@ -32,6 +33,9 @@ from reorder.xarray.storing import (
     write_handler,
     write_through_client,
 )
+
+_variable_names: ContextVar[dict[int, Any]] = ContextVar("variable_names")
+"""By the id of each variable that a store encodes. xarray's Zarr store does not pass the name on."""
 
 
 def _bind_arguments(
@@ -107,11 +111,15 @@ def encode_checked(
     )
     if write_handler.get() is None and not fills_times:
         return original(var, needs_copy, name, coders)
-    return encode_variable(var, name, coders)
+    return encode_variable(var, _variable_names.get({}).get(id(var)) if name is None else name, coders)
 
 
 def encode_for_store(original: Original, store: Any, variables: Any, attributes: Any) -> Any:
-    variables, attributes = original(store, variables, attributes)
+    token = _variable_names.set({id(variable): name for name, variable in variables.items()})
+    try:
+        variables, attributes = original(store, variables, attributes)
+    finally:
+        _variable_names.reset(token)
     return variables if write_handler.get() is None else convert_to_stored(store, variables), attributes
 
 
