@@ -4,7 +4,7 @@
 - **Symptom:** A task changed a global and returned a lambda that read it through a function of the script. It silently got the client's value.
 - **Cause:** The client replaced each returned function of the script by its original, without comparing the globals.
 - **Fix:** A function that a returned closure names, directly or through other functions, stays a copy if its globals differ from the client's.
-- **Open:** A method or a top-level function of a module resolves to the client's, and a recursive function is selected before its globals
+- **Open:** A method, or a function that travels by name, resolves to the client's, and a recursive function is selected before its globals
   are loaded. A function in a container, or earlier in the result, is the original too: programs look such functions up by identity.
 - **Failed attempts:** None.
 - **Cost:** The client pickles the globals of each such helper twice.

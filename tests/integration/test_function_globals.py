@@ -95,21 +95,20 @@ def test_autoreload_updates_the_instances_in_an_object_array(client, write_modul
     assert models.map_blocks(lambda tile: np.array([tile[0].predict_value()]), dtype=int).item() == 300
 
 
-@pytest.mark.parametrize("location", LOCATIONS)
 @pytest.mark.parametrize(
     "expression",
     [
         "YEAR",
-        "read_year()",
         "YEAR * SCENARIO.scale * np.max(WEIGHTS) * TABLE['a'][0]",
         "min(YEAR, get_year())",
         "YEAR * SERIES['a']",
         "YEAR * ('a' in NAMES)",
     ],
 )
-def test_a_returned_lambda_has_the_globals_of_the_client(client, define_program, expression, location):
-    source = f"{PROGRAM}    def function(offset): return lambda: {expression} + offset\n"
-    program = define_program(source, location)
+def test_an_unchanged_helper_has_the_globals_of_the_client(client, define_program, expression):
+    source = f"{PROGRAM}    def compute_year(): return {expression}\n"
+    source += "    def function(offset): return lambda: compute_year() + offset\n"
+    program = define_program(source, "script")
     models = ro.map(program.function, [1, 2])
     program.YEAR = 2050
     assert [model() for model in models] == [2051, 2052]
@@ -155,3 +154,10 @@ def test_the_helper_of_a_returned_lambda_keeps_the_state_of_its_task(
     program = define_program(source, location)
     assert [model() for model in ro.map(program.fit_model, [2, 3])] == [2, 3]
     assert program.get_year() == 2000
+
+
+@pytest.mark.parametrize("location", LOCATIONS)
+def test_a_lambda_in_a_returned_global_reads_that_global(client, define_program, location):
+    body = "CACHE.update(slope=slope, predict=lambda: CACHE.get('slope')); return CACHE"
+    program = define_program(f"{PROGRAM}    def function(slope): {body}\n", location)
+    assert ro.map(program.function, [5])[0]["predict"]() == 5

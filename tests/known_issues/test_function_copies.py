@@ -10,12 +10,10 @@ from tests.integration.test_user_modules import write_module as write_module
 pytestmark = pytest.mark.long
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a function has one dictionary of globals")
-def test_a_returned_lambda_has_globals_of_both_its_task_and_the_client(client, define_program):
-    source = (
-        "YEAR = 2000\ndef create_model(offset): global OFFSET; OFFSET = offset; return lambda: YEAR + OFFSET"
-    )
-    (model,) = ro.map((script := define_program(source, "script")).create_model, [1])
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a returned lambda has its own globals")
+def test_a_returned_lambda_has_the_globals_of_the_client(client, define_program):
+    script = define_program("YEAR = 2000\ndef create_model(offset): return lambda: YEAR + offset", "script")
+    (model,) = ro.map(script.create_model, [1])
     script.YEAR = 2050
     assert model() == 2051
 

@@ -20,7 +20,7 @@ from reorder.primitives.execution import send_result
 from reorder.primitives.payload import Payload, pack_object, pack_watched_object
 from reorder.user_code.cache_entries import list_plain_data
 from reorder.user_code.class_loading import ClassReferenceMixin
-from reorder.user_code.code_loading import select_last
+from reorder.user_code.code_facts import copy_function
 from reorder.user_code.installed_code import record_named_files
 from reorder.user_code.item_pickling import (
     PickledItem,
@@ -34,8 +34,6 @@ from reorder.user_code.item_settings import SettingsRecorder, override_settings
 from reorder.user_code.library_caches import is_callback_registry
 from reorder.user_code.reductions import reduce_extended_instance
 from reorder.user_code.returned_closures import (
-    bind_client_globals,
-    copy_with_globals,
     has_client_globals,
     is_user_closure,
     list_helpers,
@@ -180,19 +178,14 @@ class _ResultPickler(cloudpickle.Pickler):  # type: ignore[misc]
             and self._copies.get(value) is not value
         ):
             # pickle would replace the result of a reduction that contains value itself.
-            copy = self._copies.setdefault(value, copy_with_globals(value, value.__globals__))
+            copy = self._copies.setdefault(value, copy_function(value))
             self._copies[copy] = copy
             if value not in self._helpers:
                 return _select_script_function, (copy,)
             self._helpers.update(list_helpers(value))
             return _select_helper, (copy,)
-        if type(value) is FunctionType and self._copies.get(value) is not value and is_user_closure(value):
-            if value in self._copies:  # It refers to itself, so its copy is still incomplete here.
-                return select_last, (self._copies[value],)
-            copy = self._copies[value] = copy_with_globals(value, value.__globals__)
-            self._copies[copy] = copy
+        if type(value) is FunctionType and is_user_closure(value):
             self._helpers.update(list_helpers(value))
-            return bind_client_globals, (copy,)
         is_class = issubclass(type(value), type)
         reduction = reduce_returned_struct(value) if is_class else reduce_extended_instance(value)
         return super().reducer_override(value) if reduction is NotImplemented else reduction

@@ -7,7 +7,7 @@ import sys
 from contextlib import suppress
 from functools import lru_cache
 from itertools import takewhile
-from types import CodeType, FunctionType, ModuleType
+from types import CellType, CodeType, FunctionType, ModuleType
 from typing import Any, NamedTuple
 
 from reorder.user_code.user_modules import is_user_code, iterate_code
@@ -108,3 +108,22 @@ def get_function_state(function: FunctionType, facts: CodeFacts) -> tuple[Any, .
                 submodules.append(child)
                 modules.append(child)
     return attributes, global_values, cell_values, submodules
+
+
+def copy_function(function: FunctionType) -> FunctionType:
+    """Return a shallow copy whose closure variables keep their present values."""
+    cells = list(function.__closure__ or ())
+    for index, cell in enumerate(cells):
+        with suppress(ValueError):  # The cell is empty.
+            cells[index] = CellType(cell.cell_contents)
+    copy = FunctionType(
+        function.__code__,
+        function.__globals__,
+        function.__name__,
+        function.__defaults__,
+        tuple(cells) or None,
+    )
+    for name in ("__qualname__", "__module__", "__doc__", "__kwdefaults__", "__dict__"):
+        setattr(copy, name, getattr(function, name))
+    copy.__annotations__ = read_annotations(function)
+    return copy

@@ -1,4 +1,4 @@
-"""Gives a lambda or closure that a task returns the globals of its module in the client."""
+"""Finds the helpers of a closure that a task returns, and compares their globals with the client's."""
 
 import io
 import sys
@@ -9,18 +9,8 @@ from typing import Any
 import cloudpickle
 from cloudpickle.cloudpickle import _should_pickle_by_reference
 
-from reorder.user_code.code_facts import analyze_code, get_function_state, read_annotations
+from reorder.user_code.code_facts import analyze_code, get_function_state
 from reorder.user_code.task_scope import get_task_scope
-
-
-def copy_with_globals(function: FunctionType, namespace: dict[str, Any]) -> FunctionType:
-    copy = FunctionType(
-        function.__code__, namespace, function.__name__, function.__defaults__, function.__closure__
-    )
-    for name in ("__qualname__", "__module__", "__doc__", "__kwdefaults__", "__dict__"):
-        setattr(copy, name, getattr(function, name))
-    copy.__annotations__ = read_annotations(function)
-    return copy
 
 
 def is_user_closure(function: FunctionType) -> bool:
@@ -48,7 +38,7 @@ def has_client_globals(function: FunctionType) -> bool:
     """Return False if a global that function names differs from the client's: its task has changed it."""
     code = function.__code__
     with suppress(Exception):  # A global is absent, cyclic or unpicklable.
-        namespace = _get_client_globals(function)
+        namespace = vars(sys.modules[function.__globals__["__name__"]])
         return all(
             function.__globals__[name] is namespace[name]
             or _ComparablePickler.dump_value(function.__globals__[name])
@@ -57,17 +47,6 @@ def has_client_globals(function: FunctionType) -> bool:
             if name in function.__globals__
         )
     return False
-
-
-def bind_client_globals(function: FunctionType) -> FunctionType:
-    """Return function itself unless its globals equal the client's."""
-    if has_client_globals(function):
-        return copy_with_globals(function, _get_client_globals(function))
-    return function
-
-
-def _get_client_globals(function: FunctionType) -> dict[str, Any]:
-    return vars(sys.modules[function.__globals__["__name__"]])
 
 
 class _ComparablePickler(cloudpickle.Pickler):  # type: ignore[misc]
