@@ -3,6 +3,8 @@
 import contextlib
 import decimal
 import os
+import subprocess
+import sys
 import warnings
 from pathlib import Path
 from unittest import mock
@@ -106,3 +108,40 @@ def test_each_call_has_the_warning_filters_of_its_item(client, outer_action):
     with warnings.catch_warnings(action=outer_action, category=MemberWarning):
         results = ro.map(is_warning_raised, items)
     assert results == [outer_action == "error", True, True, False, False, outer_action == "error"]
+
+
+def test_a_formatter_has_the_closure_variables_of_its_item(client):
+    def generate_values():
+        for digit_count in (1, 2, 3):
+            with pd.option_context("display.float_format", lambda value: f"{value:.{digit_count}f}"):  # noqa: B023
+                yield 1.23456
+
+    results = ro.map(lambda value: pd.Series([value]).to_string(index=False), generate_values())
+    assert results == ["1.2", "1.23", "1.235"]
+
+
+LATE_IMPORT_SOURCE = """
+import sys, reorder
+
+def generate_items():
+    yield 0
+    import matplotlib
+    matplotlib.rcParams["figure.dpi"] = 300
+    yield 1
+
+def get_resolution(_):
+    import matplotlib
+    return matplotlib.rcParams["figure.dpi"]
+
+with reorder.connect(sys.argv[1]):
+    print(reorder.map(get_resolution, generate_items()))
+"""
+
+
+@pytest.mark.long
+def test_items_before_an_import_have_the_initial_options(tmp_path):
+    pytest.importorskip("matplotlib")
+    (tmp_path / "matplotlibrc").write_text("figure.dpi: 50")
+    with ro.LocalCluster(1, "128MiB", executors_per_node=1) as cluster:
+        command = [sys.executable, "-c", LATE_IMPORT_SOURCE, cluster.address]
+        assert subprocess.check_output(command, text=True, cwd=tmp_path).strip() == "[50.0, 300.0]"

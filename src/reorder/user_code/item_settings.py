@@ -5,14 +5,17 @@ The launch has the settings after the iteration. Each item carries those that di
 
 import pickle
 import posix
+import sys
 import warnings
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
+from types import FunctionType
 from typing import Any
 
 import numpy as np
 
 from reorder.user_code.client_settings import _is_sent, pickle_option_changes
+from reorder.user_code.code_facts import copy_function
 from reorder.user_code.code_pickling import pickle_with_modules
 from reorder.user_code.library_settings import (
     LIBRARIES,
@@ -34,6 +37,8 @@ _VARIABLES, _DIRECTORY, _ERROR_STATE, _FILTERS = "os.environ", "os.chdir", "nump
 class SettingsRecorder:
     def __init__(self) -> None:
         self._settings: dict[str, Options] = {}
+        self._snapshots: dict[str, Options] = {}
+        """Like _settings, but each closure has the variables of the item at which the options changed."""
         self._undoing_changes: list[dict[str, Changes]] = []
         """For each item, the changes that restore the settings of the previous one."""
 
@@ -45,11 +50,16 @@ class SettingsRecorder:
         settings[_FILTERS] = {"filters": tuple(warnings.filters) if can_raise else ()}
         self._undoing_changes.append(undoing_changes := dict[str, Changes]())
         for name, options in settings.items():
-            if name not in self._settings:
-                self._settings[name] = copy_nested(options)
-            elif not is_equal(options, self._settings[name]):
-                undoing_changes[name] = find_changes(options, self._settings[name])
-                self._settings[name] = copy_nested(options)
+            if name in self._settings:
+                if is_equal(options, self._settings[name]):
+                    continue
+                changes = find_changes(options, self._settings[name])
+                snapshot_changes = find_changes(options, self._snapshots[name])
+                undoing_changes[name] = {path: snapshot_changes.get(path, changes[path]) for path in changes}
+            elif len(self._undoing_changes) > 1:  # The iterator has just imported the library.
+                read_options = LIBRARIES[name].read_initial_options or LIBRARIES[name].read_defaults
+                undoing_changes[name] = find_changes(options, read_options(sys.modules[name]))
+            self._settings[name], self._snapshots[name] = copy_nested(options), _copy_closures(options)
 
     def finish_recording(self) -> list[bytes]:
         """Return each item's argument of override_settings, which is empty if it has the final settings."""
@@ -66,6 +76,13 @@ class SettingsRecorder:
                 data = pickle.dumps(overrides) if overrides else b""
             results.append(data)
         return results[::-1]
+
+
+def _copy_closures(value: Any) -> Any:
+    if type(value) is dict:
+        return {key: _copy_closures(item) for key, item in value.items()}
+    is_closure = type(value) is FunctionType and value.__closure__ and "<" in value.__qualname__
+    return copy_function(value) if is_closure else copy_nested(value)
 
 
 def _describe_override(name: str, final: dict[Any, Any], options: dict[Any, Any]) -> object:

@@ -51,6 +51,8 @@ class Library(NamedTuple):
     """The options are context variables, which end with the task's context."""
     is_sent_if_named: bool = False
     """Only a function that names the module receives the options."""
+    read_initial_options: Callable[[Any], Options] | None = None
+    """Returns the options just after the import. None if those are the defaults."""
 
 
 def _read_xarray_defaults(module: Any) -> Options:
@@ -64,6 +66,11 @@ def _read_pandas_defaults(module: Any) -> Options:
     registered = module._registered_options
     _write_changes(defaults, {tuple(key.split(".")): item.defval for key, item in registered.items()})
     return defaults
+
+
+def _read_initial_dask_options(module: Any) -> Options:
+    module.refresh(options := Options())
+    return options
 
 
 def _read_decimal_options(context: Any) -> Options:
@@ -152,13 +159,17 @@ LIBRARIES = {
     ),
     "pandas._config.config": Library(lambda module: module._global_config, _read_pandas_defaults),
     "dask.config": Library(
-        lambda module: module.config, lambda module: module.merge(*module.defaults), is_sent="array".__eq__
+        lambda module: module.config,
+        lambda module: module.merge(*module.defaults),
+        is_sent="array".__eq__,
+        read_initial_options=_read_initial_dask_options,
     ),
     "matplotlib": Library(
         lambda module: dict(dict.items(module.rcParams)),
         lambda module: dict(dict.items(module.rcParamsDefault)),
         lambda module, options: dict.update(module.rcParams, options),
         lambda key: key not in ("backend", "backend_fallback", "interactive"),
+        read_initial_options=lambda module: dict(dict.items(module.rcParamsOrig)),
     ),
     "rasterio.env": Library(
         lambda module: module.getenv() if module.hasenv() else {},
