@@ -64,7 +64,8 @@ def _has_float32_weights(pairs: list[tuple[xr.Variable, xr.Variable]]) -> bool:
     """pairs has (known, targets). Targets that share a dimension go to interpn, which uses float64."""
     dimensions = [dimension for _, targets in pairs for dimension in targets.dims]
     return len(set(dimensions)) == len(dimensions) and all(
-        {known.dtype.kind, targets.dtype.kind} <= set("iuf")
+        known.dtype.kind in "iuf"
+        and targets.dtype.kind == "f"  # SciPy converts integer targets to float64.
         and np.promote_types(known.dtype, targets.dtype) == np.float32
         for known, targets in pairs
     )
