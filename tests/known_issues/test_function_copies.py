@@ -1,5 +1,7 @@
 """Functions that are copied with their state, where a sequential program has only one."""
 
+import copy
+
 import numpy as np
 import pytest
 
@@ -34,3 +36,11 @@ def test_a_function_with_effects_keeps_its_cache_between_tiles(define_program, t
     with ro.LocalCluster(2, "128MiB", executors_per_node=1) as cluster, ro.connect(cluster):
         ro.asarray(np.ones(12), chunks=1).map_blocks(function, str(log_path), dtype=float, side_effects=True)
     assert len(log_path.read_text()) <= 6
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="equal pickles share their loaded elements")
+def test_a_deep_copy_of_an_object_array_has_its_own_elements(client, define_program):
+    script = define_program("class Scenario:\n    def __init__(self): self.scale = 1", "script")
+    baseline = ro.asarray(np.array([script.Scenario()]))
+    copy.deepcopy(baseline).compute()[0].scale = 9
+    assert baseline.map_blocks(lambda tile: np.array([tile[0].scale]), dtype=int).item() == 1
