@@ -52,6 +52,8 @@ def handle_request(request):
     if Path("outage").exists() or (request.method == "GET" and Path(f"outage{path.suffix}").exists()):
         return Response(status=503)
     response = send_file(path, request.environ, etag=hashlib.sha256(path.read_bytes()).hexdigest())
+    if Path("mirror").exists():
+        response.set_etag("mirror")
     if path.stem == "unversioned":
         del response.headers["ETag"], response.headers["Last-Modified"]
     if path.stem in ("generated", "delayed"):
@@ -338,3 +340,11 @@ def test_failed_request_for_a_version_is_no_removal(tmp_path, server_url):
         (tmp_path / "outage").touch()
         with pytest.raises(OSError, match="HTTP status 503"):
             source.reader._check_version()
+
+
+@pytest.mark.xfail(strict=True, raises=ro.SourceChangedError, reason="another ETag counts as a change")
+def test_mirror_may_have_another_etag(tmp_path, server_url):
+    engine = write_constant_file(tmp_path / "a.nc", 1)
+    with xr.open_dataarray(f"{server_url}/a.nc#mode=bytes", engine=engine, chunks={}) as opened:
+        (tmp_path / "mirror").touch()
+        assert opened.max().item() == 1

@@ -11,6 +11,7 @@ import pytest
 import xarray as xr
 
 import reorder as ro
+from reorder.primitives.expressions import iterate_leaves
 
 rasterio = pytest.importorskip("rasterio")
 rioxarray = pytest.importorskip("rioxarray")
@@ -198,3 +199,23 @@ def test_raster_without_chunks_is_read_after_the_environment_of_its_opening(rast
 def test_raster_without_chunks_can_replace_its_source(raster_url):
     rioxarray.open_rasterio(raster_url).rio.to_raster(raster_url, windowed=True, compress="deflate")
     assert rioxarray.open_rasterio(raster_url).values.max() == 1
+
+
+@pytest.mark.parametrize(
+    ("name", "value"),
+    [
+        ("AWS_NO_SIGN_REQUEST", "YES"),
+        pytest.param(
+            "AWS_ACCESS_KEY_ID",
+            "other",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="nodes use their own keys"),
+        ),
+    ],
+)
+def test_reader_carries_an_aws_environment_variable(raster_url, upload_raster, monkeypatch, name, value):
+    upload_raster(make_raster(1), raster_url)
+    monkeypatch.setenv(name, value)
+    raster = open_raster(raster_url)
+    [leaf] = iterate_leaves(raster.data.get_expression())
+    assert name.encode() in leaf.source.data
+    assert raster.mean().item() == 1

@@ -17,6 +17,7 @@ _CREDENTIAL_NAME = re.compile("AUTH|BEARER|COOKIE|HEADER|KEY|PASS|PWD|SAS|SECRET
 _SHORT_VALUE = re.compile(r"[A-Za-z_]{1,24}\d{0,2}|[-+.\de]{1,16}")
 _OPTION_PREFIXES = ("CPL", "GDAL", "OSR")
 """The options of a driver begin with its name."""
+_BUCKET_OPTIONS = {"AWS_NO_SIGN_REQUEST", "AWS_REQUEST_PAYER", "AZURE_NO_SIGN_REQUEST", "GS_NO_SIGN_REQUEST"}
 _RESOURCE_OPTIONS = {"GDAL_CACHEMAX", "GDAL_NUM_THREADS"}
 """Outside a rasterio.Env, these describe the host of the client."""
 
@@ -38,7 +39,7 @@ def _read_active_options(backend: object) -> list[tuple[str, Any]]:
         return []
     gdal = load_gdal()
     lists = (gdal.CPLGetConfigOptions(), gdal.CPLGetThreadLocalConfigOptions())
-    names = {name for lines in lists for name in consume_string_list(lines)}
+    names = {name for lines in lists for name in consume_string_list(lines)} | _BUCKET_OPTIONS
     for name in filter(str.isascii, os.environ):
         prefix, separator, _ = name.partition("_")
         if separator and (prefix in _OPTION_PREFIXES or gdal.GDALGetDriverByName(prefix.encode())):
