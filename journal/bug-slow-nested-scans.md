@@ -1,13 +1,15 @@
-# A scan of an unstored array of nested scans took minutes
+# A scan of an unstored array of nested scans takes minutes (open)
 
 - **Found by:** the fourth test of the function fixes (`nested_scans_of_large_file_take_minutes`).
 - **Symptom:** On nodes of 2 MB, `np.cumsum` of a file expression of 3 MB with three scans and five assignments ran for over 150 s. Reading
   the expression takes 0.5 s.
-- **Cause:** A scan inside a `Graph` starts at index 0 for each cell, but the planner counted only the elements that a step returns. If the
-  scan read an operand, a shorter cell seemed free, so rows of 6,000 elements got cells of 3 and were scanned 1,000 times. The planner
-  also accepted any repetition in order to fit a cell, which gave cells of 4 elements if half a row was just below the limit.
-- **Fix:** A scan counts the elements before its region too. The program now takes 2 s. If the cells that fit multiply the work by more than 64, the
-  expression stays a tree with stored carries, as it does with slightly longer rows.
-- **Failed attempts:** None.
-- **Cost:** For the last 1% of row lengths below that limit, a long loop that reuses its scans is refused at a line instead of running that slowly.
-- **Test:** `tests/integration/test_nested_scans.py` counts the repetitions.
+- **Cause:** A scan inside a `Graph` starts at index 0 for each cell, but the planner counts only the elements that a step returns. If the
+  scan reads an operand, a shorter cell seems free, so rows of 6,000 elements get cells of 3 and are scanned 1,000 times. The planner
+  also accepts any repetition in order to fit a cell, which gives cells of 4 elements if half a row is just below the limit.
+- **Fix:** None.
+- **Failed attempts:** Counting the elements before a scan's region, and keeping a tree above a repetition of 64, brought the program
+  to 2 s. It was undone: loops of scans that admission refuses in a second then ran for minutes instead
+  (`scans_along_two_axes_hang`, `scans_with_roll_take_minutes`). `describe_excess_work` does not count the steps inside a `Graph`, so
+  it probably has to change too.
+- **Cost:** None.
+- **Test:** `tests/known_issues/test_nested_scans.py` counts the repetitions, in two expected failures.

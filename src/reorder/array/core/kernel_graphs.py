@@ -20,7 +20,6 @@ from reorder.primitives.tiling import get_max_chunk, split_chunks
 from reorder.protocol.grid import (
     Chunks,
     Grid,
-    Region,
     get_bounds,
     get_region_shape,
     group_chunks,
@@ -47,9 +46,6 @@ MAX_CELL_EXCESS = 4
 """A cell may exceed the limit of a task by this factor, if a smaller one would repeat work too often."""
 
 MAX_AMPLIFICATION = 2.0
-
-MAX_FORCED_AMPLIFICATION = 64.0
-"""An expression stays a tree if the only cells that fit multiply its work by more than this."""
 
 
 class _KernelCount(NamedTuple):
@@ -127,19 +123,11 @@ def _measure_cell(graph: Graph, lengths: Sequence[int]) -> _CellCost:
     element_count = nbytes = 0
     for index, demands in plan_demands(graph.steps, region).items():
         size = sum([prod(get_region_shape(demand.region)) for demand in demands])
-        if index >= 0:
-            element_count += sum(
-                [_count_computed_elements(graph.steps[index], item.region) for item in demands]
-            )
+        element_count += size * (index >= 0)
         nbytes = max(
             nbytes, size * (graph.operands[~index] if index < 0 else graph.steps[index]).dtype.itemsize
         )
     return _CellCost(element_count / prod(lengths), nbytes)
-
-
-def _count_computed_elements(step: Expression, region: Region) -> int:
-    """A Scan step has no stored carries, so it also computes the elements before region along its axis."""
-    return prod(get_region_shape(step.get_child_regions(region)[0][1] if type(step) is Scan else region))
 
 
 def _plan_cells(graph: Graph, max_bytes: int) -> Grid | None:
@@ -170,7 +158,7 @@ def _plan_cells(graph: Graph, max_bytes: int) -> Grid | None:
         if new_cost.work > MAX_AMPLIFICATION * least_work and cost.nbytes <= MAX_CELL_EXCESS * max_bytes:
             break
         lengths, cost = shorter, new_cost
-    if cost.nbytes > MAX_CELL_EXCESS * max_bytes or cost.work > MAX_FORCED_AMPLIFICATION * least_work:
+    if cost.nbytes > MAX_CELL_EXCESS * max_bytes:
         return None
     return tuple(map(_resize_chunks, graph.cells, lengths))
 

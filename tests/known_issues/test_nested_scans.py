@@ -8,7 +8,12 @@ import reorder as ro
 from reorder.primitives.expressions import Graph, Scan, iterate_nodes
 from reorder.protocol.grid import get_bounds
 
-pytestmark = pytest.mark.long
+pytestmark = [
+    pytest.mark.long,
+    pytest.mark.xfail(
+        strict=True, raises=AssertionError, reason="the planner chooses cells of a few elements"
+    ),
+]
 
 
 @pytest.fixture(scope="module")
