@@ -48,12 +48,18 @@ def update_with_divmod(values):
     return np.maximum(values, quotients)
 
 
-@pytest.mark.parametrize("is_stored", [False, True])
 @pytest.mark.parametrize("function", [update_with_erf, update_view_with_erf, update_with_divmod])
-def test_out_of_other_ufuncs_needs_no_storage(cluster, tmp_path, function, is_stored):
-    with connect_with_capacity(cluster, is_stored + 0.4):
-        array = ro.asarray(VALUES, chunks=(2, 20, 24)) if is_stored else open_archive(tmp_path)
+def test_out_of_other_ufuncs_needs_no_storage(cluster, tmp_path, function):
+    with connect_with_capacity(cluster, 0.4):
+        array = open_archive(tmp_path)
         np.testing.assert_array_equal(function(array), function(VALUES.copy()))
+
+
+@pytest.mark.xfail(strict=True, raises=ro.ClusterMemoryError, reason="the assignment stores its result")
+def test_update_of_a_stored_array_needs_no_storage(cluster):
+    with connect_with_capacity(cluster, 1.4):
+        array = ro.asarray(VALUES, chunks=(2, 20, 24))
+        np.testing.assert_array_equal(update_with_erf(array), special.erf(VALUES))
 
 
 def test_error_of_an_unstored_result_is_raised_at_its_line(cluster, tmp_path):

@@ -26,7 +26,7 @@ from reorder.array.core.lowering import (
 from reorder.array.core.materialization import MaterializationPolicy
 from reorder.array.core.safety import are_numeric, is_safe_ufunc
 from reorder.array.core.views import broadcast_expression, broadcast_shapes
-from reorder.array.core.writing import check_writeable, write_deferred, write_expression
+from reorder.array.core.writing import check_writeable, write_expression
 from reorder.array.elementwise.aligned import try_aligned_launch
 from reorder.array.elementwise.functions import (
     WEAK_SCALAR_TYPES,
@@ -40,6 +40,7 @@ from reorder.array.elementwise.functions import (
     store_output,
 )
 from reorder.driver.call_site import raises_on_floating_point
+from reorder.primitives.expressions import has_source
 from reorder.primitives.payload import Payload, pack_object
 
 _COMPARISONS: dict[np.ufunc, Callable[[Any, Any], Any]] = {np.equal: operator.eq, np.not_equal: operator.ne}
@@ -193,11 +194,18 @@ def _needs_recomputation(
     arrays = [
         value for value in (*values, *out) if value is not None and type(value) not in WEAK_SCALAR_TYPES
     ]
-    return _exceeds_capacity(arrays, [target.dtype for target in out if target is not None] or plan.dtypes)
+    return _is_unfit_file_result(
+        arrays, [target.dtype for target in out if target is not None] or plan.dtypes
+    )
 
 
-def _exceeds_capacity(operands: Sequence[Any], dtypes: Sequence[np.dtype[Any]]) -> bool:
-    """Return whether a launch that stores one result of the broadcast shape per dtype would be refused."""
+def _is_unfit_file_result(operands: Sequence[Any], dtypes: Sequence[np.dtype[Any]]) -> bool:
+    """Return whether operands read a file, and one result of their broadcast shape per dtype does not fit.
+
+    Stored operands are excluded, because a loop of x = f(x, x) on them would take exponential time.
+    """
+    if not any(isinstance(value, Array) and has_source(value.get_expression()) for value in operands):
+        return False
     size = prod(broadcast_shapes(*(value.shape for value in operands)))
     policy = MaterializationPolicy(find_session(operands))
     return not policy.can_store(size * sum(dtype.itemsize for dtype in dtypes))
@@ -241,7 +249,7 @@ def _apply_general_ufunc(
     kernel = _pack_ufunc_call(
         lambda *blocks: _call_masked_ufunc(*arguments, *blocks), _capture_special_errors(ufunc)
     )
-    if _exceeds_capacity(operands, dtypes := [value.dtype for value in initial]):
+    if _is_unfit_file_result(operands, dtypes := [value.dtype for value in initial]):
         kernel = pack_kernel(_call_masked_ufunc, *arguments) if _is_numpy_ufunc(ufunc) else kernel
         return _apply_unstored_ufunc(ufunc.__name__, kernel, operands, out, dtypes, is_safe)
     with find_session(operands).begin_launch(ufunc.__name__, fallible=not is_safe) as launch:
@@ -285,7 +293,7 @@ def _apply_unstored_ufunc(
     if assignments := [(target, result) for target, result in pairs if target is not None]:
         with find_session(operands).begin_launch(operation) as launch:
             for target, result in assignments:
-                write_deferred(launch, target, result.get_expression())
+                write_expression(launch, target, result.get_expression())
     return tuple(result if target is None else target for target, result in pairs)
 
 
