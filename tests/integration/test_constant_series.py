@@ -70,3 +70,16 @@ def test_covariance_is_zero(field):
 def test_anomaly_from_a_sum_has_a_finite_ratio_to_std(client):
     array = ro.asarray(np.tile([-1.8, 271.35, 273.15, 0.1, 35.2], (60, 1)), chunks=(13, 5))
     assert not np.isinf((array - array.sum(axis=0) / 60) / array.std(axis=0)).any()
+
+
+def test_variance_with_gaps_is_zero(client):
+    values = np.full((3000, 20), -1.8, "f4")
+    values[np.random.default_rng(0).random(values.shape) < 0.4] = np.nan
+    assert not np.nanvar(ro.asarray(values, chunks=(30, 20)), axis=0).compute().any()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="xarray's own quotient is rounded")
+def test_mean_with_weights_of_several_regions_is_exact(client):
+    field = xr.DataArray(np.full((4, 600), -1.8), dims=("time", "cell")).chunk(time=2)
+    weights = xr.DataArray(np.random.default_rng(0).random((50, 600)), dims=("region", "cell"))
+    assert_array_equal(field.weighted(weights).mean("cell").values, -1.8)

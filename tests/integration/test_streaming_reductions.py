@@ -277,3 +277,17 @@ def test_variance_under_a_mask_that_is_constant_in_time(special_value):
     values[:, :9], values[:12, 9:20], values[5, 40, 40] = np.nan, np.nan, special_value
     actual = np.nanvar(ro.asarray(values, chunks=(12, 64, 128)), axis=0, ddof=1)
     np.testing.assert_allclose(actual.compute(), np.nanvar(values, axis=0, ddof=1))
+
+
+@pytest.mark.long
+def test_partial_states_of_a_stored_array_do_not_fill_the_cluster():
+    values = np.random.default_rng(0).random((24, 360, 720), dtype="f4")
+    local = xr.DataArray(values, dims=("time", "y", "x"))
+    weights = xr.DataArray(28.0 + np.arange(24) % 4, dims="time")
+    with (
+        ro.LocalCluster(4, "64MiB", executors_per_node=1, disk_limit="16MiB") as cluster,
+        ro.connect(cluster),
+    ):
+        stored = local.chunk(time=1).persist()
+        for reduce in (lambda data: data.mean("time"), lambda data: data.weighted(weights).mean("time")):
+            assert_close(reduce(stored), reduce(local))

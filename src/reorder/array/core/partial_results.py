@@ -230,7 +230,8 @@ def lengthen_blocks(loop: Loop, axes: AxisTuple, size_ratio: float, shard_count:
     blocks, counts = _get_block_grid(loop), get_chunk_counts(loop.blocks)
     state_ratio = size_ratio / get_tile_elements(blocks[axis] for axis in axes)
     axis = max(axes, key=counts.__getitem__)
-    if state_ratio <= MAX_STATE_RATIO or counts[axis] < 3 or get_tile_elements(blocks) < MIN_MERGE_ELEMENTS:
+    is_small = get_tile_elements(blocks) * max(1, state_ratio) < MIN_MERGE_ELEMENTS
+    if state_ratio <= MAX_STATE_RATIO or counts[axis] < 3 or is_small:
         return loop
     growth = min(counts[axis], MAX_FAN_IN, int(4 * state_ratio / MAX_STATE_RATIO))
     chunks = make_regular_chunks(get_grid_shape(blocks)[axis], growth * max(blocks[axis])[0])

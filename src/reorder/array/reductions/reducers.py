@@ -325,7 +325,16 @@ class VarianceReducer:
         squares = sum_axes(_multiply_real(deviations, deviations), axes).astype(np.finfo(wide).dtype)
         if not count.all():
             sums[count == 0] = squares[count == 0] = 0
-        return count, center.astype(wide), sums, squares
+        if wide == self.dtype:
+            return count, center, sums, squares
+        # A constant series gets its value as the center. Otherwise merge would round its variance above 0.
+        with np.errstate(under="ignore"):
+            is_finite = np.isfinite(sums)
+            mean = center + np.where(is_finite, sums, 0) / np.maximum(count, 1)
+            shift = np.subtract(center, mean, out=np.zeros_like(sums), where=is_finite)
+            moved = sums + count * shift
+            squares += _multiply_real(shift, np.where(is_finite, sums + moved, 0))
+        return count, np.asarray(mean), np.asarray(moved), squares
 
     def add_layer(self, totals: Sequence[NDArray[Any]], values: NDArray[Any]) -> None:
         """The center stays, or becomes the first valid value. The sums are in double precision."""
