@@ -121,6 +121,8 @@ class OverflowArena(Arena):
         self._start = self.allocator.frontier
         self._buffer_counts: Counter[int] = Counter()
         """By chunk: the buffers whose first or last byte it holds."""
+        self._reserved_chunks: set[int] = set()
+        """Those of _buffer_counts that have disk blocks. The others hold only failed allocations."""
         self._lock = threading.Lock()
         """Keeps allocate from counting a buffer in a chunk that a worker is punching."""
 
@@ -133,7 +135,7 @@ class OverflowArena(Arena):
             with self._lock:
                 self._buffer_counts.update({chunks[0], chunks[-1]})
             try:
-                os.posix_fallocate(self.descriptor, *self._get_file_range(chunks))
+                self._reserve_chunks(chunks, offset, size)
             except OSError:
                 self.free(offset, size)
                 raise
@@ -146,6 +148,14 @@ class OverflowArena(Arena):
             lambda _: self.allocator.free(offset, size),
         )
 
+    def _reserve_chunks(self, chunks: range, offset: int, size: int) -> None:
+        """Exclude other buffers: without fallocate(2), glibc writes zeros that race with their writers."""
+        chunks_offset, chunks_size = self._get_file_range(chunks)
+        start = offset if chunks[0] in self._reserved_chunks else chunks_offset
+        stop = offset + size if chunks[-1] in self._reserved_chunks else chunks_offset + chunks_size
+        os.posix_fallocate(self.descriptor, start, stop - start)
+        self._reserved_chunks.update((chunks[0], chunks[-1]))
+
     def _release_chunks(self, chunks: range) -> None:
         """Punch the chunks of a freed buffer, except those that another buffer overlaps."""
         first, last, counts = chunks[0], chunks[-1], self._buffer_counts
@@ -154,6 +164,7 @@ class OverflowArena(Arena):
                 counts[chunk] -= 1
                 if not counts[chunk]:
                     del counts[chunk]
+                    self._reserved_chunks.discard(chunk)
             if unused_chunks := range(first + (first in counts), last + (last not in counts)):
                 punch_hole(self.descriptor, *self._get_file_range(unused_chunks))
 
