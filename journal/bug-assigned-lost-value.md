@@ -11,6 +11,7 @@
   ever seen missed a new client and spare nodes (`outage_rolls_back_assignment_of_new_client`, found by the last history test). The
   coordinators now report in each view whether a former holder of an unrepaired shard is absent.
 - **Cost:** One more field in `View`. If such a node never returns, only `sync()` restores the array. That is open:
-  `test_smaller_cluster_restores_a_durable_array_that_was_assigned_a_lost_value`.
+  `test_smaller_cluster_restores_a_durable_array_that_was_assigned_a_lost_value`. A replacement under a new name
+  (`replaced_node_leaves_saved_array_unreadable`) looks exactly like a spare node during an outage, where restoring would undo returned assignments.
 - **Test:** `test_failed_read_restores_a_durable_array_that_was_assigned_a_lost_value`,
   `test_failed_task_restores_a_durable_array_that_was_assigned_a_lost_value`, `test_outage_keeps_the_assignment_of_a_saved_value`.

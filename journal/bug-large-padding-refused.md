@@ -6,6 +6,6 @@
 - **Fix:** If that block exceeds half of an executor's memory, the axes are padded in turn, as NumPy does. Tasks return only the new
   elements, which are concatenated with the array.
 - **Failed attempts:** None.
-- **Cost:** One pass per padded axis. As on any tiled array, a mean or a ramp can round differently from NumPy's: `np.linspace`
+- **Cost:** One pass per padded axis. As on any tiled array, a mean or a floating-point ramp can round differently from NumPy's: `np.linspace`
   chooses its formula by whether any ramp of the block is flat.
 - **Test:** `tests/integration/test_large_padding.py`.

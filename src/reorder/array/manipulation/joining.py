@@ -221,10 +221,14 @@ def _concatenate_padding(
 ) -> Array:
     """Pad one axis. Tasks return only the new elements, so no block spans the padded axes."""
     kernel, labels = pack_kernel(_compute_padding, axis, widths, mode, options), range(array.ndim)
+    prefix, operands = (slice(None),) * axis, [(array, labels)]
+    if mode == "linear_ramp" and array.dtype.kind in "iu":
+        end_values = _get_axis_pairs(options.get("end_values", 0), array.ndim)[axis]
+        kernel = pack_kernel(_compute_integer_ramps, axis, widths, end_values)
+        operands += [((array[(*prefix, side)] == end_values[side]).any(), range(0)) for side in (0, -1)]
     (padding,) = apply_blockwise(
-        "pad", kernel, [(array, labels)], [(labels, array.dtype)], whole=[axis], sizes={axis: sum(widths)}
+        "pad", kernel, operands, [(labels, array.dtype)], whole=[axis], sizes={axis: sum(widths)}
     )
-    prefix = (slice(None),) * axis
     before, after = padding[(*prefix, slice(widths[0]))], padding[(*prefix, slice(widths[0], None))]
     return concatenate([part for part in (before, array, after) if part.size], axis, dtype=array.dtype)
 
@@ -235,6 +239,19 @@ def _compute_padding(
     pad_width: Any = [widths if index == axis else [0, 0] for index in range(block.ndim)]
     padded = np.pad(block, pad_width, mode, **options)
     return np.delete(padded, slice(widths[0], widths[0] + block.shape[axis]), axis)
+
+
+def _compute_integer_ramps(
+    axis: int, widths: list[int], end_values: Any, block: NDArray[Any], *has_flat_ramp: NDArray[np.bool_]
+) -> NDArray[Any]:
+    """np.linspace rounds differently if any ramp of a side is flat, so add one if another block has one."""
+    edges = np.moveaxis(block.take([0, -1], axis), axis, 0)
+    columns = edges.reshape(2, -1)
+    extra_column = np.where(has_flat_ramp, end_values, columns[:, 0]).astype(block.dtype)
+    pad_width: Any = [widths, [0, 0]]
+    padded = np.pad(np.column_stack([columns, extra_column]), pad_width, "linear_ramp", end_values=end_values)
+    ramps = np.delete(padded[:, :-1], slice(widths[0], widths[0] + 2), 0)
+    return np.moveaxis(ramps.reshape(-1, *edges.shape[1:]), 0, axis)
 
 
 @implements(np.roll)
