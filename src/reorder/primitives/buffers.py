@@ -56,15 +56,20 @@ def plan_buffer_loop(cluster: ClusterShape, expression: Expression, tiles: Grid,
     if not reads_remote_source(expression):
         cluster = cluster._replace(max_block_elements=min(cluster.max_block_elements, block_elements))
     operands = [Operand(expression, make_identity_axes(len(expression.shape)))]
-    tiles = _merge_short_edges(choose_read_tiles(expression, tiles), cluster)
-    return plan_loop(tiles, operands, False, cluster, seed)
+    tiles = choose_read_tiles(expression, tiles)
+    groups = _merge_short_edges(tiles, cluster)
+    loop = plan_loop(tuple(map(group_chunks, tiles, groups)), operands, False, cluster, seed)
+    # Only the blocks are merged: a fault names a tile, which must not include an intact neighboring chunk.
+    return Loop(tiles, tuple(map(group_chunks, groups, loop.blocks)), loop.placement)
 
 
 def _merge_short_edges(tiles: Grid, cluster: ClusterShape) -> Grid:
     """Join a short first or last tile to its neighbor, along axes whose tiles each take whole nodes.
 
     Blocks are placed by count in C order, so those nodes would stay almost empty and the others overfill.
+    Return the groups, in tiles.
     """
+    groups = [make_regular_chunks(count, 1) for count in get_chunk_counts(tiles)]
     max_elements = max(cluster.max_block_elements, 3 * get_tile_elements(tiles) // 2)
     for axis in range(len(tiles)):
         if count_tiles(tiles[: axis + 1]) > cluster.node_count:
@@ -72,12 +77,13 @@ def _merge_short_edges(tiles: Grid, cluster: ClusterShape) -> Grid:
         for edge, neighbor in ((0, 1), (-1, -2)):
             lengths = np.diff(get_bounds(tiles[axis])).tolist()
             if len(lengths) > 1 and 2 * lengths[edge] <= lengths[neighbor]:
-                lengths[neighbor] += lengths[edge]
-                del lengths[edge]
-                merged = (*tiles[:axis], encode_chunks(lengths), *tiles[axis + 1 :])
+                counts = [1] * (len(lengths) - 1)
+                counts[edge] = 2
+                grouping = encode_chunks(counts)
+                merged = (*tiles[:axis], group_chunks(tiles[axis], grouping), *tiles[axis + 1 :])
                 if get_tile_elements(merged) <= max_elements:
-                    tiles = merged
-    return tiles
+                    tiles, groups[axis] = merged, group_chunks(groups[axis], grouping)
+    return tuple(groups)
 
 
 def make_region_view(expression: Expression, region: Region) -> Expression:
