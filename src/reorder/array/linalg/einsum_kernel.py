@@ -19,6 +19,9 @@ MAX_SEQUENTIAL_TERMS = 4096
 
 MIN_RUN_TERMS, MAX_RUN_TERMS = 32, 256
 
+MAX_COPIED_ELEMENTS = 1 << 20
+"""Per operand, in one call that only reports floating-point conditions."""
+
 
 def evaluate_einsum(
     subscripts: Sequence[Subscripts], output: Subscripts, dtype: np.dtype[Any], *blocks: NDArray[Any]
@@ -38,9 +41,27 @@ def evaluate_einsum(
     else:
         result = _call_einsum(subscripts, output, dtype, blocks, optimize)
     if not optimize and len(blocks) > 1 and dtype.kind in "fc" and _may_have_condition(result):
-        # Only the optimized form calls ufuncs, which report floating-point conditions.
-        _call_einsum(subscripts, output, dtype, blocks, optimize=True)
+        _report_conditions(subscripts, output, dtype, blocks)
     return result
+
+
+def _report_conditions(
+    subscripts: Sequence[Subscripts], output: Subscripts, dtype: np.dtype[Any], blocks: Sequence[NDArray[Any]]
+) -> None:
+    """Repeat the contraction with optimize=True, whose ufuncs report floating-point conditions.
+
+    That form copies blocks, which may be sliding window views, so it runs on slices of the output.
+    """
+    inputs = list(zip(blocks, subscripts, strict=True))
+    largest, largest_labels = max(inputs, key=lambda item: item[0].size)
+    axes = [axis for axis in zip(largest.shape, largest_labels, strict=True) if axis[1] in output]
+    length, label = max(axes, default=(1, 0))
+    if largest.size <= MAX_COPIED_ELEMENTS or length == 1:
+        _call_einsum(subscripts, output, dtype, blocks, optimize=True)
+        return
+    for start, stop in ((0, length // 2), (length // 2, length)):
+        parts = [_split_label(*item, label, slice(start, stop), (stop - start,)) for item in inputs]
+        _report_conditions(subscripts, output, dtype, parts)
 
 
 def _may_have_condition(result: NDArray[Any]) -> bool:
@@ -103,7 +124,7 @@ def _sum_in_runs(
 
 
 def _split_label(
-    block: NDArray[Any], labels: Subscripts, label: int, span: slice, run_shape: tuple[int, int]
+    block: NDArray[Any], labels: Subscripts, label: int, span: slice, run_shape: tuple[int, ...]
 ) -> NDArray[Any]:
     key, shape = [], []
     for other, length in zip(labels, block.shape, strict=True):
