@@ -287,3 +287,13 @@ def test_unsigned_bytes_keep_their_values(tmp_path, dtype, attributes):
     np.testing.assert_array_equal(xr.load_dataarray(path, engine="rasterio")[0], raster)
     raster.rio.to_raster(path, dtype=dtype)
     assert raster.encoding["_Unsigned"] == "true"
+
+
+@pytest.mark.parametrize("dtype", ["int16", "int32", "float32"])
+@pytest.mark.parametrize("encoding", [{}, {"_Unsigned": "true"}, {"scale_factor": 0.5}])
+def test_nodata_may_fit_only_the_requested_dtype(tmp_path, dtype, encoding):
+    raster = make_raster(3, "float32")
+    raster[0, 0] = np.nan
+    raster.encoding.update(encoding, dtype="uint16", rasterio_dtype="uint16")
+    raster.rio.write_nodata(-9999, encoded=True).chunk().rio.to_raster(tmp_path / "a.tif", dtype=dtype)
+    np.testing.assert_array_equal(xr.load_dataarray(tmp_path / "a.tif", engine="rasterio")[0], raster)

@@ -12,6 +12,7 @@ from pathlib import Path
 from typing import Any
 
 import numpy as np
+import pandas as pd  # type: ignore[import-untyped]
 import xarray as xr
 from numpy.typing import NDArray
 
@@ -62,6 +63,16 @@ class RasterCheck:
         variable, dtype = variable.copy(deep=False), np.dtype(self.options["dtype"]) if has_dtype else None
         # Resampling an integer raster yields fractions, which GDAL's own tools round too.
         variable.encoding = request_dtype(variable.encoding, dtype)
+        encoded_dtype, fill_value = variable.encoding.get("dtype"), variable.encoding.get("_FillValue")
+        if (
+            has_dtype
+            and fill_value is not None
+            and encoded_dtype is not None
+            and pd.api.types.is_integer_dtype(encoded_dtype)
+        ):
+            limits = np.iinfo(encoded_dtype)
+            if fill_value < limits.min or fill_value > limits.max:  # It would wrap before the cast to dtype.
+                variable.encoding["dtype"] = dtype
         if isinstance(scale_factor := variable.encoding.get("scale_factor"), int | np.integer):
             variable.encoding["scale_factor"] = np.float64(scale_factor)  # As GDAL stores it.
         encoded = encode_variable(variable if self.is_written_by_dask else variable.compute(), self.name)
