@@ -348,3 +348,15 @@ def test_mirror_may_have_another_etag(tmp_path, server_url):
     with xr.open_dataarray(f"{server_url}/a.nc#mode=bytes", engine=engine, chunks={}) as opened:
         (tmp_path / "mirror").touch()
         assert opened.max().item() == 1
+
+
+def test_failed_request_for_a_zip_archive_is_no_removal(tmp_path, server_url):
+    zarr.create_array(tmp_path / "store", data=np.ones(4))
+    shutil.make_archive(tmp_path / "a", "zip", tmp_path / "store")
+    array = ro.from_zarr(f"zip::{server_url}/a.zip")
+    [leaf] = iterate_leaves(array.get_expression())
+    source = leaf.source.load()
+    assert source[(slice(0, 4),)].sum() == 4
+    (tmp_path / "outage").touch()
+    with pytest.raises(OSError, match="HTTP status 503"):
+        source[(slice(0, 4),)]

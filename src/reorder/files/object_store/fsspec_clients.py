@@ -140,7 +140,8 @@ class ZipMemberClient(FsspecClient):
         archive = self._file_system.of
         if type(getattr(archive, "fs", None)).__name__ != "HTTPFileSystem":
             return ""
-        return str((await asyncio.to_thread(archive.fs.info, archive.path)).get("ETag", ""))
+        with translate_transient_errors(archive.path):
+            return str((await asyncio.to_thread(archive.fs.info, archive.path)).get("ETag", ""))
 
     def _make_version(self, key: str, etag: str) -> str:
         return f"{self._file_system.info(self._get_path(key)).get('CRC')} {etag}"
