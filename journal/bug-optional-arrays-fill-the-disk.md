@@ -7,7 +7,8 @@
   segments stayed, so the fallback to the required arrays failed too.
 - **Fix:** The required versions are saved by a command of their own, before the others. When a command fails, the segments that only
   it has needed count as write-behind again, so a later write can delete them while their blocks are in memory.
-- **Open:** Such a segment stays if memory pressure has evicted its block since, or if the command has succeeded on that node. A later
+- **Open:** Such a segment stays if memory pressure or a restart of the node has evicted its block since
+  (`restart_pins_segments_of_unsaved_array`, from the test of this fix), or if the command has succeeded on that node. A later
   update that needs more disk space than the last then raises `ClusterMemoryError`
   (`test_failed_request_releases_the_segments_of_evicted_blocks`). A fix needs a way to read blocks back into memory.
 - **Failed attempts:** With the separate command alone, the partly saved array failed the next update that was larger.

@@ -339,3 +339,7 @@ def test_up_does_not_take_sigterm_of_its_coordinators_for_down(connection_file, 
     assert (directory / "node-0").exists()
     up.terminate()
     assert up.wait(60) == 0
+
+
+def test_logs_of_a_stopped_cluster_name_its_stored_connection_file():
+    assert "--connection-file DATA_DIRECTORY/connection.json" in invoke_command("logs", exit_code=1)

@@ -217,6 +217,21 @@ def test_failed_request_releases_the_segments_of_evicted_blocks(tmp_path):
         assert node.persist([(3, 0)]) is None
 
 
+@pytest.mark.xfail(strict=True, raises=OSError, reason="the overflow arena writes its header at the start")
+def test_store_restarts_on_a_file_system_without_a_free_block(tmp_path, monkeypatch):
+    def write_to_memory_only(descriptor, *arguments):
+        is_on_disk = os.fstat(descriptor).st_dev == tmp_path.stat().st_dev
+        return raise_no_space() if is_on_disk else pwrite(descriptor, *arguments)
+
+    with StoreHarness(tmp_path) as node:
+        node.put((1, 0), BLOCK_BYTES)
+        assert node.persist([(1, 0)]) is None
+    pwrite = os.pwrite
+    monkeypatch.setattr(os, "pwrite", write_to_memory_only)
+    with StoreHarness(tmp_path) as node:
+        assert node.read((1, 0)) == make_bytes((1, 0), BLOCK_BYTES)
+
+
 def test_persist_converts_overflow_blocks_without_double_space(tmp_path):
     with StoreHarness(tmp_path, 0, 10 * BLOCK_BYTES) as node:
         for index in range(8):

@@ -10,6 +10,7 @@ import click
 
 from reorder.cli import options
 from reorder.coordinator.admin import get_status
+from reorder.deploy.directories import CONNECTION_FILE_NAME
 from reorder.errors import ClusterError
 from reorder.transport.credentials import Credentials, read_connection_file
 from reorder.transport.endpoint import Endpoint
@@ -28,7 +29,12 @@ def show_logs(names: tuple[str, ...], connection_file: Path, line_count: int, ti
 
     The logs of stopped servers are included if they are beside the connection file, as with `reorder up`.
     """
-    connection = read_connection_file(connection_file)
+    try:
+        connection = read_connection_file(connection_file)
+    except FileNotFoundError as error:
+        raise FileNotFoundError(
+            f"{error}. For a stopped cluster, pass --connection-file DATA_DIRECTORY/{CONNECTION_FILE_NAME}"
+        ) from None
     addresses = {f"coordinator-{index}": address for index, address in enumerate(connection.coordinators)}
     try:
         addresses |= {

@@ -75,6 +75,10 @@ class Channel:
         """End every present and future wait with error."""
         self._core.fatal_error = error
 
+    def check_running(self) -> None:
+        if self.fatal_error is not None:
+            raise ClusterError(*self.fatal_error.args) from self.fatal_error.__cause__
+
     def wait_for_stale_effects(self) -> None:
         """Return once the commands so far have run, and the tasks with effects that they squashed have ended.
 

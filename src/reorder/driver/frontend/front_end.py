@@ -87,8 +87,7 @@ class FrontEnd:
                     "answered, the cluster has no nodes, or it runs another release of reorder; "
                     "see `reorder status`"
                 )
-        if channel.fatal_error is not None:
-            raise ClusterError(*channel.fatal_error.args) from channel.fatal_error.__cause__
+        channel.check_running()
 
     def use_queue(self, queue: LaunchQueue) -> None:
         self.queue = queue

@@ -303,6 +303,8 @@ class Session(FrontEnd):
             self.sync()
 
     def get_published_names(self) -> list[str]:
+        if not self.is_closed:
+            self.channel.check_running()
         return publication.get_names(self)
 
     def recover_arrays(self) -> dict[str, Any]:

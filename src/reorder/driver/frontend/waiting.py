@@ -59,8 +59,7 @@ class Waiter:
         finally:
             if self.observer is not None:
                 self.observer.finish()
-        if channel.fatal_error is not None:
-            raise ClusterError(*channel.fatal_error.args) from channel.fatal_error.__cause__
+        channel.check_running()
         if (failure := channel.failure) is not None and not (is_expected and is_expected(failure)):
             raise break_reference_cycles(roll_back(self._queue, self._history, self.delivery, failure))
 
