@@ -2,8 +2,9 @@
 
 import posixpath
 import re
+import warnings
 from collections.abc import Collection, Iterable, Iterator, Mapping
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from importlib import import_module
 from typing import Any, NamedTuple
 
@@ -16,6 +17,8 @@ MAX_FULLY_VERSIONED_FILES = 64
 """Each takes one request per read, and a VRT may have thousands of sources."""
 MAX_VERSIONED_FILES = 8
 """Of a raster with more than MAX_FULLY_VERSIONED_FILES."""
+OPENER_PREFIX = "/vsiriopener"
+"""Of the name of a dataset that rasterio reads through opener=."""
 _REMOTE_PATH_PATTERN = re.compile(r"/vsi(adls|az|curl|gs|oss|s3|swift)[/?]")
 _STREAMING_PATTERN = re.compile(r"^(/vsi\w+)_streaming")
 _ARCHIVE_PATTERN = re.compile(
@@ -75,6 +78,24 @@ def _describe_mask(dataset: Any) -> str:
     return repr((dataset.nodatavals, [sum(flags) for flags in dataset.mask_flag_enums]))
 
 
+def _describe_source_masks(dataset: Any, paths: Iterable[str]) -> tuple[tuple[str, str], ...]:
+    """If dataset is a VRT that uses the masks of its sources, describe those of paths with a sidecar file."""
+    if dataset.driver != "VRT" or "MaskBand" not in str(dataset.tags(ns="xml:VRT")):
+        return ()
+    descriptions = []
+    for path in paths:
+        with suppress(OSError), _open_source(path) as source:
+            if source.driver != "VRT" and len(source.files) > 1:
+                descriptions.append((path, _describe_mask(source)))
+    return tuple(descriptions)
+
+
+def _open_source(path: str) -> Any:
+    rasterio = import_module("rasterio")
+    with warnings.catch_warnings(action="ignore", category=rasterio.errors.NotGeoreferencedWarning):
+        return rasterio.open(path)
+
+
 class RemoteRaster(NamedTuple):
     url: str
     """As given to rasterio.open."""
@@ -84,10 +105,16 @@ class RemoteRaster(NamedTuple):
     """An empty one means that its request failed. A read raises if a later request succeeds."""
     mask_description: str = ""
     """Empty if no sidecar file can define the mask."""
+    source_masks: tuple[tuple[str, str], ...] = ()
+    """The result of _describe_source_masks."""
 
     def check_mask(self, manager: Any) -> None:
         """GDAL ignores a sidecar file that it cannot fetch. manager holds the dataset that was read."""
-        if self.mask_description and _describe_mask(manager.acquire()) != self.mask_description:
+        if self.mask_description:
+            self._compare_mask(manager.acquire(), self.mask_description)
+
+    def _compare_mask(self, dataset: Any, expected: str) -> None:
+        if _describe_mask(dataset) != expected:
             clear_cache(self.paths)
             raise OSError(
                 f"{remove_credentials(self.url)} has another nodata value or mask than at its opening; "
@@ -101,6 +128,10 @@ class RemoteRaster(NamedTuple):
             clear_cache(stale_paths)
             _cache_tokens.update(dict.fromkeys(stale_paths, token))
         with self.check_versions_afterwards():
+            # A VRT does not expose its open sources. It finds these responses in GDAL's cache.
+            for path, expected in self.source_masks:
+                with _open_source(path) as source:
+                    self._compare_mask(source, expected)
             yield
 
     @contextmanager
@@ -134,11 +165,16 @@ class RemoteRaster(NamedTuple):
 
 def identify_remote_raster(dataset: Any, names: Iterable[str]) -> RemoteRaster | None:
     """names are the files of a dataset of rasterio, with its own first."""
-    if not (paths := tuple(dict.fromkeys(filter(None, map(find_remote_file, names))))):
+    paths = tuple(dict.fromkeys(filter(None, map(find_remote_file, names))))
+    has_several_files = len(dataset.files) > 1
+    if not paths and not (has_several_files and dataset.name.startswith(OPENER_PREFIX)):
         return None
     url, is_complete = dataset.name, len(paths) <= MAX_FULLY_VERSIONED_FILES
     versioned_paths = paths if is_complete else paths[:MAX_VERSIONED_FILES]
     add_credentials = import_module("rasterio.env").ensure_env_with_credentials
     versions = add_credentials(lambda _: {path: _read_opened_version(path) for path in versioned_paths})(url)
     versions = {path: version for path, version in versions.items() if version is not None}
-    return RemoteRaster(url, paths, versions, _describe_mask(dataset) if len(dataset.files) > 1 else "")
+    mask_description = _describe_mask(dataset) if has_several_files else ""
+    return RemoteRaster(
+        url, paths, versions, mask_description, _describe_source_masks(dataset, versioned_paths)
+    )

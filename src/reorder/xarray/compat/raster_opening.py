@@ -2,12 +2,18 @@
 
 import sys
 from collections import OrderedDict
+from contextlib import ExitStack
 from typing import Any
 
 from reorder.files.gdal_options import resolve_virtual_path
-from reorder.files.remote_rasters import find_remote_file
+from reorder.files.remote_rasters import OPENER_PREFIX, find_remote_file
 from reorder.xarray.compat.patching import Original, Patch
-from reorder.xarray.compat.readers import get_recorded_identity, record_identity, record_object_info
+from reorder.xarray.compat.readers import (
+    check_object_version,
+    get_recorded_identity,
+    record_identity,
+    record_object_info,
+)
 
 _MAX_ENVIRONMENT_COUNT = 4096
 """xarray keeps 128 files open by default, and opens any other again in the active rasterio.Env."""
@@ -23,8 +29,10 @@ def create_raster_reader(original: Original, reader: Any, *args: Any, **options:
         dataset.driver == "VRT" and any(map(find_remote_file, dataset.files))
     ):
         record_identity(reader)
-    if dataset.name.startswith("/vsiriopener"):
+    if dataset.name.startswith(OPENER_PREFIX):
         record_object_info(reader)
+        if len(dataset.files) > 1:
+            record_identity(reader)
     if (identity := get_recorded_identity(reader)) and identity.remote_raster:
         _environments[identity.token] = identity.remote_raster.capture_environment()
         if len(_environments) > _MAX_ENVIRONMENT_COUNT:
@@ -32,9 +40,11 @@ def create_raster_reader(original: Original, reader: Any, *args: Any, **options:
 
 
 def read_raster_window(original: Original, reader: Any, key: Any) -> Any:
-    if not (identity := get_recorded_identity(reader)) or not identity.remote_raster:
-        return original(reader, key)
-    with identity.remote_raster.check_versions_afterwards(_environments.get(identity.token)):
+    with ExitStack() as stack:
+        stack.callback(check_object_version, reader)
+        if (identity := get_recorded_identity(reader)) and identity.remote_raster:
+            options = _environments.get(identity.token)
+            stack.enter_context(identity.remote_raster.check_versions_afterwards(options))
         return original(reader, key)
 
 

@@ -268,6 +268,13 @@ def record_object_info(backend: Any) -> None:
             raise
 
 
+def check_object_version(backend: Any) -> None:
+    """Raise if the file of backend differs from the version that record_object_info has recorded."""
+    info = getattr(backend, _INFO_ATTRIBUTE, None)
+    if info and info.version and (location := _locate_object(*_find_file(backend))):
+        FileObjectSource(backend, *location, info)._check_version()
+
+
 def get_recorded_identity(backend: Any) -> ReaderIdentity | None:
     return getattr(backend, _IDENTITY_ATTRIBUTE, None)
 
