@@ -271,6 +271,90 @@ def test_failed_request_for_a_sidecar_file_unmasks_no_value(tmp_path, server_url
         assert opened.isnull().all().item()
 
 
+def write_mask_file(path):
+    rasterio = sys.modules["rasterio"]
+    with rasterio.Env(GDAL_TIFF_INTERNAL_MASK=False), rasterio.open(path, "r+") as dataset:
+        dataset.write_mask(np.zeros((4, 4), bool))
+
+
+def assert_masked_during_outage(opened, marker_path):
+    marker_path.touch()
+    with suppress(OSError):
+        assert opened.chunk().count().item() == 0
+    marker_path.unlink()
+    assert opened.chunk().isnull().all().item()
+
+
+@pytest.mark.parametrize("chunks", [None, {"y": 4}])
+def test_failed_sidecar_request_of_an_opener_unmasks_no_value(tmp_path, server_url, chunks):
+    write_constant_file(tmp_path / "a.tif", 1)
+    write_mask_file(tmp_path / "a.tif")
+    options = {"opener": pytest.importorskip("fsspec").filesystem("http"), "masked": True, "chunks": chunks}
+    with sys.modules["rioxarray"].open_rasterio(f"{server_url}/a.tif", **options) as opened:
+        assert_masked_during_outage(opened, tmp_path / "a.tif.msk.outage")
+
+
+@pytest.mark.parametrize(
+    "is_versioned",
+    [
+        True,
+        pytest.param(
+            False, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="8 sources are checked")
+        ),
+    ],
+)
+def test_failed_sidecar_request_of_a_vrt_unmasks_no_value(tmp_path, server_url, monkeypatch, is_versioned):
+    if not is_versioned:
+        monkeypatch.setattr(remote_rasters, "MAX_FULLY_VERSIONED_FILES", 0)
+        monkeypatch.setattr(remote_rasters, "MAX_VERSIONED_FILES", 0)
+    write_constant_file(tmp_path / "a.tif", 1)
+    write_mask_file(tmp_path / "a.tif")
+    (tmp_path / "a.vrt").write_text(
+        '<VRTDataset rasterXSize="4" rasterYSize="4"><VRTRasterBand dataType="Byte" band="1">'
+        f"<NoDataValue>0</NoDataValue><ComplexSource><SourceFilename>/vsicurl/{server_url}/a.tif"
+        "</SourceFilename><UseMaskBand>true</UseMaskBand></ComplexSource></VRTRasterBand></VRTDataset>"
+    )
+    with sys.modules["rioxarray"].open_rasterio(tmp_path / "a.vrt", masked=True, chunks={"y": 4}) as opened:
+        assert_masked_during_outage(opened, tmp_path / "outage.msk")
+
+
+def test_replaced_raster_with_an_opener_is_detected_without_chunks(tmp_path, server_url):
+    write_constant_file(tmp_path / "a.tif", 1)
+    opener = pytest.importorskip("fsspec").filesystem("http")
+    with sys.modules["rioxarray"].open_rasterio(f"{server_url}/a.tif", opener=opener) as opened:
+        assert opened[0, 0, 0].item() == 1
+        write_constant_file(tmp_path / "a.tif", 2)
+        with pytest.raises(ro.SourceChangedError):
+            opened.load()
+
+
+@pytest.mark.parametrize("skew_seconds", [-3600, 3600])
+def test_time_of_a_generated_response_with_clock_skew_is_no_version(tmp_path, skew_seconds):
+    engine = write_constant_file(tmp_path / "generated.nc", 1)
+    prelude = f"import time\ntime.time = lambda read_clock=time.time: read_clock() + {skew_seconds}\n"
+    program = SERVER_PROGRAM.replace(
+        "    return response\n",
+        "    response.date = response.last_modified = time.time()\n    return response\n",
+    )
+    with (
+        start_server(prelude + program, tmp_path) as url,
+        xr.open_dataarray(f"{url}/generated.nc#mode=bytes", engine=engine, chunks={}) as opened,
+    ):
+        time.sleep(1.1)  # The header has whole seconds.
+        assert opened.max().item() == 1
+
+
+@pytest.mark.xfail(strict=True, raises=OSError, reason="the chunk may have been removed after the opening")
+def test_unwritten_chunk_may_be_unavailable_at_the_opening(tmp_path):
+    create_dated_array(tmp_path, 1, 4, 10**9)
+    (tmp_path / "c/0.outage").touch()
+    program = SERVER_PROGRAM.replace("404", '503 if Path(f"{path}.outage").exists() else 404')
+    with start_server(program, tmp_path) as url:
+        array = ro.from_zarr(url)
+        (tmp_path / "c/0.outage").unlink()
+        assert array.sum().item() == 1
+
+
 @pytest.mark.parametrize(("name", "is_read_first"), [("a", False), ("a", True), ("generated", False)])
 def test_replaced_zip_archive_is_detected(tmp_path, server_url, name, is_read_first):
     def write_archive(value):

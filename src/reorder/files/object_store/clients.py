@@ -13,7 +13,13 @@ from zarr.abc.store import ByteRequest, Store
 from zarr.storage import FsspecStore, ObjectStore, ZipStore
 
 from reorder.files.locations import get_protocols, join_key
-from reorder.files.object_store.fsspec_clients import FsspecClient, GcsClient, S3Client, ZipMemberClient
+from reorder.files.object_store.fsspec_clients import (
+    FsspecClient,
+    GcsClient,
+    S3Client,
+    TarMemberClient,
+    ZipMemberClient,
+)
 from reorder.files.object_store.references import ReferenceClient
 from reorder.files.object_store.server_clock import find_obstore_endpoint, read_date_header
 from reorder.files.object_store.store_client import ObjectInfo, StoreClient, make_object_info
@@ -23,6 +29,7 @@ _FSSPEC_CLIENTS: dict[str, type[FsspecClient]] = {
     "gs": GcsClient,
     "reference": ReferenceClient,
     "s3": S3Client,
+    "tar": TarMemberClient,
     "zip": ZipMemberClient,
 }
 

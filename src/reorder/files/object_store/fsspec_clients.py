@@ -118,23 +118,41 @@ class FsspecClient(StoreClient):
             return await read_date_header(file_system.service_client.url)
         if "http" not in get_protocols(self.store):
             return None
-        session, url = await file_system.set_session(), file_system.encode_url(self._get_path(key))
-        async with session.get(url, **file_system.kwargs) as response:
-            return _parse_date(response.headers.get("Date"))
+        return await read_http_server_time(file_system, self._get_path(key))
 
     async def create_object(self, key: str, data: bytes) -> None:
         await self.store.fs._pipe_file(self._get_path(key), data, mode="create")
 
 
-class ZipMemberClient(FsspecClient):
+class ArchiveMemberClient(FsspecClient):
+    @property
+    def _file_system(self) -> Any:
+        return getattr(self.store.fs, "sync_fs", self.store.fs)
+
+    async def read_object(self, key: str, byte_range: ByteRequest | None = None) -> bytes | None:
+        # fsspec publishes its index of the members before it is complete, so the event loop builds it first.
+        with suppress(FileNotFoundError):
+            self._file_system.info(self._get_path(key))
+        return await super().read_object(key, byte_range)
+
+
+class TarMemberClient(ArchiveMemberClient):
+    """Reads one member at a time: tarfile shares the file offset of the archive without a lock."""
+
+    async def read_object(self, key: str, byte_range: ByteRequest | None = None) -> bytes | None:
+        # Cancellation does not stop the reading thread, so it must not release the lock.
+        return await asyncio.shield(self._read_exclusively(key, byte_range))
+
+    async def _read_exclusively(self, key: str, byte_range: ByteRequest | None) -> bytes | None:
+        async with vars(self._file_system).setdefault("_reorder_read_lock", asyncio.Lock()):
+            return await super().read_object(key, byte_range)
+
+
+class ZipMemberClient(ArchiveMemberClient):
     """The version of a member is its CRC, and over HTTP also the ETag of the archive.
 
     A process keeps the directory of the archive, and reading a part of a member does not verify its CRC.
     """
-
-    @property
-    def _file_system(self) -> Any:
-        return getattr(self.store.fs, "sync_fs", self.store.fs)
 
     async def _read_archive_etag(self) -> str:
         archive = self._file_system.of
@@ -461,6 +479,13 @@ def make_s3_task_options(options: Mapping[str, Any]) -> dict[str, Any]:
         frozen = wait_for(credentials.get_frozen_credentials())
         task_options.update(key=frozen.access_key, secret=frozen.secret_key, token=frozen.token)
     return task_options
+
+
+async def read_http_server_time(file_system: Any, url: str) -> float | None:
+    """Return the Date header of a response for url. file_system is an HTTPFileSystem."""
+    session = await file_system.set_session()
+    async with session.get(file_system.encode_url(url), **file_system.kwargs) as response:
+        return _parse_date(response.headers.get("Date"))
 
 
 def _parse_date(date: datetime | str | None) -> float | None:

@@ -10,6 +10,7 @@ from reorder.files.remote_rasters import OPENER_PREFIX, find_remote_file
 from reorder.xarray.compat.patching import Original, Patch
 from reorder.xarray.compat.readers import (
     check_object_version,
+    get_object_info,
     get_recorded_identity,
     record_identity,
     record_object_info,
@@ -31,7 +32,7 @@ def create_raster_reader(original: Original, reader: Any, *args: Any, **options:
         record_identity(reader)
     if dataset.name.startswith(OPENER_PREFIX):
         record_object_info(reader)
-        if len(dataset.files) > 1:
+        if get_object_info(reader) and len(dataset.files) > 1:
             record_identity(reader)
     if (identity := get_recorded_identity(reader)) and identity.remote_raster:
         _environments[identity.token] = identity.remote_raster.capture_environment()

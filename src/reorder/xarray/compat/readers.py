@@ -9,11 +9,12 @@ import os
 import pickle
 import re
 import secrets
+import time
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager, suppress
 from contextvars import ContextVar
 from dataclasses import dataclass
-from email.utils import formatdate
+from email.utils import formatdate, mktime_tz, parsedate_tz
 from importlib import import_module
 from typing import Any
 
@@ -27,11 +28,12 @@ from reorder.files.backend_source import BackendSource, ReaderIdentity, capture_
 from reorder.files.captured_reader import CapturedReader
 from reorder.files.decoding import DecodedSource
 from reorder.files.gdal_options import capture_gdal_credentials, capture_gdal_options
-from reorder.files.generated_responses import probe_response
+from reorder.files.generated_responses import MAX_GENERATION_SECONDS, probe_response
 from reorder.files.hdf5_chunks import has_known_filters
 from reorder.files.hdf5_sources import add_source_files
 from reorder.files.netcdf_source import NetcdfSource, check_file_read, get_netcdf_chunks
 from reorder.files.object_store.credentials import capture_user_object, pack_source
+from reorder.files.object_store.fsspec_clients import read_http_server_time
 from reorder.files.object_store.store_client import (
     ObjectInfo,
     ServiceUnavailableError,
@@ -60,6 +62,7 @@ _IDENTITY_ATTRIBUTE = "_reorder_identity"
 _INFO_ATTRIBUTE = "_reorder_object_info"
 """Of the file manager of a remote NetCDF file, and of its arrays, because a copy of the manager lacks it."""
 _BYTE_RANGE_URL_PATTERN = re.compile(r"(https?://[^#]*)#.*\bbytes\b.*")
+_MAX_CLOCK_SKEW_SECONDS = 24 * 3600
 
 PRIVATE_ATTRIBUTES = [
     "xarray.backends:CachingFileManager._args",
@@ -268,9 +271,13 @@ def record_object_info(backend: Any) -> None:
             raise
 
 
+def get_object_info(backend: Any) -> ObjectInfo | None:
+    return getattr(backend, _INFO_ATTRIBUTE, None)
+
+
 def check_object_version(backend: Any) -> None:
     """Raise if the file of backend differs from the version that record_object_info has recorded."""
-    info = getattr(backend, _INFO_ATTRIBUTE, None)
+    info = get_object_info(backend)
     if info and info.version and (location := _locate_object(*_find_file(backend))):
         FileObjectSource(backend, *location, info)._check_version()
 
@@ -290,17 +297,27 @@ def _locate_object(manager: Any, opened: Any) -> tuple[Any, str] | None:
     return (opened.fs, opened.path) if hasattr(opened, "fs") and hasattr(opened, "path") else None
 
 
+def _read_response_date(file_system: Any, path: str, version: str) -> str:
+    """fsspec omits Date. Use the client's clock, unless skew can explain its difference from version."""
+    if type(file_system).__name__ == "HTTPFileSystem" and (modified := parsedate_tz(version)):
+        with suppress(Exception):
+            if MAX_GENERATION_SECONDS / 2 < abs(time.time() - mktime_tz(modified)) < _MAX_CLOCK_SKEW_SECONDS:
+                run_coroutine = import_module("fsspec.asyn").sync
+                return formatdate(run_coroutine(file_system.loop, read_http_server_time, file_system, path))
+    return formatdate()
+
+
 def _read_object_info(opened: Any, file_system: Any, path: str) -> ObjectInfo:
     info = make_object_info(getattr(opened, "details", None) or {})
     if info.version:
         return info
 
     def read_headers() -> dict[str, Any]:
-        """fsspec omits Date, so the clock of the client stands for that of the server."""
         file_system.invalidate_cache(path)
         with translate_transient_errors(path):
             fields = file_system.info(path)
-        return {**fields, "last-modified": make_object_info(fields).version, "date": formatdate()}
+        version = make_object_info(fields).version
+        return {**fields, "last-modified": version, "date": _read_response_date(file_system, path, version)}
 
     # The details of an HTTP file hold only its size.
     fields, is_generated = probe_response(read_headers)
@@ -358,7 +375,7 @@ def make_reader_source(reader: Any) -> tuple[object, Grid | None]:
 
 def _make_file_object_source(reader: Any, backend: Any, file_system: Any, path: str) -> object:
     manager, opened = _find_file(backend)
-    info = getattr(backend, _INFO_ATTRIBUTE, None) or getattr(manager, _INFO_ATTRIBUTE, None)
+    info = get_object_info(backend) or get_object_info(manager)
     if isinstance(opened, str):
         # The request of fsspec fails if only netCDF-C has the credentials.
         reader = FileObjectSource(reader, file_system, path, info) if info and info.version else reader
