@@ -5,6 +5,7 @@ per cell, and a cell is as long as all kernels together need. See journal/shared
 """
 
 from collections.abc import Sequence
+from itertools import pairwise
 from math import prod
 from typing import NamedTuple
 
@@ -20,6 +21,7 @@ from reorder.primitives.tiling import get_max_chunk, split_chunks
 from reorder.protocol.grid import (
     Chunks,
     Grid,
+    Region,
     get_bounds,
     get_region_shape,
     group_chunks,
@@ -120,6 +122,10 @@ class _CellCost(NamedTuple):
 def _measure_cell(graph: Graph, lengths: Sequence[int]) -> _CellCost:
     starts = [(size - length) // 2 for size, length in zip(graph.shape, lengths, strict=True)]
     region = tuple([(start, start + length) for start, length in zip(starts, lengths, strict=True)])
+    return _measure_region(graph, region)
+
+
+def _measure_region(graph: Graph, region: Region) -> _CellCost:
     element_count = nbytes = 0
     for index, demands in plan_demands(graph.steps, region).items():
         size = sum([prod(get_region_shape(demand.region)) for demand in demands])
@@ -127,7 +133,19 @@ def _measure_cell(graph: Graph, lengths: Sequence[int]) -> _CellCost:
         nbytes = max(
             nbytes, size * (graph.operands[~index] if index < 0 else graph.steps[index]).dtype.itemsize
         )
-    return _CellCost(element_count / prod(lengths), nbytes)
+    return _CellCost(element_count / prod(get_region_shape(region)), nbytes)
+
+
+def _can_keep_cells(graph: Graph, max_bytes: int) -> bool:
+    """Return whether graph has a user's function, and its largest cell fits without repeating work.
+
+    The centered cell of _measure_cell can straddle tiles of that function, which graph.cells do not.
+    """
+    if not graph.is_verified or any(type(step) is Scan for step in graph.steps):
+        return False
+    spans = [max(pairwise(get_bounds(chunks)), key=lambda span: span[1] - span[0]) for chunks in graph.cells]
+    cost = _measure_region(graph, tuple(spans))
+    return cost.nbytes <= max_bytes and cost.work <= len(graph.steps)
 
 
 def _plan_cells(graph: Graph, max_bytes: int) -> Grid | None:
@@ -159,7 +177,7 @@ def _plan_cells(graph: Graph, max_bytes: int) -> Grid | None:
             break
         lengths, cost = shorter, new_cost
     if cost.nbytes > MAX_CELL_EXCESS * max_bytes:
-        return None
+        return graph.cells if _can_keep_cells(graph, MAX_CELL_EXCESS * max_bytes) else None
     return tuple(map(_resize_chunks, graph.cells, lengths))
 
 
