@@ -4,26 +4,40 @@ import numpy as np
 import pytest
 
 import reorder as ro
+from reorder.primitives.expressions import Graph, iterate_nodes
 from tests.capacity_support import count_recomputed_tiles
 
-STRADDLES_TILES = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="each cell of a nested Graph reads several cells of the next"
-)
+pytestmark = pytest.mark.long
+
+LINE_COUNT = 10
 
 
-@pytest.mark.long
-@pytest.mark.parametrize(("step", "line_count"), [(1, 10), pytest.param(-1, 6, marks=STRADDLES_TILES)])
-def test_chain_on_tiles_near_the_task_limit_is_not_exponential(step, line_count):
-    def combine_tiles(first, second):
-        return (first + second) / 2 + 1
-
+@pytest.fixture
+def client():
+    """A task holds one tile of 160 kB, but not two."""
     with (
         ro.LocalCluster(nodes=2, executors_per_node=1, memory_limit="8MB", disk_limit="8MB") as cluster,
         ro.connect(cluster) as client,
     ):
-        values = ro.asarray(np.zeros((57, 100, 100)), chunks=(2, 100, 100))
-        for _ in range(line_count):
-            values = ro.map_blocks(combine_tiles, values, values if step == 1 else values[::step])
-        np.testing.assert_array_equal(values, np.full(values.shape, line_count))
-        # Without a cache, each line runs all earlier ones once, which is about half of this bound.
-        assert count_recomputed_tiles(client) <= len(values.chunks[0]) * line_count**2
+        yield client
+
+
+def build_chain(line_count, select_second):
+    values = ro.asarray(np.zeros((57, 100, 100)), chunks=(2, 100, 100))
+    for _ in range(line_count):
+        values = ro.map_blocks(lambda first, second: (first + second) / 2 + 1, values, select_second(values))
+    return values
+
+
+def test_chain_of_aligned_operands_is_not_exponential(client):
+    values = build_chain(LINE_COUNT, lambda values: values)
+    np.testing.assert_array_equal(values, np.full(values.shape, LINE_COUNT))
+    # Without a cache, each line runs all earlier ones once, which is about half of this bound.
+    assert count_recomputed_tiles(client) <= len(values.chunks[0]) * LINE_COUNT**2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a cell of the whole chain does not fit")
+def test_chain_of_misaligned_operands_does_not_nest_graphs(client):
+    """Each nested Graph multiplies the work, because each of its cells reads several cells of the next."""
+    values = build_chain(6, lambda values: values[::-1])
+    assert sum(type(node) is Graph for node in iterate_nodes(values.get_expression())) <= 1
