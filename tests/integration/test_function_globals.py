@@ -161,3 +161,11 @@ def test_a_lambda_in_a_returned_global_reads_that_global(client, define_program,
     body = "CACHE.update(slope=slope, predict=lambda: CACHE.get('slope')); return CACHE"
     program = define_program(f"{PROGRAM}    def function(slope): {body}\n", location)
     assert ro.map(program.function, [5])[0]["predict"]() == 5
+
+
+@pytest.mark.parametrize("step", [1, -1])
+def test_a_helper_that_is_also_returned_is_the_function_of_the_script(client, define_program, step):
+    source = f"{PROGRAM}    def function(offset):\n        global YEAR\n        YEAR = offset\n"
+    program = define_program(f"{source}        return [lambda: get_year(), get_year][::{step}]\n", "script")
+    [result] = ro.map(program.function, [1])
+    assert result[::step][1] is program.get_year

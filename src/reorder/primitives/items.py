@@ -6,7 +6,7 @@ import struct
 import sys
 from collections.abc import Callable, Iterable, Sequence, Sized
 from contextlib import suppress
-from functools import partial
+from functools import cache, partial
 from itertools import combinations, permutations, product
 from types import FunctionType, SimpleNamespace
 from typing import Any
@@ -34,6 +34,7 @@ from reorder.user_code.item_settings import SettingsRecorder, override_settings
 from reorder.user_code.library_caches import is_callback_registry
 from reorder.user_code.reductions import reduce_extended_instance
 from reorder.user_code.returned_closures import (
+    find_outer_functions,
     has_client_globals,
     is_user_closure,
     list_helpers,
@@ -165,8 +166,9 @@ def _select_helper(copy: FunctionType) -> Any:
 
 
 class _ResultPickler(cloudpickle.Pickler):  # type: ignore[misc]
-    def __init__(self, *arguments: Any, **options: Any) -> None:
+    def __init__(self, *arguments: Any, result: object, **options: Any) -> None:
         super().__init__(*arguments, **options)
+        self._find_outer_functions = cache(partial(find_outer_functions, result))
         self._copies: dict[FunctionType, FunctionType] = {}
         self._helpers: set[FunctionType] = set()
         """The functions that a closure of the result may call, directly or through each other."""
@@ -180,7 +182,7 @@ class _ResultPickler(cloudpickle.Pickler):  # type: ignore[misc]
             # pickle would replace the result of a reduction that contains value itself.
             copy = self._copies.setdefault(value, copy_function(value))
             self._copies[copy] = copy
-            if value not in self._helpers:
+            if value not in self._helpers or value in self._find_outer_functions():
                 return _select_script_function, (copy,)
             self._helpers.update(list_helpers(value))
             return _select_helper, (copy,)
@@ -211,7 +213,7 @@ def _encode_with_pickler(pickler_type: type[_ResultPickler], result: object) -> 
             buffers.append(view)
         return view.nbytes < MIN_SEPARATE_BUFFER_BYTES
 
-    pickler_type(file := io.BytesIO(), protocol=5, buffer_callback=is_in_band).dump(result)
+    pickler_type(file := io.BytesIO(), protocol=5, buffer_callback=is_in_band, result=result).dump(result)
     data: Any = file.getvalue()
     parts, offset = [_LENGTH.pack(len(data)), data], _LENGTH.size + len(data)
     for view in buffers:

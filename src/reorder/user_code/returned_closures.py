@@ -34,6 +34,25 @@ def list_helpers(function: FunctionType) -> list[FunctionType]:
     return [value for value in values if type(value) is FunctionType]
 
 
+def find_outer_functions(result: object) -> set[FunctionType]:
+    """Return the functions that result holds outside any function or class. Programs compare these."""
+    finder = _FunctionFinder(io.BytesIO(), protocol=5, buffer_callback=lambda _: False)
+    finder.functions = set()
+    with suppress(Exception):  # The pickler of the result reports it.
+        finder.dump(result)
+    return finder.functions
+
+
+class _FunctionFinder(cloudpickle.Pickler):  # type: ignore[misc]
+    functions: set[FunctionType]
+
+    def reducer_override(self, value: Any) -> Any:
+        if type(value) is FunctionType:
+            self.functions.add(value)
+        is_skipped = value is not tuple and issubclass(type(value), type | FunctionType)
+        return (tuple, ()) if is_skipped else NotImplemented
+
+
 def has_client_globals(function: FunctionType) -> bool:
     """Return False if a global that function names differs from the client's: its task has changed it."""
     code = function.__code__

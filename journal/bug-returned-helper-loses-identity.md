@@ -1,0 +1,9 @@
+# A function that a task returned after a closure lost its identity
+
+- **Found by:** test of the second fixes (`returned_function_loses_identity_after_closure`).
+- **Symptom:** For the result `(lambda: model(), model)`, `model` was a copy, so `is` and dictionary lookups failed.
+- **Cause:** 08cb84a keeps a closure's helper a copy if the pickles of its globals differ, and pickle reuses that copy for every later
+  occurrence. The pickles of a SciPy distribution or a dataset differ after a round trip without any change.
+- **Fix:** A function that the result also holds outside any function is the script's own, whatever the order.
+- **Cost:** A result with such a closure is traversed twice. That function has the client's globals, as before 08cb84a.
+- **Test:** `test_a_helper_that_is_also_returned_is_the_function_of_the_script`.
