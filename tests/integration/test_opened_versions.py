@@ -392,5 +392,7 @@ def test_changed_chunk_of_an_unlisted_archive_is_detected(tmp_path, monkeypatch,
     with serve_directory(tmp_path, has_times) as url:
         opened = xr.open_zarr(url, chunks=None)
         stored[0] = 2
+        # The kernel's coarse clock lags by up to a tick, so it can still be in the second of the opening.
+        os.utime(tmp_path / "t/c/0", (time.time(),) * 2)
         with pytest.raises(SourceChangedError):
             opened.t.chunk().sum().item()

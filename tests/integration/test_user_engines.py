@@ -284,6 +284,13 @@ def test_codec_gets_an_assigned_constant_or_raises(tmp_path, import_codec, expre
         assert open_ones(tmp_path / "b", module.ScalingCodec()).sum().item() == 3
 
 
+@pytest.mark.xfail(strict=True, raises=pickle.PicklingError, reason="a module travels by name")
+def test_codec_gets_an_assigned_constant(tmp_path, import_codec):
+    (module := import_codec(CODEC_SOURCE)).SCALE = 2
+    zarr.create_array(tmp_path / "a", data=np.ones(4), zarr_format=2, filters=[module.ScalingCodec()])
+    assert ro.from_zarr(tmp_path / "a").sum().item() == 4
+
+
 def test_error_of_a_codec_names_its_constant(tmp_path, import_codec):
     (module := import_codec(CODEC_SOURCE)).SCALE = 2
     with pytest.raises(pickle.PicklingError, match=r"scaling_codec\.SCALE"):

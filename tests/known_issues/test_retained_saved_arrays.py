@@ -48,5 +48,7 @@ def test_successor_of_a_displayed_array_is_saved(connect_kernel, shared_cluster,
     kernel = connect_kernel()
     kernel.run_valid_cell("saved = ro.arange(4).persist(); client.sync(durable=True); saved")
     kernel.run_valid_cell(cell)
+    # The restart alone depends on timing, because nodes write any block after WRITE_BEHIND_AGE_SECONDS.
+    kernel.run_valid_cell("assert saved.register.key in client.session.channel.saved_keys")
     shared_cluster.restart()
     assert kernel.run_valid_cell("print(saved.compute().tolist())").text == "[10, 11, 12, 13]\n"
