@@ -411,6 +411,9 @@ def test_chunk_that_is_unavailable_at_the_opening_is_not_absent(tmp_path, server
     assert array[:3].sum().item() == 0
     if has_times:
         assert array.sum().item() == 1
+        os.utime(tmp_path / "c/3", (time.time() + 60,) * 2)
+        with pytest.raises(OSError, match="c/3 was unavailable at opening"):
+            array.min().item()
         (tmp_path / "c/3").unlink()
     with pytest.raises(OSError, match="c/3 was unavailable at opening"):
         array.max().item()
