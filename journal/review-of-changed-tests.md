@@ -77,3 +77,44 @@ changed within that range. Nothing changed in `tests/faults`, the checkers or th
 | `support.py`, `DurableRun`, the remaining changed lines | Cleanup of published names, parameters and more cases | As strict or stricter |
 
 No bug was planted in this review.
+
+## The fourth review
+
+Another model that wrote none of the changes read `16cb712..70bc17b`, including the tests that were added and then changed within
+that range. **The last commit reviewed is 70bc17b.** No bug was planted.
+
+It also read the lines removed since b7238fd from the following files of `tests/simulation`. With them, this record names all 15 files
+of `tests/faults`, `tests/simulation` and `tests/audit` that have such lines.
+
+| File | Change | Verdict |
+| --- | --- | --- |
+| `test_coordinator_handover.py` | An import. `get_stopped_indices` matches any `Shutdown`, which had no fields before | As strict, with the same bounds. Equality with the default would miss a drained node that stops too early |
+| `node_bugs.py` | `commit_with_one_copy` forwards all arguments of `Replicator` | The same planted bug |
+| `coordinators.py` | `start_replica` takes optional settings | As strict: the default is unchanged |
+| `front_end_adapter.py` | A callback ignores a new argument | As strict |
+| `test_repeated_tasks.py` | The test of b7238fd is now `test_later_launch_runs_while_the_listing_waits_for_a_silent_node`, with an identical body. An earlier version has its name | Stricter: both run |
+| `test_coordinator_membership.py` | The case "too few members" became "no members": the level must stay pinned for 10 s with one member, which is then killed | Follows [a fix](bug-older-processor-lowers-level.md). The former case demanded the bug. The other steps and the final assertion are unchanged |
+
+The changes of `16cb712..70bc17b`:
+
+| File | Change | Verdict |
+| --- | --- | --- |
+| `test_user_engines.py` | `test_codec_gets_an_assigned_constant_or_raises` also accepts `PicklingError` | Follows [a refusal](bug-constants-of-user-codecs.md), but was **weaker:** no test demanded the value. The original is back, as a strict expected failure that admits only that error |
+| `test_http_versions.py` | More cases of the server. The test of an unavailable chunk removes it instead of modifying it | **Lost a check** of a later modification time. Restored, with the present error |
+| `test_durable_order.py`, `test_retained_saved_arrays.py`, `test_large_ufuncs.py` | Removed `xfail` marks | Stricter. The new cases of `out=` with a stored array became one expected failure |
+| `test_backup_restore.py`, now in `test_restarts.py` | Passes, restores the backup of a second run, and has a diverged case | Stricter |
+| `test_file_reads.py`, now in `test_large_padding.py` | Passes with the same limits, data and seed, and more cases | Stricter |
+| `test_function_state.py`, now in `test_item_settings.py` and `test_function_globals.py` | No error is accepted for the settings of items. The other two tests have more cases | As strict or stricter. Eight of the nine cases of a function in an object array are expected failures, as the original was |
+| `test_function_copies.py` | The expected failure of a returned lambda left with a fix, and returned with its undo | Unchanged |
+| `simulation/test_durable_updates.py` | `spare_node_count`, where 0 is the former case | Stricter |
+| `test_function_chains.py` | A new expected failure examines the plan instead of a count that depends on timing | The passing case keeps its bound. The values of the misaligned chain are no longer read |
+| `test_overflow_arena.py`, `test_deploy_resources.py` | One more assertion, and an import | As strict or stricter |
+
+The added tests were read for dependence on timing and order. On a host with a load of about 50 on 32 cores, each ran at least twice
+in random order, and six that kill processes or depend on capacity or placement ran 12 times. Most of those with clusters of their own,
+servers or kernels also ran with random delays between their lines, of up to 1.2, 2.5 or 6.5 s. Two tests were repaired:
+
+| Test | Race | Repair |
+| --- | --- | --- |
+| `test_successor_of_a_displayed_array_is_saved[background_commit]` | This strict expected failure passed in 2 of 4 delayed runs. It sleeps for 3 s, and nodes write any block after 5 s | It also asserts that the driver has saved the array. It then failed as expected in 8 of 8 delayed runs |
+| `test_changed_chunk_of_an_unlisted_archive_is_detected` | From reading: the kernel's coarse clock can date a write to the second of the opening, although the opening waits for 1 s | The test sets the chunk's time from the precise clock. The product has no margin for that lag of a few milliseconds |
