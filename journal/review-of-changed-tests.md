@@ -80,8 +80,8 @@ No bug was planted in this review.
 
 ## The fourth review
 
-Another model that wrote none of the changes read `16cb712..70bc17b`, including the tests that were added and then changed within
-that range. **The last commit reviewed is 70bc17b.** No bug was planted.
+Another model that wrote none of the changes read `16cb712..1640686`, including the tests that were added and then changed within
+that range. **The last commit reviewed is 1640686.** No bug was planted.
 
 It also read the lines removed since b7238fd from the following files of `tests/simulation`. With them, this record names all 15 files
 of `tests/faults`, `tests/simulation` and `tests/audit` that have such lines.
@@ -95,7 +95,7 @@ of `tests/faults`, `tests/simulation` and `tests/audit` that have such lines.
 | `test_repeated_tasks.py` | The test of b7238fd is now `test_later_launch_runs_while_the_listing_waits_for_a_silent_node`, with an identical body. An earlier version has its name | Stricter: both run |
 | `test_coordinator_membership.py` | The case "too few members" became "no members": the level must stay pinned for 10 s with one member, which is then killed | Follows [a fix](bug-older-processor-lowers-level.md). The former case demanded the bug. The other steps and the final assertion are unchanged |
 
-The changes of `16cb712..70bc17b`:
+The changes of `16cb712..1640686`:
 
 | File | Change | Verdict |
 | --- | --- | --- |
