@@ -117,4 +117,4 @@ servers or kernels also ran with random delays between their lines, of up to 1.2
 | Test | Race | Repair |
 | --- | --- | --- |
 | `test_successor_of_a_displayed_array_is_saved[background_commit]` | This strict expected failure passed in 2 of 4 delayed runs. It sleeps for 3 s, and nodes write any block after 5 s | It also asserts that the driver has saved the array. It then failed as expected in 8 of 8 delayed runs |
-| `test_changed_chunk_of_an_unlisted_archive_is_detected` | From reading: the kernel's coarse clock can date a write to the second of the opening, although the opening waits for 1 s | The test sets the chunk's time from the precise clock. The product has no margin for that lag of a few milliseconds |
+| `test_changed_chunk_of_an_unlisted_archive_is_detected` | From reading: the kernel's coarse clock can date a write to the second of the opening, although the opening waits for 1 s | The test sets the chunk's time from the precise clock. The product had no margin for that lag of a few milliseconds ([fixed](bug-opening-wait-without-margin.md)) |

@@ -52,7 +52,7 @@ def _record_opening_times(arrays: Sequence[zarr.Array[Any]]) -> None:
     with suppress(OSError):
         server_time = wait_for(client.read_server_time(f"{arrays[0].path}/{name}"))
     if server_time is not None:
-        time.sleep(1)  # Modification times are in whole seconds.
+        time.sleep(1.05)  # Modification times are in whole seconds, and their clock lags by a tick.
         for array in arrays:
             weakref.finalize(array, _opening_times.pop, id(array), None)
             _opening_times.setdefault(id(array), (client.get_url(array.path), server_time))
