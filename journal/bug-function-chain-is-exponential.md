@@ -7,8 +7,9 @@
   found no cell for the whole chain, and nested one `Graph` per line. Their cells were half a tile, and each computed the whole tile.
 - **Fix:** If the planner finds no cell, a `Graph` with a user's function keeps its unresized cells, provided that the largest
   fits and repeats no work. 20 lines now compute about 6,000 tiles again.
-- **Open:** If the operands' tiles are not aligned, as in `f(x, x[::-1])` with a short last tile, a cell of the whole chain does not
-  fit. The graphs are still nested, and each line multiplies the work: 6 lines on 29 tiles compute over 10,000 again.
+- **Open:** If the operands' tiles are not aligned, as in `f(x, x[::-1])` with a short last tile, the planner can still find no
+  cell for the whole chain, even with tiles of a sixth of the task's limit. The graphs are then nested, and each line multiplies
+  the work: 6 lines on 29 tiles compute over 10,000 again.
 - **Failed attempts:** The fix does not change that case. Another search for cells was not tried, because it would affect every `Graph`.
 - **Cost:** None measured.
 - **Test:** `tests/integration/test_function_chains.py`, with an expected failure for the open case.
