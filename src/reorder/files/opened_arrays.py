@@ -1,6 +1,5 @@
 """Keeps the version that each Zarr array of a dataset had at its opening, until the variable is chunked."""
 
-import time
 import weakref
 from collections.abc import Collection, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -13,7 +12,7 @@ from zarr.storage import FsspecStore, LocalStore, ObjectStore
 
 from reorder.files.object_store.clients import make_client
 from reorder.files.object_store.event_loop import MAX_CONCURRENT_REQUESTS, wait_for
-from reorder.files.object_store.snapshots import ObjectSnapshot
+from reorder.files.object_store.snapshots import ObjectSnapshot, wait_for_next_second
 from reorder.files.posix.fingerprints import combine_clock_waits, has_network_mounts
 from reorder.files.zarr_keys import is_at_or_below
 from reorder.files.zarr_opening import check_decoding_attributes, is_readable_by_tasks, make_source
@@ -52,7 +51,7 @@ def _record_opening_times(arrays: Sequence[zarr.Array[Any]]) -> None:
     with suppress(OSError):
         server_time = wait_for(client.read_server_time(f"{arrays[0].path}/{name}"))
     if server_time is not None:
-        time.sleep(1.05)  # Modification times are in whole seconds, and their clock lags by a tick.
+        wait_for_next_second()
         for array in arrays:
             weakref.finalize(array, _opening_times.pop, id(array), None)
             _opening_times.setdefault(id(array), (client.get_url(array.path), server_time))

@@ -271,6 +271,11 @@ class PrefetchedListing:
         self._call = None
 
 
+def wait_for_next_second() -> None:
+    """Modification times are in whole seconds, and the clock of files lags by a tick."""
+    time.sleep(1.05)
+
+
 def _read_opening_time(client: StoreClient, metadata_key: str) -> float:
     """Return a time of the server's clock that is earlier than that of any later change."""
     server_time = wait_for(client.read_server_time(metadata_key))
@@ -279,7 +284,7 @@ def _read_opening_time(client: StoreClient, metadata_key: str) -> float:
         with suppress(FileNotFoundError):
             server_time = wait_for(client.read_modification_time(metadata_key))
     if server_time is not None:
-        time.sleep(1)  # Modification times are in whole seconds.
+        wait_for_next_second()
     return server_time or 0.0
 
 
