@@ -7,4 +7,4 @@
   Reads that zarr-python makes itself, as for a coordinate or without `chunks=`, do not take that lock.
 - **Failed attempts:** None.
 - **Cost:** A task reads one member of a tar archive at a time.
-- **Test:** `tests/integration/test_archive_urls.py`
+- **Test:** `tests/integration/test_archive_urls.py`, with an expected failure for the reads without the lock.

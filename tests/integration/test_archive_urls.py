@@ -6,6 +6,7 @@ import shutil
 
 import numpy as np
 import pytest
+import xarray as xr
 import zarr
 
 import reorder as ro
@@ -53,3 +54,19 @@ def test_reads_of_tar_members_do_not_overlap(tmp_path, monkeypatch):
 @pytest.mark.parametrize("protocol", ["tar", "zip"])
 def test_tasks_read_the_values_of_an_archive(tmp_path, protocol):
     np.testing.assert_array_equal(np.asarray(ro.from_zarr(create_archive_url(tmp_path, protocol))), VALUES)
+
+
+@pytest.mark.usefixtures("client")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="zarr-python's own reads take no lock")
+def test_unchunked_reads_of_tar_members_do_not_overlap(tmp_path, monkeypatch):
+    async def record_read(*_, **__):
+        events.append("start")
+        await asyncio.sleep(0)
+        events.append("end")
+
+    xr.Dataset({"t": ("x", [1.0, 2.0])}).to_zarr(tmp_path / "store", encoding={"t": {"chunks": (1,)}})
+    url = f"tar::{shutil.make_archive(tmp_path / 'a', 'tar', tmp_path / 'store')}"
+    dataset, events = xr.open_zarr(url, chunks=None, zarr_format=3), []
+    monkeypatch.setattr(zarr.storage.FsspecStore, "get", record_read)
+    dataset.load()
+    assert events == ["start", "end"] * 2
