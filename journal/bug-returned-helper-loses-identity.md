@@ -5,5 +5,7 @@
 - **Cause:** 08cb84a keeps a closure's helper a copy if the pickles of its globals differ, and pickle reuses that copy for every later
   occurrence. The pickles of a SciPy distribution or a dataset differ after a round trip without any change.
 - **Fix:** A function that the result also holds outside any function is the script's own, whatever the order.
+- **Failed attempts:** A trial pickle found those functions, but ran `__getstate__` twice (`returned_closure_pickles_result_twice`). The
+  search now follows the garbage collector's references, so it misses the elements of an object array.
 - **Cost:** A result with such a closure is traversed twice. That function has the client's globals, as before 08cb84a.
 - **Test:** `test_a_helper_that_is_also_returned_is_the_function_of_the_script`.

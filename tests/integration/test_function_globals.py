@@ -169,3 +169,16 @@ def test_a_helper_that_is_also_returned_is_the_function_of_the_script(client, de
     program = define_program(f"{source}        return [lambda: get_year(), get_year][::{step}]\n", "script")
     [result] = ro.map(program.function, [1])
     assert result[::step][1] is program.get_year
+
+
+def test_a_result_with_a_closure_is_pickled_once(client, define_program):
+    source = f"""{PROGRAM}
+    class Counter:
+        count = 0
+        def __getstate__(self):
+            self.count += 1
+            return vars(self)
+    def function(_): return lambda: get_year(), Counter()
+"""
+    [(_, counter)] = ro.map(define_program(source, "script").function, [1])
+    assert counter.count == 1

@@ -1,9 +1,10 @@
 """Finds the helpers of a closure that a task returns, and compares their globals with the client's."""
 
+import gc
 import io
 import sys
 from contextlib import suppress
-from types import FunctionType, ModuleType
+from types import FrameType, FunctionType, GeneratorType, ModuleType
 from typing import Any
 
 import cloudpickle
@@ -35,22 +36,17 @@ def list_helpers(function: FunctionType) -> list[FunctionType]:
 
 
 def find_outer_functions(result: object) -> set[FunctionType]:
-    """Return the functions that result holds outside any function or class. Programs compare these."""
-    finder = _FunctionFinder(io.BytesIO(), protocol=5, buffer_callback=lambda _: False)
-    finder.functions = set()
-    with suppress(Exception):  # The pickler of the result reports it.
-        finder.dump(result)
-    return finder.functions
+    """Return the functions that result holds outside any function or class. Programs compare these.
 
-
-class _FunctionFinder(cloudpickle.Pickler):  # type: ignore[misc]
-    functions: set[FunctionType]
-
-    def reducer_override(self, value: Any) -> Any:
-        if type(value) is FunctionType:
-            self.functions.add(value)
-        is_skipped = value is not tuple and issubclass(type(value), type | FunctionType)
-        return (tuple, ()) if is_skipped else NotImplemented
+    It runs no code of the objects, since a __getstate__ may work only once.
+    """
+    visited, pending = {}, [result]
+    while pending:
+        if id(value := pending.pop()) not in visited:
+            visited[id(value)] = value
+            if not issubclass(type(value), type | ModuleType | FunctionType | FrameType | GeneratorType):
+                pending += filter(gc.is_tracked, gc.get_referents(value))
+    return {value for value in visited.values() if type(value) is FunctionType}
 
 
 def has_client_globals(function: FunctionType) -> bool:
