@@ -11,5 +11,6 @@ def test_opening_outlasts_its_second_on_a_coarse_file_clock(monkeypatch):
     client = Mock(read_server_time=AsyncMock(return_value=opening_time))
     monkeypatch.setattr(opened_arrays, "make_client", lambda store: client)
     monkeypatch.setattr(snapshots, "time", Mock(sleep=delays.append))
+    monkeypatch.setattr(opened_arrays, "_opening_times", {})
     opened_arrays._record_opening_times([Mock()])
     assert int(opening_time + sum(delays) - clock_lag) > opening_time

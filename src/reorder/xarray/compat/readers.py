@@ -189,11 +189,11 @@ class FileObjectSource:
         try:
             values = np.asarray(self.reader[slices])
         finally:
-            self._check_version()
+            self.check_version()
         read_counter.add_bytes(values.nbytes)
         return values
 
-    def _check_version(self) -> None:
+    def check_version(self) -> None:
         self.file_system.invalidate_cache(self.file_path)
         try:
             with translate_transient_errors(self.file_path):
@@ -279,7 +279,7 @@ def check_object_version(backend: Any) -> None:
     """Raise if the file of backend differs from the version that record_object_info has recorded."""
     info = get_object_info(backend)
     if info and info.version and (location := _locate_object(*_find_file(backend))):
-        FileObjectSource(backend, *location, info)._check_version()
+        FileObjectSource(backend, *location, info).check_version()
 
 
 def get_recorded_identity(backend: Any) -> ReaderIdentity | None:
