@@ -6,6 +6,8 @@
 - **Fix:** An interrupted writer with such a launch first waits for its commit or for a failure.
 - **Open:** A second Ctrl-C ends that wait, since it must be possible to interrupt an outage. Tasks cannot ignore a missing staging directory
   instead: a node without the shared file system would then silently omit its chunks.
+  One Ctrl-C in `WriteBarrier.commit_launches` has the same effect (`single_interrupt_in_commit_rolls_back`, from the test of this fix:
+  14 of 23,000 random interrupts). No fix was attempted there.
 - **Failed attempts:** None.
 - **Cost:** Ctrl-C between the last task and the commit waits for the commit, and after a node loss for the replay.
 - **Test:** `tests/integration/test_interrupted_writes.py`.

@@ -1,8 +1,10 @@
 """The file systems of fsspec for archives are not thread-safe."""
 
-import asyncio
 import pickle
 import shutil
+import tarfile
+import time
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -39,17 +41,6 @@ def test_member_index_is_complete_before_a_thread_reads(tmp_path, monkeypatch, p
     read_chunks(create_archive_url(tmp_path, protocol), monkeypatch, check_index)
 
 
-def test_reads_of_tar_members_do_not_overlap(tmp_path, monkeypatch):
-    async def record_read(*_):
-        events.append("start")
-        await asyncio.sleep(0)
-        events.append("end")
-
-    events = []
-    read_chunks(create_archive_url(tmp_path, "tar"), monkeypatch, record_read)
-    assert events == ["start", "end"] * 2
-
-
 @pytest.mark.usefixtures("client")
 @pytest.mark.parametrize("protocol", ["tar", "zip"])
 def test_tasks_read_the_values_of_an_archive(tmp_path, protocol):
@@ -57,16 +48,36 @@ def test_tasks_read_the_values_of_an_archive(tmp_path, protocol):
 
 
 @pytest.mark.usefixtures("client")
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="zarr-python's own reads take no lock")
-def test_unchunked_reads_of_tar_members_do_not_overlap(tmp_path, monkeypatch):
-    async def record_read(*_, **__):
-        events.append("start")
-        await asyncio.sleep(0)
-        events.append("end")
+@pytest.mark.parametrize("reader", ["store_client", "xarray", "xarray_with_cache"])
+def test_reads_of_tar_members_do_not_overlap(tmp_path, monkeypatch, reader):
+    def open_archive(*args, fileobj, **options):
+        def seek_and_switch_threads(*arguments):
+            fileobj.seek(*arguments)
+            time.sleep(0.01)
 
-    xr.Dataset({"t": ("x", [1.0, 2.0])}).to_zarr(tmp_path / "store", encoding={"t": {"chunks": (1,)}})
-    url = f"tar::{shutil.make_archive(tmp_path / 'a', 'tar', tmp_path / 'store')}"
-    dataset, events = xr.open_zarr(url, chunks=None, zarr_format=3), []
-    monkeypatch.setattr(zarr.storage.FsspecStore, "get", record_read)
-    dataset.load()
-    assert events == ["start", "end"] * 2
+        return open_tar(*args, fileobj=Mock(wraps=fileobj, seek=seek_and_switch_threads), **options)
+
+    open_tar, values = tarfile.TarFile, np.arange(16.0)
+    encoding = {name: {"chunks": (1,), "compressors": None} for name in "tx"}
+    expected = xr.Dataset({"t": ("x", values + 100)}, {"x": values})
+    expected.to_zarr(tmp_path / "store", encoding=encoding)
+    url = f"tar://store::{shutil.make_archive(tmp_path / 'a', 'tar', tmp_path, 'store')}"
+    monkeypatch.setattr(tarfile, "TarFile", open_archive)
+    if reader == "store_client":
+        store_client = make_client(pickle.loads(pickle.dumps(zarr.storage.FsspecStore.from_url(url))))
+        chunks = wait_for_all(*(store_client.read_object(f"x/c/{index}") for index in range(16)))
+        assert b"".join(chunks) == values.tobytes()
+        return
+    options = {"simplecache": {"cache_storage": str(tmp_path / "cache")}} if reader != "xarray" else None
+    actual = xr.open_zarr(f"simplecache::{url}" if options else url, chunks=None, storage_options=options)
+    xr.testing.assert_equal(actual, expected)
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("prefix", ["", "simplecache::"])
+def test_new_executors_read_many_small_tar_members(tmp_path, prefix):
+    expected = xr.Dataset({name: ("x", np.arange(256.0) + ord(name)) for name in "ab"})
+    expected.to_zarr(tmp_path / "store", encoding={name: {"chunks": (2,)} for name in expected})
+    url = f"{prefix}tar://store::{shutil.make_archive(tmp_path / 'a', 'tar', tmp_path, 'store')}"
+    with ro.LocalCluster(1, "256MiB", executors_per_node=1) as cluster, ro.connect(cluster):
+        xr.testing.assert_equal(xr.open_zarr(url, chunks={}).compute(), expected)

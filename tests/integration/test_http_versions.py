@@ -447,3 +447,22 @@ def test_failed_request_for_a_zip_archive_is_no_removal(tmp_path, server_url):
     (tmp_path / "outage").touch()
     with pytest.raises(OSError, match="HTTP status 503"):
         source[(slice(0, 4),)]
+
+
+@pytest.mark.xfail(strict=True, raises=OSError, reason="each read asks the server for the version")
+def test_cached_raster_is_read_during_an_outage(tmp_path, server_url):
+    write_constant_file(tmp_path / "a.tif", 1)
+    options = {"target_protocol": "http", "cache_storage": str(tmp_path / "cache")}
+    opener = pytest.importorskip("fsspec").filesystem("simplecache", **options)
+    with sys.modules["rioxarray"].open_rasterio(f"{server_url}/a.tif", opener=opener) as opened:
+        (tmp_path / "a.tif.outage").touch()
+        assert opened.max().item() == 1
+
+
+@pytest.mark.xfail(strict=True, raises=ro.SourceChangedError, reason="the cache counts as an input directory")
+def test_raster_is_read_through_a_block_cache(tmp_path, server_url):
+    write_constant_file(tmp_path / "a.tif", 1)
+    options = {"target_protocol": "http", "cache_storage": str(tmp_path / "cache")}
+    opener = pytest.importorskip("fsspec").filesystem("blockcache", **options)
+    with sys.modules["rioxarray"].open_rasterio(f"{server_url}/a.tif", opener=opener, chunks={}) as opened:
+        assert opened.max().item() == 1

@@ -14,22 +14,23 @@ from zarr.storage import FsspecStore, ObjectStore, ZipStore
 
 from reorder.files.locations import get_protocols, join_key
 from reorder.files.object_store.fsspec_clients import (
+    ArchiveMemberClient,
     FsspecClient,
     GcsClient,
     S3Client,
-    TarMemberClient,
     ZipMemberClient,
 )
 from reorder.files.object_store.references import ReferenceClient
 from reorder.files.object_store.server_clock import find_obstore_endpoint, read_date_header
 from reorder.files.object_store.store_client import ObjectInfo, StoreClient, make_object_info
+from reorder.files.object_store.tar_members import serialize_tar_reads
 from reorder.files.posix.fingerprints import get_file_state
 
 _FSSPEC_CLIENTS: dict[str, type[FsspecClient]] = {
     "gs": GcsClient,
     "reference": ReferenceClient,
     "s3": S3Client,
-    "tar": TarMemberClient,
+    "tar": ArchiveMemberClient,
     "zip": ZipMemberClient,
 }
 
@@ -211,6 +212,7 @@ def make_client(store: Store) -> StoreClient:
     if isinstance(store, ZipStore):
         return ZipClient(store)
     if isinstance(store, FsspecStore):
+        serialize_tar_reads()
         types = (_FSSPEC_CLIENTS[name] for name in get_protocols(store) if name in _FSSPEC_CLIENTS)
         return next(types, FsspecClient)(store)
     return ObstoreClient(store) if isinstance(store, ObjectStore) else StoreClient(store)

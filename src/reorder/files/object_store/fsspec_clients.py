@@ -27,6 +27,7 @@ from reorder.files.object_store.store_client import (
     make_object_info,
     translate_transient_errors,
 )
+from reorder.files.object_store.tar_members import serialize_tar_reads
 from reorder.primitives.public_pickles import remove_credentials
 from reorder.primitives.s3_variables import add_s3_variables
 
@@ -120,6 +121,10 @@ class FsspecClient(StoreClient):
             return None
         return await read_http_server_time(file_system, self._get_path(key))
 
+    async def read_object(self, key: str, byte_range: ByteRequest | None = None) -> bytes | None:
+        serialize_tar_reads()
+        return await super().read_object(key, byte_range)
+
     async def create_object(self, key: str, data: bytes) -> None:
         await self.store.fs._pipe_file(self._get_path(key), data, mode="create")
 
@@ -134,18 +139,6 @@ class ArchiveMemberClient(FsspecClient):
         with suppress(FileNotFoundError):
             self._file_system.info(self._get_path(key))
         return await super().read_object(key, byte_range)
-
-
-class TarMemberClient(ArchiveMemberClient):
-    """Reads one member at a time: tarfile shares the file offset of the archive without a lock."""
-
-    async def read_object(self, key: str, byte_range: ByteRequest | None = None) -> bytes | None:
-        # Cancellation does not stop the reading thread, so it must not release the lock.
-        return await asyncio.shield(self._read_exclusively(key, byte_range))
-
-    async def _read_exclusively(self, key: str, byte_range: ByteRequest | None) -> bytes | None:
-        async with vars(self._file_system).setdefault("_reorder_read_lock", asyncio.Lock()):
-            return await super().read_object(key, byte_range)
 
 
 class ZipMemberClient(ArchiveMemberClient):
