@@ -7,7 +7,8 @@
 - **Open:** A second Ctrl-C ends that wait, since it must be possible to interrupt an outage. Tasks cannot ignore a missing staging directory
   instead: a node without the shared file system would then silently omit its chunks.
   One Ctrl-C in `WriteBarrier.commit_launches` has the same effect (`single_interrupt_in_commit_rolls_back`, from the test of this fix:
-  14 of 23,000 random interrupts). No fix was attempted there.
+  14 of 23,000 random interrupts). Six attempts to force that interleaving all passed, so its cause is
+  unconfirmed, it has no expected failure, and no fix was attempted.
 - **Failed attempts:** None.
 - **Cost:** Ctrl-C between the last task and the commit waits for the commit, and after a node loss for the replay.
 - **Test:** `tests/integration/test_interrupted_writes.py`.

@@ -466,3 +466,19 @@ def test_raster_is_read_through_a_block_cache(tmp_path, server_url):
     opener = pytest.importorskip("fsspec").filesystem("blockcache", **options)
     with sys.modules["rioxarray"].open_rasterio(f"{server_url}/a.tif", opener=opener, chunks={}) as opened:
         assert opened.max().item() == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the outer VRT is searched for mask bands")
+def test_failed_sidecar_request_of_a_nested_vrt_unmasks_no_value(tmp_path, server_url):
+    write_constant_file(tmp_path / "a.tif", 1)
+    write_mask_file(tmp_path / "a.tif")
+    template = (
+        '<VRTDataset rasterXSize="4" rasterYSize="4"><VRTRasterBand dataType="Byte" band="1">'
+        "<NoDataValue>0</NoDataValue><ComplexSource><SourceFilename>{}</SourceFilename>{}</ComplexSource>"
+        "</VRTRasterBand></VRTDataset>"
+    )
+    inner, outer = tmp_path / "inner.vrt", tmp_path / "outer.vrt"
+    inner.write_text(template.format(f"/vsicurl/{server_url}/a.tif", "<UseMaskBand>true</UseMaskBand>"))
+    outer.write_text(template.format(inner, ""))
+    with sys.modules["rioxarray"].open_rasterio(outer, masked=True, chunks={"y": 4}) as opened:
+        assert_masked_during_outage(opened, tmp_path / "outage.msk")
