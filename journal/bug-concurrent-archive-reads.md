@@ -7,5 +7,7 @@
   offset, and seeks and reads under a lock.
 - **Failed attempts:** A lock in the store client missed zarr-python's own reads (`tar_url_gives_wrong_coordinates`: 8 of 10 openings) and
   caches (`cached_or_unconsolidated_tar_is_misread`). The first version of the patch missed executors, which unpickle their store client.
+- **Open:** A cache above a zip archive does not get the early index (`cached_zip_counts_as_changed`: 1 of 60 reads; the cause is inferred).
+  Not attempted. It has an expected failure.
 - **Cost:** A process reads one member of a tar archive at a time.
 - **Test:** `tests/integration/test_archive_urls.py`.

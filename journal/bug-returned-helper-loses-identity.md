@@ -6,6 +6,7 @@
   occurrence. The pickles of a SciPy distribution or a dataset differ after a round trip without any change.
 - **Fix:** A function that the result also holds outside any function is the script's own, whatever the order.
 - **Failed attempts:** A trial pickle found those functions, but ran `__getstate__` twice (`returned_closure_pickles_result_twice`). The
-  search now follows the garbage collector's references, so it misses the elements of an object array.
+  search now follows the garbage collector's references, so it misses the elements of an object array. That stays open
+  (`function_in_data_frame_loses_identity`; an expected failure).
 - **Cost:** A result with such a closure is traversed twice. That function has the client's globals, as before 08cb84a.
 - **Test:** `test_a_helper_that_is_also_returned_is_the_function_of_the_script`.

@@ -66,7 +66,21 @@ remains. The figures are the driver's, from cycle 200 on.
 | Unchanged | 100 | 745 | 924 | 148.7, 164.2, 155.0 | 97 |
 | Caches cleared | 75 | 538 | 681 | 148.4, 154.3, 150.4 | 18 |
 
-The bounded caches thus explain four fifths of the remaining growth. The rest was not attributed.
+The bounded caches thus explain four fifths of the remaining growth.
+
+## The rest
+
+A soak of 80 minutes (b9dac53; 364 cycles, 690 node failures, 3 nodes) ran under tracemalloc. Every 20 cycles it cleared those caches, and
+counted the driver's live allocations by source line. They rose from 612,823 to 732,929 at cycle 260, when the fault history was full, and
+then stayed between 732,646 and 733,882 until cycle 340. A second soak of 60 minutes agreed as far as it ran. Of the lines that grew most,
+these still did after cycle 260:
+
+| Source | Allocations per cycle | Bound |
+| --- | --- | --- |
+| The samples that the soak itself keeps | 23 | Not the product |
+| `create_connection`, for the new port of a restarted node | 4 | uvloop keeps 2,048 addresses. Alone, it took 5 allocations for each, and none from 3,000 to 5,000 addresses |
+
+Resident memory is not comparable in these two soaks, since it includes tracemalloc's tables and snapshots: it rose from 170 to 199 MB.
 
 ## Not shown
 

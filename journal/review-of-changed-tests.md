@@ -118,3 +118,11 @@ servers or kernels also ran with random delays between their lines, of up to 1.2
 | --- | --- | --- |
 | `test_successor_of_a_displayed_array_is_saved[background_commit]` | This strict expected failure passed in 2 of 4 delayed runs. It sleeps for 3 s, and nodes write any block after 5 s | It also asserts that the driver has saved the array. It then failed as expected in 8 of 8 delayed runs |
 | `test_changed_chunk_of_an_unlisted_archive_is_detected` | From reading: the kernel's coarse clock can date a write to the second of the opening, although the opening waits for 1 s | The test sets the chunk's time from the precise clock. The product had no margin for that lag of a few milliseconds ([fixed](bug-opening-wait-without-margin.md)) |
+
+## From 1640686 to 623321b
+
+Reviewed by the tester of the last fixes, who wrote none of them.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `test_archive_urls.py`: `test_reads_of_tar_members_do_not_overlap` | It checks the values of three readers under forced thread switches, instead of the call order of a removed lock | As strict. All three cases fail without the fix |

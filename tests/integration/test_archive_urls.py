@@ -81,3 +81,12 @@ def test_new_executors_read_many_small_tar_members(tmp_path, prefix):
     url = f"{prefix}tar://store::{shutil.make_archive(tmp_path / 'a', 'tar', tmp_path, 'store')}"
     with ro.LocalCluster(1, "256MiB", executors_per_node=1) as cluster, ro.connect(cluster):
         xr.testing.assert_equal(xr.open_zarr(url, chunks={}).compute(), expected)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a cache hides the protocol of the archive")
+def test_member_index_below_a_cache_is_complete_before_a_thread_reads(tmp_path, monkeypatch):
+    async def check_index(store, key, *_):
+        assert key in (store.fs.sync_fs.fs.dir_cache or {})
+
+    url = create_archive_url(tmp_path, "zip").replace("zip::", "simplecache::zip://::")
+    read_chunks(url, monkeypatch, check_index)

@@ -182,3 +182,11 @@ def test_a_result_with_a_closure_is_pickled_once(client, define_program):
 """
     [(_, counter)] = ro.map(define_program(source, "script").function, [1])
     assert counter.count == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the search does not enter object arrays")
+def test_a_helper_in_a_returned_object_array_is_the_function_of_the_script(client, define_program):
+    source = f"{PROGRAM}    def function(offset):\n        global YEAR\n        YEAR = offset\n"
+    program = define_program(f"{source}        return lambda: get_year(), np.array([get_year])\n", "script")
+    [(_, functions)] = ro.map(program.function, [1])
+    assert functions[0] is program.get_year

@@ -426,7 +426,7 @@ def test_failed_request_for_a_version_is_no_removal(tmp_path, server_url):
         source = leaf.source.load()
         (tmp_path / "outage").touch()
         with pytest.raises(OSError, match="HTTP status 503"):
-            source.reader._check_version()
+            source.reader.check_version()
 
 
 @pytest.mark.xfail(strict=True, raises=ro.SourceChangedError, reason="another ETag counts as a change")
