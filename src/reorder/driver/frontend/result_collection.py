@@ -4,6 +4,7 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from typing import Any, cast
 
+from reorder.driver.core.requests import SyncLevel
 from reorder.driver.frontend.session import Session
 from reorder.driver.launch import Launch
 
@@ -30,6 +31,8 @@ def collect_results(
         try:
             release.results = []
             run_launches(cast(Callable[..., Launch], begin_launch))
+            if is_staging:  # Any later exception in the writer removes the directory that a replay needs.
+                session.waiter.wait_for_level(SyncLevel.LAUNCHES_COMMITTED)
             return release.results
         except KeyboardInterrupt:
             # The writer is about to remove the staging directory, which a replay of its launch needs.
