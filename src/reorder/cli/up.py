@@ -11,7 +11,12 @@ import click
 
 from reorder.cli import options
 from reorder.cli.foreground import stop_on_signal, wait_for_servers
-from reorder.deploy.directories import CONNECTION_FILE_NAME, check_link_available, link_connection_file
+from reorder.deploy.directories import (
+    CONNECTION_FILE_NAME,
+    check_link_available,
+    is_same_entry,
+    link_connection_file,
+)
 from reorder.deploy.local import LocalCluster
 
 
@@ -31,10 +36,7 @@ def start_cluster(detach: bool, connection_file: Path, **cluster_options: Any) -
     A resumed cluster keeps at least 2 copies, unless you repeat --replicas 1.
     """
     data_directory = cluster_options["data_directory"]
-    if (
-        data_directory is None
-        or connection_file.absolute() != data_directory.absolute() / CONNECTION_FILE_NAME
-    ):
+    if data_directory is None or not is_same_entry(connection_file, data_directory / CONNECTION_FILE_NAME):
         check_link_available(connection_file)
     release_parent = _fork_daemon() if detach else None
     with (

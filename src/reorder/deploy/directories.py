@@ -135,10 +135,15 @@ def remove_connection_link(link: Path, target: Path) -> None:
             link.unlink()
 
 
+def is_same_entry(first: Path, second: Path) -> bool:
+    """Unlike Path.samefile, this tells a symbolic link from its target, and neither has to exist."""
+    return first.name == second.name and first.parent.resolve() == second.parent.resolve()
+
+
 @contextmanager
 def link_connection_file(link: Path, target: Path) -> Iterator[None]:
     """Make link a symbolic link to target for the duration of the block."""
-    if link.absolute() != target:
+    if not is_same_entry(link, target):
         create_connection_link(link, target)
     try:
         yield

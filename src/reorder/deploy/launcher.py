@@ -60,7 +60,7 @@ class Launcher:
         self.data_directory = (
             Path(create_temporary_directory() if data_directory is None else data_directory)
             .expanduser()
-            .absolute()
+            .resolve()
         )
         self._owner_pid = os.getpid()
         self._lock = threading.Lock()
