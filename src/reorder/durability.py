@@ -1,7 +1,10 @@
 """Makes files, and the directory entries that lead to them, survive a power loss."""
 
+import errno
 import os
+from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 
 
@@ -27,3 +30,15 @@ def sync_ancestors(path: str | os.PathLike[str]) -> None:
             if directory.stat().st_dev != device or not os.access(directory, os.W_OK):
                 return
             sync_path(directory)
+
+
+def check_same_directory(directory: Path, descriptor: int) -> None:
+    """Raise OSError unless directory is still the one that descriptor refers to."""
+    if not os.path.samestat(directory.stat(), os.fstat(descriptor)):
+        raise OSError(errno.ESTALE, f"directory={directory} was replaced after this server started")
+
+
+def make_directory_check(directory: Path) -> Callable[[], None]:
+    """Return check_same_directory for the present directory. Its descriptor stays open until the exit."""
+    directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    return partial(check_same_directory, directory.resolve(), os.open(directory, os.O_PATH))

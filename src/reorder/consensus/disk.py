@@ -13,6 +13,7 @@ from pathlib import Path
 from queue import SimpleQueue
 from typing import NamedTuple
 
+from reorder.durability import check_same_directory
 from reorder.linux import read_boot_id
 
 logger = logging.getLogger(__name__)
@@ -143,6 +144,7 @@ class FileDisk:
         self._synced_bytes = len(data) + (0 if is_replacement else self._synced_bytes)
 
     def _replace_log(self, data: bytes) -> None:
+        check_same_directory(self._log_path.parent, self._directory_descriptor)
         temporary_path = self._log_path.with_suffix(".new")
         descriptor = os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600)
         try:

@@ -12,6 +12,7 @@ from reorder.consensus.encrypted_disk import EncryptedDisk, is_log_encrypted
 from reorder.coordinator.config import REPLICATED_MARKER_CONTENT, SHUTDOWN_MARKER_NAME, CoordinatorConfig
 from reorder.coordinator.coordinator import TICK_INTERVAL, Coordinator, CoordinatorMessage
 from reorder.coordinator.credential_removal import clean_log_value
+from reorder.durability import make_directory_check
 from reorder.errors import ClusterError
 from reorder.transport.address import parse_address
 from reorder.transport.endpoint import Endpoint
@@ -29,6 +30,7 @@ def run_coordinator(config: CoordinatorConfig) -> None:
 
 async def _serve(config: CoordinatorConfig) -> None:
     loop = asyncio.get_running_loop()
+    check_directory = make_directory_check(config.data_directory)
     marker_path = config.data_directory / SHUTDOWN_MARKER_NAME
     with suppress(OSError):
         marker_path.unlink()
@@ -78,6 +80,7 @@ async def _serve(config: CoordinatorConfig) -> None:
             await asyncio.sleep(TICK_INTERVAL)
     if coordinator.is_shutdown_requested:
         with suppress(OSError):
+            check_directory()
             marker_path.touch(0o600)
             if coordinator.leader is not None and not coordinator.record.has_missing_copies():
                 marker_path.write_bytes(REPLICATED_MARKER_CONTENT)

@@ -2,6 +2,7 @@
 
 import logging
 import os
+from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
@@ -35,7 +36,10 @@ class _Manifest(Struct):
 
 
 class DiskIdentity:
-    def __init__(self, directory: Path, node_id: str) -> None:
+    def __init__(
+        self, directory: Path, node_id: str, check_directory: Callable[[], None] = lambda: None
+    ) -> None:
+        self._check_directory = check_directory
         self._path = directory / _FILE_NAME
         self._copy_path = self._path.with_suffix(".copy")
         self._manifest_path = directory / "manifest"
@@ -137,6 +141,7 @@ class DiskIdentity:
         """Call this after the store has closed. A torn file is not valid JSON, and is ignored."""
         if self._position is not None:
             try:
+                self._check_directory()
                 names = {path.name for path in list_version_ids(self._path.parent).keys() - self.orphan_paths}
                 flags = os.O_WRONLY | os.O_CREAT | os.O_TRUNC
                 with open(os.open(self._manifest_path, flags, 0o600), "wb") as file:
@@ -147,6 +152,7 @@ class DiskIdentity:
     def _write_file(self, data: bytes, token: int, earlier_tokens: tuple[int, ...], is_durable: bool) -> None:
         flags = os.O_WRONLY | os.O_CREAT | (os.O_SYNC if is_durable else 0)
         try:
+            self._check_directory()
             for path in list(self.orphan_paths):
                 with suppress(FileNotFoundError):
                     path.rename(path.with_suffix(".orphan"))

@@ -9,6 +9,7 @@ from collections.abc import Callable
 from contextlib import nullcontext, suppress
 from typing import Any
 
+from reorder.durability import make_directory_check
 from reorder.errors import ClusterError
 from reorder.executor.dispatch_level import get_dispatch_level
 from reorder.executor.messages import TaskResult
@@ -54,8 +55,9 @@ class NodeServer:
         self._stopped = asyncio.Event()
         self._is_advance_scheduled = False
         self._is_busy_tick_scheduled = False
+        self._check_directory = make_directory_check(config.data_directory)
         block_directory = (config.data_directory / "blocks").resolve()
-        self._disk_identity = DiskIdentity(block_directory, config.node_id)
+        self._disk_identity = DiskIdentity(block_directory, config.node_id, self._check_directory)
         self._initial_position = self._disk_identity.load_position()
         self._store = BlockStore(
             block_directory,
@@ -63,6 +65,7 @@ class NodeServer:
             config.disk_limit,
             self._post_callback,
             self._disk_identity.orphan_paths,
+            self._check_directory,
         )
         heap_bytes = config.arena_bytes // (HEAP_DIVISOR * config.executor_count)
         self._pool = ExecutorPool(
@@ -143,6 +146,7 @@ class NodeServer:
         if cause is not None or not config.is_directory_temporary:
             if self._machine.view is not None:  # Otherwise the disk is as this process found it.
                 with suppress(OSError):
+                    self._check_directory()
                     (config.data_directory / SAVING_MARKER_NAME).touch(0o600)
                     if self._machine.get_metrics()["blocks_to_repair"]:
                         (config.data_directory / INCOMPLETE_MARKER_NAME).touch(0o600)
@@ -151,6 +155,7 @@ class NodeServer:
                 with suppress(NodeStopError) if is_drained else nullcontext():
                     await save_blocks(self._store, keys)
             with suppress(OSError):
+                self._check_directory()
                 (config.data_directory / SAVED_MARKER_NAME).touch(0o600)
                 (config.data_directory / SAVING_MARKER_NAME).unlink()
         if cause is not None:

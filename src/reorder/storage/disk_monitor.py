@@ -3,6 +3,7 @@
 import errno
 import os
 import tempfile
+from collections.abc import Callable
 from pathlib import Path
 
 from reorder.storage.workers import WorkerPool
@@ -21,7 +22,14 @@ _SHORTAGE_ERRORS = {errno.ENOSPC, errno.EDQUOT, errno.EMFILE, errno.ENFILE, errn
 class DiskMonitor:
     """One bad sector or a lack of space is no failure of the disk, so an error only triggers a probe."""
 
-    def __init__(self, directory: Path, overflow_descriptor: int, writer: WorkerPool) -> None:
+    def __init__(
+        self,
+        directory: Path,
+        overflow_descriptor: int,
+        writer: WorkerPool,
+        check_directory: Callable[[], None],
+    ) -> None:
+        self._check_directory = check_directory
         self._directory = directory
         self._overflow_descriptor = overflow_descriptor
         self._writer = writer
@@ -57,6 +65,7 @@ class DiskMonitor:
 
     def _probe_directory(self) -> str | None:
         try:
+            self._check_directory()
             # The overflow file stays on a failed file system after another has been mounted over it.
             os.posix_fallocate(self._overflow_descriptor, 0, 1)
             with tempfile.TemporaryFile(buffering=0, dir=self._directory) as file:

@@ -54,7 +54,9 @@ class Persistence:
         writer: WorkerPool,
         space: SpaceMonitor,
         discard_cached_blocks: Callable[[], None],
+        check_directory: Callable[[], None],
     ) -> None:
+        self._check_directory = check_directory
         self._discard_cached_blocks = discard_cached_blocks
         self._directory = directory
         self._table = table
@@ -72,7 +74,7 @@ class Persistence:
         self._uptime = 0.0
         self._retry_time = 0.0
         self._credit_bytes = 0.0
-        self.monitor = DiskMonitor(directory, table.overflow.descriptor, writer)
+        self.monitor = DiskMonitor(directory, table.overflow.descriptor, writer, check_directory)
         self.on_loss: Callable[[], None] = lambda: None
 
     def enqueue(self, block: Block) -> None:
@@ -277,10 +279,10 @@ class Persistence:
         segment = block.segment
         if segment is None:
             self._table.segment_bytes += get_segment_disk_bytes(block.nbytes)
-            block.job = WriteJob(block.get_arena_view(), list(block.keys))
+            block.job = WriteJob(block.get_arena_view(), list(block.keys), self._check_directory)
         else:
             keys = [key for key in block.keys if key not in segment.paths]
-            block.job = WriteJob(segment.location, keys, needs_verification)
+            block.job = WriteJob(segment.location, keys, self._check_directory, needs_verification)
             block.job.error = segment.sync_error
         self._batch[block] = block.job
 

@@ -30,6 +30,7 @@ class WriteJob:
 
     source: memoryview | Location
     keys: list[BlockKey]
+    check_directory: Callable[[], None]
     needs_verification: bool = False
     is_cancelled: bool = False
     """Set by the event loop before it recycles the memory of source."""
@@ -98,6 +99,7 @@ def write_durable_batch(directory: Path, jobs: list[WriteJob]) -> None:
 def _run_job(directory: Path, job: WriteJob) -> None:
     if job.finish_step():
         return
+    job.check_directory()
     if isinstance(job.source, Location):
         job.location = job.source
         if job.needs_verification:

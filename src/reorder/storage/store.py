@@ -36,7 +36,9 @@ class BlockStore:
         disk_bytes: int,
         call_soon_threadsafe: Scheduler,
         ignored_paths: Container[Path] = (),
+        check_directory: Callable[[], None] = lambda: None,
     ) -> None:
+        """check_directory raises OSError if another store may have taken over the path of directory."""
         if memory_bytes < 0 or disk_bytes < 0:
             raise ValueError(f"memory_bytes={memory_bytes} and disk_bytes={disk_bytes} must not be negative")
         self._directory = directory.resolve()
@@ -56,7 +58,12 @@ class BlockStore:
         self._table = BlockTable(self._memory, self._overflow, disk_bytes, cleaner)
         self._space = SpaceMonitor(self._directory, self._table, cleaner)
         self._persistence = Persistence(
-            self._directory, self._table, writer, self._space, partial(self.discard_version, CACHE_VERSION_ID)
+            self._directory,
+            self._table,
+            writer,
+            self._space,
+            partial(self.discard_version, CACHE_VERSION_ID),
+            check_directory,
         )
         self._overflow_checksums = OverflowChecksums(self._table, copiers, self._persistence.discard_block)
         self._read_callbacks: dict[Block, list[Callable[[memoryview | None], None]]] = {}
