@@ -225,7 +225,12 @@ class Committer:
                 self._tables.durability.record_loss(versions, self._tables.committed)
                 self._restart_cut(attempt, dispatcher, error)
                 return None
-        elif len(attempt.plans) == 1 and (keys := self._tables.find_oversized_successors(attempt.cut)):
+        elif not (keys := self._tables.find_oversized_successors(attempt.cut)):
+            if self._tables.release_suspended_versions():  # They may take the space that the cut needs.
+                dispatcher.send_frees(self._tables.versions.take_freed())
+                self._abandon_cut(attempt, dispatcher)
+                return None
+        elif len(attempt.plans) == 1:
             self._tables.durability.unsaveable_keys.update(keys)
             self._restart_cut(attempt, dispatcher, error)
             return None

@@ -74,6 +74,7 @@ class RenameTables:
     """A version is released as soon as neither table, nor the cut in progress, refers to it."""
 
     def __init__(self, catalog: Catalog, versions: VersionTable, cached_versions: CachedVersions) -> None:
+        self.versions = versions
         self._cached_versions = cached_versions
         self.reduced_versions = ReducedVersions(versions)
         versions.add_committed(catalog.versions.values())
@@ -104,7 +105,7 @@ class RenameTables:
 
     def discard_uncommitted(self) -> None:
         """Reset the retired table. The caller frees the outputs of the entries that had retired."""
-        self.usage.remove_versions([*self._added, *self._cut_versions])
+        self.usage.remove_versions([*self._added, *self._cut_versions, *self._suspended_versions])
         self._reset_retired()
 
     def _reset_retired(self) -> None:
@@ -113,6 +114,10 @@ class RenameTables:
         """Dropped durable arrays that stay in the catalog, because a successor cannot be saved."""
         self._last_values: dict[str, Value] = {}
         """The uncommitted values of dropped durable arrays, until the next cut decides what to withhold."""
+        self._suspended_values: dict[str, Value] = {}
+        """The last values that the cut in progress drops. If it is abandoned, the next may withhold them."""
+        self._suspended_versions: list[Version] = []
+        """The uncommitted versions that only they refer to. These are not live, and not yet freed."""
         self._reference_counts = Counter(
             version for value in self.committed.values() for version in value.versions
         )
@@ -173,15 +178,15 @@ class RenameTables:
                 self._changed_keys[key] = None
         self._remove_unreferenced(unreferenced)
 
-    def _release_value(self, value: Value) -> None:
+    def _release_value(self, value: Value, is_suspended: bool = False) -> None:
         self._reference_counts.subtract(value.versions)
-        self._remove_unreferenced(value.versions)
+        self._remove_unreferenced(value.versions, is_suspended)
 
     def _get_next_value(self, key: str) -> Value | None:
         """Return the value that the next cut gives to key."""
         return self.retired.get(key, self.withheld.get(key))
 
-    def _remove_unreferenced(self, versions: Iterable[Version]) -> None:
+    def _remove_unreferenced(self, versions: Iterable[Version], is_suspended: bool = False) -> None:
         counts = self._reference_counts
         for version in dict.fromkeys(versions):
             if counts[version]:
@@ -195,7 +200,32 @@ class RenameTables:
             else:
                 del self._added[version]
                 self.new_bytes -= version.nbytes
-                self._release_version(version)
+                if is_suspended:
+                    self._suspended_versions.append(version)
+                else:
+                    self._release_version(version)
+
+    def release_suspended_versions(self) -> bool:
+        """Free the versions of the last values that the cut in progress drops. Return whether any existed."""
+        versions, self._suspended_versions = dict.fromkeys(self._suspended_versions), []
+        self._suspended_values = {
+            key: item
+            for key, item in self._suspended_values.items()
+            if versions.keys().isdisjoint(item.versions)
+        }
+        for version in versions:
+            self._release_version(version)
+        return bool(versions)
+
+    def _restore_suspended_values(self) -> None:
+        for value in self._suspended_values.values():
+            self._reference_counts.update(value.versions)
+            for version in value.versions:
+                self._removed.pop(version, None)
+        self._added.update(dict.fromkeys(self._suspended_versions))
+        self.new_bytes += sum(version.nbytes for version in self._suspended_versions)
+        self._last_values.update(self._suspended_values)
+        self._suspended_values, self._suspended_versions = {}, []
 
     def _release_version(self, version: Version) -> None:
         self.usage.remove_versions([version])
@@ -378,8 +408,9 @@ class RenameTables:
             value, affected = self.committed[key], self.durability.lineage.find_successors([key], unsaved)
             if not all(map(self._can_save, affected)) or _becomes_unstored(value, affected.values()):
                 self._withhold_drop(key)
-        while self._last_values:
-            self._release_value(self._last_values.popitem()[1])
+        self._suspended_values, self._last_values = self._last_values, {}
+        for value in self._suspended_values.values():
+            self._release_value(value, is_suspended=True)
 
     def _withhold_drop(self, key: str) -> None:
         """A write that precedes the drop commits all the same."""
@@ -410,7 +441,7 @@ class RenameTables:
             if key in self.retired or key in self.committed
         }
         added, removed = list(self._added), list(self._removed)
-        shared_blocks = self.usage.encode_shared_blocks(removed)
+        shared_blocks = self.usage.encode_shared_blocks([*removed, *self._suspended_versions])
         cut = PendingCut(
             self.cut_number + 1,
             values,
@@ -433,7 +464,7 @@ class RenameTables:
         """Return the changes of cut, which cannot commit any more, to those of the next cut."""
         self._changed_keys = dict.fromkeys(cut.values) | self._changed_keys
         self._removed = dict.fromkeys(cut.removed) | self._removed
-        self.reclaimable_bytes += sum(version.nbytes for version in cut.removed) - self.dead_cut_bytes
+        self._restore_suspended_values()
         self._cut_versions, self.dead_cut_bytes = set(), 0
         for version in cut.added:
             self._protected.remove(version)
@@ -443,6 +474,7 @@ class RenameTables:
             else:
                 del self._removed[version]
                 self._release_version(version)
+        self.reclaimable_bytes = sum(version.nbytes for version in self._removed)
 
     def commit_cut(self, cut: PendingCut, durable: DurablePart) -> None:
         """A cut that changes no binding is not proposed, and takes no number."""
@@ -462,6 +494,8 @@ class RenameTables:
         self.durability.lineage.retain_keys(self.retired, self.committed)
         self.saved_keys = cut.saved_keys
         self._committed_withheld_keys = cut.withheld_keys - self._restored_keys
+        self._suspended_values.clear()
+        self.release_suspended_versions()
         for version in cut.removed:
             self._protected.remove(version)
             self._replicated.discard(version)
