@@ -16,35 +16,55 @@ from reorder.primitives.expressions import has_source
 from reorder.primitives.stage import AxisMap, Operand, make_identity_axes
 from reorder.primitives.strips import CACHE_STRIP_ELEMENTS, iterate_strips
 
+_FactoredInverse = tuple[NDArray[Any], NDArray[Any]]
+"""The projection onto the left singular vectors, and the transform of its components into coefficients.
+
+They are applied in turn, because multiplying by their product is not backward stable.
+"""
+
 
 def fit_coefficients(design: NDArray[Any], array: Array, rcond: float | None, skip_nan: bool) -> Array:
     """Like fit_series, without the residuals. No task needs a whole series, unless skip_nan finds a gap."""
     if not array.size or (array.numblocks[0] == 1 and not has_source(array.get_expression())):
         return fit_series(design, array, rcond, skip_nan)[0]
-    inverse, dtype = _invert_design(design, rcond)[0], np.result_type(design.dtype, array.dtype)
+    (projection, transform), _ = _invert_design(design, rcond)
+    dtype = np.result_type(design.dtype, array.dtype)
     with array.session.begin_launch("polyfit") as launch:
         expression, tiles = array.get_expression(), array.tiles
         if has_source(expression):
             tiles = choose_streaming_tiles(launch.session.cluster_shape, [expression], tiles)
         operands = [
             Operand(expression, make_identity_axes(array.ndim)),
-            Operand(load_input(launch, inverse).expression, (None, AxisMap(0))),
+            Operand(load_input(launch, projection).expression, (None, AxisMap(0))),
         ]
-        loop, trailing_shape = launch.plan_loop(tiles, operands), (len(inverse) + 1,)
+        loop, trailing_shape = launch.plan_loop(tiles, operands), (len(projection) + 1,)
         result = add_block_sum(launch, loop, _project_block, operands, [0], trailing_shape, dtype)
         sums: Any = create_array(launch, *result)
     if skip_nan and ((sums[..., -1] != 0) & (sums[..., -1] != len(array))).any():
         return fit_series(design, array, rcond, skip_nan)[0]
-    return np.moveaxis(sums[..., :-1], -1, 0)  # type: ignore[no-any-return]
+    cells = range(1, array.ndim)
+    return apply_blockwise(
+        "polyfit",
+        pack_kernel(_transform_components, transform),
+        [(np.moveaxis(sums[..., :-1], -1, 0), range(array.ndim))],
+        [(["degree", *cells], dtype)],
+        sizes={"degree": len(transform)},
+    )[0]
 
 
-def _project_block(values: NDArray[Any], inverse: NDArray[Any]) -> NDArray[Any]:
-    """Return inverse @ values followed by the count of NaN, along a new last axis."""
-    sums = np.empty((len(inverse) + 1, *values.shape[1:]), np.result_type(values, inverse))
+def _transform_components(transform: NDArray[Any], components: NDArray[Any]) -> NDArray[Any]:
+    """Return transform @ components along axis 0. The result for an infinite series can be NaN."""
+    with np.errstate(invalid="ignore"):
+        return np.asarray(np.einsum("ij,j...->i...", transform, components))
+
+
+def _project_block(values: NDArray[Any], projection: NDArray[Any]) -> NDArray[Any]:
+    """Return projection @ values followed by the count of NaN, along a new last axis."""
+    sums = np.empty((len(projection) + 1, *values.shape[1:]), np.result_type(values, projection))
     for strip in iterate_strips(values.shape[1:], max(16, CACHE_STRIP_ELEMENTS // len(values))):
         series, target = values[(slice(None), *strip)], sums[(slice(None), *strip)]
         with np.errstate(invalid="ignore"):
-            target[:-1] = np.tensordot(inverse, series.astype(sums.dtype), 1)
+            target[:-1] = np.tensordot(projection, series.astype(sums.dtype), 1)
         target[-1] = np.count_nonzero(np.isnan(series), 0) if np.isnan(target[0]).any() else 0
     return np.moveaxis(sums, 0, -1)
 
@@ -90,21 +110,24 @@ def _fit_block(
     return coefficients, residuals
 
 
-def _invert_design(design: NDArray[Any], rcond: float | None) -> tuple[NDArray[Any], bool]:
-    """Return the pseudoinverse, and whether a fit has a residual."""
+def _invert_design(design: NDArray[Any], rcond: float | None) -> tuple[_FactoredInverse, bool]:
+    """Return the factors of the pseudoinverse, and whether a fit has a residual."""
     left, singular_values, right = np.linalg.svd(design, full_matrices=False)
     cutoff = singular_values[0] * (np.finfo(design.dtype).eps * max(design.shape) if rcond is None else rcond)
     rank = np.count_nonzero(singular_values > cutoff)
     if rank < design.shape[1]:
         warnings.warn("Polyfit may be poorly conditioned", RankWarning, stacklevel=1)
-    inverse = right[:rank].T / singular_values[:rank] @ left[:, :rank].T
+    singular_values[rank:] = np.inf
+    kept = slice(max(rank, 1))  # With rank=0, one component still propagates NaN.
+    inverse = left[:, kept].T.copy(), right[kept].T / singular_values[kept]
     return inverse, bool(rank == design.shape[1] < len(design))
 
 
 def _solve_series(
-    design: NDArray[Any], inverse: NDArray[Any], has_residual: bool, series: NDArray[Any]
+    design: NDArray[Any], inverse: _FactoredInverse, has_residual: bool, series: NDArray[Any]
 ) -> tuple[NDArray[Any], NDArray[Any]]:
-    solution = inverse @ series
+    projection, transform = inverse
+    solution = _transform_components(transform, projection @ series)
     if not has_residual:
         return solution, np.full(series.shape[1], np.nan)
     errors = design @ solution
