@@ -97,3 +97,17 @@ def test_first_input_of_an_overlap_on_a_file_is_its_tile(client, tmp_path):
     with pytest.raises(ValueError, match="negative") as caught:
         source.rechunk(4).map_overlap(check_tile, depth=1, boundary="periodic")
     assert ro.get_fault(caught.value).inputs[0].min() == -1
+
+
+def test_fault_in_a_source_string_has_its_line_and_region_after_a_groupby(client, tmp_path):
+    """The __init__ of a dataclass of xarray has the filename of the program of python -c."""
+    source = open_values(tmp_path / "source", np.ones((12, 8)), (4, 4))
+    months = open_values(tmp_path / "months", np.arange(12) % 3, (4,))
+    data = xr.DataArray(source, {"month": ("time", months)}, ("time", "cell"))
+    data.groupby("month")
+    data = data * xr.DataArray(np.where(np.arange(12) == 9, -1, 1), dims="time")
+    program = "\nxr.apply_ufunc(check_tile, data, input_core_dims=[['cell']], output_core_dims=[['cell']], "
+    with pytest.raises(ValueError, match="negative") as caught:
+        exec(f"{program}dask='parallelized')", globals(), {"data": data.chunk(cell=-1).T})
+    fault = ro.get_fault(caught.value)
+    assert (fault.tile_slices, fault.filename, fault.lineno) == ((slice(0, 8), slice(8, 12)), "<string>", 2)

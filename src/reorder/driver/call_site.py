@@ -42,7 +42,10 @@ def find_user_call(skipped_count: int = 0) -> tuple[FrameType, FrameType]:
             or not frame.f_back
         ):
             return frame, callee
-        _library_files.add(frame.f_code.co_filename)
+        # Generated code, such as the __init__ of a dataclass, shares "<string>" with python -c and exec.
+        if not frame.f_code.co_filename.startswith("<"):
+            _library_files.add(frame.f_code.co_filename)
+        frame, callee = frame.f_back, frame
 
 
 def find_user_line() -> tuple[str, int]:
