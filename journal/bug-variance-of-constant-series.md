@@ -5,8 +5,11 @@
   instead of the documented NaN. With weights that have a dimension of regions, they are 1 or -1.
 - **Cause:** Each block's center was its rounded `float32` mean, and the merge rounded their differences. Weights with a further
   dimension go to xarray's own quotient.
-- **Fix:** A `float32` state moves its center to the mean in double precision.
-- **Still open:** The weights. The result is that of plain xarray, within rounding. Broadcasting the data would read a file once per
-  region, so that was not attempted. The manual states the condition.
-- **Cost:** A few more operations per element of the state; not measured.
-- **Test:** `test_variance_with_gaps_is_zero`; open: `test_mean_with_weights_of_several_regions_is_exact`.
+- **Fix:** A `float32` state moves its center to the mean in double precision. xarray's quotient is replaced where the minimum of
+  a series equals its maximum. As for other weights, a series counts as constant only if its elements of weight 0 agree too.
+- **Failed attempts:** Broadcasting the data to the dimensions of the weights was exact too, but replaces a matrix product. With 200
+  regions it took over 11 s instead of 0.6 s.
+- **Cost:** A few more operations per element of the state; not measured. Weights with a further dimension take two more passes over
+  the data: 1.2 to 1.7 s instead of 0.7 to 1.2 s for a file of 390 MB that does not fit in the cluster.
+- **Test:** `test_variance_with_gaps_is_zero`, `test_mean_with_weights_of_several_regions_is_exact`,
+  `test_mean_with_seasonal_weights_is_exact`.

@@ -78,8 +78,21 @@ def test_variance_with_gaps_is_zero(client):
     assert not np.nanvar(ro.asarray(values, chunks=(30, 20)), axis=0).compute().any()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="xarray's own quotient is rounded")
 def test_mean_with_weights_of_several_regions_is_exact(client):
     field = xr.DataArray(np.full((4, 600), -1.8), dims=("time", "cell")).chunk(time=2)
     weights = xr.DataArray(np.random.default_rng(0).random((50, 600)), dims=("region", "cell"))
     assert_array_equal(field.weighted(weights).mean("cell").values, -1.8)
+
+
+@pytest.mark.long_except("1-True", "6-False")
+@pytest.mark.parametrize("skipna", [True, False])
+def test_mean_with_seasonal_weights_is_exact(field, skipna):
+    field = field.assign_coords(x=np.arange(7))
+    values = np.random.default_rng(0).random((3, 6, 240)) * np.arange(3).reshape(3, 1, 1)
+    weights = xr.DataArray(values, {"x": np.arange(6, 0, -1)}, ("season", "x", "time"))
+    actual, expected = (
+        data.weighted(weights).mean("time", skipna=skipna) for data in (field, field.compute())
+    )
+    xr.testing.assert_allclose(actual.compute(), expected, rtol=1e-12)
+    deviations = (actual - field.max("time")).drop_sel(x=[5, 6])
+    assert not deviations.fillna(0).values.any()
