@@ -7,4 +7,5 @@
 - **Failed attempts:** Loading separate elements for each new array. For a class without `__eq__`, `asarray(values) == asarray(values)` became
   false, and the deep copy still shared the payload of its original.
 - **Cost:** None.
-- **Test:** `test_a_deep_copy_of_an_object_array_has_its_own_elements` is an expected failure.
+- **Test:** `test_a_deep_copy_of_an_object_array_has_its_own_elements` and `test_equal_object_arrays_have_their_own_elements` are
+  expected failures.

@@ -8,5 +8,8 @@
 - **Failed attempts:** A trial pickle found those functions, but ran `__getstate__` twice (`returned_closure_pickles_result_twice`). The
   search now follows the garbage collector's references, so it misses the elements of an object array. That stays open
   (`function_in_data_frame_loses_identity`; an expected failure).
+  Entering object arrays restored the identity, and was undone. The closure shares that function, so it silently returned the client's
+  value of a global that its task had assigned, whereas the copy gives the right one.
 - **Cost:** A result with such a closure is traversed twice. That function has the client's globals, as before 08cb84a.
-- **Test:** `test_a_helper_that_is_also_returned_is_the_function_of_the_script`.
+- **Test:** `test_a_helper_that_is_also_returned_is_the_function_of_the_script`. Expected failures:
+  `test_a_helper_in_a_returned_object_array_is_the_function_of_the_script`, `test_a_helper_in_a_returned_data_frame_is_the_function_of_the_script`.

@@ -16,5 +16,5 @@ its own n-th of the table before an empty slot, which needs a table of about n²
 
 **Cost.** Each task rebuilds the table, which takes about 10 ms for 64 strings.
 
-**Test.** `test_a_captured_set_has_the_exact_type_and_the_clients_order`; `test_a_large_captured_set_has_the_exact_type` is
-an expected failure.
+**Test.** `test_a_captured_set_has_the_exact_type_and_the_clients_order`; `test_a_large_captured_set_has_the_exact_type`,
+`test_a_captured_frozenset_has_the_exact_type` and `test_each_of_many_captured_sets_has_the_exact_type` are expected failures.

@@ -22,5 +22,5 @@ Two narrower changes each made their test pass, and were undone:
 
 **Cost.** None.
 
-**Test.** `test_a_large_cache_of_the_user_reaches_tasks` and `test_a_changed_cached_object_of_a_package_reaches_tasks`, as
-expected failures.
+**Test.** `test_a_large_cache_of_the_user_reaches_tasks`, `test_each_entry_of_a_cache_of_the_user_reaches_tasks` and
+`test_a_changed_cached_object_of_a_package_reaches_tasks`, as expected failures.

@@ -1,6 +1,7 @@
 """Functions that are copied with their state, where a sequential program has only one."""
 
 import copy
+import pickle
 
 import numpy as np
 import pytest
@@ -44,3 +45,58 @@ def test_a_deep_copy_of_an_object_array_has_its_own_elements(client, define_prog
     baseline = ro.asarray(np.array([script.Scenario()]))
     copy.deepcopy(baseline).compute()[0].scale = 9
     assert baseline.map_blocks(lambda tile: np.array([tile[0].scale]), dtype=int).item() == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="equal pickles share their loaded elements")
+def test_equal_object_arrays_have_their_own_elements(client, define_program):
+    script = define_program("class Scenario:\n    def __init__(self): self.scale = 2", "script")
+    baseline, other = (ro.asarray(np.array([script.Scenario()])) for _ in range(2))
+    other.compute()[0].scale = 9
+    assert baseline.map_blocks(lambda tile: np.array([tile[0].scale]), dtype=int).item() == 2
+
+
+FITTING_PROGRAM = """
+    import functools, pandas
+    YEAR = 2000
+    def get_year(): return YEAR
+    def count_years(depth): return count_years(depth - 1) if depth else YEAR
+    @functools.cache
+    def get_cached_year(): return YEAR
+    class Calendar:
+        def get_year(self): return YEAR
+    HELPERS = [get_year]
+    def fit_model(year):
+        global YEAR
+        YEAR = year
+        return {result}
+"""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the helper resolves to that of the client")
+@pytest.mark.parametrize(
+    ("result", "location"),
+    [
+        ("[lambda: Calendar().get_year()]", "script"),
+        ("[lambda: count_years(1)]", "script"),
+        ("[lambda: HELPERS[0]()]", "script"),
+        ("[lambda: get_year(), get_year]", "script"),
+        ("[lambda: get_cached_year()]", "module"),
+    ],
+)
+def test_an_indirect_helper_keeps_the_globals_of_its_task(client, define_program, result, location):
+    program = define_program(FITTING_PROGRAM.format(result=result), location)
+    assert ro.map(program.fit_model, [2050])[0][0]() == 2050
+
+
+@pytest.mark.xfail(strict=True, raises=pickle.PicklingError, reason="a cached function pickles by name")
+def test_a_returned_closure_may_call_a_cached_function_of_the_script(client, define_program):
+    program = define_program(FITTING_PROGRAM.format(result="lambda: get_cached_year()"), "script")
+    assert ro.map(program.fit_model, [2050])[0]() == 2050
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the search does not enter object arrays")
+def test_a_helper_in_a_returned_data_frame_is_the_function_of_the_script(client, define_program):
+    result = "lambda: get_year(), pandas.DataFrame([get_year])"
+    program = define_program(FITTING_PROGRAM.format(result=result), "script")
+    [(model, frame)] = ro.map(program.fit_model, [2050])
+    assert (model(), frame.iloc[0, 0]) == (2050, program.get_year)

@@ -10,6 +10,7 @@ from pathlib import Path
 from types import SimpleNamespace
 
 import numpy as np
+import pandas as pd
 import pytest
 
 import reorder as ro
@@ -149,3 +150,66 @@ def test_an_iterator_may_fill_a_cache_of_a_huge_object(client):
 def test_each_call_has_the_package_state_of_its_item(install_module):
     module = install_module("item_scales", "SCALE = 1\ndef get_scale(_): return SCALE")
     assert ro.map(module.get_scale, (0 for module.SCALE in (2, 3))) == [2, 3]
+
+
+@pytest.mark.parametrize(
+    ("result", "entry_count", "location"),
+    [
+        ("[operator.pos(SCALE)]", 1, "module"),
+        ("[SCALE]", 1025, "module"),
+        ("bytearray([SCALE])", 1, "module"),
+        ("[SCALE]", 1, "source"),
+    ],
+)
+def test_each_entry_of_a_cache_of_the_user_reaches_tasks(
+    client, define_program, result, entry_count, location
+):
+    source = f"""
+        import functools, operator
+        SCALE = 1
+        @functools.cache
+        def get_scales(index): return {result}
+        def function(index): return get_scales(index)[0]
+    """
+    program = define_program(source, location)
+    for index in range(entry_count):
+        program.get_scales(index)
+    program.SCALE = 2
+    assert ro.map(program.function, [0]) == [1]
+
+
+def test_a_captured_frozenset_has_the_exact_type(client):
+    # The hashes of these elements, and therefore the order of a built-in set, differ in every process.
+    elements = frozenset(object() for _ in range(60))
+    assert ro.map(lambda _: type(elements) is frozenset, [0]) == [True]
+
+
+def test_each_of_many_captured_sets_has_the_exact_type(client):
+    groups = [{object() for _ in range(60)} for _ in range(2)]
+    assert ro.map(lambda _: all(type(group) is set for group in groups), [0]) == [True]
+
+
+def test_a_formatter_has_the_globals_of_its_item(client, define_program):
+    source = """
+        import pandas
+        DIGIT_COUNT = 0
+        def format_value(value): return f"{value:.{DIGIT_COUNT}f}"
+        def function(value): return pandas.Series([value]).to_string(index=False)
+    """
+    program = define_program(source, "script")
+    with pd.option_context("display.float_format", program.format_value):
+        assert ro.map(program.function, (1.234 for program.DIGIT_COUNT in (1, 2))) == ["1.2", "1.23"]
+
+
+def test_a_formatter_that_is_set_once_has_the_closure_variables_of_its_item(client):
+    digit_count = 0
+
+    def generate_values():
+        nonlocal digit_count
+        for _ in range(2):
+            digit_count += 1
+            yield 1.234
+
+    with pd.option_context("display.float_format", lambda value: f"{value:.{digit_count}f}"):
+        results = ro.map(lambda value: pd.Series([value]).to_string(index=False), generate_values())
+    assert results == ["1.2", "1.23"]
