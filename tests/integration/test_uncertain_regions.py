@@ -4,8 +4,10 @@ import numpy as np
 import pytest
 import xarray as xr
 import zarr
+from xarray.computation.rolling_exp import RollingExp
 
 import reorder as ro
+from reorder.driver.frontend.arguments import list_passed_arrays
 
 
 def check_tile(tile, *others):
@@ -111,3 +113,9 @@ def test_fault_in_a_source_string_has_its_line_and_region_after_a_groupby(client
         exec(f"{program}dask='parallelized')", globals(), {"data": data.chunk(cell=-1).T})
     fault = ro.get_fault(caught.value)
     assert (fault.tile_slices, fault.filename, fault.lineno) == ((slice(0, 8), slice(8, 12)), "<string>", 2)
+
+
+def test_array_of_an_exponential_window_is_an_argument(client):
+    window = object.__new__(RollingExp)  # Its constructor requires numbagg.
+    window.obj = xr.DataArray(np.ones((4, 2)), dims=("time", "cell")).chunk(2)
+    assert [array.dimensions for array in list_passed_arrays(window)] == [("time", "cell")]

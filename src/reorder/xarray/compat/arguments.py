@@ -4,6 +4,7 @@ from collections.abc import Iterable
 from typing import Any
 
 from xarray.computation.rolling import Coarsen, Rolling
+from xarray.computation.rolling_exp import RollingExp
 from xarray.computation.weighted import Weighted
 from xarray.core.groupby import GroupBy
 
@@ -20,6 +21,7 @@ def _list_grouped_arrays(grouped: Any) -> Iterable[PassedArray]:
 
 @list_passed_arrays.register(Coarsen)
 @list_passed_arrays.register(Rolling)
+@list_passed_arrays.register(RollingExp)
 @list_passed_arrays.register(Weighted)
 def _list_wrapped_arrays(helper: Any) -> Iterable[PassedArray]:
     return list_passed_arrays(getattr(helper, "obj", None))
