@@ -9,7 +9,6 @@ import pytest
 import zarr
 
 import reorder as ro
-from reorder.array.elementwise import aligned
 from reorder.driver.core import machine
 from tests.array_support import make_values
 from tests.support import connect_to_empty_cluster
@@ -29,7 +28,6 @@ def connect_with_capacity(cluster, archive_multiple, **settings):
 
     with (
         patch.object(machine, "compute_limits", compute_small_limits),
-        patch.object(aligned, "MIN_CHECKED_BYTES", 0),
         connect_to_empty_cluster(cluster, min_block_elements=1, max_block_elements=512, **settings) as client,
     ):
         yield client

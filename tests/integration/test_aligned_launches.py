@@ -34,3 +34,15 @@ def test_error_state_and_discarded_operands_are_respected(client):
     with pytest.raises(ro.DiscardedArrayError):
         discarded += 1.0
     assert values.tolist() == [1] * 4
+
+
+@pytest.mark.long
+def test_small_result_that_does_not_fit_stays_an_expression():
+    with (
+        ro.LocalCluster(2, "16MiB", executors_per_node=1, disk_limit="1MiB") as cluster,
+        ro.connect(cluster) as client,
+    ):
+        values = ro.asarray(np.arange(1 << 20, dtype=np.float32), chunks=1 << 15)
+        client.sync()
+        assert values.session.get_free_bytes() < values.size
+        assert (values > 9).sum().item() == values.size - 10

@@ -15,9 +15,6 @@ from reorder.primitives.expressions import Literal
 from reorder.primitives.payload import Payload
 from reorder.protocol.version import encode_dtype
 
-MIN_CHECKED_BYTES = 1 << 20
-"""A larger result that may not fit is left to the policy, which can keep it as an expression."""
-
 _SCALAR_DTYPE_CODES = {kind: encode_dtype(np.dtype(kind)) for kind in (int, float)}
 
 
@@ -52,9 +49,8 @@ def try_aligned_launch(
         return None
     if sum(map(len, tiles := first.tiles)) > MAX_SAFE_TILE_RUNS:
         return None
-    nbytes = first.size * dtype.itemsize
-    if nbytes > MIN_CHECKED_BYTES and nbytes > first.session.get_free_bytes():
-        return None
+    if first.size * dtype.itemsize > first.session.get_free_bytes():
+        return None  # The policy can keep the result as an expression.
     target = None if out is None else out.register
     register = launch_aligned_map(
         first.session, operation, function, encode_dtype(dtype), operands, tiles, target
