@@ -8,4 +8,4 @@
   when none was released for 12 s: the repair may itself need the space that the commit holds on other nodes.
 - **Failed attempts:** None.
 - **Cost:** During a repair, a commit that cannot fit fails later. If a repair releases no shard of the node for 12 s, the error remains.
-- **Test:** `tests/unit/test_former_shard_space.py`.
+- **Test:** `tests/unit/test_former_shard_space.py`. `tests/known_issues/test_slow_repair.py` is the expected failure.

@@ -9,4 +9,5 @@
 - **Failed attempts:** None. Without those tokens, the files look the same as if the new disk had run on from an older backup, and
   accepting that case gives wrong values.
 - **Cost:** Up to 579 bytes per view. A disk that was replaced more than 64 elections after the backup is still refused.
-- **Test:** `test_backup_of_killed_nodes_is_restored_over_a_replaced_disk`.
+- **Test:** `test_backup_of_killed_nodes_is_restored_over_a_replaced_disk`. The expected failure is
+  `test_history_of_a_replaced_disk_continues_that_of_an_old_backup`.
