@@ -468,7 +468,6 @@ def test_raster_is_read_through_a_block_cache(tmp_path, server_url):
         assert opened.max().item() == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the outer VRT is searched for mask bands")
 def test_failed_sidecar_request_of_a_nested_vrt_unmasks_no_value(tmp_path, server_url):
     write_constant_file(tmp_path / "a.tif", 1)
     write_mask_file(tmp_path / "a.tif")

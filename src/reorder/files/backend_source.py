@@ -147,14 +147,14 @@ def _find_paths(name: str) -> list[str]:
     return [str(item) for path in paths for item in (path, *path.parents) if os.path.isfile(item)]
 
 
-def _list_raster_files(dataset: Any, visited: set[str]) -> set[str]:
+def list_raster_files(dataset: Any, visited: set[str]) -> set[str]:
     """Return the files that GDAL reads for a dataset of rasterio: sidecars, and the sources of a VRT."""
     names = set(dataset.files) - visited
     visited |= names
     for name in names:
         if name.lower().endswith(".vrt") and name != dataset.name:
             with contextlib.suppress(OSError), sys.modules["rasterio"].open(name) as source:
-                _list_raster_files(source, visited)
+                list_raster_files(source, visited)
     return visited
 
 
@@ -168,7 +168,7 @@ def identify_reader(reader: object) -> ReaderIdentity:
     (collector := _NameCollector()).dump(reader)
     remote_raster = None
     if is_raster := type(reader).__module__.startswith("rioxarray."):
-        raster_files = _list_raster_files(dataset := vars(reader)["manager"].acquire(), set())
+        raster_files = list_raster_files(dataset := vars(reader)["manager"].acquire(), set())
         collector.names |= raster_files
         remote_raster = identify_remote_raster(dataset, [*dataset.files, *sorted(raster_files)])
     names = sorted({path for name in collector.names for path in _find_paths(name)})

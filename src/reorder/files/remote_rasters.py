@@ -4,7 +4,7 @@ import posixpath
 import re
 import warnings
 from collections.abc import Collection, Iterable, Iterator, Mapping
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, closing, contextmanager, suppress
 from importlib import import_module
 from typing import Any, NamedTuple
 
@@ -24,6 +24,8 @@ _STREAMING_PATTERN = re.compile(r"^(/vsi\w+)_streaming")
 _ARCHIVE_PATTERN = re.compile(
     r"/vsi(?:gzip|tar|zip)(?:/\{|/)?(/vsi.*?\.(?:gz|tar|tgz|zip))(?:[/}]|$)", re.IGNORECASE
 )
+_MASK_USE_PATTERN = re.compile("MaskBand|VRTWarpedDataset")
+"""Matches the XML of a VRT. A warped one always applies the mask of its source."""
 
 _cache_tokens: dict[str, bytes] = {}
 """By path, the token of the opening for which this process has last cleared GDAL's cache."""
@@ -78,10 +80,22 @@ def _describe_mask(dataset: Any) -> str:
     return repr((dataset.nodatavals, [sum(flags) for flags in dataset.mask_flag_enums]))
 
 
-def _describe_source_masks(dataset: Any, paths: Iterable[str]) -> tuple[tuple[str, str], ...]:
-    """If dataset is a VRT that uses the masks of its sources, describe those of paths with a sidecar file."""
-    if dataset.driver != "VRT" or "MaskBand" not in str(dataset.tags(ns="xml:VRT")):
-        return ()
+def _uses_source_masks(dataset: Any, names: Iterable[str] = ()) -> bool:
+    """Return whether dataset, or a nested VRT among its files names, is a VRT that reads mask bands."""
+    if dataset.driver != "VRT":
+        return False
+    if _MASK_USE_PATTERN.search(str(dataset.tags(ns="xml:VRT"))):
+        return True
+    for name in names:
+        if name.lower().endswith(".vrt"):
+            with suppress(OSError), _open_source(name) as source:
+                if _uses_source_masks(source):
+                    return True
+    return False
+
+
+def _describe_source_masks(paths: Iterable[str]) -> tuple[tuple[str, str], ...]:
+    """Describe the masks of those of paths that have a sidecar file."""
     descriptions = []
     for path in paths:
         with suppress(OSError), _open_source(path) as source:
@@ -127,12 +141,35 @@ class RemoteRaster(NamedTuple):
         if stale_paths := [path for path in self.paths if _cache_tokens.get(path) != token]:
             clear_cache(stale_paths)
             _cache_tokens.update(dict.fromkeys(stale_paths, token))
-        with self.check_versions_afterwards():
-            # A VRT does not expose its open sources. It finds these responses in GDAL's cache.
-            for path, expected in self.source_masks:
-                with _open_source(path) as source:
-                    self._compare_mask(source, expected)
+        with self.check_versions_afterwards(), self._check_source_masks():
             yield
+
+    @contextmanager
+    def _check_source_masks(self) -> Iterator[None]:
+        """A VRT does not expose its open sources, but shares GDAL's cache of responses and failed requests.
+
+        Closing a source evicts responses with Cache-Control: no-cache, so they stay open during the block.
+        """
+        with ExitStack() as stack:
+            for path, expected in self.source_masks:
+                self._compare_mask(stack.enter_context(closing(_open_source(path))), expected)
+            yield
+            for path, expected in self.source_masks:
+                self._compare_mask(stack.enter_context(closing(_open_source(path))), expected)
+
+    @contextmanager
+    def check_client_read(self, manager: Any, lock: Any) -> Iterator[None]:
+        """Close the dataset of manager, which lock guards, after an OSError. It would keep a wrong mask."""
+        try:
+            with self.check_versions_afterwards(), self._check_source_masks():
+                yield
+                with lock:
+                    self._compare_mask(manager.acquire(needs_lock=False), self.mask_description)
+        except OSError:
+            with lock:
+                manager.close(needs_lock=False)
+            clear_cache(self.paths)
+            raise
 
     @contextmanager
     def check_versions_afterwards(self, options: Mapping[str, Any] | None = None) -> Iterator[None]:
@@ -163,7 +200,7 @@ class RemoteRaster(NamedTuple):
                 raise OSError(f"cannot read the version of {name}, which may have been removed")
 
 
-def identify_remote_raster(dataset: Any, names: Iterable[str]) -> RemoteRaster | None:
+def identify_remote_raster(dataset: Any, names: Collection[str]) -> RemoteRaster | None:
     """names are the files of a dataset of rasterio, with its own first."""
     paths = tuple(dict.fromkeys(filter(None, map(find_remote_file, names))))
     has_several_files = len(dataset.files) > 1
@@ -175,6 +212,7 @@ def identify_remote_raster(dataset: Any, names: Iterable[str]) -> RemoteRaster |
     versions = add_credentials(lambda _: {path: _read_opened_version(path) for path in versioned_paths})(url)
     versions = {path: version for path, version in versions.items() if version is not None}
     mask_description = _describe_mask(dataset) if has_several_files else ""
-    return RemoteRaster(
-        url, paths, versions, mask_description, _describe_source_masks(dataset, versioned_paths)
-    )
+    streaming_names = {_STREAMING_PATTERN.sub(r"\1", name): name for name in names}
+    source_names = [streaming_names.get(path, path) for path in versioned_paths]
+    source_masks = _describe_source_masks(source_names) if _uses_source_masks(dataset, set(names)) else ()
+    return RemoteRaster(url, paths, versions, mask_description, source_masks)

@@ -5,6 +5,7 @@ from collections import OrderedDict
 from contextlib import ExitStack
 from typing import Any
 
+from reorder.files.backend_source import list_raster_files
 from reorder.files.gdal_options import resolve_virtual_path
 from reorder.files.remote_rasters import OPENER_PREFIX, find_remote_file
 from reorder.xarray.compat.patching import Original, Patch
@@ -27,7 +28,7 @@ def create_raster_reader(original: Original, reader: Any, *args: Any, **options:
     original(reader, *args, **options)
     dataset = reader.manager.acquire()
     if find_remote_file(resolve_virtual_path(dataset.name)) or (
-        dataset.driver == "VRT" and any(map(find_remote_file, dataset.files))
+        dataset.driver == "VRT" and any(map(find_remote_file, list_raster_files(dataset, set())))
     ):
         record_identity(reader)
     if dataset.name.startswith(OPENER_PREFIX):
@@ -43,9 +44,13 @@ def create_raster_reader(original: Original, reader: Any, *args: Any, **options:
 def read_raster_window(original: Original, reader: Any, key: Any) -> Any:
     with ExitStack() as stack:
         stack.callback(check_object_version, reader)
-        if (identity := get_recorded_identity(reader)) and identity.remote_raster:
+        if (identity := get_recorded_identity(reader)) and (raster := identity.remote_raster):
             options = _environments.get(identity.token)
-            stack.enter_context(identity.remote_raster.check_versions_afterwards(options))
+            # In another rasterio.Env, only the open dataset may have the credentials.
+            if raster.mask_description and raster.capture_environment() == options:
+                stack.enter_context(raster.check_client_read(reader.manager, reader.lock))
+            else:
+                stack.enter_context(raster.check_versions_afterwards(options))
         return original(reader, key)
 
 

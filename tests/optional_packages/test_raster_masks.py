@@ -1,0 +1,154 @@
+"""GDAL ignores a failed request for the mask file of a remote raster."""
+
+from contextlib import suppress
+
+import numpy as np
+import pytest
+
+import reorder as ro
+from tests.integration.test_http_versions import SERVER_PROGRAM, start_server
+
+rasterio = pytest.importorskip("rasterio")
+rioxarray = pytest.importorskip("rioxarray")
+
+pytestmark = [
+    pytest.mark.long,
+    pytest.mark.usefixtures("client"),
+    pytest.mark.filterwarnings("ignore::UserWarning"),
+]
+
+SIZE = 1024
+"""The strip offsets of the mask file end after the bytes that GDAL requests at the opening."""
+IS_VALID = np.random.default_rng(0).random((SIZE, SIZE)) < 0.5
+CHUNKS = {"y": SIZE}
+FAULT_INJECTION = """
+    if path.suffix == ".msk" and (fault := Path("failing_requests")).exists():
+        start, stop = map(int, fault.read_text().split())
+        fault.write_text(f"{start - 1} {stop - 1}")
+        if start <= 0 < stop:
+            return Response(status=503)
+    offset = request.range.ranges[0][0] if request.range else 0
+    if path.suffix == ".msk" and offset and Path("range_outage").exists():
+        return Response(status=503)
+    response = send_file("""
+
+
+@pytest.fixture
+def server_url(tmp_path):
+    program = SERVER_PROGRAM.replace("\n    response = send_file(", FAULT_INJECTION)
+    with start_server(program, tmp_path) as url:
+        yield url
+
+
+def write_masked_raster(path, value=1):
+    layout = {"width": SIZE, "height": SIZE, "count": 1, "dtype": "uint8", "crs": "EPSG:3857"}
+    with (
+        rasterio.Env(GDAL_TIFF_INTERNAL_MASK=False),
+        rasterio.open(path, "w", transform=rasterio.Affine.scale(2, -2), **layout) as dataset,
+    ):
+        dataset.write(np.full((1, SIZE, SIZE), value, "u1"))
+        dataset.write_mask(IS_VALID)
+
+
+def write_vrt(path, source_name, uses_mask=True):
+    path.write_text(
+        f'<VRTDataset rasterXSize="{SIZE}" rasterYSize="{SIZE}"><VRTRasterBand dataType="Byte" band="1">'
+        f"<NoDataValue>0</NoDataValue><ComplexSource><SourceFilename>{source_name}</SourceFilename>"
+        f"{'<UseMaskBand>true</UseMaskBand>' * uses_mask}</ComplexSource></VRTRasterBand></VRTDataset>"
+    )
+    return path
+
+
+def create_raster(directory, server_url, form):
+    """Return the name of a raster that reads a.tif and a.tif.msk from the server."""
+    write_masked_raster(directory / "a.tif")
+    name = f"/vsicurl{'_streaming' * (form == 'streaming')}/{server_url}/a.tif"
+    path = directory / "a.vrt"
+    if form == "warped":
+        with rasterio.open(directory / "a.tif") as source, rasterio.vrt.WarpedVRT(source, nodata=0) as warped:
+            pytest.importorskip("rasterio.shutil").copy(warped, path, driver="VRT")
+        path.write_text(path.read_text().replace('"1">a.tif', f'"0">{name}'))
+        return path
+    if form == "nested":
+        return write_vrt(path, write_vrt(directory / "inner.vrt", name), uses_mask=False)
+    return name if form == "tiff" else write_vrt(path, name)
+
+
+def open_masked(name, chunks):
+    return rioxarray.open_rasterio(name, masked=True, chunks=chunks, cache=False)
+
+
+def assert_mask_survives_fault(opened, fault_path, fault_text=""):
+    fault_path.write_text(fault_text)
+    with suppress(OSError):
+        np.testing.assert_array_equal(np.isfinite(opened[0].values), IS_VALID)
+    fault_path.unlink()
+    np.testing.assert_array_equal(np.isfinite(opened[0, 1:].values), IS_VALID[1:])
+
+
+@pytest.mark.parametrize("chunks", [None, CHUNKS])
+@pytest.mark.parametrize("form", ["vrt", "nested", "warped", "streaming"])
+def test_outage_of_a_source_mask_unmasks_no_value(tmp_path, server_url, form, chunks):
+    with open_masked(create_raster(tmp_path, server_url, form), chunks) as opened:
+        assert_mask_survives_fault(opened, tmp_path / "a.tif.msk.outage")
+
+
+@pytest.mark.parametrize("chunks", [None, CHUNKS])
+@pytest.mark.parametrize("request_index", [3, 4, 5])
+def test_outage_that_begins_during_a_read_unmasks_no_value(tmp_path, server_url, request_index, chunks):
+    with open_masked(create_raster(tmp_path, server_url, "vrt"), chunks) as opened:
+        assert_mask_survives_fault(opened, tmp_path / "failing_requests", f"{request_index} 100000")
+
+
+def test_raster_that_the_client_reopens_during_an_outage_keeps_its_mask(tmp_path, server_url):
+    with open_masked(create_raster(tmp_path, server_url, "tiff"), None) as opened:
+        opened.close()
+        assert_mask_survives_fault(opened, tmp_path / "outage.msk")
+
+
+def test_replaced_source_of_an_unchunked_nested_vrt_is_detected(tmp_path, server_url):
+    with open_masked(create_raster(tmp_path, server_url, "nested"), None) as opened:
+        write_masked_raster(tmp_path / "a.tif", 2)
+        with pytest.raises(ro.SourceChangedError):
+            opened.load()
+
+
+def test_open_vrt_is_read_after_the_environment_with_its_credentials(tmp_path, server_url):
+    write_masked_raster(tmp_path / "private.tif")
+    path = write_vrt(tmp_path / "a.vrt", f"/vsicurl/{server_url}/private.tif")
+    with rasterio.Env(GDAL_HTTP_USERPWD="user:password"):
+        opened = open_masked(path, None)
+        expected = opened.values
+    with opened:
+        np.testing.assert_array_equal(opened.values, expected)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="GDAL reports the mask file as absent")
+def test_outage_at_the_opening_unmasks_no_value(tmp_path, server_url):
+    name = create_raster(tmp_path, server_url, "tiff")
+    (tmp_path / "a.tif.msk.outage").touch()
+    with suppress(OSError), open_masked(name, CHUNKS) as opened:
+        assert opened.count().item() == IS_VALID.sum()
+
+
+@pytest.mark.parametrize("chunks", [None, CHUNKS])
+def test_failed_range_requests_change_no_mask(tmp_path, server_url, chunks):
+    with open_masked(create_raster(tmp_path, server_url, "tiff"), chunks) as opened:
+        assert_mask_survives_fault(opened, tmp_path / "range_outage")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="GDAL caches no failed streaming request")
+def test_one_failed_streaming_request_unmasks_no_value(tmp_path, server_url):
+    name = create_raster(tmp_path, server_url, "streaming")
+    for request_index in range(6):
+        with open_masked(name, CHUNKS) as opened:
+            fault_text = f"{request_index} {request_index + 1}"
+            assert_mask_survives_fault(opened, tmp_path / "failing_requests", fault_text)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="another Env may lack the credentials")
+def test_outage_in_another_environment_unmasks_no_value(tmp_path, server_url):
+    with rasterio.Env(GDAL_HTTP_USERPWD="user:password"):
+        opened = open_masked(create_raster(tmp_path, server_url, "vrt"), None)
+    with opened:
+        assert_mask_survives_fault(opened, tmp_path / "a.tif.msk.outage")
