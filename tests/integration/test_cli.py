@@ -81,6 +81,14 @@ def test_bad_input_gives_one_clear_line(connection_file):
     assert connection_file.read_bytes() == content
 
 
+@pytest.mark.parametrize("command", [["up"], ["init", "localhost:1"]])
+def test_existing_connection_file_is_described_as_a_key(command):
+    invoke_command("init", "localhost:1")
+    output = invoke_command(*command, exit_code=1)
+    assert "cannot be read without" in output
+    assert "remove it" not in output
+
+
 def test_detached_cluster(connection_file, start_command):
     failed = start_command("up", "--detach", "--memory-limit", "lots")
     assert "memory_limit='lots'" in failed.communicate()[0]

@@ -114,7 +114,12 @@ def check_link_available(link: Path) -> None:
                 f"{link} belongs to a running cluster; run `reorder down`, or pass another --connection-file"
             )
     elif link.exists():
-        raise ClusterError(f"{link} already exists; remove it, or pass another --connection-file")
+        is_in_data_directory = (link.parent / "coordinator-0" / CLUSTER_ID_FILE_NAME).exists()
+        raise ClusterError(
+            f"{link} already exists, and the stored arrays of its cluster cannot be read without its key; "
+            "pass another --connection-file"
+            + (f", or run `reorder up --data-directory {link.parent}`" if is_in_data_directory else "")
+        )
 
 
 def create_connection_link(link: Path, target: Path) -> None:
