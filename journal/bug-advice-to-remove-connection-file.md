@@ -1,6 +1,6 @@
 # An error advised removing the only key of a stored cluster
 
-- **Found by:** fourth operator test.
+- **Found by:** operator test.
 - **Symptom:** `reorder up` with the connection file inside the data directory said "already exists; remove it". The file has the
   key of the coordinators' logs, so following the advice lost every array (`up_advises_deleting_key_of_resumed_cluster`).
 - **Cause:** The message did not consider that the logs are encrypted. `up` also took two spellings of the file's path for two files.

@@ -7,6 +7,7 @@ from functools import wraps
 
 import pytest
 
+from reorder.consensus.log import MIN_COMPACTION_BYTES
 from reorder.coordinator import admin
 from reorder.errors import ClusterError
 from reorder.protocol.cluster import Rejected, Shutdown, get_software_versions
@@ -160,6 +161,70 @@ async def test_trust_disk_accepts_a_torn_last_write(cluster):
             file.write(bytes(100))
         cluster.start_replica(address, trust_disk=True)
     assert await cluster.read_value() == b"kept"
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("is_compacted", [False, True])
+@run_with_clients
+async def test_replica_that_missed_a_restore_adopts_the_restored_history(cluster, is_compacted, tmp_path):
+    addresses = first, second, absent = cluster.connection.coordinators
+
+    def stop_cluster():
+        for client in (*cluster.nodes, cluster.driver):
+            client.close()
+        for address in addresses:
+            cluster.kill_replica(address)
+
+    async def start_cluster(addresses, **options):
+        for address in addresses:
+            cluster.start_replica(address, **options)
+        cluster.nodes = [await cluster.start_node(f"node-{index}") for index in range(2)]
+        cluster.driver = await cluster.attach_driver()
+
+    await cluster.wait_for_voters()
+    stop_cluster()
+    for address in (first, second):
+        shutil.copytree(cluster.get_directory(address), tmp_path / "backup" / address)
+    for _ in range(3):
+        await start_cluster(addresses)
+        for _ in range(20):
+            await cluster.driver.commit_value(b"abandoned")
+        await cluster.driver.commit_value(bytes(4 * MIN_COMPACTION_BYTES if is_compacted else 1))
+        await cluster.driver.commit_value(b"abandoned")
+        await cluster.wait_for_voters()
+        stop_cluster()
+    for address in (first, second):
+        shutil.copytree(tmp_path / "backup" / address, cluster.get_directory(address), dirs_exist_ok=True)
+    await start_cluster((first, second), trust_disk=True)
+    await cluster.driver.commit_value(b"restored")
+    stop_cluster()
+
+    # Without stamps, the election needs the vote of the absent replica.
+    for address in addresses:
+        (cluster.get_directory(address) / "record.stamp").unlink()
+    await start_cluster(addresses)
+    assert await cluster.read_value() == b"restored"
+    await cluster.wait_for_voters()
+    stop_cluster()
+
+    # Any leader then serves the log of the absent replica.
+    for address in (first, second):
+        shutil.copytree(cluster.get_directory(absent), cluster.get_directory(address), dirs_exist_ok=True)
+    await start_cluster(addresses)
+    assert await cluster.read_value() == b"restored"
+
+
+@pytest.mark.long
+@run_with_clients
+async def test_two_replicas_resume_after_a_shutdown_request(cluster):
+    await cluster.driver.commit_value(b"kept")
+    await cluster.wait_for_voters()
+    await asyncio.to_thread(admin.request_shutdown, cluster.connection)
+    for process in cluster.processes.values():
+        await asyncio.to_thread(process.join, 60)
+    for address in cluster.connection.coordinators[:2]:
+        cluster.start_replica(address)
+    assert (await cluster.get_status()).leader in cluster.connection.coordinators[:2]
 
 
 @pytest.mark.long

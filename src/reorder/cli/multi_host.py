@@ -10,7 +10,7 @@ import click
 from reorder.cli import options
 from reorder.cli.foreground import stop_on_signal, wait_for_servers
 from reorder.coordinator.admin import get_status, replace_coordinator
-from reorder.coordinator.config import MAX_COORDINATOR_COUNT, ClusterSettings
+from reorder.coordinator.config import MARKER_DIRECTORY_NAME, MAX_COORDINATOR_COUNT, ClusterSettings
 from reorder.deploy.addresses import get_bind_host, get_interface_address
 from reorder.deploy.directories import check_link_available, create_private_directory
 from reorder.deploy.host import NodeOptions, start_coordinator, start_nodes
@@ -24,7 +24,7 @@ from reorder.transport.credentials import (
     write_connection_file,
 )
 
-_REPLACED_MARKER_NAME = "replaced-address"
+_REPLACED_MARKER_NAME = f"{MARKER_DIRECTORY_NAME}/replaced-address"
 
 _count_option = click.option("--count", type=options.POSITIVE_INTEGER, default=1, help="Nodes per host.")
 
@@ -137,6 +137,7 @@ def run_coordinator(
             status = replace_coordinator(connection, old_address, address)
             connection.coordinators = [replica.address for replica in status.replicas]
             write_connection_file(connection_file.resolve(), connection)
+            create_private_directory(marker_path.parent)
             marker_path.touch(0o600)
             marker_path.write_text(old_address)
             click.echo(f"Replaced {old_address}. Copy the updated {connection_file} to the other hosts.")

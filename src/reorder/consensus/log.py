@@ -211,6 +211,13 @@ class Log:
         self.configuration_index, self.configuration = self._find_configuration(self.last_index)
         self._rewrite_file()
 
+    def discard_history(self) -> None:
+        """Remove the snapshot and the entries, and keep the term and the vote."""
+        self.is_current = False
+        self._limit_durable_index(0)
+        self._entries = []
+        self.install_snapshot(LogSnapshot())
+
     def call_when_durable(self, callback: Callable[[], None]) -> None:
         """Run callback once every change so far is durable."""
         if self._pending_callbacks:

@@ -9,6 +9,9 @@ an election or a commit, is a majority of voting replicas, or else every replica
 
 Every committed entry is on two of three disks, so this is safe while at most one replica has lost state and
 not yet caught up. With two empty disks there is no quorum. Two old disks cannot be told from current ones.
+
+A restore abandons the history that followed the backup, but an absent replica keeps it. min_campaign_term
+gives the restored history higher terms, so that replica loses every election, and discards its log.
 """
 
 import logging
@@ -74,6 +77,8 @@ class Replica:
         self._disk = disk
         self.is_voting = False
         self.election_timeout = ELECTION_TIMEOUT
+        self.min_campaign_term = 0
+        """If the log may be an old copy, a term above any that the original can have reached."""
         self.leader: str | None = None
         self._now = 0.0
         self._leader_contact_time = -inf
@@ -187,7 +192,8 @@ class Replica:
         self.log.mark_current()
 
     def _start_campaign(self, is_pre_vote: bool) -> None:
-        request = VoteRequest(self.log.term + 1, is_pre_vote, self._incarnation, self.log.get_last_position())
+        term = max(self.log.term + 1, self.min_campaign_term)
+        request = VoteRequest(term, is_pre_vote, self._incarnation, self.log.get_last_position())
         self._campaign, self._votes = request, {}
         if is_pre_vote:
             self._election_deadline = self._now + PRE_VOTE_INTERVAL * self._random.uniform(1, 2)
@@ -269,6 +275,11 @@ class Replica:
         self._campaign = None
         self._round_number = request.round_number
         self._postpone_election()
+        if self._has_abandoned_history(request):
+            logger.warning("Discarding a log that missed the restore of the leader of term %d", log.term)
+            self.is_voting, self._verified_index = False, 0
+            log.discard_history()
+            self._application.restore_state(log.snapshot.state)
         if request.snapshot is not None and request.snapshot.index > self.log.commit_index:
             log.install_snapshot(request.snapshot)
             self._application.restore_state(request.snapshot.state)
@@ -290,6 +301,13 @@ class Replica:
         # New entries are acknowledged once durable. A heartbeat is answered at once, however slow the disk.
         if not request.entries or self._verified_index <= log.durable_index:
             self._acknowledge_entries(peer)
+
+    def _has_abandoned_history(self, request: AppendRequest) -> bool:
+        """Return whether the leader has, up to commit_index, a higher term than any entry committed here."""
+        commit_term = self.log.get_term(self.log.commit_index) or 0
+        terms = [request.previous_term, *(entry.term for entry in request.entries)]
+        committed_count = max(0, self.log.commit_index + 1 - request.previous_index)
+        return any(term > commit_term for term in terms[:committed_count])
 
     def _acknowledge_entries(self, leader: str) -> None:
         self._send_append_reply(leader, True, min(self._verified_index, self.log.durable_index))

@@ -12,7 +12,9 @@ from reorder.transport.credentials import ConnectionInfo
 
 MAX_COORDINATOR_COUNT = 3
 """The rule for replicas that lost state, in consensus/replica.py, is safe only up to this count."""
-SHUTDOWN_MARKER_NAME = "shutdown-requested"
+MARKER_DIRECTORY_NAME = "markers"
+"""A subdirectory, because creating or removing a file beside the log invalidates the stamp of FileDisk."""
+SHUTDOWN_MARKER_NAME = f"{MARKER_DIRECTORY_NAME}/shutdown-requested"
 """Exists in a coordinator's directory from its exit on a shutdown request until the next start."""
 REPLICATED_MARKER_CONTENT = b"replicated\n"
 """The content of the leader's file if no shard lacked a copy. A follower's record can be stale."""

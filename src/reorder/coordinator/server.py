@@ -71,8 +71,13 @@ async def _serve(config: CoordinatorConfig) -> None:
                 f"connection file has coordinators={config.connection.coordinators}; start the coordinators "
                 "at the stored addresses, and move them with --replace"
             )
-        if config.trust_disk and coordinator.replica.log.last_index > 1:  # A bootstrap creates index 1.
-            coordinator.replica.log.mark_current()
+        with suppress(OSError):  # The stamp has been read, and is written again when the replica votes.
+            marker_path.parent.mkdir(mode=0o700)
+        log = coordinator.replica.log
+        if log.last_index > 1 and (config.trust_disk or not log.is_current):  # A bootstrap creates index 1.
+            coordinator.replica.min_campaign_term = time.time_ns() // 1_000_000
+            if config.trust_disk:
+                log.mark_current()
         host, port = parse_address(config.address)
         await endpoint.listen(config.bind_host or host, port, host)
         while not (stop_signal.is_set() or coordinator.is_stopped):
