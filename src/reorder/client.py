@@ -162,10 +162,13 @@ class Client:
 
         With durable=True, also wait until every live array is on the disks of its holders.
         """
-        if durable:
-            save_arrays(self.session)
-        else:
-            self.session.sync()
+        self.session.check_open()
+        with self.session.lock:
+            self.session.raise_thread_error()
+            if durable:
+                save_arrays(self.session)
+            else:
+                self.session.sync()
 
     def cancel(self) -> Fault | None:
         """Squash the oldest unfinished launch and every later one, as if it had failed.

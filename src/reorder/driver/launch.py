@@ -99,6 +99,7 @@ class Register:
         "session",
         "value",
         "view_references",
+        "write_indices",
     )
 
     def __init__(self, session: "LaunchSink", key: str, value: Value | None) -> None:
@@ -117,6 +118,8 @@ class Register:
         self.view_references: dict[int, Any] | None = None
         self.release_index = 0
         """The number of launches before the latest death of an array in view_references."""
+        self.write_indices: dict[int, int] = {}
+        """By thread id, an upper bound of the launch_index of that thread's latest write."""
 
     def track_view(self, parent: Any, view: Any) -> None:
         """Record that the array view was derived from the array parent. Both refer to this register."""

@@ -219,7 +219,18 @@ class FrontEnd:
         if self._launch_reference() is not None:
             raise RuntimeError(f"operation={operation!r} began inside another launch")
         self.queue.prepare_operation()
+        self.raise_thread_error(includes_discarded=False)
         self.waiter.delivery.raise_suppressed_error()
+
+    def raise_thread_error(self, includes_discarded: bool = True) -> None:
+        """Raise a ClusterError that has undone a write of this thread, but reached another. Hold the lock."""
+        queue = self.queue
+        if not queue.is_predicting and (error := queue.thread_rollbacks.take_error(includes_discarded)):
+            try:
+                self.waiter.delivery.track_error(error)
+                raise error
+            finally:
+                del error  # It would form a reference cycle with this frame.
 
     def make_origin(self, operation: str) -> tuple[Origin, str]:
         """Begin an operation. Return the origin of the next launch, and the module of the user's line."""

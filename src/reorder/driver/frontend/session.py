@@ -360,6 +360,7 @@ class Session(FrontEnd):
                 if not self.is_closed and (is_reachable or (wait and self._has_pending_results())):
                     self._commit_last_changes(keep_arrays)
                     is_committed = True
+                self.raise_thread_error()
         except (ClusterError, KeyboardInterrupt):
             is_reachable = False
             raise

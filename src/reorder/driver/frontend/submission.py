@@ -20,6 +20,7 @@ from reorder.driver.frontend.atomic import Step, apply_steps, plan_assignments
 from reorder.driver.frontend.batch import LogRecord, build_entry, make_write_record
 from reorder.driver.frontend.output import OutputRelease
 from reorder.driver.frontend.registers import RegisterFile
+from reorder.driver.frontend.thread_rollbacks import ThreadRollbacks, get_thread_id
 from reorder.driver.frontend.views import ViewTracker
 from reorder.driver.launch import Launch, Origin, Register, Value
 from reorder.primitives.execution import get_user_manifest
@@ -66,6 +67,7 @@ class LaunchQueue:
         self.lock = lock
         self.registers = registers
         self.views = ViewTracker()
+        self.thread_rollbacks = ThreadRollbacks()
         self.output_release = OutputRelease(channel.released_outputs)
         self.runahead: Runahead | None = None
         self.is_predicting = False
@@ -180,6 +182,8 @@ class LaunchQueue:
         steps: list[Step] = [(setattr, self, "launch_count", origin.launch_index)]
         for register, value in writes:
             steps += self.registers.plan_write(register, value)
+            if not self.is_predicting:
+                steps.append((setitem, register.write_indices, get_thread_id(), origin.launch_index))
         return steps
 
     def add_safe_launch(

@@ -1,0 +1,137 @@
+"""Raises a ClusterError also in the other threads whose launches it has rolled back.
+
+The main thread gets the error of a thread that has ended or is idle in a pool.
+"""
+
+import gc
+import sys
+import threading
+from operator import setitem
+from traceback import walk_stack
+from typing import NamedTuple
+from weakref import ref
+
+from reorder.driver.call_site import get_module_name
+from reorder.driver.frontend.atomic import Step
+from reorder.driver.launch import Register, Value
+from reorder.errors import ClusterError
+
+_POOL_MODULES = {
+    "threading",
+    "queue",
+    "concurrent.futures.thread",
+    "concurrent.futures._base",
+    "multiprocessing.pool",
+}
+_NOTE = "Another thread has received this error first. Launches made since then were not rolled back."
+
+
+def get_thread_id() -> int:
+    """Unlike threading.get_ident, this is not reused by the next thread."""
+    return threading.current_thread().native_id or 0
+
+
+class _UndoneWrites(NamedTuple):
+    """Those of one thread in one rollback."""
+
+    thread_id: int
+    error: ClusterError
+    """A copy, because the traceback of the original keeps arrays alive."""
+    raised_errors: list[ref[ClusterError]]
+    """The original and its raised copies. ErrorDelivery keeps each alive until the next operation."""
+    notified_ids: set[int]
+    """The threads that have received the error. All records of a rollback share it, and raised_errors."""
+    updated_registers: list[ref[Register]]
+    discarded_registers: list[ref[Register]]
+
+
+class ThreadRollbacks:
+    """The caller holds the session's lock."""
+
+    def __init__(self) -> None:
+        self._records: list[_UndoneWrites] = []
+
+    def plan_rollback(
+        self, error: BaseException, launch_index: int, registers: list[Register], table: dict[str, Value]
+    ) -> list[Step]:
+        """Plan to record the threads that have written registers since launch_index, whose state is table."""
+        records: dict[int, _UndoneWrites] = {}
+        notified_ids, steps = {get_thread_id()}, list[Step]()
+        raised_errors = [ref(error)] if isinstance(error, ClusterError) else []
+        for register in registers:
+            is_discarded = register.key not in table and register.fallback is None
+            if not (is_discarded or register.key in table or register.get_value().is_written):
+                continue  # Its fallback has the same value.
+            for thread_id, index in register.write_indices.items():
+                if index < launch_index:
+                    continue
+                # Later launches reuse the indices. An earlier write of the thread may still be uncommitted.
+                steps.append((setitem, register.write_indices, thread_id, launch_index - 1))
+                if thread_id in notified_ids or not isinstance(error, ClusterError):
+                    continue
+                if (record := records.get(thread_id)) is None:
+                    record = records[thread_id] = _UndoneWrites(
+                        _find_receiver_id(thread_id), _copy_error(error), raised_errors, notified_ids, [], []
+                    )
+                references = record.discarded_registers if is_discarded else record.updated_registers
+                references.append(ref(register))
+        return [*steps, (self._records.extend, list(records.values()))]
+
+    def take_error(self, includes_discarded: bool) -> ClusterError | None:
+        """Return the error that the calling thread must raise, if it has one.
+
+        A discarded array counts only with includes_discarded, because any use of it raises.
+        """
+        if not self._records:
+            return None
+        thread_id = get_thread_id()
+        for record in self._records:
+            if any(_has_reached_current_thread(item()) for item in record.raised_errors):
+                record.notified_ids.add(thread_id)
+        self._records = [
+            record
+            for record in self._records
+            if record.thread_id not in record.notified_ids
+            and any(item() for item in record.updated_registers + record.discarded_registers)
+        ]
+        for record in self._records:
+            references = record.updated_registers + (record.discarded_registers if includes_discarded else [])
+            if any(item() for item in references) and _find_receiver_id(record.thread_id) == thread_id:
+                self._records = [item for item in self._records if item is not record]
+                if thread_id not in record.notified_ids:
+                    record.notified_ids.add(thread_id)
+                    record.raised_errors.append(ref(error := _copy_error(record.error, _NOTE)))
+                    return error
+        return None
+
+
+def _copy_error(error: ClusterError, *notes: str) -> ClusterError:
+    result = type(error).__new__(type(error))
+    result.args = error.args
+    vars(result).update(vars(error), __notes__=[*error.__notes__, *notes])
+    return result
+
+
+def _find_receiver_id(thread_id: int) -> int:
+    """Return thread_id if that thread still runs code of the program, or else the id of the main thread."""
+    if thread_id == get_thread_id():
+        return thread_id
+    ident = next((item.ident for item in threading.enumerate() if item.native_id == thread_id), None)
+    is_gc_enabled = gc.isenabled()
+    try:
+        gc.disable()  # In Python 3.11, a collection inside sys._current_frames can deadlock.
+        frame = sys._current_frames().get(ident or 0)
+        if frame and any(get_module_name(item) not in _POOL_MODULES for item, _ in walk_stack(frame)):
+            return thread_id
+    finally:
+        if is_gc_enabled:
+            gc.enable()
+    return threading.main_thread().native_id or 0
+
+
+def _has_reached_current_thread(error: ClusterError | None) -> bool:
+    """Return whether this thread has caught error, as it does from Future.result."""
+    if error is None or error.__traceback__ is None:
+        return False
+    frame_ids = {id(frame) for frame, _ in walk_stack(sys._getframe(1))}
+    return any(id(frame) in frame_ids for frame, _ in walk_stack(error.__traceback__.tb_frame))

@@ -1,0 +1,152 @@
+"""A ClusterError reaches every thread whose launches it has rolled back, and no other."""
+
+import gc
+import weakref
+from concurrent.futures import ThreadPoolExecutor
+from threading import Event
+
+import numpy as np
+import pytest
+
+import reorder as ro
+from tests.simulation.test_durable_updates import VALUES, DurableRun
+
+
+@pytest.fixture
+def run():
+    run = DurableRun(0)
+    with run.connect(commit_interval=1000):
+        run.saved = run.save_array()
+        run.total = ro.asarray(np.arange(3)).persist()
+        run.fill_disks()
+        yield run
+
+
+def sync_client(run):
+    ro.Client.sync(run)
+
+
+def fail_commit(run):
+    run.saved += 1
+    sync_client(run)
+
+
+def handle_failed_commit(run):
+    with pytest.raises(ro.ClusterMemoryError):
+        fail_commit(run)
+
+
+def increment_total(run):
+    run.total += 1
+
+
+def call_in_thread(function, *arguments):
+    with ThreadPoolExecutor(1) as pool:
+        return pool.submit(function, *arguments).result()
+
+
+@pytest.mark.parametrize("operation", [sync_client, increment_total, lambda run: run.total.compute()])
+def test_undone_update_raises_once_in_its_thread(run, operation):
+    increment_total(run)
+    assert run.total.max().item() == 3
+    call_in_thread(handle_failed_commit, run)
+    with pytest.raises(ro.ClusterMemoryError, match="Another thread") as caught:
+        operation(run)
+    assert ro.get_fault(caught.value) is run.session.faults[-1]
+    sync_client(run)
+    assert run.total.compute().tolist() == [0, 1, 2]
+
+
+def test_error_that_numpy_suppresses_is_raised_again(run):
+    increment_total(run)
+    call_in_thread(handle_failed_commit, run)
+    assert not np.array_equal([run.total], [[0, 1, 2]])
+    with pytest.raises(ro.ClusterMemoryError):
+        sync_client(run)
+
+
+def test_close_raises_for_an_undone_update(run):
+    increment_total(run)
+    call_in_thread(handle_failed_commit, run)
+    with pytest.raises(ro.ClusterMemoryError):
+        run.session.close()
+    assert run.session.is_closed
+
+
+def test_discarded_array_fails_only_sync(run):
+    _result = run.total + 1
+    call_in_thread(handle_failed_commit, run)
+    np.testing.assert_array_equal(run.saved.compute(), VALUES)
+    with pytest.raises(ro.ClusterMemoryError):
+        sync_client(run)
+    sync_client(run)
+
+
+def test_committed_update_and_dropped_temporary_raise_nothing(run):
+    increment_total(run)
+    sync_client(run)
+    assert run.total.max().item() == 3
+    call_in_thread(handle_failed_commit, run)
+    sync_client(run)
+
+
+def test_update_that_was_undone_earlier_raises_nothing(run):
+    increment_total(run)
+    handle_failed_commit(run)
+    call_in_thread(handle_failed_commit, run)
+    sync_client(run)
+
+
+def test_error_from_a_future_is_not_raised_again(run):
+    increment_total(run)
+    try:
+        call_in_thread(fail_commit, run)
+    except ro.ClusterMemoryError:
+        gc.collect()
+    sync_client(run)
+    assert run.total.compute().tolist() == [0, 1, 2]
+
+
+def test_pool_can_repeat_its_updates_after_the_main_thread_has_handled_the_error(run):
+    with ThreadPoolExecutor(1) as pool:
+        pool.submit(increment_total, run).result()
+        handle_failed_commit(run)
+        pool.submit(increment_total, run).result()
+    sync_client(run)
+    assert run.total.compute().tolist() == [1, 2, 3]
+
+
+def test_main_thread_gets_the_error_of_a_thread_that_has_ended(run):
+    call_in_thread(increment_total, run)
+    call_in_thread(handle_failed_commit, run)
+    with pytest.raises(ro.ClusterMemoryError):
+        sync_client(run)
+    sync_client(run)
+
+
+def test_running_worker_gets_the_error_that_the_main_thread_has_handled(run):
+    has_written, has_failed = Event(), Event()
+
+    def update_total():
+        increment_total(run)
+        has_written.set()
+        assert has_failed.wait(60)
+        sync_client(run)
+
+    with ThreadPoolExecutor(1) as pool:
+        future = pool.submit(update_total)
+        assert has_written.wait(60)
+        handle_failed_commit(run)
+        has_failed.set()
+        assert isinstance(future.exception(), ro.ClusterMemoryError)
+    sync_client(run)
+
+
+def test_pending_error_does_not_keep_the_array_alive(run):
+    increment_total(run)
+    call_in_thread(handle_failed_commit, run)
+    reference = weakref.ref(run.total.register)
+    del run.total
+    gc.collect()
+    sync_client(run)
+    assert reference() is None
