@@ -3,7 +3,7 @@
 The driver cannot tell `x = f(x)` from `y = f(x); del x`, so every array that has ever held a value computed
 from x succeeds it. So does every array that is written after the client has read x, as in
 `x = linspace(0, x.max().item())`. The array that is written just before the drop succeeds x if it is untraced
-and has the same shape, or if x has no version to trace.
+and has the same shape, or if x has no version to trace. One line can replace several arrays.
 """
 
 from collections.abc import Collection, Container, Iterable, Mapping
@@ -36,6 +36,13 @@ class Lineage:
         self._root_payloads: dict[str, dict[int, bytes]] = {}
         """By root that has no version, the leaves of its expression."""
         self._last_write: tuple[str, Value] | None = None
+        self._last_line: tuple[str, int] | None = None
+        self._line_writes: dict[tuple[int, ...], dict[str, Value]] = {}
+        """By shape, the latest writes of untraced arrays from _last_line that no drop has claimed."""
+        self._line_shapes: dict[str, tuple[int, ...]] = {}
+        """Of the keys in _line_writes."""
+        self._replaced_roots: dict[str, frozenset[str]] = {}
+        """By key, the roots of its shape that were dropped just after its write. It may be unrelated."""
         self._read_versions: set[Version] = set()
         """The client has read them, possibly before they were durable."""
         self._read_roots = _NO_KEYS
@@ -78,17 +85,48 @@ class Lineage:
             for root in roots:
                 self._untraced_shapes.setdefault(root, set()).add(value.expression.shape)
 
+    def _record_last_write(self, key: str, value: Value) -> None:
+        """Whether key is traced is decided here, because a cut can make it a root before the drop."""
+        if value.origin.line != self._last_line:
+            self._forget_last_writes()
+        self._last_write, self._last_line = (key, value), value.origin.line
+        shape = value.expression.shape
+        if key not in self._key_roots or key in self._line_writes.get(shape, ()):
+            self._line_writes.setdefault(shape, {})[key] = value
+            self._line_shapes[key] = shape
+
+    def _forget_last_writes(self) -> None:
+        self._last_write, self._line_writes, self._line_shapes = None, {}, {}
+
+    def _remove_line_write(self, key: str) -> Value:
+        shape = self._line_shapes.pop(key)
+        value = self._line_writes[shape].pop(key)
+        if not self._line_writes[shape]:
+            del self._line_writes[shape]
+        return value
+
     def _record_drop(self, key: str) -> None:
+        if key in self._line_shapes:
+            self._remove_line_write(key)
+        if key in self._shapes and (writes := self._line_writes.get(self._shapes[key])):
+            new_key = next(reversed(writes))
+            self.record_write(new_key, self._remove_line_write(new_key), self._key_roots[key])
         if (write := self._last_write) is None or write[0] == key:
             self._last_write = None
-        elif self._shapes.get(key) in self._untraced_shapes.get(key, ()) or (
+            return
+        if write[1].expression.shape == self._shapes.get(key):
+            roots = self._replaced_roots.get(write[0], _NO_KEYS).union(
+                self._replaced_roots.get(key, ()), [key]
+            )
+            self._replaced_roots[write[0]] = roots & self.root_keys
+        if self._shapes.get(key) in self._untraced_shapes.get(key, ()) or (
             write[0] not in self._key_roots and write[1].expression.shape == self._shapes.get(key)
         ):
             self.record_write(*write, self._key_roots[key])
 
     def record_entry(self, entry: Entry) -> None:
         if not self.root_keys:
-            self._last_write = None
+            self._forget_last_writes()
             return
         # The records of a cache plan read cached versions, which have no roots.
         ordinary_records = (entry.cache_plan and entry.cache_plan.ordinary_records) or entry.records
@@ -109,7 +147,7 @@ class Lineage:
                 if value is None or value.release_index:
                     self._record_drop(key)
                     continue
-                self._last_write = key, value
+                self._record_last_write(key, value)
                 if self._read_roots:
                     self._key_read_roots[key] = self._read_roots
         for index in {output.key[1] for output in entry.outputs if output.channel == RESULT_CHANNEL}:
@@ -125,7 +163,7 @@ class Lineage:
         self._uploaded_versions.discard(version)
 
     def retain_versions(self, versions: Container[Version]) -> None:
-        self._last_write = None
+        self._forget_last_writes()
         for version in self._read_versions.union(self._version_roots, self._uploaded_versions):
             if version not in versions:
                 self.forget_version(version)
@@ -138,7 +176,16 @@ class Lineage:
         self._key_read_roots = {
             key: roots for key, roots in self._key_read_roots.items() if key in retired or key in committed
         }
+        self._replaced_roots = {
+            key: roots
+            for key, roots in self._replaced_roots.items()
+            if key in retired and roots & self.root_keys
+        }
         self._read_roots &= self.root_keys
+
+    def find_replacements(self, dropped_keys: set[str], live: Container[str]) -> set[str]:
+        """Return the keys that may have taken their names, as in `x = f(y)`. They need not fit on disk."""
+        return {key for key, roots in self._replaced_roots.items() if key in live and roots & dropped_keys}
 
     def find_successors(
         self, dropped_keys: Iterable[str], live: Mapping[str, Value], requires_upload: bool = False

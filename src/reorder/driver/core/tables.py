@@ -320,8 +320,10 @@ class RenameTables:
     def _find_saved_keys(self) -> set[str]:
         """Return the live arrays of the last durable sync, and the successors of the dropped ones."""
         dropped_keys = set(filter(self._is_dropped, self.saved_keys))
+        replaced_keys = dropped_keys.union(self._get_released_keys())
         return (self.saved_keys & self.retired.keys()).union(
-            self._find_successors([*dropped_keys, *self._get_released_keys()]),
+            self._find_successors(replaced_keys),
+            self.durability.lineage.find_replacements(replaced_keys, self.retired),
             dropped_keys & self.withheld.keys(),
         )
 

@@ -1,0 +1,68 @@
+"""close() keeps an array that has replaced a saved one, although it was not computed from it."""
+
+import numpy as np
+import pytest
+
+import reorder as ro
+from tests.simulation.test_durable_updates import VALUES, DurableRun, read_available_values
+
+RESETS = [np.zeros_like, lambda array: ro.asarray(np.zeros(array.shape, int))]
+
+
+def recover_values(run):
+    with run.connect() as session:
+        return read_available_values(session.recover_arrays().values())
+
+
+@pytest.mark.parametrize("reset_array", RESETS)
+def test_close_keeps_a_replacement_that_a_background_commit_has_made_durable(reset_array):
+    run = DurableRun(0)
+    with run.connect() as session:
+        count, total = ro.asarray(np.arange(3)), run.save_array()
+        count += 1
+        total = reset_array(total)
+        session.backend.sleep(2)
+        total += VALUES
+        session.close()
+    assert recover_values(run) == [[1, 2, 3], VALUES.tolist()]
+
+
+@pytest.mark.parametrize("idle_seconds", [0, 2])
+@pytest.mark.parametrize("reset_count", [1, 3])
+@pytest.mark.parametrize("reset_array", RESETS)
+def test_close_keeps_all_replacements_from_one_line(reset_array, reset_count, idle_seconds):
+    run = DurableRun(0)
+    with run.connect() as session:
+        count, first, second = ro.asarray(np.arange(3)), run.save_array(), run.save_array()
+        for _ in range(reset_count):
+            count += 1
+            first, second, count = reset_array(first), reset_array(second), reset_array(count)
+            session.backend.sleep(idle_seconds)
+        first += VALUES
+        second -= VALUES
+        session.close()
+    assert recover_values(run) == [VALUES.tolist(), (-VALUES).tolist(), [0, 0, 0]]
+
+
+def test_one_drop_saves_only_one_upload_of_a_line():
+    run = DurableRun(0)
+    with run.connect() as session:
+        array = run.save_array()
+        _parts = [ro.asarray(VALUES + index) for index in range(4)]
+        del array
+        session.close()
+    assert recover_values(run) == [(VALUES + 3).tolist()]
+
+
+@pytest.mark.parametrize("is_disk_full", [False, True])
+@pytest.mark.parametrize("update_count", [1, 3])
+def test_close_keeps_a_replacement_that_was_computed_from_another_saved_array(update_count, is_disk_full):
+    run = DurableRun(0)
+    with run.connect() as session:
+        current, _previous = run.save_array(), run.save_array()
+        if is_disk_full:
+            run.fill_disks()
+        for _ in range(update_count):
+            _previous = current * 2
+        session.close()
+    assert recover_values(run) == [VALUES.tolist(), (VALUES * 2).tolist()]
