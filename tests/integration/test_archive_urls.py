@@ -4,6 +4,8 @@ import pickle
 import shutil
 import tarfile
 import time
+import zipfile
+from concurrent.futures import ThreadPoolExecutor, wait
 from unittest.mock import Mock
 
 import numpy as np
@@ -83,10 +85,22 @@ def test_new_executors_read_many_small_tar_members(tmp_path, prefix):
         xr.testing.assert_equal(xr.open_zarr(url, chunks={}).compute(), expected)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a cache hides the protocol of the archive")
-def test_member_index_below_a_cache_is_complete_before_a_thread_reads(tmp_path, monkeypatch):
-    async def check_index(store, key, *_):
-        assert key in (store.fs.sync_fs.fs.dir_cache or {})
+@pytest.mark.parametrize("prefix", ["zip::", "simplecache::zip://::"])
+def test_no_thread_sees_an_incomplete_zip_index(tmp_path, prefix):
+    class PausingZipInfo(zipfile.ZipInfo):
+        __slots__ = ()
 
-    url = create_archive_url(tmp_path, "zip").replace("zip::", "simplecache::zip://::")
-    read_chunks(url, monkeypatch, check_index)
+        def is_dir(self):
+            """fsspec calls this while it fills the index."""
+            if not lookups:
+                lookups.append(pool.submit(archive.exists, "c/0"))
+                wait(lookups, timeout=0.5)
+            return super().is_dir()
+
+    url = create_archive_url(tmp_path, "zip").replace("zip::", prefix)
+    file_system = make_client(zarr.storage.FsspecStore.from_url(url)).store.fs.sync_fs
+    archive, lookups = getattr(file_system, "fs", file_system), []
+    archive.zip.getinfo("c/0").__class__ = PausingZipInfo
+    with ThreadPoolExecutor(1) as pool:
+        assert archive.exists("c/0")
+        assert lookups[0].result()
