@@ -17,6 +17,7 @@ import zarr
 
 import reorder as ro
 from reorder.files import generated_responses, remote_rasters
+from reorder.files.gdal_options import load_gdal
 from reorder.primitives.expressions import iterate_leaves
 from reorder.xarray.compat import readers
 
@@ -79,6 +80,8 @@ def start_server(program, directory):
             yield f"http://127.0.0.1:{int(server.stdout.readline())}"
         finally:
             server.kill()
+            if "rasterio" in sys.modules:
+                load_gdal().VSICurlClearCache()  # A later server may get the same port.
 
 
 @pytest.fixture

@@ -87,7 +87,7 @@ def assert_mask_survives_fault(opened, fault_path, fault_text=""):
 
 
 @pytest.mark.parametrize("chunks", [None, CHUNKS])
-@pytest.mark.parametrize("form", ["vrt", "nested", "warped", "streaming"])
+@pytest.mark.parametrize("form", ["tiff", "vrt", "nested", "warped", "streaming"])
 def test_outage_of_a_source_mask_unmasks_no_value(tmp_path, server_url, form, chunks):
     with open_masked(create_raster(tmp_path, server_url, form), chunks) as opened:
         assert_mask_survives_fault(opened, tmp_path / "a.tif.msk.outage")

@@ -80,3 +80,23 @@ def test_uploads_of_a_killed_executor_are_aborted(url, options):
         request_hooks[UPLOAD_REQUEST] = kill_executors
         ro.to_zarr(ro.ones((3, 200_000), chunks=(1, -1)), url, storage_options=options)
     assert not list_uploads(url, options)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the upload may belong to the other write")
+def test_uploads_of_a_killed_node_are_aborted_if_writes_overlap(url, options, monkeypatch):
+    def write_variables(names, mode="r+"):
+        dataset = xr.Dataset({name: (("y", "x"), ro.ones((3, 200_000), chunks=(1, -1))) for name in names})
+        dataset.to_zarr(url, mode=mode, consolidated=False, storage_options=options)
+
+    def write_during_node_loss():
+        request_hooks["POST", "a/c/2/0?uploads"] = lambda: (cluster.kill_node(0), cluster.add_node())
+        write_variables("a")
+
+    with (
+        ro.LocalCluster(1, executors_per_node=1, memory_limit="256MiB") as cluster,
+        ro.connect(cluster.address),
+    ):
+        write_variables("ab", mode="w")
+        run_before_publication(monkeypatch, write_during_node_loss)
+        write_variables("b")
+    assert not list_uploads(url, options)

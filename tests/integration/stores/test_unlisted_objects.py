@@ -12,7 +12,11 @@ from reorder.files.object_store.fsspec_clients import S3Client
 pytestmark = [pytest.mark.long, pytest.mark.filterwarnings("ignore::UserWarning")]
 
 
-def test_changed_object_behind_a_virtual_chunk_is_detected(url, options, tmp_path):
+_NO_DIGESTS = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="above 1,024 chunks")
+
+
+@pytest.mark.parametrize("chunk_count", [1, pytest.param(1025, marks=_NO_DIGESTS)])
+def test_changed_object_behind_a_virtual_chunk_is_detected(url, options, tmp_path, chunk_count):
     icechunk, file_system = pytest.importorskip("icechunk"), s3fs.S3FileSystem(**options)
     settings = {"region": "us-east-1", "endpoint_url": options["endpoint_url"]}
     store = icechunk.s3_store(**settings, allow_http=True, force_path_style=True)
@@ -24,7 +28,9 @@ def test_changed_object_behind_a_virtual_chunk_is_detected(url, options, tmp_pat
         icechunk.local_filesystem_storage(str(tmp_path)), config, credentials
     )
     session = repository.writable_session("main")
-    zarr.create_array(session.store, name="t", shape=(4,), dtype="f8", compressors=None)
+    zarr.create_array(
+        session.store, name="t", shape=(4 * chunk_count,), chunks=(4,), dtype="f8", compressors=None
+    )
     session.store.set_virtual_ref("t/c/0", url, offset=0, length=32)
     session.commit("Add a reference")
     file_system.pipe(url, np.ones(4).tobytes())
