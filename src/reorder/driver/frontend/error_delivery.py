@@ -51,6 +51,8 @@ class ErrorDelivery:
 
     def __init__(self) -> None:
         self._errors: dict[int, _RaisedError] = {}
+        self.unraised_error: BaseException | None = None
+        """Set from its rollback until its raise, which KeyboardInterrupt or a failed print can prevent."""
 
     def track_error(self, error: BaseException) -> None:
         """Call this in the thread that is about to raise error. It does not need the session's lock."""
@@ -61,6 +63,10 @@ class ErrorDelivery:
         self._errors.pop(id(error), None)
 
     def raise_suppressed_error(self) -> None:
+        if (error := self.unraised_error) is not None:
+            self.track_error(error)
+            self.unraised_error = None
+            raise error
         for raised in list(self._errors.values()):
             # In this order, an error that another thread delivers meanwhile never counts as suppressed.
             is_propagating = raised.is_propagating()

@@ -53,6 +53,8 @@ def roll_back(
         fault._views = {key: value.views for key, value in failure.table.items()}
         steps += history.plan_append(fault, registers.values(), retention)
         steps.append((setattr, queue.registers, "retention", retention))
+    if undoes_returned_launch and not isinstance(failure.cause, LaunchCancelledError):
+        steps.append((setattr, delivery, "unraised_error", error))
     queue.views.mark_changed(registers.values())
     queue.output_release.discard_outputs(next_origin.launch_index)
     try:
@@ -64,6 +66,5 @@ def roll_back(
             delivery.track_error(error)
     except KeyboardInterrupt as interrupt:
         delivery.untrack_error(error)
-        # The arrays may have been rolled back, and then no later sync point reports why.
         raise interrupt from error
     return error

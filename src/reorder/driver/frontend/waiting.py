@@ -61,7 +61,12 @@ class Waiter:
                 self.observer.finish()
         channel.check_running()
         if (failure := channel.failure) is not None and not (is_expected and is_expected(failure)):
-            raise break_reference_cycles(roll_back(self._queue, self._history, self.delivery, failure))
+            try:
+                raise break_reference_cycles(roll_back(self._queue, self._history, self.delivery, failure))
+            except BaseException as error:
+                if error is self.delivery.unraised_error:
+                    self.delivery.unraised_error = None
+                raise
 
     def wait_for_completion(self, entry: Entry) -> None:
         """Wait for the unconfirmed entry. In a runahead fork that starts meanwhile, return at once."""
@@ -105,7 +110,8 @@ class Waiter:
             channel.withdraw_cancellation()
             failure = channel.inspect_core(lambda core: core.failure)
             if failure is None or not isinstance(failure.cause, LaunchCancelledError):
-                error.add_note("cancel() has cancelled no launch.")
+                if not isinstance(error.__cause__, LaunchCancelledError):  # Set by an interrupted roll_back.
+                    error.add_note("cancel() has cancelled no launch.")
                 raise
             cancellation = break_reference_cycles(roll_back(queue, self._history, self.delivery, failure))
             self.delivery.untrack_error(cancellation)
