@@ -10,4 +10,5 @@
 - **Failed attempts:** None. Giving the last kind the ancestors of the dropped array was rejected: `y = b * 2; del a` would then raise on
   a full disk, and the exit could free a real successor in favor of `y`.
 - **Cost:** `close()` can keep one more array for each dropped saved one. An unrelated array from an earlier line still replaces none.
-- **Test:** `tests/simulation/test_replaced_saved_arrays.py`.
+- **Test:** `tests/simulation/test_replaced_saved_arrays.py`; `tests/known_issues/test_unrelated_replacement.py` for the open case, which
+  was not attempted: the driver cannot tell it from `del x`, after which `close()` must free the unrelated arrays.
