@@ -96,3 +96,22 @@ def test_mean_with_seasonal_weights_is_exact(field, skipna):
     xr.testing.assert_allclose(actual.compute(), expected, rtol=1e-12)
     deviations = (actual - field.max("time")).drop_sel(x=[5, 6])
     assert not deviations.fillna(0).values.any()
+
+
+@pytest.mark.parametrize(
+    "region",
+    [
+        0,
+        pytest.param(
+            [0, 1],
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="extrema cover all regions"),
+        ),
+    ],
+)
+def test_mean_is_exact_although_elements_of_weight_zero_differ(client, region):
+    generator = np.random.default_rng(0)
+    values, weights = np.tile(generator.normal(size=(50, 1)), 600), generator.random((2, 600))
+    values[:, :150], weights[:, :150] = 9, 0
+    field = xr.DataArray(values, dims=("time", "cell")).chunk(time=25, cell=100)
+    mean = field.weighted(xr.DataArray(weights, dims=("region", "cell"))[region]).mean("cell")
+    assert (mean == field[:, -1]).all()

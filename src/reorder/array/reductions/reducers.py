@@ -245,8 +245,9 @@ class WeightedMeanReducer:
         sums = self._sum_values(axes, values, extra)
         if not self.tracks_constants:
             return sums
-        count = count_valid(values.shape, axes, find_valid(values, True, skips_nan=True))
-        return *sums, count > 0, _find_constants(values, axes, True, count)
+        mask = True if np.all(extra) else extra != 0
+        count = count_valid(values.shape, axes, find_valid(values, mask, skips_nan=True))
+        return *sums, count > 0, _find_constants(values, axes, mask, count)
 
     def _sum_values(self, axes: AxisTuple, values: NDArray[Any], extra: Any) -> State:
         return sum_axes(np.multiply(values, extra, dtype=self.dtype), axes), sum_axes(extra, axes, self.dtype)
