@@ -32,6 +32,9 @@ def reduce_with_flox(original: Original, array: Any, *by: Any, **options: Any) -
     options = {**options, "axis": tuple(axis - ndim for axis in axes), "method": None, "reindex": None}
     is_split = len(axes) < label_ndim or any(type(item) is Array for item in labels)
     if is_split:
+        has_defaults = options.get("expected_groups") is None and options.get("min_count") is None
+        if has_defaults and len(axes) >= label_ndim:
+            options["min_count"] = 0  # With expected_groups and fill_value, flox's default would be 1.
         options["expected_groups"] = _list_groups(labels, options.get("expected_groups"))
     samples = (
         [_take_sample(item, groups) for item, groups in zip(labels, options["expected_groups"], strict=True)]
