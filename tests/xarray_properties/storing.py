@@ -162,6 +162,7 @@ def submit_deferred_write(draw):
 @register_property(
     "open_raster",
     "create_raster_reader",
+    "read_raster_window",
     "write_raster",
     "encode_window",
     seed_count=3,
