@@ -273,7 +273,7 @@ def test_drain_of_the_last_node_with_a_data_directory_is_refused():
 
 @pytest.mark.parametrize(
     ("persistent_count", "is_killed", "is_repaired", "expected"),
-    [(0, False, True, False), (1, False, True, False), (1, False, False, True), (1, True, True, True)],
+    [(0, False, True, False), (1, False, True, True), (1, False, False, True), (1, True, True, True)],
 )
 def test_shutdown_tells_temporary_nodes_whether_they_have_the_only_copies(
     persistent_count, is_killed, is_repaired, expected

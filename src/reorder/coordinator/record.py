@@ -123,11 +123,11 @@ class Record(Struct):
         return replace(settings, replica_count=min(count, settings.max_replica_count or count))
 
     def needs_temporary_copies(self) -> bool:
-        """Return whether a block that must outlast a stop may be only on nodes without a data directory."""
-        persistent_ids = {node_id for node_id, member in self.members.items() if member.has_data_directory}
-        return bool(self.is_data_persistent and self.catalog.versions) and any(
-            shard.former_holders or persistent_ids.isdisjoint(shard.holders) for shard in self.shards
-        )
+        """Return whether a block that must outlast a stop may be only on nodes without a data directory.
+
+        The shard map cannot rule that out: a holder may be under repair, or fail before it has saved.
+        """
+        return bool(self.is_data_persistent and self.catalog.versions)
 
     def has_missing_copies(self) -> bool:
         """Return whether a shard lacks a holder, or its holders have yet to confirm a repair or a drain."""

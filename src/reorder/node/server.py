@@ -178,7 +178,7 @@ class NodeServer:
             return "the coordinators have no leader" if link.is_connected else "no coordinator is reachable"
         if isinstance(notice, Rejected):
             return notice.reason
-        return "no node remains that keeps the blocks" if notice.has_no_receivers else None
+        return "no other node is known to keep the blocks" if notice.has_no_receivers else None
 
     def _handle_message(self, peer: str, message: Any) -> None:
         if type(message) is LogRequest:
