@@ -164,9 +164,11 @@ async def test_trust_disk_accepts_a_torn_last_write(cluster):
 
 
 @pytest.mark.long
-@pytest.mark.parametrize("is_compacted", [False, True])
+@pytest.mark.parametrize(("is_compacted", "is_restarted"), [(False, False), (True, False), (False, True)])
 @run_with_clients
-async def test_replica_that_missed_a_restore_adopts_the_restored_history(cluster, is_compacted, tmp_path):
+async def test_replica_that_missed_a_restore_adopts_the_restored_history(
+    cluster, is_compacted, is_restarted, tmp_path
+):
     addresses = first, second, absent = cluster.connection.coordinators
 
     def stop_cluster():
@@ -195,7 +197,11 @@ async def test_replica_that_missed_a_restore_adopts_the_restored_history(cluster
         stop_cluster()
     for address in (first, second):
         shutil.copytree(tmp_path / "backup" / address, cluster.get_directory(address), dirs_exist_ok=True)
-    await start_cluster((first, second), trust_disk=True)
+        if is_restarted:  # The start with trust_disk ends before an election.
+            cluster.start_replica(address, trust_disk=True)
+            await asyncio.to_thread(admin.request_shutdown, cluster.connection, 60)
+            await asyncio.to_thread(cluster.processes[address].join, 60)
+    await start_cluster((first, second), trust_disk=not is_restarted)
     await cluster.driver.commit_value(b"restored")
     stop_cluster()
 

@@ -77,6 +77,8 @@ async def _serve(config: CoordinatorConfig) -> None:
         if log.last_index > 1 and (config.trust_disk or not log.is_current):  # A bootstrap creates index 1.
             coordinator.replica.min_campaign_term = time.time_ns() // 1_000_000
             if config.trust_disk:
+                # The next start finds a valid stamp, even if no election precedes it.
+                log.set_vote(max(log.term + 1, coordinator.replica.min_campaign_term), 0)
                 log.mark_current()
         host, port = parse_address(config.address)
         await endpoint.listen(config.bind_host or host, port, host)
