@@ -7,7 +7,9 @@
   background commit made it its own ancestor.
 - **Fix:** `Lineage` decides at the write whether an array is untraced, and keeps all such writes of the last line. Each drop claims
   one of its shape. A last write that has other ancestors joins `saved_keys`.
-- **Failed attempts:** None. Giving the last kind the ancestors of the dropped array was rejected: `y = b * 2; del a` would then raise on
+- **Failed attempts:** The exit took a claimed array for one that was computed from a saved local, and freed that local
+  (`exit_frees_saved_local_for_unrelated_upload`). It now frees none of `Lineage.uncertain_roots`.
+  Giving the last kind the ancestors of the dropped array was rejected: `y = b * 2; del a` would then raise on
   a full disk, and the exit could free a real successor in favor of `y`.
 - **Cost:** `close()` can keep one more array for each dropped saved one. An unrelated array from an earlier line still replaces none.
 - **Test:** `tests/simulation/test_replaced_saved_arrays.py`; `tests/known_issues/test_unrelated_replacement.py` for the open case, which

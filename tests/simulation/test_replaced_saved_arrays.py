@@ -66,3 +66,18 @@ def test_close_keeps_a_replacement_that_was_computed_from_another_saved_array(up
             _previous = current * 2
         session.close()
     assert recover_values(run) == [VALUES.tolist(), (VALUES * 2).tolist()]
+
+
+@pytest.mark.parametrize("is_last_write", [False, True])
+def test_exit_keeps_a_saved_local_whose_temporary_was_dropped_after_an_upload(is_last_write):
+    run = DurableRun(0)
+    with run.connect() as session:
+        state = run.save_array()
+        squares = state * state
+        _globals = ro.asarray(VALUES + 1), is_last_write or ro.arange(5)
+        del squares
+        session.sync()
+        del state
+        session.postpone_drops()
+        session.close()
+    assert VALUES.tolist() in recover_values(run)

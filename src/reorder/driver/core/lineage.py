@@ -43,6 +43,8 @@ class Lineage:
         """Of the keys in _line_writes."""
         self._replaced_roots: dict[str, frozenset[str]] = {}
         """By key, the roots of its shape that were dropped just after its write. It may be unrelated."""
+        self.uncertain_roots: set[str] = set()
+        """The roots that an array has only because of a drop after its write. It may be unrelated."""
         self._read_versions: set[Version] = set()
         """The client has read them, possibly before they were durable."""
         self._read_roots = _NO_KEYS
@@ -111,6 +113,7 @@ class Lineage:
         if key in self._shapes and (writes := self._line_writes.get(self._shapes[key])):
             new_key = next(reversed(writes))
             self.record_write(new_key, self._remove_line_write(new_key), self._key_roots[key])
+            self.uncertain_roots |= self._key_roots[key]
         if (write := self._last_write) is None or write[0] == key:
             self._last_write = None
             return
@@ -122,6 +125,7 @@ class Lineage:
         if self._shapes.get(key) in self._untraced_shapes.get(key, ()) or (
             write[0] not in self._key_roots and write[1].expression.shape == self._shapes.get(key)
         ):
+            self.uncertain_roots |= self._key_roots[key].difference(self._key_roots.get(write[0], ()))
             self.record_write(*write, self._key_roots[key])
 
     def record_entry(self, entry: Entry) -> None:
@@ -182,6 +186,7 @@ class Lineage:
             if key in retired and roots & self.root_keys
         }
         self._read_roots &= self.root_keys
+        self.uncertain_roots &= self.root_keys
 
     def find_replacements(self, dropped_keys: set[str], live: Container[str]) -> set[str]:
         """Return the keys that may have taken their names, as in `x = f(y)`. They need not fit on disk."""

@@ -355,11 +355,12 @@ class RenameTables:
         released = self._get_unpublished_values(released_keys)
         keys = (self.saved_keys & self.committed.keys()).difference(held_keys, self.withheld)
         keys = {key for key in keys if not key.startswith(PUBLISHED_PREFIX)}
-        keys -= lineage.find_ancestors(keys, held)
+        keys -= lineage.find_ancestors(keys - lineage.uncertain_roots, held)
         held_groups, released_groups = _group_by_shape(held, held), _group_by_shape(released, released)
         exit_keys, reshaped_keys, ancestor_keys = set[str](), set[str](), set[str]()
         for shape, group in _group_by_shape(self.committed, keys).items():
-            keys = group.keys() - lineage.find_predecessors(group, held_groups[shape], requires_upload=True)
+            traced = group.keys() - lineage.uncertain_roots
+            keys = group.keys() - lineage.find_predecessors(traced, held_groups[shape], requires_upload=True)
             ancestor_keys |= keys
             dropped_keys = {key for key in keys if key not in released}
             exit_keys.update(
