@@ -150,3 +150,25 @@ def test_pending_error_does_not_keep_the_array_alive(run):
     gc.collect()
     sync_client(run)
     assert reference() is None
+
+
+@pytest.mark.parametrize("is_released", [False, True])
+def test_pending_error_retains_the_old_value_of_a_rebound_array(run, is_released):
+    sync_client(run)  # Commits the drop of the temporary that the fixture has persisted.
+    run.total = run.total + 1
+    call_in_thread(handle_failed_commit, run)
+    if is_released:
+        call_in_thread(run.session.faults[-1].release)
+    else:
+        call_in_thread(handle_failed_commit, run)
+    gc.collect()
+    call_in_thread(sync_client, run)
+    with pytest.raises(ro.ClusterMemoryError) as caught:
+        sync_client(run)
+    sync_client(run)
+    assert [0, 1, 2] in [array.compute().tolist() for array in ro.get_fault(caught.value).arrays.values()]
+    binding_count = run.count_bindings()
+    run.session.faults[-1].release()
+    gc.collect()
+    sync_client(run)
+    assert run.count_bindings() == binding_count - 1

@@ -177,6 +177,13 @@ class FaultHistory:
             (setattr, self, "_latest", fault),
         ]
 
+    def retain_registers(self, fault: Fault | None, registers: list[Register]) -> None:
+        """Offer registers in fault.arrays again, for as long as the latest fault retains its own."""
+        if fault is not None and self._latest is not None:
+            pinned_keys = set(self.get_pinned_keys())
+            self._latest._retention.registers += [item for item in registers if item.key not in pinned_keys]
+            fault._registers.update({item.key: ref(item) for item in registers})
+
     def find_inherited_pins(self, launch_index: int) -> list[Register]:
         """Return the registers that the latest fault alone keeps, and that a rollback to launch_index needs.
 

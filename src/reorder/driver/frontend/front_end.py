@@ -225,7 +225,9 @@ class FrontEnd:
     def raise_thread_error(self, includes_discarded: bool = True) -> None:
         """Raise a ClusterError that has undone a write of this thread, but reached another. Hold the lock."""
         queue = self.queue
-        if not queue.is_predicting and (error := queue.thread_rollbacks.take_error(includes_discarded)):
+        if queue.is_predicting:
+            return
+        if error := queue.thread_rollbacks.take_error(self.faults, includes_discarded):
             try:
                 self.waiter.delivery.track_error(error)
                 raise error

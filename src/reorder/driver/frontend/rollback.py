@@ -36,7 +36,11 @@ def roll_back(
     steps += queue.plan_rollback(failure, next_origin.launch_index - 1)
     if undoes_returned_launch:
         steps += queue.thread_rollbacks.plan_rollback(
-            error, next_origin.launch_index, queue.registers.get_registers(), failure.table
+            error,
+            next_origin.launch_index,
+            queue.registers.get_registers(),
+            failure.table,
+            restored_registers,
         )
     # The array layer retries a wrong prediction of dtypes, unless its launch has already returned.
     if not isinstance(error, DtypeMismatchError) or (entry and entry.is_deferred):

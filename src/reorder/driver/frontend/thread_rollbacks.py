@@ -13,6 +13,7 @@ from weakref import ref
 
 from reorder.driver.call_site import get_module_name
 from reorder.driver.frontend.atomic import Step
+from reorder.driver.frontend.faults import FaultHistory, get_attached_fault
 from reorder.driver.launch import Register, Value
 from reorder.errors import ClusterError
 
@@ -43,6 +44,8 @@ class _UndoneWrites(NamedTuple):
     """The threads that have received the error. All records of a rollback share it, and raised_errors."""
     updated_registers: list[ref[Register]]
     discarded_registers: list[ref[Register]]
+    pinned_registers: list[Register]
+    """The restored ones. The thread may have rebound one to an array that is now discarded."""
 
 
 class ThreadRollbacks:
@@ -52,7 +55,12 @@ class ThreadRollbacks:
         self._records: list[_UndoneWrites] = []
 
     def plan_rollback(
-        self, error: BaseException, launch_index: int, registers: list[Register], table: dict[str, Value]
+        self,
+        error: BaseException,
+        launch_index: int,
+        registers: list[Register],
+        table: dict[str, Value],
+        pinned_registers: list[Register],
     ) -> list[Step]:
         """Plan to record the threads that have written registers since launch_index, whose state is table."""
         records: dict[int, _UndoneWrites] = {}
@@ -71,13 +79,21 @@ class ThreadRollbacks:
                     continue
                 if (record := records.get(thread_id)) is None:
                     record = records[thread_id] = _UndoneWrites(
-                        _find_receiver_id(thread_id), _copy_error(error), raised_errors, notified_ids, [], []
+                        _find_receiver_id(thread_id),
+                        _copy_error(error),
+                        raised_errors,
+                        notified_ids,
+                        [],
+                        [],
+                        [],
                     )
                 references = record.discarded_registers if is_discarded else record.updated_registers
                 references.append(ref(register))
+                if is_discarded and not record.pinned_registers:
+                    record.pinned_registers.extend(pinned_registers)
         return [*steps, (self._records.extend, list(records.values()))]
 
-    def take_error(self, includes_discarded: bool) -> ClusterError | None:
+    def take_error(self, history: FaultHistory, includes_discarded: bool) -> ClusterError | None:
         """Return the error that the calling thread must raise, if it has one.
 
         A discarded array counts only with includes_discarded, because any use of it raises.
@@ -97,6 +113,7 @@ class ThreadRollbacks:
         for record in self._records:
             references = record.updated_registers + (record.discarded_registers if includes_discarded else [])
             if any(item() for item in references) and _find_receiver_id(record.thread_id) == thread_id:
+                history.retain_registers(get_attached_fault(record.error), record.pinned_registers)
                 self._records = [item for item in self._records if item is not record]
                 if thread_id not in record.notified_ids:
                     record.notified_ids.add(thread_id)
