@@ -33,8 +33,7 @@ class LazyGrouper(Grouper):
         grouper, array = dataclasses.replace(self.grouper), group.data
         if isinstance(grouper, BinGrouper):
             if isinstance(grouper.bins, int):
-                extremes = np.asarray(np.stack([np.nanmin(array), np.nanmax(array)]))
-                grouper.bins = pd.cut(extremes, grouper.bins, grouper.right, retbins=True)[1]
+                grouper.bins = _compute_edges(array, grouper.bins, grouper.right)
             options = {
                 name: getattr(grouper, name) for name in ("bins", "right", "include_lowest", "duplicates")
             }
@@ -49,6 +48,18 @@ class LazyGrouper(Grouper):
             codes = apply_numpy_elementwise(_encode_labels, array, labels=index.to_numpy())
         coordinate = xr.Variable(name, index, group.attrs)
         return EncodedGroups(group.copy(deep=False, data=codes).rename(name), index, unique_coord=coordinate)
+
+
+def _compute_edges(array: Any, bin_count: int, right: bool) -> Any:
+    """Return the edges of pd.cut. With bottleneck, their precision depends on whether array is sorted."""
+    extremes = np.asarray(np.stack([np.nanmin(array), np.nanmax(array)]))
+    sorted_edges, unsorted_edges = (
+        pd.cut(sample, bin_count, right, retbins=True)[1] for sample in (extremes, extremes[::-1])
+    )
+    if np.array_equal(sorted_edges, unsorted_edges):
+        return sorted_edges
+    values = array.ravel()
+    return sorted_edges if (values[:-1] <= values[1:]).all() else unsorted_edges
 
 
 def _encode_bins(values: NDArray[Any], **options: Any) -> NDArray[np.int32]:
