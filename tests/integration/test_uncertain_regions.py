@@ -119,3 +119,13 @@ def test_array_of_an_exponential_window_is_an_argument(client):
     window = object.__new__(RollingExp)  # Its constructor requires numbagg.
     window.obj = xr.DataArray(np.ones((4, 2)), dims=("time", "cell")).chunk(2)
     assert [array.dimensions for array in list_passed_arrays(window)] == [("time", "cell")]
+
+
+def test_formula_with_its_own_transpose_has_no_transposed_region(client, tmp_path):
+    values = np.ones((8, 8))
+    values[1, 6] = 9
+    source = open_values(tmp_path / "source", values, (4, 4))
+    data, expected = (xr.DataArray(2 * item - item.T, dims=("y", "x")) for item in (source, values))
+    with pytest.raises(ValueError, match="negative") as caught:
+        xr.apply_ufunc(check_tile, data, input_core_dims=["y"], output_core_dims=["y"], dask="parallelized")
+    assert expected.isel(ro.get_fault(caught.value).indexers or {}).min() < 0

@@ -96,6 +96,8 @@ class RegionMatcher:
                     return None
                 if len(set(matches)) > 1 and self._is_written_in_reverse(argument):
                     return self._choose_written_region(argument, matches, region)
+                if len(set(matches)) > 1 and self._reads_several_regions(argument, matches[0]):
+                    return None  # A formula such as x - x.T reads the same elements for a transposed region.
                 if len(set(matches)) > 1 and argument.dimensions is not None:
                     ambiguous = ambiguous or (argument, matches[0])
                 elif matches:
@@ -116,6 +118,12 @@ class RegionMatcher:
                 if len(regions := set(_permute_region(expression.shape, region, argument.shape))) == 1:
                     return argument, regions.pop()
         return ambiguous
+
+    def _reads_several_regions(self, argument: PassedArray, region: Region) -> bool:
+        """Return whether region of argument reads different regions of one version, source or literal."""
+        leaves = () if argument.expression is None else self._get_leaf_regions(argument.expression, region)
+        leaf_keys = [key for key, part in leaves if part]
+        return len(set(leaf_keys)) < len(leaf_keys)
 
     def _is_written_in_reverse(self, argument: PassedArray) -> bool:
         """The tiles of such a launch are those of the register, and so are mirrored in the argument."""
