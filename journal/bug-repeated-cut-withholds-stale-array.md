@@ -7,7 +7,9 @@
   one could then withhold only the committed value.
 - **Fix:** The last value stays on the nodes, outside the cut, until the cut commits. Every abandoned cut restores it.
 - **Failed attempts:** At first the cut that follows a full disk was sent before the command that frees the value, and failed again.
-- **Cost:** One dead version per dropped durable array stays for the length of a cut. If a node then lacks space and no successor is
-  oversized, the version is freed and the cut repeated. A successor that only this repetition finds lost would still leave the
-  committed value; that was not reproduced.
+  A background cut also freed the value, and then failed without a rollback (`failed_background_commit_loses_last_write`, from the
+  test of this fix).
+- **Cost:** One dead version per dropped durable array stays for the length of a cut. If a required cut then lacks space and no
+  successor is oversized, the version is freed and the cut repeated. A successor that only this repetition finds lost, or a Ctrl-C
+  that makes it optional, could still leave the committed value; neither was reproduced.
 - **Test:** `tests/simulation/test_withheld_writes.py`.

@@ -65,3 +65,21 @@ def test_last_write_is_freed_if_the_drop_commits(is_space_needed):
         assert not any(map(has_last_write, run.cluster.nodes.values()))
         run.restart_nodes()
         assert np.array_equal(array.compute(), (VALUES + 1) * 2)
+
+
+def test_failed_background_commit_keeps_the_last_write():
+    run = DurableRun(0)
+    with run.connect() as session:
+        array = run.save_array()
+        array += 1
+        array.compute()
+        version_id = array.get_expression().version.id
+        limit_disks(run, lambda node, keys: any(key[0] > version_id for key in keys))
+        array = array[..., None] * np.arange(12)
+        array += 1
+        array.compute()
+        session.backend.sleep(3)
+        assert session.get_statistics()["cuts_abandoned"]
+        array = array[..., None] * np.arange(3)
+        session.sync()
+        assert read_available_values(session.recover_arrays().values()) == [(VALUES + 1).tolist()]

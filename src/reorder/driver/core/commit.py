@@ -226,7 +226,8 @@ class Committer:
                 self._restart_cut(attempt, dispatcher, error)
                 return None
         elif not (keys := self._tables.find_oversized_successors(attempt.cut)):
-            if self._tables.release_suspended_versions():  # They may take the space that the cut needs.
+            # Suspended versions take space, but only a required cut rolls their writes back if it fails.
+            if attempt.urgency == CutUrgency.REQUIRED and self._tables.release_suspended_versions():
                 dispatcher.send_frees(self._tables.versions.take_freed())
                 self._abandon_cut(attempt, dispatcher)
                 return None
