@@ -8,6 +8,7 @@
   other thread whose write to a live array was undone, or in the main thread if that one has ended or is idle in a pool.
 - **Failed attempts:** At first only the fault retained the old value of a rebound array, so a worker's retry or `release()` freed it before its
   thread had the error (`retry_in_worker_frees_saved_array_of_other_thread`). The pending error now retains it too.
+  A copy that NumPy had suppressed was raised again in any thread (`suppressed_error_goes_to_other_thread`), and now stays with its own.
   The launches themselves cannot stay: after a node's loss they cannot commit either, and they may depend on
   undone ones. An error in every thread that had launched was rejected, because a pool could then not repeat its work.
 - **Cost:** One dictionary entry per array and writing thread. A program that passes the error between threads can get it twice. So can

@@ -172,3 +172,13 @@ def test_pending_error_retains_the_old_value_of_a_rebound_array(run, is_released
     gc.collect()
     sync_client(run)
     assert run.count_bindings() == binding_count - 1
+
+
+def test_suppressed_error_stays_with_its_running_thread(run):
+    increment_total(run)
+    call_in_thread(handle_failed_commit, run)
+    assert not np.array_equal([run.total], [[0, 1, 2]])
+    call_in_thread(sync_client, run)
+    with pytest.raises(ro.ClusterMemoryError):
+        sync_client(run)
+    sync_client(run)

@@ -13,6 +13,8 @@ from typing import NamedTuple
 
 from reorder.driver.call_site import LIBRARY_MODULES, find_user_call, get_module_name
 from reorder.driver.frontend.faults import get_attached_fault, get_current_errors, get_error_chain
+from reorder.driver.frontend.thread_rollbacks import find_receiver_id, get_thread_id
+from reorder.errors import ClusterError
 from reorder.user_code.user_modules import get_package_name, is_installed_module
 
 
@@ -23,6 +25,11 @@ class _RaisedError(NamedTuple):
     instruction_offset: int
     """Of the call that program_frame was making."""
     thread_id: int
+    native_id: int
+
+    def is_for_current_thread(self) -> bool:
+        """Each thread that a ClusterError affects has its own copy."""
+        return not isinstance(self.error, ClusterError) or find_receiver_id(self.native_id) == get_thread_id()
 
     def is_delivered(self) -> bool:
         if self.error.__traceback__ is None:  # A handler has stored it, as unittest's assertRaises does.
@@ -57,7 +64,7 @@ class ErrorDelivery:
     def track_error(self, error: BaseException) -> None:
         """Call this in the thread that is about to raise error. It does not need the session's lock."""
         frame = _find_program_frame(error)
-        self._errors[id(error)] = _RaisedError(error, frame, frame.f_lasti, get_ident())
+        self._errors[id(error)] = _RaisedError(error, frame, frame.f_lasti, get_ident(), get_thread_id())
 
     def untrack_error(self, error: BaseException) -> None:
         self._errors.pop(id(error), None)
@@ -72,7 +79,7 @@ class ErrorDelivery:
             is_propagating = raised.is_propagating()
             if raised.is_delivered():
                 self.untrack_error(raised.error)
-            elif not is_propagating:
+            elif not is_propagating and raised.is_for_current_thread():
                 self.track_error(raised.error)
                 raise raised.error
 

@@ -79,7 +79,7 @@ class ThreadRollbacks:
                     continue
                 if (record := records.get(thread_id)) is None:
                     record = records[thread_id] = _UndoneWrites(
-                        _find_receiver_id(thread_id),
+                        find_receiver_id(thread_id),
                         _copy_error(error),
                         raised_errors,
                         notified_ids,
@@ -112,7 +112,7 @@ class ThreadRollbacks:
         ]
         for record in self._records:
             references = record.updated_registers + (record.discarded_registers if includes_discarded else [])
-            if any(item() for item in references) and _find_receiver_id(record.thread_id) == thread_id:
+            if any(item() for item in references) and find_receiver_id(record.thread_id) == thread_id:
                 history.retain_registers(get_attached_fault(record.error), record.pinned_registers)
                 self._records = [item for item in self._records if item is not record]
                 if thread_id not in record.notified_ids:
@@ -129,7 +129,7 @@ def _copy_error(error: ClusterError, *notes: str) -> ClusterError:
     return result
 
 
-def _find_receiver_id(thread_id: int) -> int:
+def find_receiver_id(thread_id: int) -> int:
     """Return thread_id if that thread still runs code of the program, or else the id of the main thread."""
     if thread_id == get_thread_id():
         return thread_id
