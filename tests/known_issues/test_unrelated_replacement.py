@@ -18,3 +18,30 @@ def test_close_keeps_a_replacement_from_an_earlier_line():
         session.close()
     with run.connect() as session:
         assert read_available_values(session.recover_arrays().values()) == [(VALUES + 1).tolist()]
+
+
+def upload_values():
+    return ro.asarray(VALUES)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the last line's arrays can replace one")
+def test_close_keeps_two_replacements_from_a_line_that_calls_a_function():
+    run = DurableRun(0)
+    with run.connect() as session:
+        _first, _second = run.save_array(), run.save_array()
+        _first, _second = upload_values() * 3, upload_values() * 4
+        session.close()
+    with run.connect() as session:
+        assert (VALUES * 3).tolist() in read_available_values(session.recover_arrays().values())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it would fail the next durable sync")
+def test_close_keeps_a_larger_replacement_that_does_not_fit_on_disk():
+    run = DurableRun(0)
+    with run.connect() as session:
+        _array, other = ro.asarray(VALUES.astype(np.int8)), run.save_array()
+        run.fill_disks()
+        _array = other * 2
+        session.close()
+    with run.connect() as session:
+        assert (VALUES * 2).tolist() in read_available_values(session.recover_arrays().values())

@@ -44,14 +44,15 @@ def test_close_keeps_all_replacements_from_one_line(reset_array, reset_count, id
     assert recover_values(run) == [VALUES.tolist(), (-VALUES).tolist(), [0, 0, 0]]
 
 
-def test_one_drop_saves_only_one_upload_of_a_line():
+def test_drop_saves_only_the_arrays_of_its_shape_from_the_last_line():
     run = DurableRun(0)
     with run.connect() as session:
         array = run.save_array()
-        _parts = [ro.asarray(VALUES + index) for index in range(4)]
+        _earlier = ro.asarray(-VALUES)
+        _parts = [ro.asarray(values) for values in (VALUES + 1, VALUES[0], VALUES + 3)]
         del array
         session.close()
-    assert recover_values(run) == [(VALUES + 3).tolist()]
+    assert recover_values(run) == [(VALUES + 1).tolist(), (VALUES + 3).tolist()]
 
 
 @pytest.mark.parametrize("is_disk_full", [False, True])
@@ -81,3 +82,53 @@ def test_exit_keeps_a_saved_local_whose_temporary_was_dropped_after_an_upload(is
         session.postpone_drops()
         session.close()
     assert VALUES.tolist() in recover_values(run)
+
+
+@pytest.mark.parametrize("is_disk_full", [False, True])
+def test_close_keeps_two_replacements_that_one_line_has_computed_from_a_third_array(is_disk_full):
+    run = DurableRun(0)
+    with run.connect() as session:
+        _first, _second, third = run.save_array(), run.save_array(), run.save_array()
+        if is_disk_full:
+            run.fill_disks()
+        _first, _second = third * 3 + 1, third * 4 + 1
+        session.close()
+    assert recover_values(run) == [VALUES.tolist(), (VALUES * 3 + 1).tolist(), (VALUES * 4 + 1).tolist()]
+
+
+@pytest.mark.parametrize("is_exit", [False, True])
+def test_result_of_an_uncommitted_replacement_stays(is_exit):
+    run = DurableRun(0)
+    with run.connect(commit_interval=1000) as session:
+        array, other = run.save_array(), run.save_array()
+        array = other * 3
+        array = array.sum(axis=0)
+        array.compute()
+        if is_exit:
+            del array
+            session.postpone_drops()
+        session.close()
+    assert recover_values(run) == [VALUES.tolist(), (VALUES * 3).sum(axis=0).tolist()]
+
+
+def test_possible_replacement_need_not_fit_on_disk():
+    run = DurableRun(0)
+    with run.connect() as session:
+        state = run.save_array()
+        run.fill_disks()
+        _weights, _energy = ro.asarray(VALUES * 3), (state * state).sum()
+        del state, _energy
+        session.sync()
+
+
+@pytest.mark.parametrize("is_disk_full", [False, True])
+def test_close_keeps_a_larger_possible_replacement_only_if_it_is_on_disk(is_disk_full):
+    run = DurableRun(0)
+    with run.connect() as session:
+        mask, state = ro.asarray(VALUES % 3 == 0), run.save_array()
+        if is_disk_full:
+            run.fill_disks()
+        _result = state * 2
+        del mask
+        session.close()
+    assert recover_values(run) == [VALUES.tolist()] + ([] if is_disk_full else [(VALUES * 2).tolist()])

@@ -3,7 +3,9 @@
 The driver cannot tell `x = f(x)` from `y = f(x); del x`, so every array that has ever held a value computed
 from x succeeds it. So does every array that is written after the client has read x, as in
 `x = linspace(0, x.max().item())`. The array that is written just before the drop succeeds x if it is untraced
-and has the same shape, or if x has no version to trace. One line can replace several arrays.
+and has the same shape, or if x has no version to trace.
+
+The other arrays of its shape from that line are only possible replacements, which no commit has to save.
 """
 
 from collections.abc import Collection, Container, Iterable, Mapping
@@ -37,12 +39,12 @@ class Lineage:
         """By root that has no version, the leaves of its expression."""
         self._last_write: tuple[str, Value] | None = None
         self._last_line: tuple[str, int] | None = None
-        self._line_writes: dict[tuple[int, ...], dict[str, Value]] = {}
-        """By shape, the latest writes of untraced arrays from _last_line that no drop has claimed."""
-        self._line_shapes: dict[str, tuple[int, ...]] = {}
-        """Of the keys in _line_writes."""
-        self._replaced_roots: dict[str, frozenset[str]] = {}
-        """By key, the roots of its shape that were dropped just after its write. It may be unrelated."""
+        self._line_keys: dict[tuple[int, ...], set[str]] = {}
+        """By shape, the keys that _last_line has written."""
+        self._dropped_saved_keys: set[str] = set()
+        """Until their drop commits."""
+        self.replacement_shapes: dict[str, tuple[int, ...]] = {}
+        """By key, of the arrays that may have taken the name of a saved one, as in `x = f(y)`."""
         self.uncertain_roots: set[str] = set()
         """The roots that an array has only because of a drop after its write. It may be unrelated."""
         self._read_versions: set[Version] = set()
@@ -88,47 +90,39 @@ class Lineage:
                 self._untraced_shapes.setdefault(root, set()).add(value.expression.shape)
 
     def _record_last_write(self, key: str, value: Value) -> None:
-        """Whether key is traced is decided here, because a cut can make it a root before the drop."""
         if value.origin.line != self._last_line:
             self._forget_last_writes()
         self._last_write, self._last_line = (key, value), value.origin.line
-        shape = value.expression.shape
-        if key not in self._key_roots or key in self._line_writes.get(shape, ()):
-            self._line_writes.setdefault(shape, {})[key] = value
-            self._line_shapes[key] = shape
+        self._line_keys.setdefault(value.expression.shape, set()).add(key)
 
     def _forget_last_writes(self) -> None:
-        self._last_write, self._line_writes, self._line_shapes = None, {}, {}
+        self._last_write, self._line_keys = None, {}
 
-    def _remove_line_write(self, key: str) -> Value:
-        shape = self._line_shapes.pop(key)
-        value = self._line_writes[shape].pop(key)
-        if not self._line_writes[shape]:
-            del self._line_writes[shape]
-        return value
+    def _record_replacements(self, key: str, is_saved: bool) -> None:
+        """The drop of key counts only if it is saved, or if the next commit would have made it so."""
+        shapes = []
+        if is_saved:
+            self._dropped_saved_keys.add(key)
+        if key in self._shapes and (is_saved or self._dropped_saved_keys & self._key_roots[key]):
+            shapes.append(self._shapes[key])
+        if key in self.replacement_shapes:
+            shapes.append(self.replacement_shapes[key])
+            if self._last_write is not None:  # As in `x = x.sum()`, which is traced only if x is a root.
+                shapes.append(self._last_write[1].expression.shape)
+        for shape in shapes:
+            self.replacement_shapes.update(dict.fromkeys(self._line_keys.pop(shape, ()), shape))
 
     def _record_drop(self, key: str) -> None:
-        if key in self._line_shapes:
-            self._remove_line_write(key)
-        if key in self._shapes and (writes := self._line_writes.get(self._shapes[key])):
-            new_key = next(reversed(writes))
-            self.record_write(new_key, self._remove_line_write(new_key), self._key_roots[key])
-            self.uncertain_roots |= self._key_roots[key]
         if (write := self._last_write) is None or write[0] == key:
             self._last_write = None
             return
-        if write[1].expression.shape == self._shapes.get(key):
-            roots = self._replaced_roots.get(write[0], _NO_KEYS).union(
-                self._replaced_roots.get(key, ()), [key]
-            )
-            self._replaced_roots[write[0]] = roots & self.root_keys
         if self._shapes.get(key) in self._untraced_shapes.get(key, ()) or (
             write[0] not in self._key_roots and write[1].expression.shape == self._shapes.get(key)
         ):
             self.uncertain_roots |= self._key_roots[key].difference(self._key_roots.get(write[0], ()))
             self.record_write(*write, self._key_roots[key])
 
-    def record_entry(self, entry: Entry) -> None:
+    def record_entry(self, entry: Entry, saved_keys: Container[str]) -> None:
         if not self.root_keys:
             self._forget_last_writes()
             return
@@ -149,6 +143,7 @@ class Lineage:
                 if value is not None:
                     self.record_write(key, value)
                 if value is None or value.release_index:
+                    self._record_replacements(key, key in saved_keys)
                     self._record_drop(key)
                     continue
                 self._record_last_write(key, value)
@@ -168,6 +163,7 @@ class Lineage:
 
     def retain_versions(self, versions: Container[Version]) -> None:
         self._forget_last_writes()
+        self._dropped_saved_keys.clear()
         for version in self._read_versions.union(self._version_roots, self._uploaded_versions):
             if version not in versions:
                 self.forget_version(version)
@@ -180,17 +176,23 @@ class Lineage:
         self._key_read_roots = {
             key: roots for key, roots in self._key_read_roots.items() if key in retired or key in committed
         }
-        self._replaced_roots = {
-            key: roots
-            for key, roots in self._replaced_roots.items()
-            if key in retired and roots & self.root_keys
+        self._line_keys = {
+            shape: live_keys
+            for shape, keys in self._line_keys.items()
+            if (live_keys := {key for key in keys if key in retired})
+        }
+        self._dropped_saved_keys = {
+            key for key in self._dropped_saved_keys if key in committed and key not in retired
         }
         self._read_roots &= self.root_keys
         self.uncertain_roots &= self.root_keys
 
-    def find_replacements(self, dropped_keys: set[str], live: Container[str]) -> set[str]:
-        """Return the keys that may have taken their names, as in `x = f(y)`. They need not fit on disk."""
-        return {key for key, roots in self._replaced_roots.items() if key in live and roots & dropped_keys}
+    def retain_replacements(self, retired: Container[str], decided_keys: Container[str]) -> None:
+        self.replacement_shapes = {
+            key: shape
+            for key, shape in self.replacement_shapes.items()
+            if key in retired and key not in decided_keys
+        }
 
     def find_successors(
         self, dropped_keys: Iterable[str], live: Mapping[str, Value], requires_upload: bool = False

@@ -35,7 +35,9 @@ class PendingCut(NamedTuple):
     descriptions: DescriptionTable
     """Those of the committed table, against which values are encoded."""
     saved_keys: set[str]
-    """The value of RenameTables.saved_keys after the commit."""
+    """They are in RenameTables.saved_keys after the commit."""
+    replacement_keys: set[str]
+    """They may have replaced a saved array, and join saved_keys if the commit leaves them on disk."""
     withheld_keys: set[str]
     required_values: dict[str, Value]
     """The arrays that must be on disk before the cut commits."""
@@ -142,7 +144,7 @@ class RenameTables:
 
     def retire_entry(self, entry: Entry) -> None:
         self.reduced_versions.retire_entry(entry)
-        self.durability.lineage.record_entry(entry)
+        self.durability.lineage.record_entry(entry, self.saved_keys)
         counts = self._reference_counts
         unreferenced = entry.get_output_versions()
         if entry.cache_plan is not None:
@@ -317,15 +319,23 @@ class RenameTables:
     def _can_save(self, key: str) -> bool:
         return key not in self.durability.unsaveable_keys and not self.durability.is_lost(self.retired[key])
 
-    def _find_saved_keys(self) -> set[str]:
-        """Return the live arrays of the last durable sync, and the successors of the dropped ones."""
+    def _find_saved_keys(self) -> tuple[set[str], set[str]]:
+        """Return the live saved arrays with the successors of dropped ones, and the possible replacements."""
         dropped_keys = set(filter(self._is_dropped, self.saved_keys))
         replaced_keys = dropped_keys.union(self._get_released_keys())
-        return (self.saved_keys & self.retired.keys()).union(
-            self._find_successors(replaced_keys),
-            self.durability.lineage.find_replacements(replaced_keys, self.retired),
-            dropped_keys & self.withheld.keys(),
+        saved_keys = (self.saved_keys & self.retired.keys()).union(
+            self._find_successors(replaced_keys), dropped_keys & self.withheld.keys()
         )
+        keys = (self.durability.lineage.replacement_shapes.keys() & self.retired.keys()) - saved_keys
+        keys = {key for key in keys if not self.retired[key].release_index}
+        if not (replaced_keys and keys):
+            return saved_keys, set()
+        # Even on a full disk, the next durable sync has the space that the drops free.
+        freed_keys = (dropped_keys & self.durability.keys) - saved_keys
+        freed_bytes = sum(get_nbytes(self.committed[key].expression) for key in freed_keys)
+        new_keys = (saved_keys - self.saved_keys) | keys
+        new_bytes = sum(get_nbytes(self.retired[key].expression) for key in new_keys)
+        return (saved_keys | keys if new_bytes <= freed_bytes else saved_keys), keys
 
     def _get_unpublished_values(self, keys: Iterable[str]) -> dict[str, Value]:
         return {
@@ -373,6 +383,9 @@ class RenameTables:
         return exit_keys.union(
             lineage.find_successors(reshaped_keys, released),
             lineage.find_successors(ancestor_keys, updates),
+            (lineage.replacement_shapes.keys() & released.keys()) - self.saved_keys
+            if includes_updates
+            else (),
         )
 
     def select_optional_keys(self, update_keys: set[str]) -> set[str]:
@@ -452,7 +465,7 @@ class RenameTables:
             removed,
             self.get_unreplicated_versions(),
             self.descriptions,
-            self._find_saved_keys(),
+            *self._find_saved_keys(),
             set(self.withheld),
             self.find_required_values(),
             None if shared_blocks == self._shared_blocks else shared_blocks,
@@ -495,7 +508,8 @@ class RenameTables:
                 self.committed[key] = value
         self.durability.commit_part(durable, cut.values)
         self.durability.lineage.retain_keys(self.retired, self.committed)
-        self.saved_keys = cut.saved_keys
+        self.durability.lineage.retain_replacements(self.retired, cut.saved_keys | cut.replacement_keys)
+        self.saved_keys = cut.saved_keys | (cut.replacement_keys & self.durability.keys)
         self._committed_withheld_keys = cut.withheld_keys - self._restored_keys
         self._suspended_values.clear()
         self.release_suspended_versions()
