@@ -9,8 +9,14 @@
 - **Failed attempts:** At first only the fault retained the old value of a rebound array, so a worker's retry or `release()` freed it before its
   thread had the error (`retry_in_worker_frees_saved_array_of_other_thread`). The pending error now retains it too.
   A copy that NumPy had suppressed was raised again in any thread (`suppressed_error_goes_to_other_thread`), and now stays with its own.
+  An error that the main thread had caught from a future arrived again, because a retry in the pool had freed it before that thread's
+  next call (`handled_rollback_is_raised_again_after_retry_in_pool`). `close()` freed it too early as well.
+  Each call now records the threads that have caught it.
   The launches themselves cannot stay: after a node's loss they cannot commit either, and they may depend on
   undone ones. An error in every thread that had launched was rejected, because a pool could then not repeat its work.
-- **Cost:** One dictionary entry per array and writing thread. A program that passes the error between threads can get it twice. So can
-  a pool's worker in its next job, if its job made no further call after the rollback.
-- **Test:** `tests/simulation/test_thread_rollbacks.py`.
+- **Cost:** One dictionary entry per array and writing thread. An error in a future stays alive while another thread's copy is pending.
+- **Open:** The other threads still lose their launches. An error that is passed between threads as a value can arrive twice, because
+  only its traceback shows who has it. So can one that a coroutine has caught before it ended, whose frame belongs to no thread.
+  A pool's worker can get it in its next job, if its job made no further call after the rollback.
+  No fix was attempted: omitting the error in doubt would make the loss silent again.
+- **Test:** `tests/simulation/test_thread_rollbacks.py`; `tests/known_issues/test_shared_rollbacks.py` for the open cases.

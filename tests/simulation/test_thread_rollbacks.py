@@ -1,6 +1,9 @@
 """A ClusterError reaches every thread whose launches it has rolled back, and no other."""
 
+import asyncio
 import gc
+import subprocess
+import sys
 import weakref
 from concurrent.futures import ThreadPoolExecutor
 from threading import Event
@@ -182,3 +185,60 @@ def test_suppressed_error_stays_with_its_running_thread(run):
     with pytest.raises(ro.ClusterMemoryError):
         sync_client(run)
     sync_client(run)
+
+
+@pytest.mark.parametrize("is_retry_queued", [False, True])
+def test_error_from_a_future_is_not_raised_again_after_a_retry_in_the_pool(run, is_retry_queued):
+    increment_total(run)
+    with ThreadPoolExecutor(1) as pool:
+        futures = [pool.submit(fail_commit, run)]
+        if is_retry_queued:
+            pool.submit(increment_total, run).result()
+        try:
+            futures.pop().result()
+        except ro.ClusterMemoryError:
+            gc.collect()
+        if not is_retry_queued:
+            pool.submit(increment_total, run).result()
+    gc.collect()
+    sync_client(run)
+    assert run.total.compute().tolist() == [1, 2, 3]
+
+
+def test_error_that_a_coroutine_has_awaited_is_not_raised_again_after_a_retry(run):
+    async def retry_update():
+        increment_total(run)
+        try:
+            await asyncio.to_thread(fail_commit, run)
+        except ro.ClusterMemoryError:
+            gc.collect()
+        await asyncio.sleep(0)  # The event loop releases the future.
+        await asyncio.to_thread(increment_total, run)
+        gc.collect()
+        sync_client(run)
+
+    asyncio.run(retry_update())
+    assert run.total.compute().tolist() == [1, 2, 3]
+
+
+EXIT_SCRIPT = """
+import atexit
+from tests.simulation.test_thread_rollbacks import *
+
+run = DurableRun(0)
+connection = run.connect(commit_interval=1000)
+session = connection.__enter__()
+atexit.register(lambda: print(session.close()))
+run.saved = run.save_array()
+run.total = ro.asarray(np.arange(3)).persist()
+run.fill_disks()
+increment_total(run)
+with pytest.raises(ro.ClusterMemoryError):
+    call_in_thread(fail_commit, run)
+"""
+
+
+def test_close_at_exit_does_not_raise_an_error_from_a_future_again(pytestconfig):
+    command = [sys.executable, "-c", EXIT_SCRIPT]
+    result = subprocess.run(command, cwd=pytestconfig.rootpath, capture_output=True, text=True, check=False)
+    assert (result.returncode, result.stdout) == (0, "None\n"), result.stderr

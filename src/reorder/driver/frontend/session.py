@@ -356,6 +356,7 @@ class Session(FrontEnd):
             if not wait and is_reachable:
                 self.cancel()
             with self.lock:
+                self.queue.thread_rollbacks.record_notified_threads()  # The next line frees caught errors.
                 self.waiter.delivery.raise_suppressed_error()
                 if not self.is_closed and (is_reachable or (wait and self._has_pending_results())):
                     self._commit_last_changes(keep_arrays)

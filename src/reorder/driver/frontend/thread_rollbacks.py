@@ -6,8 +6,10 @@ The main thread gets the error of a thread that has ended or is idle in a pool.
 import gc
 import sys
 import threading
+from inspect import CO_COROUTINE
 from operator import setitem
 from traceback import walk_stack
+from types import FrameType
 from typing import NamedTuple
 from weakref import ref
 
@@ -53,6 +55,8 @@ class ThreadRollbacks:
 
     def __init__(self) -> None:
         self._records: list[_UndoneWrites] = []
+        self._future_errors: list[ClusterError] = []
+        """Those that a pool or a coroutine has caught, until take_error has seen which thread has them."""
 
     def plan_rollback(
         self,
@@ -93,17 +97,29 @@ class ThreadRollbacks:
                     record.pinned_registers.extend(pinned_registers)
         return [*steps, (self._records.extend, list(records.values()))]
 
+    def record_notified_threads(self) -> None:
+        """Do so for all threads, because an error can die before the next call of one that has caught it."""
+        future_errors = []
+        for record in self._records:
+            for reference in record.raised_errors:
+                if (error := reference()) is not None and (traceback := error.__traceback__) is not None:
+                    frame = traceback.tb_frame
+                    record.notified_ids.update(thread_ids := _find_thread_ids(frame))
+                    is_suspended = frame.f_code.co_flags & CO_COROUTINE and not thread_ids
+                    if is_suspended or get_module_name(frame) in _POOL_MODULES:
+                        future_errors.append(error)
+        self._future_errors = future_errors
+
     def take_error(self, history: FaultHistory, includes_discarded: bool) -> ClusterError | None:
         """Return the error that the calling thread must raise, if it has one.
 
         A discarded array counts only with includes_discarded, because any use of it raises.
         """
         if not self._records:
+            self._future_errors.clear()
             return None
         thread_id = get_thread_id()
-        for record in self._records:
-            if any(_has_reached_current_thread(item()) for item in record.raised_errors):
-                record.notified_ids.add(thread_id)
+        self.record_notified_threads()
         self._records = [
             record
             for record in self._records
@@ -133,22 +149,34 @@ def find_receiver_id(thread_id: int) -> int:
     """Return thread_id if that thread still runs code of the program, or else the id of the main thread."""
     if thread_id == get_thread_id():
         return thread_id
-    ident = next((item.ident for item in threading.enumerate() if item.native_id == thread_id), None)
-    is_gc_enabled = gc.isenabled()
-    try:
-        gc.disable()  # In Python 3.11, a collection inside sys._current_frames can deadlock.
-        frame = sys._current_frames().get(ident or 0)
-        if frame and any(get_module_name(item) not in _POOL_MODULES for item, _ in walk_stack(frame)):
-            return thread_id
-    finally:
-        if is_gc_enabled:
-            gc.enable()
+    if any(get_module_name(frame) not in _POOL_MODULES for frame in _get_other_stacks().get(thread_id, ())):
+        return thread_id
     return threading.main_thread().native_id or 0
 
 
-def _has_reached_current_thread(error: ClusterError | None) -> bool:
-    """Return whether this thread has caught error, as it does from Future.result."""
-    if error is None or error.__traceback__ is None:
-        return False
-    frame_ids = {id(frame) for frame, _ in walk_stack(sys._getframe(1))}
-    return any(id(frame) in frame_ids for frame, _ in walk_stack(error.__traceback__.tb_frame))
+def _get_other_stacks() -> dict[int, list[FrameType]]:
+    """Return the frames of each thread but the calling one, whose own would form a reference cycle."""
+    is_gc_enabled = gc.isenabled()
+    try:
+        gc.disable()  # In Python 3.11, a collection inside sys._current_frames can deadlock.
+        frames = sys._current_frames()
+        del frames[threading.get_ident()]
+        return {
+            thread.native_id or 0: [frame for frame, _ in walk_stack(frames[thread.ident])]
+            for thread in threading.enumerate()
+            if thread.ident in frames
+        }
+    finally:
+        if is_gc_enabled:
+            gc.enable()
+
+
+def _find_thread_ids(handler_frame: FrameType) -> list[int]:
+    """Return the thread that has run handler_frame, unless it has ended or the frame is suspended."""
+    frames = [frame for frame, _ in walk_stack(handler_frame)]
+    if frames[-1].f_code.co_name == "<module>":  # At the exit, the script is on no stack.
+        return [threading.main_thread().native_id or 0]
+    frame_ids = set(map(id, frames))
+    if any(id(frame) in frame_ids for frame, _ in walk_stack(sys._getframe(1))):
+        return [get_thread_id()]
+    return [key for key, stack in _get_other_stacks().items() if not frame_ids.isdisjoint(map(id, stack))]
