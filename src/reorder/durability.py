@@ -4,8 +4,9 @@ import errno
 import os
 from collections.abc import Callable
 from contextlib import suppress
-from functools import partial
 from pathlib import Path
+
+LOCK_FILE_NAME = "process.lock"
 
 
 def sync_path(path: str | os.PathLike[str]) -> None:
@@ -32,13 +33,36 @@ def sync_ancestors(path: str | os.PathLike[str]) -> None:
             sync_path(directory)
 
 
-def check_same_directory(directory: Path, descriptor: int) -> None:
-    """Raise OSError unless directory is still the one that descriptor refers to."""
-    if not os.path.samestat(directory.stat(), os.fstat(descriptor)):
-        raise OSError(errno.ESTALE, f"directory={directory} was replaced after this server started")
+def _read_lock_times(directory: Path) -> tuple[int, int] | None:
+    """This must not open the lock file: closing any descriptor of it releases the lock of this process."""
+    try:
+        status = (directory / LOCK_FILE_NAME).stat()
+    except FileNotFoundError:
+        return None
+    return status.st_mtime_ns, status.st_ctime_ns
+
+
+def make_descriptor_check(directory: Path, descriptor: int) -> Callable[[], None]:
+    """Return a function that raises OSError unless directory is still the one that descriptor refers to.
+
+    A remount can change st_dev and st_ino. The times of the lock file then identify the directory: each
+    server writes that file when it starts, and a copy of it has another st_ctime_ns.
+    """
+    initial_status, lock_times = os.fstat(descriptor), _read_lock_times(directory)
+
+    def check_directory() -> None:
+        status = directory.stat()
+        if status.st_dev == initial_status.st_dev:
+            is_same = status.st_ino == initial_status.st_ino
+        else:
+            is_same = lock_times is not None and _read_lock_times(directory) == lock_times
+        if not is_same:
+            raise OSError(errno.ESTALE, f"directory={directory} was replaced after this server started")
+
+    return check_directory
 
 
 def make_directory_check(directory: Path) -> Callable[[], None]:
-    """Return check_same_directory for the present directory. Its descriptor stays open until the exit."""
+    """Call make_descriptor_check for the present directory. Its descriptor stays open until the exit."""
     directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-    return partial(check_same_directory, directory.resolve(), os.open(directory, os.O_PATH))
+    return make_descriptor_check(directory.resolve(), os.open(directory, os.O_PATH))

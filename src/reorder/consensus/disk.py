@@ -13,7 +13,7 @@ from pathlib import Path
 from queue import SimpleQueue
 from typing import NamedTuple
 
-from reorder.durability import check_same_directory
+from reorder.durability import make_descriptor_check
 from reorder.linux import read_boot_id
 
 logger = logging.getLogger(__name__)
@@ -56,6 +56,7 @@ class FileDisk:
             os.close(self._stamp_descriptor)
             raise RuntimeError(f"data_directory={directory} is in use by another coordinator") from None
         self._directory_descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
+        self._check_directory = make_descriptor_check(directory, self._directory_descriptor)
         self._log_descriptor = os.open(self._log_path, os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o600)
         self._synced_bytes = os.fstat(self._log_descriptor).st_size
         self._is_closing = threading.Event()
@@ -144,7 +145,7 @@ class FileDisk:
         self._synced_bytes = len(data) + (0 if is_replacement else self._synced_bytes)
 
     def _replace_log(self, data: bytes) -> None:
-        check_same_directory(self._log_path.parent, self._directory_descriptor)
+        self._check_directory()
         temporary_path = self._log_path.with_suffix(".new")
         descriptor = os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600)
         try:

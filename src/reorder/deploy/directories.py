@@ -10,12 +10,11 @@ from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
-from reorder.durability import sync_ancestors, sync_path
+from reorder.durability import LOCK_FILE_NAME, sync_ancestors, sync_path
 from reorder.errors import ClusterError
 from reorder.transport.credentials import Credentials
 
 CONNECTION_FILE_NAME = "connection.json"
-LOCK_FILE_NAME = "process.lock"
 NODE_ID_FILE_NAME = "node-id"
 CLUSTER_ID_FILE_NAME = "cluster-id"
 
