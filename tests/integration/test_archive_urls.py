@@ -104,3 +104,12 @@ def test_no_thread_sees_an_incomplete_zip_index(tmp_path, prefix):
     with ThreadPoolExecutor(1) as pool:
         assert archive.exists("c/0")
         assert lookups[0].result()
+
+
+@pytest.mark.usefixtures("client")
+def test_cache_directory_of_an_archive_is_not_an_input(tmp_path):
+    expected = xr.Dataset({"a": ("x", np.arange(1.0, 61))})
+    expected.to_zarr(tmp_path / "store", encoding={"a": {"chunks": (10,)}})
+    url = f"simplecache::zip://::{shutil.make_archive(tmp_path / 'a', 'zip', tmp_path / 'store')}"
+    options = {"simplecache": {"cache_storage": str(tmp_path / "cache")}}
+    xr.testing.assert_equal(xr.open_zarr(url, chunks={}, storage_options=options).compute(), expected)

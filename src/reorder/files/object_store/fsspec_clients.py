@@ -67,7 +67,8 @@ class FsspecClient(StoreClient):
 
     def identify_files(self) -> ReaderIdentity | None:
         """The directory of a cache is no input: each read adds files to it."""
-        return identify_reader(self.store.fs.fs) if is_cache(self.store.fs) else super().identify_files()
+        file_system = getattr(self.store.fs, "sync_fs", self.store.fs)
+        return identify_reader(file_system.fs) if is_cache(file_system) else super().identify_files()
 
     def move_root(self, relative_path: str) -> StoreClient | None:
         path = posixpath.normpath(self._get_path(relative_path))
