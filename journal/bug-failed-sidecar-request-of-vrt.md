@@ -11,12 +11,12 @@
   during it, so that the VRT finds the responses in GDAL's cache. The client closes its dataset after an `OSError`.
 - **Failed attempts:** The first fix closed each source before the read. That evicts responses with `Cache-Control: no-cache`, so the VRT
   requested the mask again, unchecked. Comparing a `/vsicurl_streaming/` source under its own name detects an outage, but not one that begins
-  and ends between the two comparisons.
+  and ends between the two comparisons, and it deadlocked small servers (`bug-source-mask-comparison-regressions.md`).
 - **Still open:** GDAL does not expose the sources that a VRT has open, and reports a sidecar file that it cannot fetch as absent. That leaves:
   - an outage at the opening, which gives the reference for all comparisons;
   - that short outage, for a streaming source or after GDAL's cache has evicted the responses;
   - a source after the eighth of over 64, because opening thousands in each task is not feasible;
-  - a read without `chunks=` under other `rasterio.Env` options than the opening's. Only the open dataset may have the credentials, so
+  - a read without `chunks=` under other GDAL options than the opening's. Only the open dataset may have the credentials, so
     opening a source again would make a correct program raise.
 - **Cost:** Opening a VRT opens its nested VRTs, and if it uses masks up to 64 sources. Each read opens those with a sidecar file twice.
   Opening with an fsspec opener looks for sidecar files.

@@ -1,11 +1,13 @@
 """GDAL ignores a failed request for the mask file of a remote raster."""
 
+import warnings
 from contextlib import suppress
 
 import numpy as np
 import pytest
 
 import reorder as ro
+from reorder.files import remote_rasters
 from tests.integration.test_http_versions import SERVER_PROGRAM, start_server
 
 rasterio = pytest.importorskip("rasterio")
@@ -151,4 +153,122 @@ def test_outage_in_another_environment_unmasks_no_value(tmp_path, server_url):
     with rasterio.Env(GDAL_HTTP_USERPWD="user:password"):
         opened = open_masked(create_raster(tmp_path, server_url, "vrt"), None)
     with opened:
+        assert_mask_survives_fault(opened, tmp_path / "a.tif.msk.outage")
+
+
+def test_mask_comparison_opens_no_streaming_handle(tmp_path, server_url, monkeypatch):
+    """Its unfinished request would deadlock a server with few workers."""
+    names, closing = [], remote_rasters.closing
+    monkeypatch.setattr(
+        remote_rasters, "closing", lambda source: names.append(source.name) or closing(source)
+    )
+    with open_masked(create_raster(tmp_path, server_url, "streaming"), None) as opened:
+        opened.load()
+    assert set(names) == {f"/vsicurl/{server_url}/a.tif"}
+
+
+def test_nested_vrt_without_geotransform_emits_no_warning(tmp_path):
+    write_masked_raster(tmp_path / "a.tif")
+    path = write_vrt(tmp_path / "a.vrt", write_vrt(tmp_path / "inner.vrt", tmp_path / "a.tif"))
+    transform = "<GeoTransform>0,2,0,0,0,-2</GeoTransform>"
+    path.write_text(path.read_text().replace("<VRTRasterBand", f"{transform}<VRTRasterBand"))
+    with warnings.catch_warnings(action="error", category=rasterio.errors.NotGeoreferencedWarning):
+        open_masked(path, None).close()
+
+
+def test_read_installs_no_warning_filter(tmp_path, server_url, monkeypatch):
+    """Overlapping catch_warnings blocks of two threads would leave it installed."""
+    categories = []
+    with open_masked(create_raster(tmp_path, server_url, "vrt"), None) as opened:
+        monkeypatch.setattr(
+            warnings, "simplefilter", lambda _, category=Warning, **__: categories.append(category)
+        )
+        opened.load()
+    assert rasterio.errors.NotGeoreferencedWarning not in categories
+
+
+def test_open_vrt_is_read_after_sidecar_files_are_disabled(tmp_path, server_url, monkeypatch):
+    with open_masked(create_raster(tmp_path, server_url, "vrt"), None) as opened:
+        expected = opened.values
+        monkeypatch.setenv("GDAL_DISABLE_READDIR_ON_OPEN", "EMPTY_DIR")
+        np.testing.assert_array_equal(opened.values, expected)
+
+
+def write_nodata_sidecar(directory, value):
+    band = f'<PAMRasterBand band="1"><NoDataValue>{value}</NoDataValue></PAMRasterBand>'
+    (directory / "a.tif.aux.xml").write_text(f"<PAMDataset>{band}</PAMDataset>")
+
+
+@pytest.mark.parametrize("chunks", [None, CHUNKS])
+@pytest.mark.parametrize(("form", "has_mask_file"), [("vrt", True), ("warped", False)])
+def test_outage_of_an_unused_nodata_value_is_ignored(tmp_path, server_url, form, has_mask_file, chunks):
+    path = create_raster(tmp_path, server_url, form)
+    write_nodata_sidecar(tmp_path, 7)
+    if not has_mask_file:
+        (tmp_path / "a.tif.msk").unlink()
+    with open_masked(path, chunks) as opened:
+        (tmp_path / "a.tif.aux.xml.outage").touch()
+        assert opened.count().item() == (IS_VALID.sum() if has_mask_file else IS_VALID.size)
+
+
+@pytest.mark.parametrize("chunks", [None, CHUNKS])
+def test_outage_of_a_used_nodata_value_unmasks_no_value(tmp_path, server_url, chunks):
+    path = create_raster(tmp_path, server_url, "vrt")
+    write_nodata_sidecar(tmp_path, 1)
+    (tmp_path / "a.tif.msk").unlink()
+    with open_masked(path, chunks) as opened, suppress(OSError):
+        (tmp_path / "a.tif.aux.xml.outage").touch()
+        assert opened.count().item() == 0
+
+
+INDIRECT_NAMES = ["/vsicurl/{}/inner.vrt?signature=1", "vrt:///vsicurl/{}/a.tif?bands=1"]
+
+
+def create_indirect_vrt(directory, server_url, template):
+    write_masked_raster(directory / "a.tif")
+    write_vrt(directory / "inner.vrt", f"/vsicurl/{server_url}/a.tif")
+    return write_vrt(directory / "a.vrt", template.format(server_url))
+
+
+@pytest.mark.parametrize("chunks", [None, CHUNKS])
+@pytest.mark.parametrize("template", INDIRECT_NAMES)
+def test_outage_of_an_indirect_source_unmasks_no_value(tmp_path, server_url, template, chunks):
+    with open_masked(create_indirect_vrt(tmp_path, server_url, template), chunks) as opened:
+        assert_mask_survives_fault(opened, tmp_path / "a.tif.msk.outage")
+
+
+@pytest.mark.parametrize("chunks", [None, CHUNKS])
+@pytest.mark.parametrize(
+    "template",
+    [
+        *INDIRECT_NAMES,
+        "{}/a.tif",
+        "GTIFF_DIR:1:/vsicurl/{}/a.tif",
+        pytest.param(
+            "DERIVED_SUBDATASET:AMPLITUDE:/vsicurl/{}/a.tif",
+            marks=pytest.mark.xfail(strict=True, reason="each driver has its own syntax for subdatasets"),
+        ),
+    ],
+)
+def test_replaced_indirect_source_is_detected(tmp_path, server_url, template, chunks):
+    with open_masked(create_indirect_vrt(tmp_path, server_url, template), chunks) as opened:
+        write_masked_raster(tmp_path / "a.tif", 2)
+        with pytest.raises(ro.SourceChangedError):
+            opened.sum().item()
+
+
+def test_outage_after_a_default_environment_unmasks_no_value(tmp_path, server_url):
+    with rasterio.Env.from_defaults():
+        opened = open_masked(create_raster(tmp_path, server_url, "vrt"), None)
+    with opened:
+        assert_mask_survives_fault(opened, tmp_path / "a.tif.msk.outage")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the comparison needs range requests")
+def test_outage_of_a_server_without_ranges_unmasks_no_value(tmp_path):
+    removal = '\n    request.environ.pop("HTTP_RANGE", None)\n    response = send_file('
+    with (
+        start_server(SERVER_PROGRAM.replace("\n    response = send_file(", removal), tmp_path) as url,
+        open_masked(create_raster(tmp_path, url, "streaming"), CHUNKS) as opened,
+    ):
         assert_mask_survives_fault(opened, tmp_path / "a.tif.msk.outage")

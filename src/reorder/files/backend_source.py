@@ -30,7 +30,7 @@ from reorder.files.posix.fingerprints import (
     make_change_error,
     take_fingerprint,
 )
-from reorder.files.remote_rasters import RemoteRaster, identify_remote_raster
+from reorder.files.remote_rasters import RemoteRaster, identify_remote_raster, is_vrt_name, open_source
 from reorder.primitives.source_io import read_counter
 from reorder.user_code.assigned_globals import pickle_assigned_globals
 from reorder.user_code.code_pickling import pickle_with_modules
@@ -152,8 +152,8 @@ def list_raster_files(dataset: Any, visited: set[str]) -> set[str]:
     names = set(dataset.files) - visited
     visited |= names
     for name in names:
-        if name.lower().endswith(".vrt") and name != dataset.name:
-            with contextlib.suppress(OSError), sys.modules["rasterio"].open(name) as source:
+        if is_vrt_name(name) and name != dataset.name:
+            with contextlib.suppress(OSError), open_source(name) as source:
                 list_raster_files(source, visited)
     return visited
 

@@ -1,10 +1,11 @@
 """The versions of rasters that GDAL reads from a server. GDAL caches their blocks without validating them."""
 
+import html
 import posixpath
 import re
-import warnings
 from collections.abc import Collection, Iterable, Iterator, Mapping
 from contextlib import ExitStack, closing, contextmanager, suppress
+from functools import cache
 from importlib import import_module
 from typing import Any, NamedTuple
 
@@ -26,6 +27,9 @@ _ARCHIVE_PATTERN = re.compile(
 )
 _MASK_USE_PATTERN = re.compile("MaskBand|VRTWarpedDataset")
 """Matches the XML of a VRT. A warped one always applies the mask of its source."""
+_SOURCE_ELEMENT_PATTERN = re.compile(r"<SourceFilename.*?</\w+Source>", re.DOTALL)
+_VRT_NAME_PATTERN = re.compile(r"^vrt://|\.vrt(\?|$)", re.IGNORECASE)
+_TIFF_PREFIX_PATTERN = re.compile(r"^GTIFF_(RAW|DIR(:off)?:\d+):", re.IGNORECASE)
 
 _cache_tokens: dict[str, bytes] = {}
 """By path, the token of the opening for which this process has last cleared GDAL's cache."""
@@ -33,6 +37,9 @@ _cache_tokens: dict[str, bytes] = {}
 
 def find_remote_file(name: str) -> str | None:
     """Return the path of the object that GDAL's name denotes, or of the archive that holds it."""
+    name = _TIFF_PREFIX_PATTERN.sub("", name)
+    if name.startswith(("http://", "https://")):
+        return f"/vsicurl/{name}"
     path = match[1] if (match := _ARCHIVE_PATTERN.match(name)) else name
     path = _STREAMING_PATTERN.sub(r"\1", path)
     return path if _REMOTE_PATH_PATTERN.match(path) else None
@@ -80,34 +87,65 @@ def _describe_mask(dataset: Any) -> str:
     return repr((dataset.nodatavals, [sum(flags) for flags in dataset.mask_flag_enums]))
 
 
-def _uses_source_masks(dataset: Any, names: Iterable[str] = ()) -> bool:
-    """Return whether dataset, or a nested VRT among its files names, is a VRT that reads mask bands."""
+def _describe_source_mask(source: Any) -> str:
+    """Omit nodata values that do not define the mask. A VRT has its own."""
+    nodata_flag = import_module("rasterio.enums").MaskFlags.nodata
+    bands = zip(source.nodatavals, source.mask_flag_enums, strict=True)
+    return repr([(value if nodata_flag in flags else None, sum(flags)) for value, flags in bands])
+
+
+def is_vrt_name(name: str) -> bool:
+    return bool(_VRT_NAME_PATTERN.search(name))
+
+
+def _read_vrt_xml(dataset: Any, names: Iterable[str] = ()) -> str:
+    """Concatenate the XML of dataset, if it is a VRT, and of the nested VRTs among its files names."""
     if dataset.driver != "VRT":
-        return False
-    if _MASK_USE_PATTERN.search(str(dataset.tags(ns="xml:VRT"))):
-        return True
-    for name in names:
-        if name.lower().endswith(".vrt"):
-            with suppress(OSError), _open_source(name) as source:
-                if _uses_source_masks(source):
-                    return True
-    return False
+        return ""
+    documents = ["=".join(item) for item in dataset.tags(ns="xml:VRT").items()]
+    for name in filter(is_vrt_name, set(names) - {dataset.name}):
+        with suppress(OSError), open_source(name) as source:
+            documents.append(_read_vrt_xml(source))
+    return "".join(documents)
 
 
-def _describe_source_masks(paths: Iterable[str]) -> tuple[tuple[str, str], ...]:
-    """Describe the masks of those of paths that have a sidecar file."""
+def _describe_source_masks(names: Iterable[str], xml: str) -> tuple[tuple[str, str], ...]:
+    """Describe the masks that the VRTs in xml can use, of those of names that have a sidecar file."""
+    if not _MASK_USE_PATTERN.search(xml):
+        return ()
+    elements = _SOURCE_ELEMENT_PATTERN.findall(xml)
+    mask_xml = html.unescape("".join(item for item in elements if "UseMaskBand" in item or ">mask" in item))
+    dataset_flag = import_module("rasterio.enums").MaskFlags.per_dataset
     descriptions = []
-    for path in paths:
-        with suppress(OSError), _open_source(path) as source:
-            if source.driver != "VRT" and len(source.files) > 1:
-                descriptions.append((path, _describe_mask(source)))
+    for name in names:
+        with suppress(OSError), _open_mask_source(name) as source:
+            if source.driver == "VRT" or len(source.files) < 2:
+                continue
+            has_mask_band = any(dataset_flag in flags for flags in source.mask_flag_enums)
+            if has_mask_band or posixpath.basename(name.partition("?")[0]) in mask_xml:
+                descriptions.append((name, _describe_source_mask(source)))
     return tuple(descriptions)
 
 
-def _open_source(path: str) -> Any:
-    rasterio = import_module("rasterio")
-    with warnings.catch_warnings(action="ignore", category=rasterio.errors.NotGeoreferencedWarning):
-        return rasterio.open(path)
+@cache
+def _create_reader_class() -> Any:
+    """read_transform emits NotGeoreferencedWarning, and warnings.catch_warnings is not thread-safe."""
+    methods = {"read_transform": lambda _: [0.0, 1.0, 0.0, 0.0, 0.0, 1.0]}
+    return type("SourceReader", (import_module("rasterio.io").DatasetReader,), methods)
+
+
+def open_source(name: str) -> Any:
+    """Open a source of a VRT like rasterio.open, but without its geotransform."""
+    path = import_module("rasterio._path")._parse_path(name)
+    add_credentials = import_module("rasterio.env").ensure_env_with_credentials
+    return add_credentials(lambda _: _create_reader_class()(path, sharing=False))(name)
+
+
+def _open_mask_source(name: str) -> Any:
+    """A streaming handle occupies a worker of the server, so uncached range requests replace it."""
+    if (path := _STREAMING_PATTERN.sub(r"\1", name)) != name:
+        clear_cache([path])
+    return open_source(path)
 
 
 class RemoteRaster(NamedTuple):
@@ -125,10 +163,10 @@ class RemoteRaster(NamedTuple):
     def check_mask(self, manager: Any) -> None:
         """GDAL ignores a sidecar file that it cannot fetch. manager holds the dataset that was read."""
         if self.mask_description:
-            self._compare_mask(manager.acquire(), self.mask_description)
+            self._compare_mask(_describe_mask(manager.acquire()), self.mask_description)
 
-    def _compare_mask(self, dataset: Any, expected: str) -> None:
-        if _describe_mask(dataset) != expected:
+    def _compare_mask(self, actual: str, expected: str) -> None:
+        if actual != expected:
             clear_cache(self.paths)
             raise OSError(
                 f"{remove_credentials(self.url)} has another nodata value or mask than at its opening; "
@@ -152,10 +190,12 @@ class RemoteRaster(NamedTuple):
         """
         with ExitStack() as stack:
             for path, expected in self.source_masks:
-                self._compare_mask(stack.enter_context(closing(_open_source(path))), expected)
+                source = stack.enter_context(closing(_open_mask_source(path)))
+                self._compare_mask(_describe_source_mask(source), expected)
             yield
             for path, expected in self.source_masks:
-                self._compare_mask(stack.enter_context(closing(_open_source(path))), expected)
+                source = stack.enter_context(closing(_open_mask_source(path)))
+                self._compare_mask(_describe_source_mask(source), expected)
 
     @contextmanager
     def check_client_read(self, manager: Any, lock: Any) -> Iterator[None]:
@@ -164,7 +204,9 @@ class RemoteRaster(NamedTuple):
             with self.check_versions_afterwards(), self._check_source_masks():
                 yield
                 with lock:
-                    self._compare_mask(manager.acquire(needs_lock=False), self.mask_description)
+                    self._compare_mask(
+                        _describe_mask(manager.acquire(needs_lock=False)), self.mask_description
+                    )
         except OSError:
             with lock:
                 manager.close(needs_lock=False)
@@ -213,6 +255,8 @@ def identify_remote_raster(dataset: Any, names: Collection[str]) -> RemoteRaster
     versions = {path: version for path, version in versions.items() if version is not None}
     mask_description = _describe_mask(dataset) if has_several_files else ""
     streaming_names = {_STREAMING_PATTERN.sub(r"\1", name): name for name in names}
-    source_names = [streaming_names.get(path, path) for path in versioned_paths]
-    source_masks = _describe_source_masks(source_names) if _uses_source_masks(dataset, set(names)) else ()
+    # GDAL downloads a source that is a plain URL without its sidecar files.
+    url_paths = {f"/vsicurl/{name}" for name in names}
+    source_names = [streaming_names.get(path, path) for path in versioned_paths if path not in url_paths]
+    source_masks = _describe_source_masks(source_names, _read_vrt_xml(dataset, names))
     return RemoteRaster(url, paths, versions, mask_description, source_masks)
