@@ -1,8 +1,9 @@
 """Writes an array through the client, for a target that tasks cannot write."""
 
 from collections.abc import Iterator
-from concurrent.futures import Future, ThreadPoolExecutor
 from math import prod
+from queue import SimpleQueue
+from threading import Thread
 from typing import Any
 
 from numpy.typing import NDArray
@@ -23,23 +24,53 @@ MAX_SLAB_BYTES = 64 << 20
 """The client holds two slabs: one that it receives, and one that it writes."""
 
 
+class _SlabWriter(Thread):
+    """KeyboardInterrupt can leave the lock of a Future acquired, but not that of a SimpleQueue."""
+
+    def __init__(self, target: Any) -> None:
+        super().__init__(daemon=True)  # An interrupt in start can block the thread before run.
+        self._target_array = target
+        self._results: SimpleQueue[BaseException | None] = SimpleQueue()
+        self.slabs: SimpleQueue[tuple[Any, NDArray[Any]] | None] = SimpleQueue()
+
+    def run(self) -> None:
+        for key, values in iter(self.slabs.get, None):
+            try:
+                self._target_array[key] = values
+            except BaseException as error:
+                self._results.put(error)
+            else:
+                self._results.put(None)
+
+    def wait_for_write(self) -> None:
+        if (error := self._results.get()) is not None:
+            try:
+                raise error
+            finally:
+                del error  # A cycle with the traceback would keep the caller's arrays alive.
+
+
 def stream_array(array: Array, target: Any, starts: tuple[int, ...]) -> None:
     """Assign array to target at element starts, one slab at a time."""
     if not array.size:
         return
     array = create_snapshot(array)
-    with ThreadPoolExecutor(1) as pool:
-        write: Future[None] | None = None
-        for region in _iterate_regions(array):
+    writer = _SlabWriter(target)
+    try:
+        writer.start()
+        for slab_index, region in enumerate(_iterate_regions(array)):
             values = _gather_slab(array[(*get_region_slices(region), ...)])
             key = tuple(
                 slice(start + low, start + high) for start, (low, high) in zip(starts, region, strict=True)
             )
-            if write is not None:
-                write.result()
-            write = pool.submit(target.__setitem__, key or ..., values)
-        if write is not None:
-            write.result()
+            if slab_index:
+                writer.wait_for_write()
+            writer.slabs.put((key or ..., values))
+        writer.wait_for_write()
+    finally:
+        writer.slabs.put(None)
+        if writer.is_alive():
+            writer.join()
 
 
 def _iterate_regions(array: Array) -> Iterator[Region]:
