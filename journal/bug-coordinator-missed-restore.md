@@ -15,4 +15,5 @@
 - **Cost:** Terms have 13 digits after a reboot or a restore. If the abandoned history had either, the clocks of the restored hosts must
   show a later time than that event. `--trust-disk` on old copies now always overrides a third coordinator that returns with a newer log.
   A start with that option beside a running leader causes an election.
+  It caused a [regression](bug-coordinator-missed-undone-restore.md), whose fix raises the term at every restart.
 - **Test:** `test_replica_that_missed_a_restore_adopts_the_restored_history`.

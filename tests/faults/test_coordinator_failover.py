@@ -220,6 +220,70 @@ async def test_replica_that_missed_a_restore_adopts_the_restored_history(
     assert await cluster.read_value() == b"restored"
 
 
+async def resume_cluster(cluster, addresses):
+    for address in addresses:
+        cluster.start_replica(address)
+    cluster.nodes = [await cluster.start_node(f"node-{index}") for index in range(2)]
+    cluster.driver = await cluster.attach_driver()
+
+
+async def stop_replicated_cluster(cluster):
+    await cluster.wait_for_voters()
+    for client in (*cluster.nodes, cluster.driver):
+        client.close()
+    for address in cluster.processes:
+        cluster.kill_replica(address)
+
+
+async def run_and_undo_restore(cluster, directory, is_compacted=False):
+    """Leave the cluster stopped, with two original directories and the last replica's restored one."""
+    addresses = cluster.connection.coordinators
+    await stop_replicated_cluster(cluster)
+    for address in addresses:
+        shutil.copytree(cluster.get_directory(address), directory / f"backup-{address}")
+    await resume_cluster(cluster, addresses)
+    await cluster.driver.commit_value(b"original")
+    await cluster.wait_for_voters()
+    # A kill during a write would leave an invalid stamp.
+    for client in (*cluster.nodes, cluster.driver):
+        client.close()
+    for address in addresses:
+        cluster.processes[address].terminate()
+    for address in addresses:
+        await asyncio.to_thread(cluster.processes[address].join, 60)
+
+    # Renaming the original directories would invalidate their stamps too.
+    directories = {address: directory / f"backup-{address}" for address in addresses}
+    original_directories = {address: cluster.get_directory(address) for address in addresses[:2]}
+    cluster.get_directory = directories.__getitem__
+    await resume_cluster(cluster, addresses)
+    await cluster.driver.commit_value(bytes(4 * MIN_COMPACTION_BYTES if is_compacted else 1))
+    await cluster.driver.commit_value(b"abandoned")
+    await stop_replicated_cluster(cluster)
+    directories.update(original_directories)
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("is_compacted", [False, True])
+@run_with_clients
+async def test_replica_that_missed_an_undone_restore_adopts_the_original_history(
+    cluster, is_compacted, tmp_path
+):
+    addresses = first, second, absent = cluster.connection.coordinators
+    await run_and_undo_restore(cluster, tmp_path, is_compacted)
+    await resume_cluster(cluster, (first, second))
+    cluster.start_replica(absent)
+    await cluster.wait_for_voters()
+    assert await cluster.read_value() == b"original"
+    await stop_replicated_cluster(cluster)
+
+    # Any leader then serves the log of the absent replica.
+    for address in (first, second):
+        shutil.copytree(cluster.get_directory(absent), cluster.get_directory(address), dirs_exist_ok=True)
+    await resume_cluster(cluster, addresses)
+    assert await cluster.read_value() == b"original"
+
+
 @pytest.mark.long
 @run_with_clients
 async def test_two_replicas_resume_after_a_shutdown_request(cluster):

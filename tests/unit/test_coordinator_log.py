@@ -4,13 +4,17 @@ import os
 import shutil
 import threading
 from contextlib import closing
+from random import Random
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 
 from reorder.consensus import disk as disk_module
 from reorder.consensus.disk import FileDisk
 from reorder.consensus.log import Log, LogEntry, LogSnapshot
+from reorder.consensus.messages import AppendRequest
+from reorder.consensus.replica import Replica
 from tests.support import wait_until
 
 
@@ -42,6 +46,16 @@ def write_sample_log():
         log.write_entries(index, [LogEntry(3, bytes([index]))])
         sizes.append(len(disk.content))
     return disk.content, sizes
+
+
+@pytest.mark.parametrize(("previous_term", "expected_last_index"), [(4, 0), (5, 11), (6, 0)])
+def test_follower_discards_a_snapshot_of_another_history(previous_term, expected_last_index):
+    disk = MemoryDisk()
+    disk.error = None
+    open_log(disk).install_snapshot(LogSnapshot(10, 5, (("a:1", "b:1", "c:1"),), b"state"))
+    replica = Replica("a:1", Mock(), Mock(), disk, Random(0))
+    replica.handle_message("b:1", AppendRequest(9, 0, 10, previous_term, [LogEntry(9)], None, 11, 0), 0.0)
+    assert replica.log.last_index == expected_last_index
 
 
 def test_log_survives_a_restart():

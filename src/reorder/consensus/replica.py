@@ -11,7 +11,8 @@ Every committed entry is on two of three disks, so this is safe while at most on
 not yet caught up. With two empty disks there is no quorum. Two old disks cannot be told from current ones.
 
 A restore abandons the history that followed the backup, but an absent replica keeps it. min_campaign_term
-gives the restored history higher terms, so that replica loses every election, and discards its log.
+gives the history that resumed last the highest terms, so that replica loses every election, and discards its
+log. The same holds when the original logs resume after a restored copy has run.
 """
 
 import logging
@@ -78,7 +79,7 @@ class Replica:
         self.is_voting = False
         self.election_timeout = ELECTION_TIMEOUT
         self.min_campaign_term = 0
-        """If the log may be an old copy, a term above any that the original can have reached."""
+        """A term above any that another copy of the log can have reached before this start."""
         self.leader: str | None = None
         self._now = 0.0
         self._leader_contact_time = -inf
@@ -303,10 +304,12 @@ class Replica:
             self._acknowledge_entries(peer)
 
     def _has_abandoned_history(self, request: AppendRequest) -> bool:
-        """Return whether the leader has, up to commit_index, a higher term than any entry committed here."""
+        """Return whether the leader's terms up to commit_index contradict the term committed here."""
         commit_term = self.log.get_term(self.log.commit_index) or 0
         terms = [request.previous_term, *(entry.term for entry in request.entries)]
         committed_count = max(0, self.log.commit_index + 1 - request.previous_index)
+        if 0 < committed_count <= len(terms):
+            return terms[committed_count - 1] != commit_term
         return any(term > commit_term for term in terms[:committed_count])
 
     def _acknowledge_entries(self, leader: str) -> None:

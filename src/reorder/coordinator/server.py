@@ -74,7 +74,8 @@ async def _serve(config: CoordinatorConfig) -> None:
         with suppress(OSError):  # The stamp has been read, and is written again when the replica votes.
             marker_path.parent.mkdir(mode=0o700)
         log = coordinator.replica.log
-        if log.last_index > 1 and (config.trust_disk or not log.is_current):  # A bootstrap creates index 1.
+        if log.last_index > 1:  # A bootstrap creates index 1.
+            # Also with a valid stamp, because a copy of this log may have run since.
             coordinator.replica.min_campaign_term = time.time_ns() // 1_000_000
             if config.trust_disk:
                 # The next start finds a valid stamp, even if no election precedes it.
