@@ -24,25 +24,11 @@ def average_weighted(original: Original, weighted: Any, da: Any, dim: Any = None
     if type(da.variable._data) is Array and da.dtype.kind == "f" and weights.dtype.kind in "biu":
         weights = weights.astype(np.result_type(da.dtype, int if weights.dtype == bool else weights.dtype))
     if not _can_reduce_together(da, weights):
-        mean = original(weighted, da, dim, skipna)
-        return _restore_constant_means(mean, da, weights) if _are_plain_floats(da, weights) else mean
+        return original(weighted, da, dim, skipna)
     join: Any = "exact" if OPTIONS["arithmetic_join"] == "exact" else "inner"
     reduce = partial(average_valid_elements, skips_nan=bool(skipna or skipna is None))
     mean = _reduce_together(reduce, xr.align(da, weights, join=join, copy=False), dim)
     return original(weighted, da, dim, skipna) if mean is None else mean
-
-
-def _restore_constant_means(mean: Any, da: Any, weights: Any) -> Any:
-    """Replace xarray's rounded quotient in mean by the value of each constant series of da."""
-    data = xr.align(da, weights, join="inner", copy=False)[0].variable
-    axes = tuple(axis for axis, name in enumerate(data.dims) if name not in mean.dims)
-    if not data.size or not axes or type(mean.variable._data) is not Array:
-        return mean
-    minimum, maximum = np.fmin.reduce(data.data, axes), np.fmax.reduce(data.data, axes)
-    dimensions = [name for name in data.dims if name in mean.dims]
-    variable: Any = xr.Variable(dimensions, np.where(minimum == maximum, minimum, 0))
-    constants = variable.set_dims(mean.dims).data
-    return mean.copy(False, np.where(np.isfinite(mean.data) & (constants != 0), constants, mean.data))
 
 
 def compute_covariance(
@@ -85,15 +71,12 @@ def compute_covariance(
 
 def _can_reduce_together(data: Any, other: Any) -> bool:
     """Return whether both are plain floating-point arrays, and data is an Array with every dimension."""
-    return _are_plain_floats(data, other) and set(other.dims) <= set(data.dims)
-
-
-def _are_plain_floats(data: Any, other: Any) -> bool:
     array, other_array = data.variable._data, other.variable._data
     return (
         type(array) is Array
         and (type(other_array) in (Array, np.ndarray) or isinstance(other_array, ExplicitlyIndexed))
         and {data.dtype.char, other.dtype.char} <= set("fd")
+        and set(other.dims) <= set(data.dims)
     )
 
 
