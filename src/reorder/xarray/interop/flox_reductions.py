@@ -35,7 +35,9 @@ def reduce_with_flox(original: Original, array: Any, *by: Any, **options: Any) -
         has_defaults = options.get("expected_groups") is None and options.get("min_count") is None
         if has_defaults and len(axes) >= label_ndim:
             options["min_count"] = 0  # With expected_groups and fill_value, flox's default would be 1.
-        options["expected_groups"] = _list_groups(labels, options.get("expected_groups"))
+        options["expected_groups"] = _list_groups(
+            labels, options.get("expected_groups"), options.get("sort", True)
+        )
     samples = (
         [_take_sample(item, groups) for item, groups in zip(labels, options["expected_groups"], strict=True)]
         if is_split
@@ -59,18 +61,26 @@ def reduce_with_flox(original: Original, array: Any, *by: Any, **options: Any) -
     return (result, *groups)
 
 
-def _list_groups(labels: list[Any], expected_groups: Any) -> tuple[Any, ...]:
+def _list_groups(labels: list[Any], expected_groups: Any, is_sorted: bool) -> tuple[Any, ...]:
     """Return the groups of each array of labels, so that every task has the same."""
     if not isinstance(expected_groups, tuple):
         expected_groups = (expected_groups,) * len(labels)
     distinct = [
-        np.asarray(np.unique(item)) if groups is None else None
+        _find_distinct_labels(item, is_sorted) if groups is None else None
         for item, groups in zip(labels, expected_groups, strict=True)
     ]
     return tuple(
         groups if found is None else found[found == found]
         for found, groups in zip(distinct, expected_groups, strict=True)
     )
+
+
+def _find_distinct_labels(labels: Any, is_sorted: bool) -> NDArray[Any]:
+    """Return them in ascending order if is_sorted, and otherwise in order of first occurrence."""
+    if is_sorted:
+        return np.asarray(np.unique(labels))
+    distinct, first_indices = np.unique(labels, return_index=True)
+    return np.asarray(distinct)[np.argsort(np.asarray(first_indices))]
 
 
 def _take_sample(labels: Any, groups: Any) -> NDArray[Any]:
