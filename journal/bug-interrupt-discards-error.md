@@ -7,5 +7,7 @@
   interval, an interrupted `cancel()` claimed to have cancelled nothing.
 - **Fix:** The atomic steps of the rollback store the error in `ErrorDelivery`, and the next operation raises it unless the wait has.
 - **Failed attempts:** None.
-- **Cost:** None measured.
-- **Test:** `tests/integration/test_interrupted_rollback.py`.
+- **Cost:** None measured. The error is also the `__cause__` of the `KeyboardInterrupt`, and its fault is listed from then on.
+- **Simulator:** With the fix, 20 of about 27,000 seeds failed. The checker had accepted that `KeyboardInterrupt` as the report of the error,
+  which is this bug, and so took the real report for a second one. It now requires the next operation to raise that same error, once.
+- **Test:** `tests/integration/test_interrupted_rollback.py`, and simulator seeds 1851, 8286 and 18447.

@@ -227,6 +227,8 @@ class CheckedProgram:
             self._trace("raised", repr(error), getattr(error, "__notes__", ""))
             self.statistics[type(error).__name__] += 1
             fault = session.faults[-1] if session.faults and session.faults[-1] is not last_fault else None
+            if isinstance(error, KeyboardInterrupt) and fault and fault.error_type != "LaunchCancelledError":
+                self._check_interrupted_rollback(error, fault, launches_before)
             self._check_error(step, error, fault, launches_before)
             error.__traceback__ = None
         self._record_other_launches(step)
@@ -464,6 +466,18 @@ class CheckedProgram:
     def _check_source_error(self, error, sources):
         if not self._files.has_changed(sources):
             raise Violation(f"{error!r} was raised, but no other program changed {set(sources)}") from error
+
+    def _check_interrupted_rollback(self, interrupt, fault, launches_before):
+        """P8: interrupt does not report the error of a returned launch, so the next operation raises it."""
+        try:
+            front_end_adapter.raise_undelivered_error(self._session)
+        except _PROGRAM_ERRORS as error:
+            if error is not interrupt.__cause__:
+                raise Violation(f"P3: {error!r} followed the interrupted rollback of {fault}") from error
+            error.__traceback__ = None
+        else:
+            if fault.launch_index <= launches_before:
+                raise Violation(f"P8: an interrupt has discarded the error of {fault}")
 
     def _check_error(self, step, error, fault, launches_before):
         pending, model = self._pending_error, self._model

@@ -58,3 +58,8 @@ def publish_array(session, name, array):
 def get_published_array(session, name):
     (register,), _ = publication.copy_values(session, name)
     return ro.Array.from_register(register)
+
+
+def raise_undelivered_error(session):
+    """The check with which every operation begins."""
+    session.waiter.delivery.raise_suppressed_error()
