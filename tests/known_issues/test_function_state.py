@@ -179,8 +179,8 @@ def test_each_entry_of_a_cache_of_the_user_reaches_tasks(
 
 
 def test_a_captured_frozenset_has_the_exact_type(client):
-    # The hashes of these elements, and therefore the order of a built-in set, differ in every process.
-    elements = frozenset(object() for _ in range(60))
+    # The two hashes collide, so a frozenset that is rebuilt in iteration order has the reverse order.
+    elements = frozenset((7, 15))
     assert ro.map(lambda _: type(elements) is frozenset, [0]) == [True]
 
 
