@@ -126,3 +126,38 @@ Reviewed by the tester of the last fixes, who wrote none of them.
 | Test | Change | Verdict |
 | --- | --- | --- |
 | `test_archive_urls.py`: `test_reads_of_tar_members_do_not_overlap` | It checks the values of three readers under forced thread switches, instead of the call order of a removed lock | As strict. All three cases fail without the fix |
+
+## From 2e0d19f to 9440737
+
+Another model that wrote none of the changes read this range, including the tests that were added and then changed within it.
+**The last commit reviewed is 9440737.** No fault test's limits, timing, workload or seed was relaxed.
+
+| File | Change | Verdict |
+| --- | --- | --- |
+| `simulation/test_coordinator_handover.py` | With a repaired holder that has a data directory, temporary nodes must now keep their copies | Follows [a fix](bug-down-deletes-temporary-copies.md). The former value demanded the bug. The four cases, their steps and the equality are unchanged |
+| `simulation/checker.py`, `front_end_adapter.py` | Only added lines: after an interrupted rollback, the checker demands and consumes the same error | Stricter (planted: seeds 1851, 8286 and 18447 fail without [the fix](bug-interrupt-discards-error.md)). It calls the delivery check directly, and `test_interrupted_rollback.py` covers `sync()` |
+| `capacity_support.py` | No longer patches `MIN_CHECKED_BYTES` to 0 | Stricter. The product now behaves as the patch did, which had hidden [a bug](bug-small-result-refused-on-full-cluster.md) |
+| `simulation/test_replaced_saved_arrays.py` | `test_one_drop_saves_only_one_upload_of_a_line` became `test_drop_saves_only_the_arrays_of_its_shape_from_the_last_line` | Follows [a fix](bug-replacement-of-saved-array.md): the former rule of one array per drop lost data. The recovered list is still compared exactly, and excludes another shape and an earlier line |
+| `faults/test_coordinator_failover.py` | `is_restarted`, where `False` gives the former cases | Stricter |
+| `test_archive_urls.py` | The expected failure for the index below a cache became `test_no_thread_sees_an_incomplete_zip_index` | As strict. It forces the race instead of demanding an early index (planted: both cases fail before the fix) |
+| `test_constant_series.py` | `test_mean_with_seasonal_weights_is_exact` lost its assertion of exactness, and is now `test_mean_with_seasonal_weights_matches_xarray`. An `xfail` mark left and returned | **Weaker** than at a5baacc, after the undo in 9a8ade8, but not than at 2e0d19f. Two strict expected failures still demand exactness for such weights |
+| `test_http_versions.py` | A removed `xfail` mark. GDAL's cache is cleared after each server | Stricter |
+| `test_unlisted_objects.py`, `test_raster_masks.py`, `test_flox_defaults.py` | More cases, and a docstring | As strict or stricter |
+
+The 222 added or changed cases were read for dependence on timing, order, ports, garbage collection and privileges. None mounts a file system.
+Each had its expected outcome in these runs:
+
+| Cases | Condition | Runs |
+| --- | --- | --- |
+| All | 6 workers on a shared host | 8 each |
+| 49, most with real processes | Random delays of up to 1.2 s between lines | 2 each |
+| 23 with coordinators, node losses, interrupts or capacity limits | 8 workers on 2 cores | 243 of 276 in total, until a time limit |
+| 24 of rollbacks in threads | Random collection thresholds, switch intervals and delays of futures | 40 each |
+| 51 of rasters | Random order, and the same port for each server of a worker | 3 each |
+| 99 without the mark `long` | Python 3.15, with random collection thresholds | 8 each |
+
+One test was repaired:
+
+| Test | Dependence | Repair |
+| --- | --- | --- |
+| `test_a_captured_frozenset_has_the_exact_type` | From reading: this strict expected failure passes if the executor allocates the 60 objects in hash order. It did not in 300 runs, but 1,074 of 2,000 such sets kept their order through `pickle` in a process that freed no element | Two integers with colliding hashes, whose order is reversed when the set is rebuilt. The assertion is unchanged |
