@@ -5,6 +5,7 @@ afterwards either succeeds with a hole in it, or crashes the process. HDF5 there
 nor the exception of a signal handler, such as KeyboardInterrupt.
 """
 
+import _signal  # type: ignore[import-not-found, unused-ignore]
 import ctypes
 import io
 import signal
@@ -107,7 +108,8 @@ _CALLBACK_CODE_OBJECTS = (
 
 
 def _get_handlers() -> dict[int, Any]:
-    return {number: signal.getsignal(number) for number in _SIGNAL_NUMBERS}
+    """The enum conversion of signal.getsignal is so slow that periodic signals would nest in a handler."""
+    return {number: _signal.getsignal(number) for number in _SIGNAL_NUMBERS}
 
 
 def _set_python_handler(number: int, handler: Callable[..., Any]) -> None:
@@ -123,5 +125,5 @@ def _set_python_handler(number: int, handler: Callable[..., Any]) -> None:
 
 def _restore_handler(number: int, wrapper: Callable[..., Any], handler: Callable[..., Any]) -> None:
     """handler may have installed another one."""
-    if signal.getsignal(number) is wrapper:
+    if _signal.getsignal(number) is wrapper:
         _set_python_handler(number, handler)
