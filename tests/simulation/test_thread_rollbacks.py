@@ -6,7 +6,7 @@ import subprocess
 import sys
 import weakref
 from concurrent.futures import ThreadPoolExecutor
-from threading import Event
+from threading import Barrier, Event
 
 import numpy as np
 import pytest
@@ -242,3 +242,44 @@ def test_close_at_exit_does_not_raise_an_error_from_a_future_again(pytestconfig)
     command = [sys.executable, "-c", EXIT_SCRIPT]
     result = subprocess.run(command, cwd=pytestconfig.rootpath, capture_output=True, text=True, check=False)
     assert (result.returncode, result.stdout) == (0, "None\n"), result.stderr
+
+
+def test_main_thread_gets_the_suppressed_error_of_a_waiting_worker(run):
+    barrier = Barrier(2, timeout=60)
+
+    def suppress_error():
+        increment_total(run)
+        call_in_thread(handle_failed_commit, run)
+        assert not np.array_equal([run.total], [[0, 1, 2]])
+        barrier.wait()
+        barrier.wait()
+
+    with ThreadPoolExecutor(1) as pool:
+        future = pool.submit(suppress_error)
+        barrier.wait()
+        try:
+            with pytest.raises(ro.ClusterMemoryError):
+                sync_client(run)
+        finally:
+            barrier.wait()
+        future.result()
+    sync_client(run)
+
+
+def test_error_of_a_dropped_future_does_not_retain_the_locals_of_its_job(run):
+    references = []
+
+    def fail_with_local_array():
+        batch = np.arange(3)
+        references.append(weakref.ref(batch))
+        fail_commit(run)
+
+    increment_total(run)
+    with ThreadPoolExecutor(1) as pool:
+        pool.submit(fail_with_local_array).exception()
+        for _ in range(2):
+            pool.submit(sync_client, run).result()
+    gc.collect()
+    assert references[0]() is None
+    with pytest.raises(ro.ClusterMemoryError):
+        sync_client(run)

@@ -6,14 +6,14 @@ those of __array__. The program would then continue from a rollback that it know
 
 import sys
 from itertools import pairwise
-from threading import get_ident
+from threading import get_ident, main_thread
 from traceback import walk_stack, walk_tb
 from types import FrameType, FunctionType, ModuleType
 from typing import NamedTuple
 
 from reorder.driver.call_site import LIBRARY_MODULES, find_user_call, get_module_name
 from reorder.driver.frontend.faults import get_attached_fault, get_current_errors, get_error_chain
-from reorder.driver.frontend.thread_rollbacks import find_receiver_id, get_thread_id
+from reorder.driver.frontend.thread_rollbacks import get_thread_id
 from reorder.errors import ClusterError
 from reorder.user_code.user_modules import get_package_name, is_installed_module
 
@@ -28,8 +28,9 @@ class _RaisedError(NamedTuple):
     native_id: int
 
     def is_for_current_thread(self) -> bool:
-        """Each thread that a ClusterError affects has its own copy."""
-        return not isinstance(self.error, ClusterError) or find_receiver_id(self.native_id) == get_thread_id()
+        """Each thread that a ClusterError affects has its own copy, but a worker may make no further call."""
+        receiver_ids = (self.native_id, main_thread().native_id)
+        return not isinstance(self.error, ClusterError) or get_thread_id() in receiver_ids
 
     def is_delivered(self) -> bool:
         if self.error.__traceback__ is None:  # A handler has stored it, as unittest's assertRaises does.

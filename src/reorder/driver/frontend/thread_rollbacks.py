@@ -99,7 +99,13 @@ class ThreadRollbacks:
 
     def record_notified_threads(self) -> None:
         """Do so for all threads, because an error can die before the next call of one that has caught it."""
-        future_errors = []
+        references = self._scan_handlers()
+        self._future_errors.clear()  # This frees those that no future holds, and the arrays of their frames.
+        self._future_errors = [error for reference in references if (error := reference()) is not None]
+
+    def _scan_handlers(self) -> list[ref[ClusterError]]:
+        """Update notified_ids, and return the errors that a pool or a suspended coroutine has caught."""
+        references = []
         for record in self._records:
             for reference in record.raised_errors:
                 if (error := reference()) is not None and (traceback := error.__traceback__) is not None:
@@ -107,8 +113,8 @@ class ThreadRollbacks:
                     record.notified_ids.update(thread_ids := _find_thread_ids(frame))
                     is_suspended = frame.f_code.co_flags & CO_COROUTINE and not thread_ids
                     if is_suspended or get_module_name(frame) in _POOL_MODULES:
-                        future_errors.append(error)
-        self._future_errors = future_errors
+                        references.append(reference)
+        return references
 
     def take_error(self, history: FaultHistory, includes_discarded: bool) -> ClusterError | None:
         """Return the error that the calling thread must raise, if it has one.
