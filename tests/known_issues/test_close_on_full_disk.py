@@ -1,0 +1,33 @@
+"""close() saves an upload that may have replaced a saved array, even if that fails the last commit."""
+
+import time
+
+import numpy as np
+import pytest
+
+import reorder as ro
+
+VALUES = np.arange(float(1 << 17))
+
+
+def upload_values(values):
+    return ro.asarray(values, chunks=1 << 14)
+
+
+@pytest.mark.long
+@pytest.mark.xfail(strict=False, raises=ro.ClusterMemoryError, reason="depends on the background commits")
+def test_close_commits_replacements_that_fit_without_a_later_upload(tmp_path):
+    options = {"executors_per_node": 1, "disk_limit": "6MiB", "data_directory": tmp_path}
+    with ro.LocalCluster(2, "256MiB", **options) as cluster:
+        with ro.connect(cluster.address, commit_interval=0.05) as client:
+            first = upload_values(VALUES + 0.5)
+            second = upload_values(VALUES * 2)
+            _third = upload_values(VALUES * 5)
+            client.sync(durable=True)
+            second = upload_values(np.asarray(second) + 1)
+            _third, second = upload_values(VALUES) * 13.25 + 2, upload_values(VALUES + 3)
+            time.sleep(1)
+            _result = upload_values(np.asarray(first) + 35)
+            time.sleep(1)
+        with ro.connect(cluster.address) as client:
+            assert {array[0].item() for array in client.recover_arrays().values()} >= {0.5, 2, 3}
