@@ -1,6 +1,6 @@
 """One call of each library that was written for Dask, from a compressed store to a result, beside Dask.
 
-Every result is compared with NumPy-backed xarray. This needs the libraries of docs/libraries.md.
+Every result is compared with NumPy-backed xarray. This needs the libraries of docs/guide/libraries.md.
 """
 
 import time

@@ -1,4 +1,4 @@
-"""Check a history against the promises in docs/promises.md, offline, with a sequential NumPy model."""
+"""Check a history against the promises in docs/internals/promises.md with a sequential NumPy model."""
 
 import argparse
 import enum

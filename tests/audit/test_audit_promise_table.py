@@ -1,4 +1,4 @@
-"""docs/promises.md must name only tests and fault schedules that exist."""
+"""docs/internals/promises.md must name only tests and fault schedules that exist."""
 
 import re
 
@@ -12,7 +12,7 @@ def test_promise_table_names_existing_tests_and_schedules():
     for path in test_directory.rglob("test_*.py"):
         test_names.add(str(path.relative_to(test_directory)))
         test_names.update(re.findall(r"def test_(\w+)", path.read_text()))
-    tables = (REPOSITORY_DIRECTORY / "docs/promises.md").read_text().split("## The audit")[0]
+    tables = (REPOSITORY_DIRECTORY / "docs/internals/promises.md").read_text().split("## The audit")[0]
     rows = [line.split("|") for line in tables.splitlines() if line.startswith("|")]
     listed_tests = {name for row in rows for name in re.findall("`(.+?)`", row[3])}
     listed_schedules = {name for row in rows for name in re.findall("`(.+?)`", row[4])}

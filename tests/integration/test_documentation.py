@@ -17,7 +17,7 @@ from reorder.cli import main
 from reorder.driver.settings import Settings
 
 ROOT = Path(__file__).resolve().parents[2]
-MANUAL_PAGES = sorted((ROOT / "docs").glob("*.md"))
+MANUAL_PAGES = sorted((ROOT / "docs").rglob("*.md"))
 PAGES = [ROOT / "README.md", *MANUAL_PAGES]
 CORE_COUNT = 2
 
@@ -127,7 +127,7 @@ def get_anchors(page):
 
 def test_readme_lists_every_page():
     text = (ROOT / "README.md").read_text()
-    assert [page.name for page in MANUAL_PAGES if f"(docs/{page.name})" not in text] == []
+    assert [page.name for page in MANUAL_PAGES if f"({page.relative_to(ROOT)})" not in text] == []
 
 
 def test_api_reference_is_complete(client):
@@ -138,5 +138,5 @@ def test_api_reference_is_complete(client):
         *vars(ro.Fault),
         *(field.name for record in (Settings, ro.Fault) for field in dataclasses.fields(record)),
     ]
-    documented_names = re.findall(r"`(\w+)[`(]", (ROOT / "docs" / "api.md").read_text())
+    documented_names = re.findall(r"`(\w+)[`(]", (ROOT / "docs/reference/api.md").read_text())
     assert {name for name in names if not name.startswith("_")} - set(documented_names) == set()

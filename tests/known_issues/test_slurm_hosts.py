@@ -47,7 +47,9 @@ def run_job(directory, victim):
         Path(f"n{index}").mkdir()
         subprocess.Popen(["slurmd", "-D", "-N", f"n{index}"])
     wait_until(lambda: subprocess.run(["sinfo", "-Nh"], capture_output=True).stdout.count(b"idle ") == 4)
-    script = re.search(r"#!/bin/sh\n#SBATCH[^`]*", (ROOT_DIRECTORY / "docs/deployment.md").read_text())[0]
+    script = re.search(
+        r"#!/bin/sh\n#SBATCH[^`]*", (ROOT_DIRECTORY / "docs/operations/deployment.md").read_text()
+    )[0]
     command = f"{sys.executable} -m reorder slurm --executors-per-node 1 --memory-limit 128MiB"
     script = script.replace("reorder slurm", command)
     subprocess.run(["sbatch", "--nodes=4"], input=script, text=True, check=True)

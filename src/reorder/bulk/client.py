@@ -36,7 +36,10 @@ CREDIT_BYTES = 8 << 20
 CREDIT_CHUNK_COUNT = 16
 """A connection gets no further chunk while it has CREDIT_BYTES or this many chunks outstanding."""
 MIN_COMMIT_CONNECTIONS = 2
-"""Per peer. A commit has few peers, and ends with its slowest connection. See journal/packet-loss.md."""
+"""Per peer. A commit has few peers, and ends with its slowest connection.
+
+See journal/decisions/packet-loss.md.
+"""
 IDLE_SECONDS = 60.0
 CANCELLED_SECONDS = 1.0
 """A connection that has only cancelled reads is closed after this long without a finished chunk."""

@@ -1,6 +1,7 @@
 """Compression of records, while their connection is slower than the codec.
 
-journal/transport.md compares the codecs. numcodecs is imported on first use, which saves a client 0.1 s.
+journal/decisions/transport.md compares the codecs.
+numcodecs is imported on first use, which saves a client 0.1 s.
 """
 
 import struct

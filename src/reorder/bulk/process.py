@@ -1,7 +1,7 @@
 """A transfer process: maps its node's arenas, and runs its share of the data connections on one thread.
 
 The node sends one command per packet, with the socket of a new connection attached, and receives one
-ProcessEvent per packet. journal/bulk-transfer.md has the measurements of a thread per connection.
+ProcessEvent per packet. journal/decisions/bulk-transfer.md has the measurements of a thread per connection.
 """
 
 import asyncio

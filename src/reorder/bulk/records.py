@@ -1,4 +1,4 @@
-"""AES-GCM records. docs/security.md specifies the format and the keys.
+"""AES-GCM records. docs/operations/security.md specifies the format and the keys.
 
     owner -> reader    salt
     reader -> owner    salt

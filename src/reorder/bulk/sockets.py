@@ -13,7 +13,10 @@ from math import inf
 UNSENT_BYTES = 1 << 20
 """A send waits at this backlog in the kernel."""
 LOSSY_BUFFER_BYTES = 416 << 10
-"""The send buffer of a connection that overflows a queue of a local network. See journal/packet-loss.md."""
+"""The send buffer of a connection that overflows a queue of a local network.
+
+See journal/decisions/packet-loss.md.
+"""
 MAX_LOSS_FRACTION = 0.005
 LOSS_MEMORY_SECONDS = 600.0
 """For this long after one connection's losses, the others of the process do not wait for their own."""

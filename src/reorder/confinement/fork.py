@@ -3,7 +3,7 @@
 os.fork is unsuitable. It runs the fork handlers of other libraries in the parent, runs Python handlers and
 the finalizers of other threads' state in the child before any filter is installed, and its child raises
 SIGCHLD and satisfies os.wait. This module calls clone with no exit signal instead. See
-journal/confined-fork.md.
+journal/decisions/confined-fork.md.
 """
 
 import _imp

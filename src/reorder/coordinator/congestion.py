@@ -1,7 +1,7 @@
 """Adapts the failure timeout to an overloaded cluster.
 
 Every epoch costs each node work. Under overload, evicting late nodes would make the others late too, without
-end (journal/membership.md). Heartbeats that are late but do arrive tell overload from failure.
+end (journal/decisions/membership.md). Heartbeats that are late but do arrive tell overload from failure.
 """
 
 import heapq

@@ -216,7 +216,7 @@ class Leader:
                 f"history than that of the coordinators, which are at epoch={record.epoch} and "
                 f"cut_number={record.catalog.cut_number}: they were restored from an old copy or "
                 "bootstrapped again. Start them from their newest directories, or see 'Stopping, backup and "
-                "restore' in docs/deployment.md"
+                "restore' in docs/operations/deployment.md"
             )
             self._reject_peer(peer, reason)
 

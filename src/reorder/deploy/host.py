@@ -18,7 +18,7 @@ from reorder.transport.credentials import ConnectionInfo
 
 @dataclass(frozen=True)
 class NodeOptions:
-    """None selects the default that docs/deployment.md describes."""
+    """None selects the default that docs/operations/deployment.md describes."""
 
     executors_per_node: int | None = None
     memory_limit: str | None = None

@@ -10,7 +10,10 @@ from reorder.executor.messages import FRAME_HEADER
 from reorder.primitives.source_io import open_file_cache
 
 SPIN_SECONDS = 0.004
-"""Linux often wakes several executors on one core, where they then queue. See journal/executor-costs.md."""
+"""Linux often wakes several executors on one core, where they then queue.
+
+See journal/measurements/executor-costs.md.
+"""
 MAX_SPUN_GAP_SECONDS = 0.01
 """An executor spins only if its previous wait was shorter than this."""
 IDLE_FILE_MILLISECONDS = 500

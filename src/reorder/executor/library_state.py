@@ -1,6 +1,6 @@
 """Decides when the objects of installed libraries may hold changes that the next task must not see.
 
-Such changes cannot be undone, so the executor is replaced. See journal/reproducible-tasks.md.
+Such changes cannot be undone, so the executor is replaced. See journal/decisions/reproducible-tasks.md.
 """
 
 from reorder.executor.messages import TaskRequest

@@ -1,6 +1,6 @@
 """Runs a user's function so that its result does not depend on when or where it runs, or says that it does.
 
-See journal/reproducible-tasks.md.
+See journal/decisions/reproducible-tasks.md.
 """
 
 import decimal

@@ -24,7 +24,7 @@ MAX_SHARDED_CHUNK_BYTES = 4 << 20
 
 
 def choose_storage_options(array: Array, zarr_format: int, is_remote: bool = False) -> dict[str, Any]:
-    """Return the chunks, shards and compressors for array. See journal/zarr-chunk-path.md."""
+    """Return the chunks, shards and compressors for array. See journal/decisions/zarr-chunk-path.md."""
     chunks = [max(1, size) for size in array.chunksize]
     while prod(chunks) * array.itemsize > MAX_CHUNK_BYTES:
         axis = chunks.index(max(chunks))

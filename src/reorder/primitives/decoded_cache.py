@@ -1,7 +1,7 @@
 """Keeps the regions of files that reductions have decoded in this process, for the tasks of later lines.
 
 Decoding usually takes several times as long as reducing, and an analysis reads a variable on several lines.
-See journal/decoded-cache.md.
+See journal/decisions/decoded-cache.md.
 """
 
 from math import prod

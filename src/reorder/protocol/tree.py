@@ -44,7 +44,7 @@ MIN_BATCHING_LAUNCHES = 3
 """In a cluster of that size, a node with this many open launches reports once per BATCHING_SECONDS.
 
 The driver then retires and dispatches in batches, so that it and each node with children handle far fewer
-packets per launch. See journal/node-structure.md.
+packets per launch. See journal/decisions/node-structure.md.
 """
 MIN_ATTRIBUTED_SECONDS = 0.02
 """Faster tasks are left out of LaunchSummary.member_tile_counts, which keeps most reports small."""

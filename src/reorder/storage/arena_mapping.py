@@ -96,8 +96,9 @@ class ArenaMapping(Mapping):
             raise CorruptSegmentError(location.path)
 
     def prepare_write(self, offset: int, nbytes: int, min_bytes: int = MINIMUM_HUGE_BUFFER_BYTES) -> None:
-        """Request huge pages for a range, unless some process already has. See journal/arena-page-faults.md.
+        """Request huge pages for a range, unless some process already has.
 
+        See journal/decisions/arena-page-faults.md.
         The request preserves the contents, so it is safe while other processes use the same chunks.
         """
         if nbytes < min_bytes or self.is_file_backed:

@@ -1,4 +1,4 @@
-"""Copies blocks that other nodes of the same host have leased. See journal/same-host-copy.md."""
+"""Copies blocks that other nodes of the same host have leased. See journal/decisions/same-host-copy.md."""
 
 from collections.abc import Callable
 from functools import partial

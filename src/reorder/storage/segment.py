@@ -1,4 +1,4 @@
-"""The segment file format. docs/storage.md specifies it."""
+"""The segment file format. docs/operations/storage.md specifies it."""
 
 import errno
 import os

@@ -2,7 +2,7 @@
 
 In a first shuffle every node needs every other at the same time. If all dialled at once, each pair would do
 two handshakes, and none would finish before nearly all had. With a limit, half of the peers have dialled
-this endpoint before their turn comes. journal/first-shuffle.md has the measurements.
+this endpoint before their turn comes. journal/decisions/first-shuffle.md has the measurements.
 """
 
 import asyncio

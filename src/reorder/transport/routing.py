@@ -1,7 +1,7 @@
 """Raw TCP connections to the services of a peer: direct, or through other members if the link is broken.
 
 Each process knows only the next hop. A relay that cannot reach the target either runs the same search, so a
-route can have any length. journal/link-relays.md has the reasons.
+route can have any length. journal/decisions/link-relays.md has the reasons.
 """
 
 import asyncio

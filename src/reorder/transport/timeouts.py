@@ -30,5 +30,5 @@ MANY_LINKS_TIMEOUTS = LinkTimeouts(
 
 In an exchange among hundreds of hosts, some healthy link is often silent for longer than the default, and
 each failed link costs the whole cluster an epoch. Most links are idle afterwards: probing them would load the
-network, and would evict nodes for broken links that nothing uses. See journal/first-shuffle.md.
+network, and would evict nodes for broken links that nothing uses. See journal/decisions/first-shuffle.md.
 """

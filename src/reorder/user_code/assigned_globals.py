@@ -2,7 +2,7 @@
 
 Every change is sent, except for the handles that a package creates in each process itself. Of a large cache,
 only a digest is sent. Any other change that cannot be sent raises an error.
-See journal/package-state.md.
+See journal/decisions/package-state.md.
 """
 
 import io

@@ -2,7 +2,8 @@
 
 Functions, classes and globals of those modules are captured by value, as cloudpickle does for a notebook's.
 Every task therefore starts from the code and state that the driver had at the launching line. If that state
-is unpicklable or very large, the modules travel as source text instead. See journal/user-modules.md.
+is unpicklable or very large, the modules travel as source text instead.
+See journal/decisions/user-modules.md.
 """
 
 import io

@@ -1,6 +1,6 @@
 """Imports packages in a new interpreter on the client's host, and describes the state that they start with.
 
-Whatever differs from that in the client is the work of its program. See journal/package-state.md.
+Whatever differs from that in the client is the work of its program. See journal/decisions/package-state.md.
 """
 
 import os

@@ -1,6 +1,6 @@
 """In an executor: gives the installed packages the client's state, and undoes the changes of tasks.
 
-See journal/package-state.md.
+See journal/decisions/package-state.md.
 """
 
 import gc

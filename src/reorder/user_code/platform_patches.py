@@ -1,6 +1,7 @@
 """In the client: finds the program's replacements of the functions and constants inside a platform package.
 
-The user's code and a changed literal are recognized without a fresh import. See journal/package-state.md.
+The user's code and a changed literal are recognized without a fresh import.
+See journal/decisions/package-state.md.
 """
 
 import math

@@ -1,7 +1,7 @@
 """Folds a long chain of operations on a file into a Graph, in which each intermediate result occurs once.
 
 As a tree, the expression of a line holds a copy of the previous line for each use of it, so a stencil grows
-exponentially, and each line traverses all lines before it. See journal/lazy-results.md.
+exponentially, and each line traverses all lines before it. See journal/decisions/lazy-results.md.
 """
 
 from collections.abc import Hashable

@@ -1,7 +1,7 @@
 """Folds a program that keeps applying kernels to its own results into a Graph, and plans its cells.
 
 In a tree, x = x - f(x) doubles the description and the work with each line. In a Graph each kernel runs once
-per cell, and a cell is as long as all kernels together need. See journal/shared-subexpressions.md.
+per cell, and a cell is as long as all kernels together need. See journal/decisions/shared-subexpressions.md.
 """
 
 from collections.abc import Sequence

@@ -1,6 +1,6 @@
 """Decodes the files of a narrow selection on different executors, instead of one after another.
 
-See journal/xarray-from-files.md.
+See journal/measurements/xarray-from-files.md.
 """
 
 from math import prod

@@ -24,7 +24,10 @@ MAX_FAN_IN = 64
 """If a block would read more than MAX_FAN_IN fragments below MIN_FRAGMENT_BYTES, the cost per
 fragment exceeds that of a second transfer, and the data passes through an intermediate layout."""
 MAX_PEER_COUNT = 128
-"""So does data whose blocks would each read from more nodes than this. See journal/separate-machines.md."""
+"""So does data whose blocks would each read from more nodes than this.
+
+See journal/measurements/separate-machines.md.
+"""
 
 
 def get_policy(launch: Launch) -> MaterializationPolicy:

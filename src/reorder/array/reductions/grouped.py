@@ -1,4 +1,7 @@
-"""Reduces every group of elements along an axis in one launch. See journal/xarray-grouped-reductions.md."""
+"""Reduces every group of elements along an axis in one launch.
+
+See journal/decisions/xarray-grouped-reductions.md.
+"""
 
 import warnings
 from collections.abc import Callable, Sequence

@@ -1,7 +1,8 @@
 """Scans and fills whose result does not fit, along an axis that is too long for one task.
 
 One pass over the values stores the carry at the end of each segment of the axis. The result is an expression,
-of which a task computes any region by continuing from the carry before it. See journal/lazy-results.md.
+of which a task computes any region by continuing from the carry before it.
+See journal/decisions/lazy-results.md.
 """
 
 from collections.abc import Sequence

@@ -1,7 +1,8 @@
 """Sorts a lane that does not fit in the cluster, as an expression.
 
 The lane is divided into buckets of consecutive ranks, each of which fits in a buffer. A consumer reads the
-lane once for each bucket that it needs, and sorts that bucket. See journal/large-sorts-and-products.md.
+lane once for each bucket that it needs, and sorts that bucket.
+See journal/decisions/large-sorts-and-products.md.
 """
 
 from itertools import pairwise

@@ -2,7 +2,7 @@
 
 No register and no cut refers to them, and the front end plans as if they took no storage. An entry that reads
 or fills the cache also has a plan that does neither, so any of them may be freed between two dispatches.
-See journal/result-cache.md.
+See journal/decisions/result-cache.md.
 """
 
 from collections import Counter

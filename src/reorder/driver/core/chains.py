@@ -3,7 +3,7 @@
 The members of a chain share one dispatch. They complete together, and they retire together with the drops of
 their intermediate results, so that no retired state names a version that was never stored. In every other
 case the window undoes the dispatch and queues the members again: an error, output, or a value that the
-program keeps always comes from an ordinary launch. See journal/launch-fusion.md.
+program keeps always comes from an ordinary launch. See journal/decisions/launch-fusion.md.
 """
 
 from collections.abc import Iterable, Sequence

@@ -1,4 +1,4 @@
-"""When to commit. See journal/retired-observation.md."""
+"""When to commit. See journal/decisions/retired-observation.md."""
 
 from enum import IntEnum
 from math import sqrt

@@ -1,8 +1,9 @@
-"""Keeps the finished passes of the oldest running launch in a new epoch. See journal/restricted-replay.md.
+"""Keeps the finished passes of the oldest running launch in a new epoch.
 
 The driver has the digest of each of their blocks, so it can treat them as a launch that has retired: their
 versions keep their ids, and the restricted replay restores what is missing. Restoring one block of a pass
 can need all of its buffers, so the results are also copied to their backups, as often as a cut would be.
+See journal/decisions/restricted-replay.md.
 """
 
 from collections.abc import Container

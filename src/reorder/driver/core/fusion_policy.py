@@ -1,7 +1,7 @@
 """Chooses the launches that run as one chain, from the measured times of their functions.
 
 Only a function that takes about as long as moving its tiles gains from fusion. A slower one keeps its own
-launches, and with them splitting, stealing and reuse. See journal/launch-fusion.md.
+launches, and with them splitting, stealing and reuse. See journal/decisions/launch-fusion.md.
 """
 
 from collections.abc import Iterable, Sequence

@@ -1,4 +1,7 @@
-"""Restores the blocks of retired launches that a new epoch lacks. See journal/restricted-replay.md."""
+"""Restores the blocks of retired launches that a new epoch lacks.
+
+See journal/decisions/restricted-replay.md.
+"""
 
 from collections import deque
 from collections.abc import Callable

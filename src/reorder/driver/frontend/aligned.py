@@ -1,7 +1,7 @@
 """A shorter path for the most frequent launch: a safe elementwise function of whole stored arrays.
 
 It makes the same record as a Launch would. The plan of such a launch depends only on the blocks of its
-operands, so a loop computes it once. journal/small-launches.md has the gain.
+operands, so a loop computes it once. journal/decisions/small-launches.md has the gain.
 """
 
 from collections.abc import Sequence

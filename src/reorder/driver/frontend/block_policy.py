@@ -2,7 +2,7 @@
 
 A block costs its node and executor about as much as 20 cheap tiles, and every further node adds a message. No
 value depends on the choice, because planning derives no block boundaries from those of a small version. See
-journal/small-launches.md.
+journal/decisions/small-launches.md.
 """
 
 from collections.abc import Callable, Hashable

@@ -1,7 +1,7 @@
 """Plans the variant of a launch that reads unstored results from the cache, and that adds them to it.
 
 The launch keeps its ordinary plan, and the I/O thread selects one of the two at each dispatch.
-See journal/result-cache.md.
+See journal/decisions/result-cache.md.
 """
 
 from bisect import bisect_right

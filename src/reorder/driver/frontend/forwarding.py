@@ -4,7 +4,7 @@ The later launches are known because deferred mode has held the earlier ones bac
 predicted them. The pass is a launch of its own, which precedes them all and which the program cannot see. If
 it succeeds, each launch adopts its digests or results. If it fails or stalls, it is withdrawn, and they run
 one by one as if it had not existed. Every error therefore comes from an ordinary launch.
-See journal/recomputed-results.md.
+See journal/decisions/recomputed-results.md.
 """
 
 from collections import deque

@@ -1,4 +1,4 @@
-"""Decides when a fork is likely to repay its cost. It reads no clock. See journal/runahead.md."""
+"""Decides when a fork is likely to repay its cost. It reads no clock. See journal/decisions/runahead.md."""
 
 from collections.abc import Hashable
 from dataclasses import dataclass

@@ -2,7 +2,8 @@
 
 If each iteration makes the same launches, on versions whose serials grow by a constant stride, the next
 iteration follows from the last. The end of the loop is always mispredicted, so this is for short tasks only.
-The window adopts a prediction only if its descriptor equals the real one. See journal/small-launches.md.
+The window adopts a prediction only if its descriptor equals the real one.
+See journal/decisions/small-launches.md.
 """
 
 from collections import deque

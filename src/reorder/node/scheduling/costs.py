@@ -1,5 +1,6 @@
-"""Decides from measured times which tasks are worth a key, a split or a transfer. See journal/reuse.md.
+"""Decides from measured times which tasks are worth a key, a split or a transfer.
 
+See journal/decisions/reuse.md.
 Each costs time in proportion to the task's bytes and tiles, so each applies only to a task that is slow per
 byte and per tile. A fast task pays for none of them.
 """

@@ -34,7 +34,10 @@ expected to take, which bounds the work that a preemption discards."""
 MAX_AFFINITY_TASKS = 256
 """More ready tasks than this read more than any cache holds."""
 AFFINITY_DELAY = 0.1
-"""Seconds that a task waits for the executor that has decoded its chunks. See journal/decoded-cache.md."""
+"""Seconds that a task waits for the executor that has decoded its chunks.
+
+See journal/decisions/decoded-cache.md.
+"""
 AFFINITY_HISTORY_LENGTH = 4
 
 _LAST_PRIORITY = (SequenceNumber(1 << 62), 0, 0)

@@ -1,5 +1,6 @@
-"""Moves kept results to the new primary of their shard, after a drain or a rebalancing. See docs/reuse.md.
+"""Moves kept results to the new primary of their shard, after a drain or a rebalancing.
 
+See docs/internals/reuse.md.
 The new primary requests one result at a time, and starts no task of the shard before it has the last. Any
 message that is lost ends the epoch, and the results that had not moved are then computed again.
 """

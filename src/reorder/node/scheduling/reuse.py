@@ -1,4 +1,4 @@
-"""Keeps the results of slow tasks for a replay or a retry. See docs/reuse.md.
+"""Keeps the results of slow tasks for a replay or a retry. See docs/internals/reuse.md.
 
 While a result's version lives, the record costs no memory of the store. When its launch fails or its epoch
 ends, its blocks get names of CACHE_VERSION_ID, which no reader can request and which a full store discards.

@@ -1,5 +1,6 @@
-"""Moves subtasks of slow blocks from a node whose executors are all busy to idle ones. See docs/reuse.md.
+"""Moves subtasks of slow blocks from a node whose executors are all busy to idle ones.
 
+See docs/internals/reuse.md.
 A node offers work to a fixed set of peers, so that its connections stay few in a large cluster. A thief
 leases the outputs and names nothing. A lost grant or result ends the epoch, and with it every grant.
 """

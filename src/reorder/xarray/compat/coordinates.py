@@ -1,4 +1,4 @@
-"""Reads small vectors of a local Zarr store in the calling thread. See journal/xarray-patches.md.
+"""Reads small vectors of a local Zarr store in the calling thread. See journal/decisions/xarray-patches.md.
 
 open_zarr reads each index coordinate up to three times, and each read by zarr-python changes threads 6 times.
 """
